@@ -11,13 +11,13 @@ So no request is sent, and a mount can neither delay the call nor refuse it.
 That is then like any other: it passes on its job's writes, renews its files, and refuses its changes if it is lost. The mount looks every 20 ms whether the kernel's lock has ended (`mount/src/ops/directory_locks.rs`).
 Within one mount, an open directory that is found under a new parent keeps its kernel inode if `/proc/locks` shows an `flock` on it.
 
-**Test.** `a_counter_under_a_lock_on_its_directory_loses_no_increment`, `shared_locks_on_a_directory_do_not_wait_for_each_other`, and the case `directory_lock_fails_on_its_own_mount`. `directory_flock_is_local` is expected to fail.
+**Test.** `a_counter_under_a_lock_on_its_directory_loses_no_increment`, `shared_locks_on_a_directory_do_not_wait_for_each_other`, `a_call_that_waits_for_a_directorys_lock_does_not_wait_for_itself`, and the case `directory_lock_fails_on_its_own_mount`. `directory_flock_is_local` is expected to fail.
 
-**Cost.** While a job has a directory open that it has not listed, each of its requests reads `/proc` on another thread, and the first reads all its descriptors. Not measured. It needs Linux 5.14.
+**Cost.** While a job has a directory open that it has not listed, each of its requests reads `/proc` on another thread, and the first reads all its descriptors. Not measured. It needs Linux 5.14. If the first call is a write, others wait for its file meanwhile, and it can take a second longer.
 The kernel must move its entry for a locked directory. So the first path through its new place can fail with ESTALE, if a rename between directories is under way on that mount.
 
 **What is left.** The call itself succeeds, for the reason above. So with `LOCK_NB` a job is not refused: it waits at its next call on the mount, as do its other threads, and only a fatal signal ends that.
-What it does elsewhere before then is not guarded. Nor is a lock noticed on a descriptor from `opendir`, on one that was listed before it was first locked, on a sealed directory, or by a process that the mount cannot see.
+What it does elsewhere or through a mapping before then is not guarded. Nor is a lock noticed on a descriptor from `opendir`, on one that was listed before it was first locked, on a sealed directory, or by a process that the mount cannot see.
 Watching every listing would cost each `stat` of a `find` a read of `/proc` for each level.
 
 **Tried and failed.** On paper only: the mount's helper could hold the kernel's lock on every open directory, and let go once it has the rank's. But a refused `LOCK_NB` leaves no trace, so it would always be refused, even on one node.

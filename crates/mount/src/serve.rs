@@ -4,6 +4,7 @@
 
 use std::{
     path::PathBuf,
+    pin::Pin,
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -13,7 +14,7 @@ use std::{
 };
 
 use fuser::{INodeNo, Request};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, future::Either};
 use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
 use rankfs_net::Threads;
@@ -158,7 +159,16 @@ impl Shared {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.serve_on(&self.runtime, IfKilled::Abandon, request, reply, operation);
+        self.serve_on(&self.runtime, IfKilled::Abandon, request, reply, |call| {
+            if !self.directory_locks.may_have_any() {
+                return Either::Left(operation(call));
+            }
+            let work = operation(call.clone());
+            Either::Right(Box::pin(async move {
+                call.copy_directory_locks().await?;
+                work.await
+            }))
+        });
     }
 
     /// For one that does, and so may be run again with the caller's [groups](crate::groups).
@@ -220,16 +230,7 @@ impl Shared {
             (uid, gid) => Caller::with_unknown_groups(uid, gid),
         };
         let caller = Caller { process_group: Some(process::group_of(pid)), ..caller };
-        let call = Call { mount: self.clone(), caller, pid };
-        let may_hold_directory = if_killed == IfKilled::Abandon && self.directory_locks.may_have_any();
-        let (holder, operation) = (may_hold_directory.then(|| call.clone()), Box::pin(operation(call)));
-        let mut work: BoxFuture<_> = match holder {
-            Some(call) => Box::pin(async move {
-                call.copy_directory_locks().await?;
-                operation.await
-            }),
-            None => operation,
-        };
+        let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(result) => {
                 let mount = self.clone();
@@ -262,7 +263,7 @@ impl Shared {
         pid: u32,
         if_killed: IfKilled,
         reply: R,
-        mut work: BoxFuture<'static, Result<T>>,
+        mut work: Pin<Box<impl Future<Output = Result<T>>>>,
     ) {
         tokio::select! {
             biased;

@@ -212,6 +212,7 @@ impl Call {
         if fills_cache {
             self.read_pages(&open, offset, length).await
         } else {
+            self.copy_directory_locks().await?;
             let bytes = self.read_file(open.id, &open.file, offset, length).await?;
             self.store_if_read_into_mappings(open.id, offset, &bytes).await?;
             if (1..length as usize).contains(&bytes.len()) {
@@ -241,6 +242,7 @@ impl Call {
             Source::Program { appends, syncs } => {
                 self.learn_groups_if_set_gid(open.id);
                 open.note_in_use(&self.mount);
+                self.copy_directory_locks().await?;
                 self.check_job().await?;
                 self.name_process();
                 open.note_result(self.write_for_program(&open, offset, appends, data).await)?;

@@ -120,8 +120,17 @@ impl Call {
         Some(watched)
     }
 
-    /// For before any request of a program's.
+    /// For before any request of a program's, but for a read into the cache. That keeps its pages locked, and the
+    /// lock's last holder may have to drop those first.
     pub async fn copy_directory_locks(&self) -> Result<()> {
+        if self.mount.directory_locks.may_have_any() {
+            Box::pin(self.copy_jobs_locks()).await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn copy_jobs_locks(&self) -> Result<()> {
         let mut watched = self.mount.directory_locks.watched();
         let caller = self.process();
         // A grant waits for the helper, and whoever started the mount may hold a lock.

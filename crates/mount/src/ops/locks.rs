@@ -24,6 +24,7 @@ use super::{
 use crate::{
     convert,
     jobs::{Closer, Process, Tenure},
+    kernel::PATIENCE_UNDER_A_LOCK,
     process,
     readers::spawn_blocking,
     serve::{Call, Result, Shared},
@@ -193,7 +194,10 @@ impl Call {
         self.mount.jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
         let job = self.leaving(&open, |it| it.opening == opening);
         open.file.lock_for(&job, lock, || began.elapsed() > patience).await?;
-        self.refresh_others(open.id, &takers).await;
+        // The request that waits for this may hold a file's lock in the kernel, which that file's renewal needs.
+        let call = self.clone();
+        let renewing = tokio::spawn(async move { call.refresh_others(open.id, &takers).await });
+        _ = timeout(PATIENCE_UNDER_A_LOCK, renewing).await;
         Ok(())
     }
 

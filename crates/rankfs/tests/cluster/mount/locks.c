@@ -365,6 +365,24 @@ static void closed_late(void) {
     }
 }
 
+/* The first call under each lock holds something in the kernel that the lock's renewal of its file needs. */
+static void directory(void) {
+    int ours = opened("a/f"), theirs = opened("b/f"), dir = open("a/one", O_RDONLY | O_CLOEXEC);
+    MUST(ftruncate(ours, 1));
+    volatile char *page = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, ours, 0);
+    for (int turn = 1; turn < 5; turn++) {
+        MUST(pwrite(theirs, "x", 1, turn));
+        MUST(fsync(theirs));
+        MUST(flock(dir, LOCK_EX));
+        if (turn % 2) MUST(pwrite(ours, "y", 1, 0));
+        else assert(*page == 'y');
+        MUST(flock(dir, LOCK_UN));
+        assert(system("flock b/one ls b/one") == 0);
+    }
+    MUST(flock(dir, LOCK_EX));
+    MUST(execlp("true", "true", NULL));
+}
+
 static void sealed(void) {
     assert(system("mkdir a/env && echo text > a/env/f && $RANKFS seal a/env") == 0);
     int ours = open("a/env/f", O_RDONLY), theirs = open("b/env/f", O_RDONLY);
@@ -427,6 +445,7 @@ int main(int count, char **arguments) {
     SCENE(crossed_between_mounts);
     SCENE(queued);
     SCENE(closed_late);
+    SCENE(directory);
     SCENE(sealed);
     SCENE(ranges);
     SCENE(stuck);

@@ -53,6 +53,11 @@ fn a_counter_under_a_lock_on_its_directory_loses_no_increment() {
 }
 
 #[test]
+fn a_call_that_waits_for_a_directorys_lock_does_not_wait_for_itself() {
+    scene("directory");
+}
+
+#[test]
 fn shared_locks_on_a_directory_do_not_wait_for_each_other() {
     Mounts::start().sh("timeout -s KILL 600 flock -s a/one flock -s b/one flock -s a/one ls a/one b/one");
 }
