@@ -16,3 +16,7 @@ promise that only an evicted client loses an early reply.
 **Cost.** The node's other jobs lose their locks, and their changes that were not yet safe, at that rank.
 
 **Review.** Beside [A7](bug-A7-second-half-of-a-lost-sequence.md)'s mend, the case `replay_that_meets_damage_hangs_its_mount` failed: its bystander was in the process group that had lost the append, and so rightly got EIO. It now has a group of its own, and must succeed as before.
+
+The case's first form, in which the losing job itself must be able to create a file, still fails, by that EIO and not by a wait. The append
+cannot be replayed without the damaged bytes, so it is lost. To let its job go on would let a script write a result, lose it, and then mark it done.
+The changed case was run, and passes.

@@ -26,3 +26,8 @@ bookmark goes back too. Clients know better, but one that could stop a rank by i
 a takeover, beside the manifest's seal. Not measured.
 
 **Review.** The test of a holder that stops fails when the manifest is not written at a handover.
+
+**Tried and failed.** Counting a record as durable only once the bookmark has it does close what is left: the test above then sees the rank
+stop. But each safe reply then takes two trips to the store, and `each_change_of_a_series_takes_one_trip` in
+`crates/sim/tests/sim/slow_store.rs` took 20 s where it allows 13. So that was not kept. Writing each frame to a second object at the same
+time would take one trip and twice the bytes, and has not been tried.

@@ -15,3 +15,5 @@ the OSDs, the metadata pool's size is only what it holds, so a rank's share of t
 
 **Cost.** Each rank's tables may pass a small quota by 32 MiB. Beside a snapshot, deletions still stop once they have added a
 rank's share to its tables.
+
+**Review.** The Rust test fails without the mend. Ceph was filled with and without a snapshot, and a takeover and `rm` worked. A migration could still use the reserve up, which is [E23](bug-E23-migration-fills-the-reserve.md).

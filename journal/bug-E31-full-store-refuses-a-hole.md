@@ -12,3 +12,5 @@ hole, which frees room just as well.
 **Test.** `a_full_store_lets_a_hole_be_punched_whenever_it_lets_a_file_be_cut` in `crates/rank/src/rank/changes.rs`.
 
 **Cost.** None.
+
+**Review.** The test fails without the mend. A hole was punched in a full store of each kind, after a takeover. By reading, a hole can carry no contents.

@@ -16,3 +16,6 @@ goes. Telling every rank would put each session's ranges into every catalog.
 **Cost.** The ledger has a new field and a new edit. It grows by a few ranges for each writing session and snapshot.
 
 **Review.** The Rust test fails without the mend.
+
+**Review.** By reading, the ids that were unused at the newest snapshot were unused at every older one too, so none of those loses a block. No mend was
+tried for what is left. It costs only room: for each snapshot, at most the ids that sessions had reserved.

@@ -13,3 +13,5 @@ restore, so two at once cannot mix.
 **Test.** `a_create_that_is_sent_again_succeeds_and_anothers_does_not` in `crates/store/src/pools.rs`. It was not staged on Ceph.
 
 **Cost.** None.
+
+**Review.** The test fails without the mend. By reading, every create of a restore goes this way, and one that lands late can only fail a later restore, which can be run again.

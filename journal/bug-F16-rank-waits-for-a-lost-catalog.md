@@ -14,3 +14,5 @@ then, so no snapshot can be missed.
 **Test.** `a_rank_goes_on_freeing_blocks_though_rank_0_loses_a_change_of_the_catalog` in `crates/sim/tests/sim/snapshots.rs`.
 
 **Cost.** None.
+
+**Review.** The test fails without the mend. It was read for two changes of the catalog that are undurable at once, and for a change that a successor adopts from a witness. No fault was found.
