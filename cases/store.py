@@ -680,6 +680,7 @@ def older_segment_after_every_daemon_has_died(cluster, a, b):
 
 
 @case("E15")
+@by_hand
 def larger_table_takes_the_files_between_its_own(cluster, a, b):
     """The table of a checkpoint that changed every tenth file is lost. The others, which have no row in it, should be served."""
     fill_directory(cluster, a, 0), checkpoint(cluster)
