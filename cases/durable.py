@@ -516,7 +516,7 @@ def umount_without_a_loop_device_does_not_wait(cluster, a, b):
     if waits := outcome(script.wait, within=5) == "waits":
         mend(), script.wait(120)
     kill(pid for pid in doomed if pid != cluster.mounts[node].pid), cluster.mounts[node].kill()
-    mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
+    waits or mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
     return script.returncode == 0 and read(b / "result") == b"data", f"the script {'waited' if waits else 'did not wait'}, and the file holds {read(b / 'result')}"
 
 

@@ -11,6 +11,7 @@ A job is one user's processes in one process group, which is how shells and sche
 and a job that never used a dead rank does not wait for it.
 
 **Test.** `client/tests/machine/syncs.rs`, and the cases of A1. The simulator holds every successful sync to all that it covers, and `breaches::one_rank_sync` shows that it notices the old behaviour.
+A removal or a rename that names its file counts as that file's there too. The judge of contents knows at which rank each loss was, and lets only the first sync there fail for a stranger's.
 
 **Cost.** One `getpgid` for each request of a mount; not measured. Tasks that one user starts in one process group count as one job, so one's sync may wait for a rank that only another has used.
 The commands of an interactive shell are separate jobs.

@@ -13,3 +13,4 @@ State: mended
 **Cost.** The file's other writers wait that much longer, even if the slow client has died meanwhile; not measured. A client that is slower still can be starved.
 
 **Review.** By reading only: each refusal begins a new turn, so a client that keeps naming an old version on purpose can keep one file's other writers waiting for as long as it likes. Evict it. No way was found for an honest client to do so.
+On a real cluster, 16 appenders in the truncating client itself, whom no turn holds back, delayed none of eight truncations by more than 60 ms.

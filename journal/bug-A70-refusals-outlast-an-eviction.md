@@ -10,5 +10,6 @@ State: mended
 A failed sync ends them at once, as before. A file that has lost writes still gets no new name for a minute.
 
 **Test.** `a_job_that_has_been_refused_and_goes_on_to_other_work_is_refused_no_more` in `client/tests/machine/syncs.rs`, and the case `refusals_outlast_an_eviction`.
+Seed 154006 then kept every promise. So did a run of 150 s in which 11 sessions lost changes, and whose latest EIO came 7 s after its eviction.
 
 **Cost.** A job that ignores its errors for 5 s can then build on the loss. So can one task of a job, if another was refused and it made no change in those 5 s itself. The syncs of an inode that lost a change still fail for a minute, and the first change of such an inode however late, since both are promised.
