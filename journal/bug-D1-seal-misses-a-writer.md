@@ -12,4 +12,4 @@ State: mended
 
 **Cost.** A new message. A session that claims over four million files is evicted.
 
-**Review.** On a machine with a load of 70, the case ran out of its 100 s after 10,054 files, before any seal. A create costs no more with 14,000 files open than with 2,000. It takes seven trips between the kernel and the mount where it once took three, since the kernel now checks permissions.
+**Review.** On a machine with a load of 70, the case ran out of its 100 s after 10,054 files, before any seal. A create costs no more with 14,000 files open than with 2,000. It takes seven trips between the kernel and the mount where it once took three, since the kernel now checks permissions. With a raised priority, at a load of over 100, it passed in 85 s.

@@ -12,14 +12,14 @@ A lone client is believed only if the standby cannot reach the holder either. Wh
 
 An appeal also shows that its client lives, however few appeal. Monitors and standbys *vouch* for such clients to the holder every 4 s, and their silence starts afresh.
 
-What is left: a session that cannot be reached cannot answer a census, so nothing is freed on that rank while it lasts, and a liar looks just the same. So a limited credential in a minority is evicted once one question has waited for ten minutes, as it would be if it were connected.
+What is left: a session that cannot be reached cannot answer a census, so nothing is freed on that rank while it lasts, and a liar looks just the same. So a confined credential in a minority is passed over once one question has waited for ten minutes, as it would be if it were connected. It is not evicted, but may lose a deleted file that it has open outside its path, or its writes to a tree that is then sealed.
 Mending that would need a way to carry a session through another server.
 
 Servers also *call* on each other every second. If two holders have had no path for 12 s, one is replaced by a standby that reaches more of the others: the one with more bad paths, if they differ.
 Each move leaves fewer nodes or fewer pairs cut off, so the moves end. Where the two aims conflict the clients win, and a server that they could not reach is not brought back for its peers' sake for ten minutes.
 
 **Test.** The simulator's `unreachable.rs` makes each cut both ways, each one way, and at the port with packets dropped or refused. Its random faults and `rankfs chaos --faults shun-holder` do the same. The three cases pass.
-`a_minority_that_cannot_reach_the_holder_keeps_its_sessions` tests the vouching, and `a_limited_client_that_cannot_reach_the_holder_is_never_evicted` is expected to fail.
+`a_minority_that_cannot_reach_the_holder_keeps_its_sessions` tests the vouching, and `a_confined_client_that_cannot_reach_the_holder_is_never_passed_over` is expected to fail.
 Tests that got a client evicted by cutting it from one holder now cut it from the monitors and standbys too.
 
 **Cost.** Four new messages, and new fields in beacons and orders. Each server keeps a connection to each holder, and renews it every 10 s. While no monitor is up, a dead client keeps its locks, so one test of an eviction had to be given a monitor that keeps speaking.

@@ -1,7 +1,8 @@
 //! A server whose beacons arrive, and that others cannot connect to.
 
+use rankfs_client::machine::Read;
 use rankfs_proto::{
-    Identity, Role,
+    Handle, Identity, Role,
     control::{Cause, Phase},
 };
 use rankfs_sim::{
@@ -296,33 +297,35 @@ fn a_client_that_reaches_only_a_standby_is_kept_through_takeovers_and_until_it_d
     scene.end();
 }
 
-/// Five of the eight nodes have a limited credential. So many of them are shut out, and a deleted file waits for them.
-fn a_census_that_waits_for(appealing: usize) -> Scene {
+/// So many nodes of a confined credential are shut out, beside three that are not, and a file outside its path is deleted.
+/// Says whether that has been purged after 590 s, and after 680 s.
+fn purges_beside_confined_appellants(count: u8) -> [bool; 2] {
     let mut scene = settled(1, 0);
-    let (dir, node, from) = (scene.dirs[0], scene.server(0), add_hecklers(&mut scene));
-    scene.inflict(Fault::Shut { node, from: from[..appealing].into(), barrier: Barrier::Refuses });
-    scene.by(A).make(dir, "f", rankfs_proto::Kind::File);
-    scene.by(A).change(unlink(dir, "f"));
-    scene
+    let (dir, node) = (scene.dirs[0], scene.server(0));
+    let lab = Identity { path: Some("/d0".to_owned()), ..Identity::unrestricted(Role::Client, "lab") };
+    let at = |host| Identity { host: Some([10, 0, 0, host].into()), ..lab.clone() };
+    let confined: Vec<_> = (0..count).map(|host| scene.add_client_as(at(host), 0)).collect();
+    confined.iter().for_each(|&client| _ = scene.exists(client, dir, "absent"));
+    let from = nodes(&scene, &confined);
+    scene.inflict(Fault::Shut { node, from, barrier: Barrier::Refuses });
+    let file = scene.by(A).make(Handle::ROOT, "f", rankfs_proto::Kind::File);
+    scene.by(A).change(unlink(Handle::ROOT, "f"));
+    [590, 90].map(|time| {
+        scene.run_for(seconds(time));
+        assert_eq!(evictions(&scene), 0);
+        scene.by(C).read(Read::GetAttr { node: file }).is_err()
+    })
+}
+
+#[test]
+fn appeals_let_a_confined_credential_hold_up_a_purge_for_ten_minutes_unless_most_nodes_appeal() {
+    assert_eq!([1, 5].map(purges_beside_confined_appellants), [[false, true], [false, false]]);
 }
 
 #[test]
 #[should_panic(expected = "G1 is open")]
-fn a_limited_client_that_cannot_reach_the_holder_is_never_evicted() {
-    let mut scene = a_census_that_waits_for(1);
-    scene.run_for(seconds(650));
-    assert_eq!(evictions(&scene), 0, "G1 is open");
-}
-
-#[test]
-fn appeals_let_a_limited_credential_hold_up_a_census_for_ten_minutes_unless_most_nodes_appeal() {
-    for (appealing, evicted) in [(1, 1), (5, 0)] {
-        let mut scene = a_census_that_waits_for(appealing);
-        scene.run_for(seconds(590));
-        assert_eq!(evictions(&scene), 0);
-        scene.run_for(seconds(60));
-        assert_eq!(evictions(&scene), evicted);
-    }
+fn a_confined_client_that_cannot_reach_the_holder_is_never_passed_over() {
+    assert_eq!(purges_beside_confined_appellants(1), [false, false], "G1 is open");
 }
 
 /// No client reaches rank 0's holder, and the only standby does not reach rank 1's.
