@@ -92,6 +92,8 @@ fn no_name_in_ones_own_directory_takes_the_root_from_everybodys_cache() {
         cluster.run_for(seconds(2));
         cluster.by(bystander).read(read.clone()).unwrap();
     }
+    // The last read may have come from the cache, under a lease that is about to end. An answer renews that.
+    cluster.by(bystander).lookup(Handle::ROOT, "absent");
     assert!(cluster.peek(bystander, &Caller::root(), &read).is_some());
     cluster.by(user).change(make(home, name_aimed_at(Handle::ROOT, home), Kind::File));
     cluster.run_for(millis(20));
