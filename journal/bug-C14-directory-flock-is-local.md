@@ -17,7 +17,7 @@ Within one mount, an open directory that is found under a new parent keeps its k
 The kernel must move its entry for a locked directory. So the first path through its new place can fail with ESTALE, if a rename between directories is under way on that mount.
 
 **What is left.** The call itself succeeds, for the reason above. So with `LOCK_NB` a job is not refused: it waits at its next call on the mount, as do its other threads, and only a fatal signal ends that.
-What it does elsewhere or through a mapping before then is not guarded. Nor is a lock noticed on a descriptor from `opendir`, on one that was listed before it was first locked, on a sealed directory, or by a process that the mount cannot see.
+What it does elsewhere or through a mapping before then is not guarded. Nor is a lock noticed on a descriptor from `opendir`, on one that was listed before it was first locked, on a sealed directory, or by a process that the mount cannot see or that has left its opener's job.
 Watching every listing would cost each `stat` of a `find` a read of `/proc` for each level.
 
 **Tried and failed.** On paper only: the mount's helper could hold the kernel's lock on every open directory, and let go once it has the rank's. But a refused `LOCK_NB` leaves no trace, so it would always be refused, even on one node.

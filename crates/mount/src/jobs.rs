@@ -36,7 +36,7 @@ pub struct Process {
     lineage: Arc<[Generation]>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Generation {
     id: u32,
     group: u32,
@@ -75,17 +75,17 @@ impl Process {
 /// The living processes of these holders' job. None if the mount cannot see them. It may take long.
 pub fn members(holders: &[Process]) -> Option<FxHashSet<u32>> {
     let mut ahead: Vec<_> = holders.iter().map(Process::id).collect::<Option<_>>()?;
-    let mut ancestors = FxHashSet::default();
-    for holder in holders {
-        let group = holder.lineage[0].group;
-        // An orphan is adopted by one of its ancestors.
-        for &parent in
-            holder.lineage.iter().filter(|it| it.group != group && ancestors.insert((it.id, group)))
-        {
-            let is_orphan =
-                |&id: &u32| holder.may_have_left(Generation { id, group: process::group_of(id) }, parent);
-            ahead.extend(process::children(parent.id).into_iter().filter(is_orphan));
-        }
+    // An orphan is adopted by one of its ancestors.
+    let adopters = holders
+        .iter()
+        .flat_map(|holder| holder.lineage.iter().filter(|it| it.group != holder.lineage[0].group));
+    for parent in adopters.copied().collect::<FxHashSet<_>>() {
+        let children = process::children(parent.id)
+            .into_iter()
+            .map(|id| Generation { id, group: process::group_of(id) });
+        let orphans =
+            children.filter(|&child| holders.iter().any(|holder| holder.may_have_left(child, parent)));
+        ahead.extend(orphans.map(|orphan| orphan.id));
     }
     let mut members = FxHashSet::default();
     while let Some(id) = ahead.pop() {

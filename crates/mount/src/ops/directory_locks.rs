@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use super::OpenFile;
 use crate::{
-    jobs::Process,
+    jobs::{self, Process, Tenure},
     process::{self, Descriptor, UNSEEN},
     readers::spawn_blocking,
     serve::{Call, Result},
@@ -210,24 +210,34 @@ impl Call {
         loop {
             sleep(LOOK_FOR_THE_END_EVERY).await;
             let mut guard = copy.lock().await;
-            let Some(held) = guard.as_ref().filter(|held| held.opening == opening) else { return };
+            let Some(held) = guard.as_mut().filter(|held| held.opening == opening) else { return };
             if self.shows_lock(dir, held).await {
                 continue;
             }
-            // The descriptor may have been moved, or left to another process.
-            let mount = self.mount.clone();
-            let is_open = mount.directory_locks.watched().iter().any(|it| it.dir.ino == dir.ino);
-            if !(is_open
-                && spawn_blocking(move || mount.kernel.has_flock(mount.kernel.id(dir.ino)))
-                    .await
-                    .unwrap_or(false))
-            {
+            let (call, is_open) =
+                (self.clone(), self.mount.directory_locks.watched().iter().any(|it| it.dir.ino == dir.ino));
+            let look = move || is_open.then(|| call.find_heirs(dir.ino, opening)).flatten();
+            let Ok(Some(heirs)) = spawn_blocking(look).await else {
                 return self.end_copy(guard.take()).await;
-            }
+            };
+            held.descriptors = heirs;
             drop(guard);
-            // Reading all of the machine's locks holds up everybody's.
+            // Reading all of the machine's locks holds up everybody's, and the job's descriptors may be many.
             sleep(10 * LOOK_FOR_THE_END_EVERY).await;
         }
+    }
+
+    /// For when the descriptors that had the kernel's lock have been moved, or left to other processes. None if it has
+    /// ended. In a PID namespace, `/proc/locks` hides one whose taker has exited.
+    fn find_heirs(&self, dir: Ino, opening: FileHandle) -> Option<Vec<Descriptor>> {
+        let (kernel, tenures) =
+            (&self.mount.kernel, self.mount.jobs.tenures(dir, |it| it.opening == opening));
+        let (shown, holders) =
+            (kernel.id(dir), tenures.iter().flat_map(Tenure::all_holders).collect::<Vec<_>>());
+        let (name, members) = (kernel.name_in_locks(shown), jobs::members(&holders).unwrap_or_default());
+        let descriptors = members.into_iter().flat_map(|member| process::descriptors_of(member, shown.0));
+        let heirs: Vec<_> = descriptors.filter(|it| it.flock(&name).is_some()).collect();
+        (!heirs.is_empty() || kernel.has_flock(shown)).then_some(heirs)
     }
 
     async fn end_copy(&self, held: Option<Held>) {

@@ -57,6 +57,16 @@ fn a_call_that_waits_for_a_directorys_lock_does_not_wait_for_itself() {
     scene("directory");
 }
 
+/// In a PID namespace `/proc/locks` does not show such a lock, so only there can this fail.
+#[test]
+fn a_directorys_lock_lasts_while_an_orphan_of_its_taker_has_it() {
+    let script = r#"
+        setsid -w bash -c 'exec 9< a/one; flock 9; (sleep 2; ls a; touch begun; sleep 2; echo done > a/f) > /dev/null &'
+        until [ -e begun ]; do sleep .1; done
+        timeout -s KILL 600 flock b/one cat b/f"#;
+    assert_eq!(Mounts::start().sh(script), "done\n");
+}
+
 #[test]
 fn shared_locks_on_a_directory_do_not_wait_for_each_other() {
     Mounts::start().sh("timeout -s KILL 600 flock -s a/one flock -s b/one flock -s a/one ls a/one b/one");
