@@ -21,3 +21,5 @@ thirty-second afresh.
 
 **Review.** Its two Rust tests fail without the mend. The case gives a job of 10,000 rounds 30 s, and failed for that alone on an
 overloaded machine, with the store at 63% throughout. There the same job took 121 s on an empty cluster.
+It missed that limit again on a machine with three times as many runnable threads as cores, with a lightly optimised program. The store stayed at
+63%, and `snapshot remove` and the next job worked.
