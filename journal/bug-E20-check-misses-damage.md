@@ -2,8 +2,8 @@
 
 State: mended
 
-**How it showed.** With a byte flipped in a block, a ledger, the journal, the rank map, or a table that its holder had cached or
-that only a snapshot had, `rankfs check` found nothing.
+**How it showed.** By reading: `rankfs check` could not notice a flipped byte in a block, a ledger, the journal, the rank map, or a
+table that its holder had cached or that only a snapshot had. The test of the command fails with the search of the store taken out.
 
 **Cause.** It asked the ranks for their rows, and read only packs from the store. Of a block it asked for one byte.
 
