@@ -30,7 +30,6 @@ def dots_need_no_search(cluster, a, b):
 
 
 @case("C15")
-@expected_to_fail
 def rename_sees_an_old_ancestor(cluster, a, b):
     (a / "outer/inner").mkdir(parents=True)
     inner = os.open(a / "outer/inner", os.O_RDONLY)

@@ -392,7 +392,7 @@ def seal_loses_the_writes_of_a_job_with_many_files(cluster, a, b):
 
 
 @case("D4")
-@expected_to_fail
+@by_hand
 def removed_tree_goes_from_under_a_job_that_was_moved_into_it(cluster, a, b):
     """Another node moves a job's directory into a tree, which it then seals and removes. The tree should last until the job has left it."""
     (a / "lib").mkdir(), (a / "lib/module").write_text("code"), (a / "tree").mkdir()

@@ -1,6 +1,7 @@
 """Names and attributes through a mount and the C library: what the kernel decides between a look-up and its change, and what it does after an error."""
-import collections, ctypes, errno, fcntl, random, signal
+import collections, ctypes, errno, fcntl, itertools, random, signal
 
+from access import issue, mount_with
 from rig import *
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -265,21 +266,251 @@ def loser_of_a_rename_without_replacing_gets_eexist(cluster, a, b):
     return seen == {"won": len(jobs), "ENOENT": len(jobs)}, f"{dict(seen)}"
 
 
+def mount_apart(cluster, name, *options):
+    """A mount in a PID namespace of its own."""
+    (path := cluster.folder / name).mkdir()
+    cluster.mounts[path] = subprocess.Popen(["unshare", "--pid", "--kill-child", *cluster.command, "mount", "--foreground", *options, path], stderr=subprocess.DEVNULL)
+    while not path.is_mount():
+        assert cluster.mounts[path].poll() is None, "the mount did not start"
+        time.sleep(0.05)
+    return path
+
+
 @case("C35")
-@expected_to_fail
+@by_hand
+def unseen_callers_exchange_does_nothing(cluster, a, b):
+    """Two such mounts each exchange the same two names, while others look at both. An even number of exchanges must leave the files where they were."""
+    (a / "x").write_text("x"), (a / "y").write_text("y")
+    mounts, odd, errors = [mount_apart(cluster, name) for name in "cd"], 0, multiprocessing.Value("i", 0)
+
+    def look(top):
+        for name in itertools.cycle("xy"):
+            errors.value += fails(os.stat, top / name)
+
+    lookers, until, rounds = [start(look, top) for top in mounts], time.monotonic() + 15, 0
+    while time.monotonic() < until:
+        before = (a / "x").read_text()
+        workers = [start(lambda top: [exchange(top / "x", top / "y") for _ in range(5)], top) for top in mounts]
+        [worker.join(120) for worker in workers]
+        assert [worker.exitcode for worker in workers] == [0, 0]
+        odd, rounds = odd + ((a / "x").read_text() != before), rounds + 1
+    failed = errors.value
+    end(*lookers)
+    return not odd and not failed, f"in {odd} of {rounds} rounds, 10 exchanges that all succeeded left the files swapped; {failed} looks failed"
+
+
+@case("C35")
+@by_hand
+def unseen_callers_can_use_what_another_node_has_renamed(cluster, a, b):
+    """The mount cannot tell such a call's look-up from a rename's at first. Each must work all the same."""
+    uses = {
+        "read": Path.read_text, "append": lambda path: open(path, "a").close(), "chmod": lambda path: path.chmod(0o600), "unlink": os.unlink,
+        "link": lambda path: os.link(path, f"{path}.link"), "rename": lambda path: os.rename(path, f"{path}.again"),
+        "O_PATH": lambda path: os.fstat(os.open(path, os.O_PATH)),
+    }
+    failed = {}
+    for option in ("default_permissions", "nodefault_permissions"):
+        here = mount_apart(cluster, option, "-o", option)
+        (b / option / "other").mkdir(parents=True)
+        for (name, use), to in itertools.product(uses.items(), (".", "other")):
+            (here / option / "old").write_text("x"), os.rename(b / option / "old", b / option / to / name)
+            failed[option, to, name] = error_of(use, here / option / to / name)
+    failed = {call: error for call, error in failed.items() if error}
+    return not failed, f"these calls failed: {failed}"
+
+
+@case("C35")
 def callers_that_the_mount_cannot_see_both_win_a_rename(cluster, a, b):
     """As C1, through mounts that each run in a PID namespace of their own, while another process looks at a file there."""
-    def mount_apart(name):
-        (path := cluster.folder / name).mkdir()
-        cluster.mounts[path] = subprocess.Popen(["unshare", "--pid", "--kill-child", *cluster.command, "mount", "--foreground", path], stderr=subprocess.DEVNULL)
-        while not path.is_mount():
-            assert cluster.mounts[path].poll() is None, "the mount did not start"
-            time.sleep(0.05)
-        return path
-
     (a / "other").touch()
-    mounts = [mount_apart(name) for name in "cd"]
+    mounts = [mount_apart(cluster, name) for name in "cd"]
     lookers = [start(lambda top: [os.stat(top / "other") and None for _ in iter(int, 1)], top) for top in mounts]
     twice, _ = claim_all(*mounts, Path.touch, 300)
     end(*lookers)
     return not twice, f"of 300 tasks, both workers' renames succeeded for {twice}"
+
+
+@case("C15")
+def kernels_tree_follows_another_nodes_move(cluster, a, b):
+    """Another node moves a directory above a job. The job's next `..` leads to the new parent and `getcwd` gives the new path, whichever name was looked up meanwhile."""
+    seen = {}
+    for looked_up in ("nothing", "old", "new"):
+        top = a / looked_up
+        (top / "from/job/work").mkdir(parents=True), (top / "to").mkdir(), (top / "to/beside").touch(), os.chdir(top / "from/job/work")
+        os.rename(b / looked_up / "from/job", b / looked_up / "to/moved")
+        os.path.exists({"nothing": "/", "old": top / "from/job", "new": top / "to/moved/work"}[looked_up])
+        seen[looked_up] = os.path.exists("../../beside") and not fails(os.getcwd) and os.getcwd() == str(top / "to/moved/work")
+    os.chdir("/")
+    return all(seen.values()), f"by what was looked up, the job's tree was right: {seen}"
+
+
+@case("C15")
+def job_follows_a_directory_that_a_rename_found_first(cluster, a, b):
+    """Another node moves a job's directory, and this node's first use of the new name is to rename it again. The kernel then has it twice.
+    The job's `..` must still lead to its parent, and `getcwd` give a path that leads to it, as must that of a job that has come since."""
+    (a / "from/job").mkdir(parents=True), (a / "to").mkdir(), (a / "end").mkdir(), (a / "end/beside").touch()
+    first = os.open(a / "from/job", os.O_RDONLY)
+    os.rename(b / "from/job", b / "to/job"), os.rename(a / "to/job", a / "end/job")
+    second, seen = os.open(a / "end/job", os.O_RDONLY), []
+    for job in (first, second):
+        os.chdir(job)
+        seen.append(os.path.exists("../beside") and not fails(os.getcwd) and os.path.samefile(os.getcwd(), a / "end/job"))
+    os.chdir("/")
+    return all(seen), f"the first job's tree was right, and the second's: {seen}"
+
+
+@case("H13")
+@by_hand
+def mounts_inside_survive_every_use_of_the_old_name(cluster, a, b):
+    """Another node moves a directory that has a mount inside. Whatever is then done with its old name, the mount stays. The call gets a disk's answer, at once or after EINTR."""
+    uses = {
+        "stat": (os.stat, "ENOENT"), "through": (lambda old: os.stat(old / "ref"), "ENOENT"), "list": (os.listdir, "ENOENT"), "chdir": (os.chdir, "ENOENT"),
+        "chmod": (lambda old: old.chmod(0o700), "ENOENT"), "O_PATH": (lambda old: os.open(old, os.O_PATH), "ENOENT"), "rmdir": (os.rmdir, "ENOENT"),
+        "mkdir": (os.mkdir, None), "create": (lambda old: os.close(create(old)), None), "rename": (lambda old: os.rename(old, f"{old}.2"), "ENOENT"),
+    }
+    calls, wrong = list(itertools.product(uses, ("beside", "to"))), {}
+    for call in calls:
+        top = a.joinpath(*call)
+        (top / "job/ref").mkdir(parents=True), (top / "to").mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "none", top / "job/ref"], check=True), (top / "job/ref/mark").touch()
+    for call in calls:
+        (use, expected), top, new = uses[call[0]], a.joinpath(*call), "to/job" if call[1] == "to" else "moved"
+        os.rename(b.joinpath(*call, "job"), b.joinpath(*call, new))
+        while (error := error_of(use, top / "job")) == "EINTR":
+            time.sleep(0.05)
+        if (error, (top / new / "ref/mark").exists()) != (expected, True):
+            wrong[call] = error, (top / new / "ref/mark").exists()
+    return not wrong, f"these got another error, or lost the mount: {wrong}"
+
+
+@case("H13")
+@expected_to_fail
+def old_name_of_a_directory_with_mounts_gives_eintr(cluster, a, b):
+    """Another node moves a directory that has a mount inside. A `mkdir` of its old name here should succeed at the first try."""
+    (a / "job/ref").mkdir(parents=True), subprocess.run(["mount", "-t", "tmpfs", "none", a / "job/ref"], check=True)
+    os.rename(b / "job", b / "moved")
+    error = error_of(os.mkdir, a / "job")
+    return not error, f"mkdir gave {error}"
+
+
+@case("C15")
+@expected_to_fail
+def getcwd_alone_gives_the_old_path(cluster, a, b):
+    """Another node moves a job's directory, and the job's very next call is `getcwd`."""
+    (a / "job").mkdir(), os.chdir(a / "job"), os.rename(b / "job", b / "moved")
+    name = Path.cwd().name
+    os.chdir("/")
+    return name == "moved", f"getcwd ended in {name!r}"
+
+
+@case("C6")
+@expected_to_fail
+def getcwd_fails_after_an_exchange_on_its_own_node(cluster, a, b):
+    """A process's working directory is exchanged with another on the same mount, while other processes look at its old name."""
+    (a / "0").mkdir(), (a / "1").mkdir(), os.chdir(a / "0")
+    at, failed = multiprocessing.Value("i", 0, lock=False), 0
+    watchers = [start(lambda: [os.path.exists(a / str(at.value)) and None for _ in iter(int, 1)]) for _ in range(2)]
+    for _ in range(300):
+        time.sleep(0.002), exchange(a / "0", a / "1"), time.sleep(0.002)
+        failed += fails(os.getcwd)
+        at.value ^= 1
+    end(*watchers), os.chdir("/")
+    return not failed, f"getcwd failed with ENOENT after {failed} of 300 exchanges"
+
+
+@case("C37")
+@expected_to_fail
+def confined_mount_loses_a_directory_that_leaves_its_path(cluster, a, b):
+    """A job on a confined mount has a directory open, which is moved out of the credential's path. Below a bind mount of a disk it could go on there."""
+    (a / "lab/job").mkdir(parents=True), (a / "lab/job/file").touch(), issue(cluster, "lab", "--path", "/lab")
+    job = os.open(mount_with(cluster, "theirs", "credential=lab") / "job", os.O_RDONLY)
+    os.rename(a / "lab/job", a / "outside"), time.sleep(2)
+    error = error_of(lambda: os.close(os.open("new", os.O_CREAT, dir_fd=job)))
+    return not error, f"making a file there gave {error}"
+
+
+@case("C38")
+@expected_to_fail
+def move_to_a_very_deep_place_fails(cluster, a, b):
+    """A directory is moved to a place 4,200 levels deep."""
+    (a / "moved").mkdir()
+    error = error_of(lambda: os.rename(a / "moved", "moved", dst_dir_fd=descend(a, 4200)))
+    return not error, f"the rename gave {error}"
+
+
+@case("C39")
+@expected_to_fail
+def set_gid_bit_is_judged_by_old_attributes(cluster, a, b):
+    """Another node gives a job's set-gid directory to the job's own group. A set-gid program that the job then makes there should keep its bit."""
+    (b / "dir").mkdir(), os.chown(b / "dir", 0, 2000), (b / "dir").chmod(0o2777)
+    kept = {}
+    for option in ("default_permissions", "nodefault_permissions"):
+        os.chown(b / "dir", 0, 2000)
+        job = os.open(mount_with(cluster, option, option) / "dir", os.O_RDONLY)
+        os.fstat(job), os.chown(b / "dir", 0, 1234)
+        as_user(lambda: os.close(os.open(option, os.O_CREAT, 0o2755, dir_fd=job))).join()
+        kept[option] = bool((b / "dir" / option).stat().st_mode & 0o2000)
+    return all(kept.values()), f"the bit was kept: {kept}"
+
+
+@case("C34")
+@by_hand
+def noreplace_is_refused_for_what_a_rename_has_left(cluster, a, b):
+    """A thread looks at a file, which another node then moves. A `RENAME_NOREPLACE` of something else onto its new name must give EEXIST, and harm nothing."""
+    wrong = []
+    for n, make in enumerate((Path.touch, Path.mkdir) * 20):
+        make(a / "x"), make(a / f"other{n}"), os.close(os.open(a / "x", os.O_PATH)), os.rename(b / "x", b / f"taken{n}")
+        if (error := error_of(rename_with, NO_REPLACE, a / f"other{n}", a / f"taken{n}")) != "EEXIST" or not (a / f"taken{n}").exists():
+            wrong.append(error)
+    return not wrong, f"wrong answers: {wrong}"
+
+
+@case("C32")
+@by_hand
+def old_name_is_reused_just_after_a_rename(cluster, a, b):
+    """Within a second of a directory's rename, its old name is made here, and removed or replaced by another node. Every look must show what it holds."""
+    wrong = []
+    for n, (make, remove) in enumerate(((Path.touch, Path.unlink), (Path.mkdir, Path.rmdir), (lambda path: path.symlink_to("."), Path.unlink)) * 10):
+        (a / "name").mkdir(), os.rename(a / "name", a / f"moved{n}"), make(a / "name"), remove(b / "name")
+        seen = error_of((a / "name").chmod, 0o700), error_of(os.open, a / "name", os.O_PATH), error_of(os.mkdir, a / "name"), error_of(os.rmdir, b / "name")
+        if seen != ("ENOENT", "ENOENT", None, None) or (b / f"moved{n}").stat().st_mode & 0o777 == 0o700:
+            wrong.append(seen)
+    return not wrong, f"wrong answers: {wrong}"
+
+
+@case("C15")
+@by_hand
+def jobs_work_on_while_their_directories_are_moved_about(cluster, a, b):
+    """Both nodes move four directories among three parents, while jobs work inside them and others look for them. No call may get an error
+    that a disk would not give, and at the end each job's `..` must lead to its directory's parent."""
+    [(a / parent).mkdir() for parent in "pqr"], [(a / "p" / job / "work").mkdir(parents=True) for job in "0123"]
+    stop, said, parents = multiprocessing.Event(), multiprocessing.SimpleQueue(), lambda top, job: [top / parent / job for parent in "pqr"]
+
+    def repeat(call, allowed, last=lambda: None):
+        seen, longest = collections.Counter(), 0
+        while not stop.is_set():
+            began = time.monotonic()
+            seen[error_of(call)] += 1
+            longest = max(longest, time.monotonic() - began)
+        time.sleep(6)
+        said.put(([error for error in seen if error not in (None, *allowed)] + [wrong for wrong in [last()] if wrong], seen[None], longest))
+
+    def move(top):
+        random.seed()
+        repeat(lambda: os.rename(*random.sample(parents(top, random.choice("0123")), 2)), ["ENOENT"])
+
+    def look(top):
+        repeat(lambda: os.listdir(random.choice(parents(top, random.choice("0123"))) / "work"), ["ENOENT"])
+
+    def work(inside, job):
+        os.chdir(inside)
+        is_right = lambda: any(path.exists() and os.path.samefile("../..", path.parent) for path in parents(b, job) + parents(a, job))
+        repeat(lambda: (os.close(create("file")), os.stat("../..")), [], lambda: not (os.stat("..") and is_right()) and f"{job} has an old parent")
+
+    jobs = [(os.open(top / "p" / job / "work", os.O_RDONLY), job) for top in (a, b) for job in "01"]
+    processes = [start(work, *job) for job in jobs] + [start(role, top) for role in (move, look) for top in (a, b)]
+    time.sleep(15), stop.set()
+    [process.join(60) for process in processes]
+    assert [process.exitcode for process in processes] == [0] * len(processes)
+    wrong, calls, longest = zip(*(said.get() for _ in processes))
+    return not any(wrong), f"{sum(calls)} calls succeeded, the longest took {max(longest):.1f} s, and these were wrong: {sum(wrong, [])}"

@@ -8,7 +8,6 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 
 @case("H13")
-@expected_to_fail
 def rename_elsewhere_strips_a_container(cluster, a, b):
     """A container has a read-only bind inside its work directory. Another node renames that, and the old name is looked up here."""
     (a / "job/ref").mkdir(parents=True), (a / "job/ref/f").write_text("kept")

@@ -1,7 +1,7 @@
 """What is wrong with `-o default_permissions`, which closes several holes of `access.py`."""
 import signal, threading
 
-from access import STRANGER, mount_with
+from access import STRANGER, issue, mount_with
 from rig import *
 
 
@@ -84,6 +84,18 @@ def access_allows_what_an_open_refuses(cluster, a, b):
     assert fails(os.open, a / "tree/file", os.O_WRONLY)
     said = os.access(a / "tree/file", os.W_OK)
     return not said, f"access said {'yes' if said else 'no'}, and the open was refused"
+
+
+@case("C30")
+def access_allows_a_squashed_root_everything(cluster, a, b):
+    """Where root is squashed, `access` and `chdir` must allow it what they allow a stranger, and no more."""
+    (a / "closed").mkdir(0o700), (a / "passage").mkdir(0o711), (a / "passage/public").touch(0o644), (a / "private").touch(0o700)
+    issue(cluster, "squashed", "--root-squash")
+    theirs = mount_with(cluster, "squashed-mount", "credential=squashed")
+    rights = lambda name: "".join(letter for letter, right in zip("frwx", (os.F_OK, os.R_OK, os.W_OK, os.X_OK)) if os.access(theirs / name, right))
+    seen = [rights(name) for name in ("closed", "passage", "passage/public", "private")], [fails(os.chdir, theirs / name) for name in ("closed", "passage")]
+    os.chdir("/")
+    return seen == (["f", "fx", "fr", "f"], [True, False]), f"the rights, and whether chdir failed: {seen}"
 
 
 @case("C33")

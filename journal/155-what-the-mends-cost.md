@@ -32,7 +32,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | Delete | 3.39 (3.09 to 3.47) | 5.49 (5.47 to 5.67) |
 | **The whole run** | **22.3** (21.0 to 24.1) | **34.5** (34.3 to 35.4) |
 
-The warm starts also made 2,125 requests of the ranks, where they had made 4. That was not traced.
+The warm starts also made 2,125 requests of the ranks, where they had made 4. That is the price of B6: a client keeps a file's extents only while it is open, and the kernel's pages no longer serve a second reading. 100 openings and readings of one unchanged file made 100 requests, and 100 `stat`s or bare openings made none.
 
 ## Formats
 There is no upgrade from the earlier ones. An old store, peer or certificate gets an error that says so, and nothing of it is changed.

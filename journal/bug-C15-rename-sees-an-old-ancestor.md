@@ -1,13 +1,19 @@
 # C15. A legal rename fails after another node's move of an ancestor
 
-State: open
+State: partly mended
 
 **How it showed.** A process had `outer/inner` open, and another node moved `inner` out. Moving `outer` into that descriptor then gave EINVAL.
 
 **Cause.** `lock_rename` judges by the kernel's own tree, and `do_renameat2` fails if the source's entry is the ancestor that it found. The mount is not asked.
 
-**Mend.** None yet, but one is possible. The kernel looks both names up before it compares, so the mount can give `outer` a stand-in, as for [C1](bug-C1-two-renames-both-succeed.md). In an experiment on Linux 7.3 that provoked one, the same rename reached the rank and succeeded. The mount would have to see at the second look-up that the kernel's chain of parents is out of date, answer ESTALE, and give the stand-in on the second walk. The kernel then drops the real entry of `outer`, which breaks `getcwd` inside it and detaches what is mounted there. That may be worse than the refusal, which opening the child by its new path avoids.
+The same old tree gave `..` the old parent, and `getcwd` the old path.
 
-**Test.** The case `rename_sees_an_old_ancestor`, which is expected to fail.
+**Mend.** The kernel's tree now follows other nodes' moves (`mount/src/ops/moves.rs`). No notice moves an entry, but `d_splice_alias` does when a look-up finds a directory's node id at a new place. Such a look-up now gets that id, and a new one only if the kernel could not take its locks. And when the kernel checks the directory at which a walk begins, the mount checks each name above it, up to 64. If one has left, the walk waits until the helper has looked it up at its new place. If the kernel has a second entry there by then, the first is moved beside it, under an alias that `getcwd` shows and that works as a path.
 
-**Cost.** None.
+**Test.** The cases `rename_sees_an_old_ancestor`, `kernels_tree_follows_another_nodes_move` and `job_follows_a_directory_that_a_rename_found_first`. The differential test now uses `.` and `..`, and no longer excuses such a rename, where the kernel checks permissions. It found the need for the alias. `jobs_work_on_while_their_directories_are_moved_about` races all this from two nodes.
+
+**Cost.** A relative path costs a look in the client's cache for each directory above its start. So it now waits for shadows while a rank above is down, as a path from the top does, but for 5 s at most. To find a new name can take a listing of the new parent. Not measured.
+
+**What is left.** `getcwd` sends no request (`fs/d_path.c` reads only the entries), so it is old until the job has used a relative path or somebody the new name: `getcwd_alone_gives_the_old_path` is expected to fail. A walk is held only with `default_permissions` and the right to read stacks, as root's mounts have. The tree also stays old if the new place is outside the mount or closed to a squashed root, or if finding it takes over 5 s.
+
+**Tried and failed.** To wait only 50 ms for the names above, and then rest: on a loaded machine the differential test found a wrong `..`. To take it for granted that the kernel had moved an entry, unless the next look-up showed otherwise: that race then gave an ESTALE. A place now stays in doubt until the kernel has asked about the directory there.

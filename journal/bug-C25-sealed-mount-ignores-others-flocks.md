@@ -11,3 +11,5 @@ State: mended
 **Test.** `the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows`, and the case `sealed_mount_ignores_others_flocks`. That test demanded no trips for a warm read on such a mount, and now demands exactly two.
 
 **Cost.** Two trips out of the kernel for each file that is opened there, and none to a rank. The time was not measured, and the figures in `docs/benchmarks.md` are from before. An `flock` there waits while its rank is down.
+
+**Review.** Someone who did not write it looked for a way back to no trips, and found none. Once a mount has declined OPEN, `fuse_file_put` sends no RELEASE, and `locks_remove_flock` calls the file system only for a lock that the kernel itself keeps. So nothing would tell the mount that an `flock` had ended. The test's two trips are exact, and stay.

@@ -12,3 +12,5 @@ locked file, as HDF5 does. On one mount its own next lock was refused 95 times i
 **Test.** `a_holders_close_passes_on_its_other_files_before_it_returns`.
 
 **Cost.** A holder's `close` of any copy of the descriptor waits for its job's outputs, as an unlock does.
+
+**Review.** Someone who did not write it ended the lock by a plain `close`, by a copy of the descriptor, by another thread and by a child, each after a write to a log. None of 400 next locks was refused.

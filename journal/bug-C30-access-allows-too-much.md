@@ -6,8 +6,10 @@ State: partly mended
 
 **Cause.** `fuse_permission` sends no ACCESS request then, and its GETATTR does not say which rights are wanted. FUSE has no way to mark an inode as immutable.
 
-**Mend.** A mount with a read-only credential is now a read-only mount, so there the kernel says no. The rest is the price of [H7](bug-H7-kernel-checks-nothing.md), which was worse. A mount with `-o nodefault_permissions`, or a sealed tree's own, answers rightly. The rights that are wanted could be read from `/proc/PID/syscall`, at the price of that reading in every check of such a file. That has not been tried.
+**Mend.** A mount with a read-only credential is now a read-only mount, so there the kernel says no. Where root is squashed, the mount reads from `/proc` whether root's check is for `access` or `chdir`, and for which rights, and fails it if the credential lacks them (`mount/src/ops/checks.rs`).
 
-**Test.** The case `access_allows_what_an_open_refuses`, which is expected to fail, and `open_heeds_the_limits_of_the_credential`, which fails without the read-only mount.
+**What is left.** Sealed trees on an ordinary mount. The kernel keeps their attributes, so `fuse_permission` sends nothing. A mend is possible, by keeping none and reading the caller's stack at each step of each path there, but that would make a sealed tree slower than one that is not, and was not built. A tree's own mount, or `-o nodefault_permissions`, answers rightly.
 
-**Cost.** None.
+**Test.** The cases `access_allows_a_squashed_root_everything` and `open_heeds_the_limits_of_the_credential`. `access_allows_what_an_open_refuses` is expected to fail.
+
+**Cost.** A reading of the stack for each of root's checks and `stat`s on a mount that squashes root. Not measured.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_schedule_that_is_turned_off_while_it_takes_a_snapshot_leaves_the_list_as_it_was`, in the simulator, at every step of the attempt. It fails without the mend.
 
 **Cost.** None.
+
+**Review.** Someone who did not write it read it for a schedule that is turned off and on, or lowered, during an attempt, and for a successor that finds the attempt. Each ends with the schedule's own number. Nothing was run.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_name_that_a_directory_has_kept_or_regained_is_free_as_soon_as_another_client_removes_it`. It fails without the mend, unless the machine is so slow that the second has passed.
 
 **Cost.** One more table look-up for each directory on a path; not measured.
+
+**Review.** Someone who did not write it made the old name anew, as a file, a directory and a link, within the second, and had another node remove it. Each answer was right (`old_name_is_reused_just_after_a_rename`).

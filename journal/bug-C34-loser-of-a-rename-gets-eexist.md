@@ -13,3 +13,5 @@ State: mended
 **Cost.** A reading of `/proc/PID/syscall` when the race is lost.
 
 **What is left.** EEXIST remains if the mount may not read the caller's call, or if the new name changes hands again between the two look-ups. Nothing has been changed in either event.
+
+**Review.** Someone who did not write it renamed other files and directories onto a name that the thread's last look-up had found elsewhere. Each got EEXIST (`noreplace_is_refused_for_what_a_rename_has_left`).

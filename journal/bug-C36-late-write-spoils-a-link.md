@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_write_from_before_the_first_stat_can_still_spoil_a_lookup`.
 
 **Cost.** One more walk for a removal of a file that another thread has written in the last minute and has not closed.
+
+**Review.** Someone who did not write it had another node link a file and this one remove the old name and link it again, while one process wrote to it and another read and truncated it. All of 150 links succeeded.

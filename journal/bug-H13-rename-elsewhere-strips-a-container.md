@@ -1,13 +1,15 @@
 # H13. Another node's rename strips a container's read-only bind
 
-State: open
+State: partly mended
 
 **How it showed.** A container had a read-only bind inside its work directory. Another node renamed that, the old name was looked up here, and the files under the bind became writable.
 
 **Cause.** In `fuse_dentry_revalidate`, every answer but the same node id, EINTR and ENOMEM makes the entry invalid. `d_invalidate` then detaches all mounts below it, in every namespace. The two errors go to the caller as they are, and no notice of FUSE's moves an entry.
 
-**Mend.** None. By that source, no true answer to the look-up itself keeps the mounts. Two steps together might, and neither has been tried for this. The look-up can be told that the entry is good and the next request failed, as for [C6](bug-C6-getcwd-fails-after-own-rename.md). And a look-up of the new name, by the helper, makes `d_splice_alias` move the entry with its mounts, which frees the old name. But the protocol does not tell a client a directory's new name, and a move to another parent fails whenever a lock is taken. Meanwhile, bind to places outside rankfs, or rename such a directory on its own node.
+**Mend.** When a look-up finds that a directory has left its name, the mount searches every namespace's table for mounts inside it (`mount/src/mount_points.rs`). If there are any, the helper looks the directory up at its new place, which moves the entry with its mounts ([C15](bug-C15-rename-sees-an-old-ancestor.md)). The waiting look-up still must not hear the truth, since the kernel would drop the entry where it now is. If its call asks for attributes next, it is told that the name is good and then made to walk again, as for [C6](bug-C6-getcwd-fails-after-own-rename.md). Any other call gets EINTR, and works when it is repeated.
 
-**Test.** The case `rename_elsewhere_strips_a_container`, which is expected to fail.
+**Test.** The cases `rename_elsewhere_strips_a_container`, which fails without the mend, and `mounts_inside_survive_every_use_of_the_old_name`.
 
-**Cost.** None.
+**Cost.** A search of `/proc` when a directory's old name is looked up. Its result is kept for twenty times as long as it took, and 2 s at most.
+
+**What is left.** The EINTR, from a first `mkdir`, `chmod`, `rename` or the like of the old name: by the source above, the only other answers detach the mounts or let the call act on the moved directory. `old_name_of_a_directory_with_mounts_gives_eintr` is expected to fail. And by the code, mounts are still detached if they are newer than the search, or in a namespace with no process that the mount can see; if the new place is outside the mount or closed to a squashed root; or if the entry cannot be moved within 30 s, as when two such directories are exchanged.

@@ -9,7 +9,8 @@ State: partly mended
 - **Chaos let a reader's last record be cut short,** which a disk never does. That excuse is gone, and a new job, `follow`, follows the shared log with three readers on each client.
 - **The limits on dialing** stay as they are. The old tests demanded redials that had swamped a holder, and a rule that kept a client on an old map, so they were wrong. No promise names those numbers.
 - **`91bc551`** only moved a test's set-up into a function. **`3ce9fe4`** deleted a seed that no longer staged what it was named for. The cause was [I3](bug-I3-an-eviction-in-the-last-step.md).
+- **The differential test** has `.` and `..` in its paths, and excuses no rename by an old tree and no set-gid bit, where the kernel checks permissions. It always draws the sticky bit: where Linux's protections are on, its first mount checks permissions too. The excuses for a removed directory and for `O_CREAT` now ask for their reasons, though a link that is followed need not lie in a sticky directory. This changes what each seed draws. It found old parents ([C15](bug-C15-rename-sees-an-old-ancestor.md)), and since their mend seeds 1 and 3 have passed 12,000 steps each.
 
-**What is left.** The differential test's excuses, and the neighbours of a dead sharer that has no witness.
+**What is left.** The differential test's `fstat` before a call that [C33](bug-C33-new-owner-cannot-fchmod.md) would fail, and the neighbours of a dead sharer that has no witness.
 
 **Test.** `a_log_has_each_record_once_whole_and_in_order`. With the cause of [B6](bug-B6-a-growing-log-reads-as-zeros.md) put back, as the breach `CachedReads`, 15 s of chaos found 8 reads with zeros and 30 with broken records: `zeros_at_the_end_of_a_growing_log_are_noticed`.

@@ -13,10 +13,9 @@ use rustix::fs::{
 
 use crate::{
     call::{Bits, Call, Noise, Place, Slot, Step, Target},
-    cluster::{Fault, MOUNTS, RANKS},
+    cluster::{Fault, MOUNTS, RANKS, kernel_checks_permissions},
     compare::LONG_AGO,
     pair::{Pair, SLOTS},
-    tolerated::can_compare_sticky_directories,
     users::{GROUPS, ROOT, USERS, User},
 };
 
@@ -38,8 +37,6 @@ pub struct Chooser {
     mount: usize,
     /// The last path from the top. To use it again, often from another mount, is what finds stale caches.
     last_path: String,
-    /// Those of set-uid, set-gid and sticky that may be used.
-    special_bits: u32,
 }
 
 /// What a path should end in. It is only a leaning, since errors need testing too.
@@ -54,14 +51,7 @@ enum Wanted {
 
 impl Chooser {
     pub fn new(seed: u64, local: PathBuf) -> Chooser {
-        let special_bits = if can_compare_sticky_directories() { 0o7000 } else { 0o6000 };
-        Chooser {
-            special_bits,
-            random: SmallRng::seed_from_u64(seed),
-            local,
-            mount: 0,
-            last_path: NAMES[0].into(),
-        }
+        Chooser { random: SmallRng::seed_from_u64(seed), local, mount: 0, last_path: NAMES[0].into() }
     }
 
     pub fn fault(&mut self, step: u64) -> Option<Fault> {
@@ -75,7 +65,7 @@ impl Chooser {
 
     pub fn step(&mut self, pair: &Pair) -> Step {
         if self.percent(40) {
-            self.mount = self.random.random_range(0..MOUNTS.len());
+            self.mount = self.random.random_range(0..MOUNTS);
         }
         let call = match self.random.random_range(0..100) {
             0..30 => self.call_on_names(pair),
@@ -260,9 +250,28 @@ impl Chooser {
             0..3 => path += "/",
             3..6 => path += "/a",
             6 => path += &"long".repeat(64),
+            7..40 if kernel_checks_permissions(self.mount) => {
+                let is_below_the_top = from
+                    .and_then(|slot| pair.local().known_path(slot))
+                    .is_some_and(|path| path != Path::new(""));
+                path = self.with_dots(path, is_below_the_top);
+            }
             _ => {}
         }
         Place { from, path }
+    }
+
+    /// No path may leave the top, or end at it: few calls would succeed once that had been closed.
+    fn with_dots(&mut self, path: String, starts_below_the_top: bool) -> String {
+        let name = self.one_of(&NAMES);
+        match self.random.random_range(0..6) {
+            0..3 if starts_below_the_top => format!("../{name}"),
+            0 | 3 => format!("{path}/../{name}"),
+            1 => format!("{name}/../{path}"),
+            4 if path.contains('/') => format!("{path}/.."),
+            5 => format!("{path}/."),
+            _ => path.replace('/', "/./"),
+        }
     }
 
     fn path_in(&mut self, base: &Path, wanted: Wanted) -> String {
@@ -305,7 +314,7 @@ impl Chooser {
         let usual = self.one_of(&[0o777, 0o777, 0o777, 0o775, 0o770, 0o755, 0o767, 0o707]);
         let rights = if self.percent(15) { self.random.random_range(0..0o1000) } else { usual };
         let special = if self.percent(35) { self.random.random_range(0..8) } else { 0 };
-        Bits((special << 9) & self.special_bits | rights)
+        Bits(special << 9 | rights)
     }
 
     fn time(&mut self) -> Timespec {

@@ -4,7 +4,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
-    sync::mpsc::Receiver,
+    sync::{LazyLock, mpsc::Receiver},
     thread,
     time::{Duration, Instant},
 };
@@ -13,9 +13,19 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 pub const RANKS: usize = 3;
-/// Each mount's options. On the last one the kernel checks permissions too.
-pub const MOUNTS: [&str; 3] = ["suid,nodefault_permissions", "suid", "suid"];
+pub const MOUNTS: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(120);
+
+/// It does on all but the first mount. Linux's optional protections in sticky directories need that, so where any is on,
+/// it does on the first too.
+pub fn kernel_checks_permissions(mount: usize) -> bool {
+    static IS_PROTECTED: LazyLock<bool> = LazyLock::new(|| {
+        let is_off =
+            |name| fs::read(format!("/proc/sys/fs/protected_{name}")).is_ok_and(|it| it.starts_with(b"0"));
+        !["symlinks", "regular", "fifos"].into_iter().all(is_off)
+    });
+    mount > 0 || *IS_PROTECTED
+}
 
 pub enum Fault {
     Move { directory: String, rank: usize },
@@ -38,7 +48,9 @@ impl Cluster {
     pub fn start(binary: &Path, scratch: &Path) -> Result<Cluster> {
         let mut cluster = Cluster { binary: binary.into(), dir: scratch.join("cluster"), mounts: Vec::new() };
         cluster.start_missing()?;
-        for (number, options) in MOUNTS.iter().enumerate() {
+        for number in 0..MOUNTS {
+            let options =
+                if kernel_checks_permissions(number) { "suid" } else { "suid,nodefault_permissions" };
             let path = scratch.join(format!("mount{number}"));
             fs::create_dir(&path)?;
             cluster.rankfs(&["mount", "-o", options, &path.to_string_lossy()])?;

@@ -47,6 +47,8 @@ pub struct Open {
     has_unflushed_writes: bool,
     /// Another mount has changed the contents since it was opened or locked.
     is_behind: bool,
+    /// The mount through which it was removed, if it is a directory.
+    removed_by: Option<usize>,
 }
 
 struct Record {
@@ -133,7 +135,10 @@ impl Pair {
         let disk = Side { top: self.local_top.as_fd(), slots: &self.local_slots };
         let mount = Side { top: self.mount_tops[step.mount].as_fd(), slots: &self.mounted_slots };
         let mounted = step.user.acts(|| mount.make(&step.call));
-        let case = Case { step: &step, disk, mount, mounted: &mounted };
+        let starts_in_a_removed_directory = (step.call.targets().iter()).any(|target| {
+            target.slot().and_then(|slot| self.open(slot)?.removed_by).is_some_and(|by| by != step.mount)
+        });
+        let case = Case { step: &step, disk, mount, mounted: &mounted, starts_in_a_removed_directory };
         if let Some(difference) = case.is_refused_by_the_old_tree() {
             self.tally.note_tolerated(difference);
             return Ok(());
@@ -165,6 +170,14 @@ impl Pair {
 
     fn note_effects(&mut self, step: Step, local: Outcome, mounted: Outcome) -> Result<()> {
         let (Ok(local), Ok(mounted)) = (local, mounted) else { return Ok(()) };
+        for (open, fd) in self.open.iter_mut().zip(&self.local_slots) {
+            if let (Some(open), Some(fd)) = (open, fd)
+                && open.is_directory
+                && fstat(fd)?.st_nlink == 0
+            {
+                open.removed_by.get_or_insert(step.mount);
+            }
+        }
         match (step.call, local, mounted) {
             (Call::Open(slot, place, flags, _), Answer::Opened(local), Answer::Opened(mounted)) => {
                 let stat = fstat(&local)?;
@@ -182,6 +195,7 @@ impl Pair {
                         ino,
                         has_unflushed_writes: false,
                         is_behind: false,
+                        removed_by: None,
                     });
                     (self.local_slots[slot], self.mounted_slots[slot]) = (Some(local), Some(mounted));
                 }

@@ -1,9 +1,12 @@
 //! Where a mount may differ from a local disk. Each case is in `docs/compatibility.md`.
 //!
-//! The steps also keep clear of three differences: no path has `..` in it, every `chown` names a user or a group,
-//! and no pipe stays open.
+//! The steps also keep clear of three differences: every `chown` names a user or a group, no pipe stays open,
+//! and on a mount with `nodefault_permissions` no path has `.` or `..` in it.
 
-use std::{os::unix::fs::FileTypeExt, path::Path};
+use std::{
+    os::unix::fs::{FileTypeExt, MetadataExt},
+    path::Path,
+};
 
 use rustix::{
     fs::{FileType, OFlags},
@@ -12,7 +15,7 @@ use rustix::{
 
 use crate::{
     call::{Call, Outcome, Place, Side, Step, Target},
-    cluster::MOUNTS,
+    cluster::kernel_checks_permissions,
 };
 
 /// Names a difference that was tolerated.
@@ -27,6 +30,8 @@ pub struct Case<'a> {
     pub disk: Side<'a>,
     pub mount: Side<'a>,
     pub mounted: &'a Outcome,
+    /// It starts in a directory that was removed through another mount.
+    pub starts_in_a_removed_directory: bool,
 }
 
 /// The kernel decides a few things by the attributes that it last heard of, which no look-up renews for a descriptor.
@@ -35,10 +40,11 @@ pub fn needs_fresh_attributes(step: &Step) -> Option<Target> {
     const SET_GID_PROGRAM: u32 = 0o2010;
     match &step.call {
         Call::Chmod(target, _) | Call::Chown(target, ..) | Call::SetTimes(target, ..) => {
-            (kernel_checks_permissions(step) && matches!(target, Target::Open(_))).then(|| target.clone())
+            (kernel_checks_permissions(step.mount) && matches!(target, Target::Open(_)))
+                .then(|| target.clone())
         }
         Call::Mknod(place, _, mode) | Call::Open(_, place, _, mode)
-            if mode.0 & SET_GID_PROGRAM == SET_GID_PROGRAM =>
+            if mode.0 & SET_GID_PROGRAM == SET_GID_PROGRAM && !kernel_checks_permissions(step.mount) =>
         {
             let top = Target::Follow(Place { from: None, path: ".".into() });
             (!place.path.contains('/')).then(|| place.from.map_or(top, Target::Open))
@@ -57,6 +63,7 @@ impl Case<'_> {
     fn renames_in_the_old_tree(&self) -> bool {
         let has_moved = |slot| self.disk.known_path(slot) != self.mount.known_path(slot);
         matches!(self.step.call, Call::Rename(..))
+            && !kernel_checks_permissions(self.step.mount)
             && self.step.call.targets().iter().filter_map(Target::slot).any(has_moved)
     }
 
@@ -64,7 +71,7 @@ impl Case<'_> {
     pub fn may_differ_from(&self, local: &Outcome) -> Option<Difference> {
         use Errno as E;
         let (Err(local), Err(mounted)) = (local, self.mounted) else { return None };
-        let mount_checks = !kernel_checks_permissions(self.step);
+        let mount_checks = !kernel_checks_permissions(self.step.mount);
         match (*local, *mounted) {
             // The kernel has missed that one name lies above the other, and another fault was found first.
             (E::INVAL | E::NOTEMPTY, E::ACCESS | E::PERM | E::ISDIR | E::NOTDIR)
@@ -73,7 +80,7 @@ impl Case<'_> {
                 Some(OLD_TREE)
             }
             (E::NOENT, E::ACCESS | E::PERM | E::INVAL | E::NOTEMPTY | E::NOTDIR | E::NAMETOOLONG)
-                if self.starts_in_a_removed_directory() =>
+                if self.starts_in_a_removed_directory && self.has_a_reason_for(*mounted) =>
             {
                 Some("a call in a directory that another client has removed may fail for a second reason")
             }
@@ -89,9 +96,19 @@ impl Case<'_> {
         }
     }
 
-    fn starts_in_a_removed_directory(&self) -> bool {
-        let is_removed = |slot| self.disk.stat(&Target::Open(slot)).is_ok_and(|stat| stat.st_nlink == 0);
-        self.step.call.targets().iter().filter_map(Target::slot).any(is_removed)
+    fn has_a_reason_for(&self, errno: Errno) -> bool {
+        let any_path =
+            |has: fn(&str) -> bool| {
+                self.step.call.targets().iter().any(
+                    |target| matches!(target, Target::Follow(at) | Target::NoFollow(at) if has(&at.path)),
+                )
+            };
+        match errno {
+            Errno::NAMETOOLONG => any_path(|path| path.len() > 255),
+            Errno::NOTDIR => any_path(|path| path.ends_with('/')),
+            Errno::INVAL | Errno::NOTEMPTY => matches!(self.step.call, Call::Rename(..)),
+            _ => true,
+        }
     }
 
     fn creates_over_a_link_or_socket(&self) -> bool {
@@ -100,7 +117,16 @@ impl Case<'_> {
             .disk
             .stat(&Target::NoFollow(place.clone()))
             .map(|stat| FileType::from_raw_mode(stat.st_mode));
-        flags.contains(OFlags::CREATE) && matches!(found, Ok(FileType::Symlink | FileType::Socket))
+        let path = self.disk.path(place);
+        let is_sticky = Path::new(&path)
+            .parent()
+            .and_then(|dir| dir.metadata().ok())
+            .is_some_and(|dir| dir.mode() & 0o1000 != 0);
+        // A link that is followed may lead to a socket or a link in some other directory.
+        let is_followed = found == Ok(FileType::Symlink) && !flags.contains(OFlags::NOFOLLOW);
+        flags.contains(OFlags::CREATE)
+            && (is_sticky || is_followed)
+            && matches!(found, Ok(FileType::Symlink | FileType::Socket))
     }
 
     fn opens_through_a_pipe(&self) -> bool {
@@ -114,15 +140,6 @@ impl Case<'_> {
     }
 }
 
-/// Linux's optional protections in sticky directories need `default_permissions`. Where any is on, no directory is
-/// made sticky.
-pub fn can_compare_sticky_directories() -> bool {
-    let is_off = |name| {
-        std::fs::read(format!("/proc/sys/fs/protected_{name}")).is_ok_and(|value| value.starts_with(b"0"))
-    };
-    ["symlinks", "regular", "fifos"].into_iter().all(is_off)
-}
-
 fn leads_through_a_pipe(path: &Path) -> bool {
     let Some(last_found) = path.ancestors().find(|path| path.symlink_metadata().is_ok()) else {
         return false;
@@ -131,8 +148,4 @@ fn leads_through_a_pipe(path: &Path) -> bool {
         Ok(target) => leads_through_a_pipe(&last_found.with_file_name(target)),
         Err(_) => last_found.metadata().is_ok_and(|about| about.file_type().is_fifo()),
     }
-}
-
-fn kernel_checks_permissions(step: &Step) -> bool {
-    !MOUNTS[step.mount].contains("nodefault_permissions")
 }

@@ -169,10 +169,11 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
+        let is_within_a_walk = self.0.kernel.has_just_found(req.pid(), id);
         self.0.kernel.note_no_rename(req.pid());
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve(req, reply, |_| ready(Ok(node))),
-            None => self.0.serve(req, reply, |call| call.getattr_or_check(id, file.is_some())),
+            None => self.0.serve(req, reply, |call| call.getattr_or_check(id, file.is_some(), is_within_a_walk)),
         }
     }
 
@@ -303,6 +304,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readdir(&self, req: &Request, id: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectory) {
+        self.0.kernel.note_no_rename_into(id);
         match dir {
             NO_OPENING => self.0.serve_checked(req, reply, OnceRefused, move |call| call.readdir_sealed(id, offset)),
             _ => self.0.serve(req, reply, |call| call.readdir(dir, offset, false)),
@@ -310,6 +312,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readdirplus(&self, req: &Request, id: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectoryPlus) {
+        self.0.kernel.note_no_rename_into(id);
         match dir {
             NO_OPENING => self.0.serve_checked(req, reply, OnceRefused, move |call| call.readdir_sealed(id, offset)),
             _ => self.0.serve(req, reply, |call| call.readdir(dir, offset, true)),

@@ -17,6 +17,7 @@ mod handles;
 mod jobs;
 mod kernel;
 mod kills;
+mod mount_points;
 mod ops;
 mod options;
 mod process;

@@ -209,6 +209,23 @@ pub async fn may_be_renaming(pid: u32) -> bool {
     number.is_none_or(|number| renames.contains(&number))
 }
 
+/// The rights that its `access` or `chdir` needs, if it waits in the check of the path's end.
+pub async fn rights_asked_about(pid: u32) -> Option<u16> {
+    stack(pid).await.filter(|stack| {
+        stack.is_in_any(&["access", "chdir"]) && !stack.is_in_any(&["path_lookupat", "link_path_walk"])
+    })?;
+    let call = waiting_call(pid).await?;
+    let mut words = call.split_whitespace();
+    let before_rights = match words.next()?.parse().ok()? {
+        libc::SYS_chdir | libc::SYS_fchdir => return Some(libc::X_OK as u16),
+        libc::SYS_faccessat | libc::SYS_faccessat2 => 2,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_access => 1,
+        _ => return None,
+    };
+    Some(argument(words.nth(before_rights)?)? as u16)
+}
+
 /// Whether it waits in `sync`, which tells its caller of no error.
 pub async fn syncs_the_machine(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
@@ -246,15 +263,55 @@ fn stack_of(call: &str) -> Option<u64> {
 /// Whether the thread, which is waiting for this mount, does so within that function of the kernel. It cannot forge that.
 /// False if the mount [cannot see](can_see_stacks).
 pub async fn waits_in(pid: u32, function: &str) -> bool {
+    stack(pid).await.is_some_and(|stack| stack.0.contains(function))
+}
+
+/// The functions of the kernel in which a thread waits for this mount.
+pub struct Stack(String);
+
+impl Stack {
+    /// Its look-up is of a name for which the kernel has an entry.
+    pub fn revalidates(&self) -> bool {
+        self.0.contains("fuse_dentry_revalidate")
+    }
+
+    /// It is on its way along a path, and so holds no lock between its requests.
+    pub fn walks(&self) -> bool {
+        self.0.contains("link_path_walk")
+    }
+
+    /// Its look-up is the last of a change, which has the directory to itself.
+    pub fn holds_the_directory(&self) -> bool {
+        self.is_in_any(&["lookup_one_qstr_excl", "__lookup_hash", "lookup_open"])
+    }
+
+    pub fn is_locked_for_rename(&self) -> bool {
+        self.0.contains("rename") && !self.is_in_any(&["link_path_walk", "path_parentat"])
+    }
+
+    /// If its look-up finds a directory, and the kernel checks permissions.
+    pub fn asks_for_attributes_next(&self) -> bool {
+        self.is_in_any(&["link_path_walk", "vfs_statx", "chdir", "faccessat"])
+    }
+
+    fn is_in_any(&self, functions: &[&str]) -> bool {
+        functions.iter().any(|function| self.0.contains(function))
+    }
+}
+
+pub async fn stack(pid: u32) -> Option<Stack> {
+    if pid == UNSEEN || !can_see_stacks() {
+        return None;
+    }
     for _ in 0..LOOKS_FOR_SLEEP {
         match spawn_blocking(move || fs::read_to_string(format!("/proc/{pid}/stack"))).await {
-            Ok(Ok(stack)) if stack.contains("fuse_") => return stack.contains(function),
+            Ok(Ok(stack)) if stack.contains("fuse_") => return Some(Stack(stack)),
             // The thread has yet to go to sleep for the answer.
-            Ok(Ok(_)) if can_see_stacks() => sleep(Duration::from_millis(1)).await,
+            Ok(Ok(_)) => sleep(Duration::from_millis(1)).await,
             _ => break,
         }
     }
-    false
+    None
 }
 
 /// Which of these threads, or of all that the mount can see, wait within that function of the kernel.
@@ -281,7 +338,10 @@ pub fn can_see_stacks() -> bool {
     static CAN: LazyLock<bool> = LazyLock::new(|| {
         let own = |file| fs::read_to_string(format!("/proc/thread-self/{file}")).unwrap_or_default();
         let capabilities = u64::from_str_radix(field(&own("status"), "CapEff:"), 16).unwrap_or(0);
-        capabilities & CAP_SYS_PTRACE != 0 && own("stack").contains("read")
+        // In the `/proc` of another namespace, a caller's number is some other thread's.
+        let is_our_proc =
+            fs::read_link("/proc/self").is_ok_and(|it| it == Path::new(&std::process::id().to_string()));
+        is_our_proc && capabilities & CAP_SYS_PTRACE != 0 && own("stack").contains("read")
     });
     *CAN
 }

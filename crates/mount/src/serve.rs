@@ -28,6 +28,7 @@ use crate::{
     jobs::Jobs,
     kernel::Kernel,
     kills::Kills,
+    mount_points::MountPoints,
     ops::{Closings, DirectoryLocks, ListingShares, LockWaits, NonMappers, OpenDirectory, OpenFile},
     process::{self, Readings},
     readers::Readers,
@@ -57,7 +58,7 @@ pub enum IfKilled {
 pub struct Shared {
     pub client: Client,
     pub files: Files,
-    pub kernel: Kernel,
+    pub kernel: Arc<Kernel>,
     /// The mount has `default_permissions`.
     pub kernel_checks_permissions: bool,
     pub open_files: Handles<OpenFile>,
@@ -67,6 +68,7 @@ pub struct Shared {
     pub jobs: Jobs,
     pub closings: Closings,
     pub directory_locks: DirectoryLocks,
+    pub mount_points: MountPoints,
     pub non_mappers: NonMappers,
     pub readings: Readings,
     pub other_mounts: OtherMounts,
@@ -115,7 +117,7 @@ impl Shared {
         Shared {
             files: Files::new(client.clone()),
             client,
-            kernel: Kernel::new(root, mount_point),
+            kernel: Arc::new(Kernel::new(root, mount_point)),
             kernel_checks_permissions,
             open_files: Handles::new(),
             open_directories: Handles::new(),
@@ -124,6 +126,7 @@ impl Shared {
             jobs: Jobs::default(),
             closings: Closings::default(),
             directory_locks: DirectoryLocks::default(),
+            mount_points: MountPoints::default(),
             non_mappers: NonMappers::default(),
             readings: Readings::default(),
             other_mounts: OtherMounts::default(),

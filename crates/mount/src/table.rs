@@ -120,7 +120,7 @@ fn parse(table: &[u8]) -> Vec<Mounted> {
 }
 
 /// The kernel writes awkward bytes as a backslash and three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
+pub(crate) fn unescape(field: &[u8]) -> PathBuf {
     let mut parts = field.split(|&byte| byte == b'\\');
     let mut bytes = parts.next().unwrap_or_default().to_vec();
     for part in parts {

@@ -1,4 +1,4 @@
-//! The old names of directories that this mount has just renamed.
+//! The old names of directories that this mount has just renamed, or has just had the kernel [move](super::moves).
 //!
 //! Before the kernel uses a name that it has cached, it asks for it again. If the name has gone, it drops its entry,
 //! even if a rename has meanwhile given that entry the new name. Then `getcwd` fails inside the directory, and whatever
@@ -22,7 +22,7 @@ pub(super) struct Departures(Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
 /// The directory, and when its rename ended.
 type Renamed = (INodeNo, Option<Instant>);
 
-/// It lasts as long as the rename, and counts for nothing afterwards unless it is [completed](Departure::complete).
+/// It lasts as long as the rename, and counts for nothing afterwards unless its [end](Departure::note_end) is noted.
 pub struct Departure<'a> {
     departures: &'a Departures,
     place: (INodeNo, Name),
@@ -62,7 +62,7 @@ impl Kernel {
 }
 
 impl Departure<'_> {
-    pub fn complete(self) {
+    pub fn note_end(&self) {
         if let Some((_, ended_at)) = self.departures.0.lock().get_mut(&self.place) {
             *ended_at = Some(Instant::now());
         }

@@ -2,34 +2,47 @@
 //!
 //! Linux gives a directory one place. If a lookup finds it under a second parent, because another client has
 //! moved it, the kernel must move its own entry. It only tries the locks for that, and fails with ESTALE if one
-//! is taken, as it always is during a `rename` between directories. So a directory gets a node id for each
-//! parent under which the kernel finds it. `stat` still shows its one inode number.
+//! is taken, as it always is during a `rename` between directories. Where that [fails or would](super::moves), a
+//! directory gets a node id for each parent under which the kernel finds it. `stat` still shows its one inode number.
 //!
 //! The kernel keeps a directory's `flock` by itself, with the node id. So a locked one keeps its id, at that risk.
 
-use std::fs;
+use std::{ffi::OsStr, fs, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use fuser::INodeNo;
 use rankfs_proto::{Ino, Name};
 use rustc_hash::FxHashMap;
 
-use super::Kernel;
+use super::{
+    Kernel,
+    moves::{Moves, aliased},
+};
 
 #[derive(Default)]
 pub struct Directories {
     positions: FxHashMap<INodeNo, Position>,
     by_inode: FxHashMap<(INodeNo, Ino), INodeNo>,
     by_name: FxHashMap<(INodeNo, Name), INodeNo>,
+    /// The id that each was last given.
+    latest: FxHashMap<Ino, INodeNo>,
+    pub(super) moves: FxHashMap<INodeNo, Moves>,
     /// The id of each opening.
     openings: FxHashMap<Ino, Vec<INodeNo>>,
     spare_ids_used: u64,
 }
 
 /// Where the kernel has a directory.
+#[derive(Clone, PartialEq, Eq)]
 pub struct Position {
     pub parent: INodeNo,
     pub name: Name,
     pub ino: Ino,
+}
+
+impl Position {
+    pub fn os_name(&self) -> &OsStr {
+        OsStr::from_bytes(&self.name)
+    }
 }
 
 impl Kernel {
@@ -39,6 +52,17 @@ impl Kernel {
 
     pub fn note_directory_release(&self, id: INodeNo) {
         self.inodes.directories.lock().note_release(id);
+    }
+
+    /// Where the kernel has a directory, from the mount's top. None if no path is long enough.
+    pub fn directory_path(&self, mut id: INodeNo) -> Option<PathBuf> {
+        let (directories, mut names, mut length) = (self.inodes.directories.lock(), Vec::new(), 0);
+        while id != INodeNo::ROOT {
+            let position = directories.positions.get(&id).filter(|_| length < libc::PATH_MAX as usize)?;
+            names.push(position.os_name());
+            (id, length) = (position.parent, length + position.name.len() + 1);
+        }
+        Some(names.into_iter().rev().collect())
     }
 
     /// Whether the directory that shows this inode number has an `flock`. It can take some milliseconds.
@@ -68,6 +92,36 @@ impl Directories {
         id
     }
 
+    pub fn enter_moved(&mut self, id: INodeNo, position: Position) -> INodeNo {
+        let old = self.positions.get(&id).filter(|old| **old != position).cloned();
+        self.put(id, position);
+        if old.is_some() {
+            let moves = self.moves.entry(id).or_default();
+            (moves.came_from, moves.is_in_doubt) = (old, true);
+        }
+        id
+    }
+
+    /// No look-up is to get this id for being at its place.
+    pub fn vacate(&mut self, id: INodeNo) {
+        let Some(Position { parent, name, ino }) = self.positions.get(&id).cloned() else { return };
+        if self.by_inode.get(&(parent, ino)) == Some(&id) {
+            self.by_inode.remove(&(parent, ino));
+        }
+        let key = (parent, name);
+        if self.by_name.get(&key) == Some(&id) {
+            self.by_name.remove(&key);
+        }
+    }
+
+    pub fn position(&self, id: INodeNo) -> Option<&Position> {
+        self.positions.get(&id)
+    }
+
+    pub fn latest(&self, ino: Ino) -> Option<INodeNo> {
+        self.latest.get(&ino).copied()
+    }
+
     pub fn note_opening(&mut self, id: INodeNo) {
         if let Some(position) = self.positions.get(&id) {
             self.openings.entry(position.ino).or_default().push(id);
@@ -92,6 +146,10 @@ impl Directories {
         let id = known.filter(|id| self.positions[id].ino == position.ino).unwrap_or_else(|| self.spare_id());
         self.put(id, position);
         id
+    }
+
+    pub fn id_under(&self, parent: INodeNo, ino: Ino) -> Option<INodeNo> {
+        self.by_inode.get(&(parent, ino)).copied()
     }
 
     pub fn at(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
@@ -135,19 +193,23 @@ impl Directories {
     }
 
     pub fn forget(&mut self, id: INodeNo) {
-        let Some(Position { parent, name, ino }) = self.positions.remove(&id) else { return };
-        if self.by_inode.get(&(parent, ino)) == Some(&id) {
-            self.by_inode.remove(&(parent, ino));
-        }
-        let key = (parent, name);
-        if self.by_name.get(&key) == Some(&id) {
-            self.by_name.remove(&key);
+        self.vacate(id);
+        self.moves.remove(&id);
+        if let Some(Position { ino, .. }) = self.positions.remove(&id)
+            && self.latest.get(&ino) == Some(&id)
+        {
+            self.latest.remove(&ino);
         }
     }
 
-    fn put(&mut self, id: INodeNo, position: Position) {
-        self.forget(id);
-        self.by_inode.insert((position.parent, position.ino), id);
+    pub(super) fn put(&mut self, id: INodeNo, position: Position) {
+        if self.positions.get(&id) != Some(&position) {
+            self.forget(id);
+        }
+        if aliased(&position.name) != Some(id) {
+            self.latest.insert(position.ino, id);
+            self.by_inode.insert((position.parent, position.ino), id);
+        }
         self.by_name.insert((position.parent, position.name.clone()), id);
         self.positions.insert(id, position);
     }

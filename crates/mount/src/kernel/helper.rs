@@ -7,12 +7,18 @@
 //! It finds the file by its node id, in a directory whose name is the same secret. It opens nothing, so no lease
 //! holds it up, and nothing that it may do would give access to anyone else who learned the secret.
 //!
+//! It also *walks* to a path, following no link, for the sake of the look-ups that the kernel makes on the way.
+//!
 //! It is a process and not a thread, because a mount that is killed while it waits for itself can never end. The mount
 //! still does that when it drops a page or a name, so the helper also [watches](super::watchdog) for its death.
 
 use std::{
+    ffi::OsString,
     io::{self, BufRead, BufReader, Write},
-    os::unix::process::CommandExt,
+    os::unix::{
+        ffi::{OsStrExt, OsStringExt},
+        process::CommandExt,
+    },
     path::{Path, PathBuf},
     process::{Child, ChildStdin, Command, Stdio},
     sync::{Arc, OnceLock},
@@ -28,7 +34,10 @@ use rankfs_proto::{
     ops::{SetAttr, SetTime},
 };
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, CWD, StatxFlags, Timespec, Timestamps, UTIME_OMIT, statx, utimensat};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, Timespec, Timestamps, UTIME_OMIT, open, openat2,
+    statx, utimensat,
+};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
@@ -41,6 +50,9 @@ pub const DIRECTORY: INodeNo = INodeNo(u64::MAX);
 
 const TOUCH: &str = "touch";
 const LOOK_UP: &str = "look-up";
+const WALK: &str = "walk";
+/// After the secret name.
+const PROBE: &str = ".probe";
 const RESUME_EVERY: Duration = Duration::from_secs(1);
 /// Far below the longest name.
 const MAX_NAMES_OF_A_FILE: u32 = 32;
@@ -58,6 +70,7 @@ pub(super) struct Helper {
 
 /// After the secret and the device, the helper reads lines of `SERIAL ERRAND NODE_ID`, and answers each with `SERIAL OUTCOME`:
 /// the file's size in the kernel, or a negated error number.
+/// A walk has a path, in hexadecimal, in place of the id.
 struct Running {
     requests: ChildStdin,
     pid: Pid,
@@ -72,6 +85,8 @@ type Unanswered = Mutex<Option<FxHashMap<u64, oneshot::Sender<i64>>>>;
 pub enum HelperLookup {
     Directory,
     File(INodeNo),
+    /// A name that is nowhere. See [`unseen`](super::unseen).
+    Probe,
 }
 
 impl Kernel {
@@ -83,11 +98,19 @@ impl Kernel {
         self.helper.device.get().map_or("", String::as_str)
     }
 
+    pub fn is_the_helper(&self, thread: u32) -> bool {
+        let pid = self.helper.running.lock().as_ref().map(|running| running.pid.as_raw_nonzero());
+        pid.is_some_and(|pid| Path::new(&format!("/proc/{pid}/task/{thread}")).exists())
+    }
+
     /// None for any look-up but the helper's.
     pub fn helper_lookup(&self, uid: u32, (dir, name): Place) -> Option<HelperLookup> {
         match dir {
             _ if uid != self.helper.uid => None,
             INodeNo::ROOT if name == self.helper.directory_name.as_bytes() => Some(HelperLookup::Directory),
+            _ if name.strip_suffix(PROBE.as_bytes()) == Some(self.helper.directory_name.as_bytes()) => {
+                Some(HelperLookup::Probe)
+            }
             DIRECTORY => Some(HelperLookup::File(INodeNo(str::from_utf8(name).ok()?.parse().ok()?))),
             _ => None,
         }
@@ -131,6 +154,20 @@ impl Helper {
     /// of one name wait for each other, so each attempt has a name of its own, with that many zeros before the number.
     pub fn look_up(&self, id: INodeNo, attempt: u32) -> impl Future<Output = io::Result<u64>> + use<> {
         self.send(LOOK_UP, &format!("{}{}", "0".repeat((attempt % MAX_NAMES_OF_A_FILE) as usize), id.0))
+    }
+
+    /// The same for a walk from the mount's top.
+    pub fn walk(&self, path: PathBuf) -> impl Future<Output = io::Result<()>> + use<> {
+        self.send(
+            WALK,
+            &path.as_os_str().as_bytes().iter().map(|byte| format!("{byte:02x}")).collect::<String>(),
+        )
+        .map_ok(drop)
+    }
+
+    /// The same for a look-up that needs this directory's lock.
+    pub fn probe(&self, dir: PathBuf) -> impl Future<Output = io::Result<()>> + use<> {
+        self.walk(dir.join(format!("{}{PROBE}", self.directory_name)))
     }
 
     /// Starts it, unless it is running.
@@ -214,6 +251,11 @@ fn directory_name(secret: i64) -> String {
     format!(".rankfs-{secret:x}")
 }
 
+fn path_from_hexadecimal(digits: &str) -> PathBuf {
+    let byte = |pair| u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok();
+    OsString::from_vec(digits.as_bytes().chunks(2).filter_map(byte).collect()).into()
+}
+
 /// All that the helper process does. It returns when the mount has ended.
 pub fn run_helper(mount_point: &Path) -> io::Result<()> {
     let mut lines = io::stdin().lines();
@@ -232,7 +274,13 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         };
         let (way, times, touches) =
             (Path::new(&directory_name(secret)).join(id), times.clone(), errand == TOUCH);
+        let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let run_at = move |top: &Path| {
+            if let Some(path) = &walk {
+                let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+                return openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS)
+                    .map(|_| 0);
+            }
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
             if touches {
                 utimensat(CWD, &path, &times, flags).map(|()| 0)

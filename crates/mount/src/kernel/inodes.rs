@@ -9,7 +9,7 @@ use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Found, Kernel, Node, SealedNode, Tree,
+    Found, Kernel, Node, Place, SealedNode, Tree,
     directories::{Directories, Position},
     helper,
     links::{Links, with_spare_link},
@@ -61,6 +61,10 @@ pub(super) struct Known {
     pub found_at: Instant,
     /// The directory and name of that look-up.
     pub found_as: (INodeNo, Name),
+    /// When one last led here by any other.
+    found_otherwise_at: Option<Instant>,
+    /// For a directory. See [`unseen`](super::unseen).
+    pub free_of_renames_at: Option<Instant>,
     /// It has been found elsewhere too, and the kernel may still have those names.
     pub has_other_places: bool,
     pub pages: Pages,
@@ -111,6 +115,7 @@ impl Kernel {
         let mut directories = self.inodes.directories.lock();
         let id = match node {
             Node::Departed(id) => id,
+            Node::Moved(id) => directories.enter_moved(id, Position { parent: dir, name, ino: handle.ino }),
             Node::HelperDirectory => helper::DIRECTORY,
             Node::Shared if core.kind == Kind::Directory => {
                 let usual = self.id(handle.ino);
@@ -196,6 +201,15 @@ impl Kernel {
 }
 
 impl Known {
+    /// When a look-up last led here by any other name than this.
+    pub fn found_elsewhere_at(&self, place: Place) -> Option<Instant> {
+        if (self.found_as.0, &*self.found_as.1) == place {
+            self.found_otherwise_at
+        } else {
+            Some(self.found_at)
+        }
+    }
+
     fn offer(&mut self, attr: Attr) {
         self.permissions.offer(&attr.core);
         self.attr = attr;
@@ -215,6 +229,8 @@ impl Inodes {
             Core::new(Kind::Directory, 0),
             None,
         );
+        // The kernel has been told nothing of the top yet.
+        inodes.with(INodeNo::ROOT, |top| top.permissions = Permissions::default());
         inodes
     }
 
@@ -262,7 +278,9 @@ impl Inodes {
         let known = shard.known.entry(id).or_insert_with(|| Known {
             attr: Attr { handle, core, counts: Counts::default() },
             found_at: now,
-            found_as: (INodeNo::ROOT, Name::default()),
+            found_as: found_as.clone(),
+            found_otherwise_at: None,
+            free_of_renames_at: None,
             has_other_places: false,
             pages: Pages::default(),
             size: Size::new(core.size),
@@ -278,7 +296,10 @@ impl Inodes {
         });
         known.has_other_places |= known.lookups > 0 && known.found_as != found_as;
         known.lookups += 1;
-        (known.found_at, known.found_as) = (now, found_as);
+        if found_as.0 != helper::DIRECTORY {
+            known.found_otherwise_at = known.found_elsewhere_at((found_as.0, &found_as.1));
+            (known.found_at, known.found_as) = (now, found_as);
+        }
         known.offer(Attr { handle, core, counts: counts.unwrap_or(known.attr.counts) });
         known.attr.counts
     }

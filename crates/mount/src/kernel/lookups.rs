@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rankfs_proto::{Entry, Errno, Kind, Name};
 use rustc_hash::FxHashMap;
 
-use super::{Found, Kernel, Node, Place};
+use super::{Found, Kernel, Node, Place, stale::NEXT_REQUEST_WITHIN};
 use crate::process::{self, UNSEEN};
 
 const SHARDS: usize = 64;
@@ -122,6 +122,8 @@ impl Kernel {
         let node = found.map(|Entry { kind, .. }| match kind {
             _ if !self.stand_ins.is_due(pid, (place.0, place.1), kind) && !is_at_both(kind) => Node::Shared,
             Kind::Directory => Node::Private,
+            // That may be no rename at all.
+            _ if pid == UNSEEN => Node::Private,
             _ => Node::StandIn,
         });
         let given = found.ok().filter(|_| node == Ok(Node::Shared));
@@ -153,6 +155,19 @@ impl Kernel {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether the thread's last request was a look-up that found this directory, so that it is in the middle of a walk.
+    /// That also shows where the kernel has the directory.
+    pub fn has_just_found(&self, pid: u32, id: INodeNo) -> bool {
+        let ino = self.handle(id).map(|handle| handle.ino);
+        let place = self.last_lookups.shard(pid).by_thread.get(&pid).and_then(|last| {
+            (matches!(last.since, Since::Nothing(_))
+                && last.found.is_some_and(|found| Ok(found.handle.ino) == ino)
+                && last.asked_at.elapsed() < NEXT_REQUEST_WITHIN)
+                .then(|| last.place.clone())
+        });
+        place.inspect(|place| self.note_reached(pid, id, place)).is_some()
     }
 
     /// For a request that never comes between the two look-ups of a rename.

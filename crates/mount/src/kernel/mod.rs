@@ -11,10 +11,10 @@
 //! | A size from before a failed write | A truncation that nobody asked for | [`truncations`] |
 //! | A file's size | A read that ends too soon or too late | [`sizes`], through the [`helper`] |
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
-//! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`] and [`stand_ins`] |
+//! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`], [`unseen`] and [`stand_ins`] |
 //! | A mode and an owner | A call that is judged by the old ones | [`permissions`] |
 //! | A directory's entry, while it is renamed | ENOENT from `getcwd` | [`departures`] |
-//! | One place for each directory | ESTALE from `rename` | [`directories`] |
+//! | One place for each directory | An old `..`, a refused `rename`, or mounts that are detached | [`directories`] and [`moves`] |
 //! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
 //! | A file that it uses without opening it | ESTALE once that has been replaced and purged | [`unlinked`] |
 //! | The names of a sealed tree | Space that its removal does not free | [`sealed`] |
@@ -27,6 +27,7 @@ mod helper;
 mod inodes;
 mod links;
 mod lookups;
+mod moves;
 mod originals;
 mod pages;
 mod permissions;
@@ -37,6 +38,7 @@ mod stale;
 mod stand_ins;
 mod truncations;
 mod unlinked;
+mod unseen;
 mod watchdog;
 
 use std::{
@@ -62,7 +64,9 @@ use self::{
     unlinked::CannotForget,
 };
 pub use self::{
+    directories::Position,
     helper::{DIRECTORY as HELPER_DIRECTORY, HELPER_COMMAND, HelperLookup, run_helper},
+    moves::alias_of,
     pages::Version,
     programs::{PrivilegedProgram, Privileges},
     sealed::{Role, SealedNode, Tree},
@@ -73,9 +77,13 @@ pub struct Kernel {
     inodes: Inodes,
     last_lookups: LastLookups,
     stand_ins: StandIns,
+    /// Shared by the [probes](unseen) that are under way.
+    probes: Arc<tokio::sync::RwLock<()>>,
     departures: Departures,
     told_stale: ToldStale,
     told_to_walk: ToldStale,
+    /// The threads whose look-ups may have failed to [move](moves) a directory.
+    moving: ToldStale,
     obstacles: Obstacles,
     cannot_forget: CannotForget,
     helper: Helper,
@@ -112,6 +120,8 @@ pub enum Node {
     StandIn,
     /// The directory that has just left this name. See [`departures`].
     Departed(INodeNo),
+    /// The directory that the kernel has under another parent, from which it will try to [move](moves) it.
+    Moved(INodeNo),
     /// The directory in which the [`helper`] finds files by number.
     HelperDirectory,
 }
@@ -129,9 +139,11 @@ impl Kernel {
             inodes: Inodes::new(root),
             last_lookups: LastLookups::new(),
             stand_ins: StandIns::default(),
+            probes: Arc::default(),
             departures: Departures::default(),
             told_stale: ToldStale::default(),
             told_to_walk: ToldStale::default(),
+            moving: ToldStale::default(),
             obstacles: Obstacles::default(),
             cannot_forget: CannotForget::default(),
             helper: Helper::new(mount_point),

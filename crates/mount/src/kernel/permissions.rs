@@ -18,9 +18,10 @@ use super::{Kernel, links::TAKEN_IN_WITHIN};
 const TOUCH_PATIENCE: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
+#[derive(Default)]
 pub(super) struct Permissions {
     /// The latest that the kernel has been told, and when.
-    told: (Rights, Instant),
+    told: Option<(Rights, Instant)>,
     /// When it was last told others, unless it has surely taken these since.
     told_others_at: Option<Instant>,
     asked_at: Option<Instant>,
@@ -34,20 +35,21 @@ fn rights(core: &Core) -> Rights {
 
 impl Permissions {
     pub fn new(core: &Core) -> Permissions {
-        Permissions { told: (rights(core), Instant::now()), told_others_at: None, asked_at: None }
+        Permissions { told: Some((rights(core), Instant::now())), told_others_at: None, asked_at: None }
     }
 
     /// For an answer that the kernel may drop.
     pub fn offer(&mut self, core: &Core) {
-        let (old, at) = std::mem::replace(&mut self.told, (rights(core), Instant::now()));
-        if old != rights(core) {
+        if let Some((old, at)) = self.told.replace((rights(core), Instant::now()))
+            && old != rights(core)
+        {
             self.told_others_at = Some(at);
         }
     }
 
     /// For one that it always keeps.
     pub fn set(&mut self, core: &Core) {
-        (self.told, self.told_others_at) = ((rights(core), Instant::now()), None);
+        (self.told, self.told_others_at) = (Some((rights(core), Instant::now())), None);
     }
 }
 

@@ -118,10 +118,18 @@ impl Kernel {
         for id in self.inodes.ids_of(tops) {
             if let Some(top) = self.inodes.with(id, |known| known.tree.is_none().then_some(known.attr.handle))
             {
-                let tree = tree_of(top);
-                self.inodes.with(id, |known| _ = known.tree.get_or_insert_with(|| tree.clone()));
+                self.adopt(id, tree_of(top));
             }
         }
+    }
+
+    pub fn adopt(&self, id: INodeNo, tree: Arc<Tree>) {
+        self.inodes.with(id, |known| _ = known.tree.get_or_insert_with(|| tree.clone()));
+    }
+
+    /// Those that are not known to lie in a tree.
+    pub fn ordinary_directories(&self) -> Vec<INodeNo> {
+        self.inodes.last_found(is_ordinary_directory).into_iter().map(|(id, _)| id).collect()
     }
 
     pub fn tree_of(&self, id: INodeNo) -> Option<Arc<Tree>> {
@@ -172,8 +180,7 @@ impl Kernel {
     /// their parents' names have been dropped, only their own can free what is looked up in them.
     fn adopt_directories(&self, tree: &Arc<Tree>) {
         let mut children: FxHashMap<_, Vec<_>> = FxHashMap::default();
-        let is_ordinary = |known: &Known| known.tree.is_none() && known.attr.core.kind == Kind::Directory;
-        for (id, (parent, _)) in self.inodes.places(is_ordinary) {
+        for (id, (parent, _)) in self.inodes.places(is_ordinary_directory) {
             children.entry(parent).or_default().push(id);
         }
         let is_inside = |id: &INodeNo| self.tree_of(*id).is_some_and(|it| Arc::ptr_eq(&it, tree));
@@ -185,4 +192,8 @@ impl Kernel {
             }
         }
     }
+}
+
+fn is_ordinary_directory(known: &Known) -> bool {
+    known.tree.is_none() && known.attr.core.kind == Kind::Directory
 }

@@ -30,6 +30,10 @@ impl ToldStale {
         told.insert(pid, Instant::now());
     }
 
+    pub fn remove(&self, pid: u32) {
+        self.0.lock().remove(&pid);
+    }
+
     pub fn has(&self, pid: u32) -> bool {
         self.0.lock().get(&pid).is_some_and(|at| at.elapsed() < NEXT_REQUEST_WITHIN)
     }

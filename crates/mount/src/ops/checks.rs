@@ -9,13 +9,13 @@ use std::{pin::pin, time::Duration};
 
 use fuser::INodeNo;
 use rankfs_client::Read;
-use rankfs_proto::Attr;
+use rankfs_proto::{Attr, Core, Errno, Kind, access::READ};
 use tokio::time::timeout;
 
 use crate::{
     kernel::HELPER_DIRECTORY,
     process,
-    serve::{Call, Result},
+    serve::{Call, Result, Shared},
 };
 
 const PATIENCE: Duration = Duration::from_millis(50);
@@ -25,10 +25,16 @@ const WALK: &str = "link_path_walk";
 
 impl Call {
     /// For any GETATTR. None makes the kernel begin its walk again.
-    pub async fn getattr_or_check(self, id: INodeNo, for_opening: bool) -> Result<Option<Attr>> {
+    pub async fn getattr_or_check(
+        self,
+        id: INodeNo,
+        for_opening: bool,
+        is_within_a_walk: bool,
+    ) -> Result<Option<Attr>> {
         let (kernel, pid) = (&self.mount.kernel, self.pid);
         let Some(known) = kernel.directory(id).filter(|_| self.mount.kernel_checks_permissions) else {
             let attr = self.clone().getattr(id, for_opening).await?;
+            self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
             if self.mount.kernel_checks_permissions
                 && kernel.has_new_permissions(id)
@@ -43,12 +49,30 @@ impl Call {
         if id == HELPER_DIRECTORY {
             return Ok(Some(known));
         }
+        if !is_within_a_walk {
+            self.follow_moves_above(id).await;
+        }
         let attr = self.directory_attr(id).await?;
+        self.check_squashed(&attr.core).await?;
         if kernel.may_judge_by_old_permissions(id, pid) && process::waits_in(pid, WALK).await {
             kernel.note_second_walk(pid);
             return Ok(None);
         }
         Ok(Some(attr))
+    }
+
+    /// The kernel answers `access` and `chdir` by itself, and lets root do anything. Its check is our only chance to refuse.
+    async fn check_squashed(&self, core: &Core) -> Result<()> {
+        let Shared { client, kernel_checks_permissions, .. } = &*self.mount;
+        if *kernel_checks_permissions
+            && self.caller.is_root()
+            && client.may(&self.caller, READ, &Core::new(Kind::File, 0)).is_err()
+            && let Some(wanted) = process::rights_asked_about(self.pid).await
+            && client.may(&self.caller, wanted, core) == Err(Errno::Denied)
+        {
+            return Err(Errno::Denied);
+        }
+        Ok(())
     }
 
     async fn directory_attr(&self, id: INodeNo) -> Result<Attr> {

@@ -183,6 +183,11 @@ impl Call {
                 (self.open_sealed(&node, access)?, Version { losses, file: node.attr.core.version });
             return Ok(OpenFile { id, is_sealed: true, ..OpenFile::new(&self, file, version, flags, false) });
         }
+        // All openings of a file must share its pages, so the kernel is to look for the inode that has them.
+        if self.mount.kernel.id(self.handle(id)?.ino) != id {
+            self.mount.kernel.until_probes_end().await;
+            return Err(Errno::Stale);
+        }
         let is_direct = self.goes_round_cache(Some(id), flags).await;
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
         let mut open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags, is_direct);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use rankfs_client::file::Access;
 use rankfs_proto::{
-    Core, Errno, Handle, Kind, Name,
+    Core, Entry, Errno, Handle, Kind, Name,
     access::{READ, WRITE},
     ops::NewNode,
 };
@@ -14,7 +14,7 @@ use rankfs_proto::{
 use super::OpenFile;
 use crate::{
     kernel::{Found, HelperLookup, Node, Place},
-    process,
+    process::{self, UNSEEN},
     serve::{Call, Result, Shared},
 };
 
@@ -33,11 +33,10 @@ impl Call {
             step = Ok(obstacle);
         }
         let mut entry = step.map(|step| step.entry).map_err(|errno| self.gone_if_stale(errno));
-        let moved_from =
-            match entry.ok().and_then(|entry| kernel.same_inode_at(self.pid, (dir, &name), entry)) {
-                Some((from, old)) if !self.are_links([(from, &old), (dir, &name)]).await => Some(from),
-                _ => None,
-            };
+        let moved_from = match entry {
+            Ok(entry) => self.moved_from((dir, &name), entry).await,
+            Err(_) => None,
+        };
         // The thread's last look-up may also have been for an earlier call, since which another has moved the file.
         let moved_from = match moved_from {
             Some(_) if !process::may_be_renaming(self.pid).await => {
@@ -54,7 +53,9 @@ impl Call {
         if node == Err(Errno::NotFound)
             && self.mount.kernel_checks_permissions
             && let Some(found) = kernel.departed_from(dir, &name)
-            && process::waits_in(self.pid, "fuse_dentry_revalidate").await
+            && process::stack(self.pid)
+                .await
+                .is_some_and(|stack| stack.revalidates() && !stack.holds_the_directory())
         {
             kernel.note_misled(self.pid, &found, process::waiting_call(self.pid).await);
             return Ok(found);
@@ -78,10 +79,25 @@ impl Call {
             Kind::Fifo | Kind::Socket if node == Node::Shared => {
                 node = self.clone().pipe_or_socket(&core).await?
             }
-            Kind::Directory => kernel.note_arrival(&(dir, name.clone()), asked_at),
+            Kind::Directory => {
+                kernel.note_arrival(&(dir, name.clone()), asked_at);
+                if node == Node::Shared {
+                    node = self.node_for_directory((dir, &name), handle.ino).await;
+                }
+            }
             _ => {}
         }
         Ok(Found { dir, name, handle, core, counts: None, node })
+    }
+
+    /// The directory in which the kernel has just found this inode, if that may have been for the same rename.
+    async fn moved_from(&self, place: Place<'_>, found: Entry) -> Option<INodeNo> {
+        let kernel = &self.mount.kernel;
+        if self.pid == UNSEEN {
+            return kernel.may_end_a_rename(place, found).await.then_some(place.0);
+        }
+        let (from, old) = kernel.same_inode_at(self.pid, place, found)?;
+        (!self.are_links([(from, &old), place]).await).then_some(from)
     }
 
     /// Whether one file has both names at once. A rename between the two looks would have changed its ctime.
@@ -108,6 +124,10 @@ impl Call {
         let (handle, core, node) = match wanted {
             HelperLookup::Directory => {
                 (self.handle(dir)?, Core::new(Kind::Directory, 0o755), Node::HelperDirectory)
+            }
+            HelperLookup::Probe => {
+                self.mount.kernel.note_no_rename_into(dir);
+                return Err(Errno::NotFound);
             }
             HelperLookup::File(id) => {
                 let handle = self.handle(id)?;
@@ -182,6 +202,7 @@ impl Call {
         self.mount.files.commit(file.ino).await;
         let linked = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await;
         let attr = linked.map_err(|error| self.gone_if_stale(error))?.outcome;
+        self.mount.kernel.note_no_rename_into(dir);
         Ok(Found::new(dir, name, self.mount.files.with_own_writes(attr).await))
     }
 

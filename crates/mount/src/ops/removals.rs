@@ -46,6 +46,7 @@ impl Call {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::Invalid),
         };
+        self.mount.kernel.note_no_rename_into(to.0);
         let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
         self.commit_named(source).await;
         if mode == RenameMode::Exchange {
@@ -71,7 +72,7 @@ impl Call {
         };
         if unlinked == Unlinked::Yes {
             if let Some(departure) = departure {
-                departure.complete();
+                departure.note_end();
             }
             self.mount.kernel.note_arrival(&to, Instant::now());
             self.mount.kernel.note_rename(from, to, mode == RenameMode::Exchange);
@@ -97,6 +98,7 @@ impl Call {
 
     /// Runs a change that takes this name from whatever has it. `change` is told what that must be.
     async fn unlinking(&self, place: Place<'_>, change: impl FnOnce(Expected) -> Change) -> Result<Unlinked> {
+        self.mount.kernel.note_no_rename_into(place.0);
         let look_up = async {
             Some(self.mount.client.step(&self.caller, self.handle(place.0).ok()?, place.1).await.ok()?.entry)
         };

@@ -10,6 +10,7 @@ use crate::{
     answer::{Answer, GENERATION, NO_CACHING, remember},
     convert,
     kernel::{Found, Node, Role, SealedNode},
+    ops::OldName,
     serve::{Call, Result, Shared},
 };
 
@@ -21,18 +22,33 @@ pub enum Lookup {
     Permanent(Found),
     Sealed(INodeNo, Name, Arc<SealedNode>),
     AbsentForGood,
+    Interrupted,
 }
 
 impl Call {
     /// A look-up in any directory.
     pub async fn find(self, dir: INodeNo, name: Name) -> Result<Lookup> {
+        if let Some(found) = self.find_by_alias(dir, &name).await? {
+            return Ok(Lookup::Ordinary(found));
+        }
         if let Some(parent) = self.mount.kernel.sealed(dir) {
             return self.find_sealed(dir, &parent, name).await;
         }
         if let Some(tree) = self.mount.kernel.tree_of(dir) {
             tree.note_loose_name(dir, &name);
         }
-        let found = self.clone().lookup(dir, name).await?;
+        let had = self.mount.kernel.directory_at(dir, &name);
+        let found = self.clone().lookup(dir, name.clone()).await;
+        if let Some((id, ino)) = had
+            && found.as_ref().map_or_else(|errno| *errno == Errno::NotFound, |found| found.handle.ino != ino)
+        {
+            match self.answer_old_name(id, (dir, &name), found.is_err()).await {
+                OldName::Truth => {}
+                OldName::Mislead(found) => return Ok(Lookup::Ordinary(found)),
+                OldName::Interrupt => return Ok(Lookup::Interrupted),
+            }
+        }
+        let found = found?;
         Ok(match found.core.seal {
             _ if found.node != Node::Shared => Lookup::Ordinary(found),
             Seal::Permanent => Lookup::Permanent(found),
@@ -96,6 +112,7 @@ impl Answer<Lookup> for ReplyEntry {
                 let attr = convert::file_attr(id, &attr.core, &counts);
                 self.entry_with_ttls(&kept_if(is_exact), &kept_if(is_name_kept), &attr, GENERATION);
             }
+            Lookup::Interrupted => self.error(fuser::Errno::EINTR),
             Lookup::AbsentForGood => {
                 let nothing = convert::file_attr(INodeNo(0), &Core::new(Kind::File, 0), &Counts::default());
                 self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &nothing, GENERATION);

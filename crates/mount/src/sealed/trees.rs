@@ -7,6 +7,7 @@ use std::{
 };
 
 use fuser::INodeNo;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rankfs_client::{Client, Error as ClientError, Held};
 use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, Ino, seal::Seal};
@@ -24,6 +25,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(2);
 const STRANGER: u32 = u32::MAX - 1;
 /// Beyond this many, the trees that are still there are asked about again.
 const MAX_RULED_OUT: usize = 64 << 10;
+const CHECKED_AT_ONCE: usize = 16;
 
 /// Which removed tree the mount's root lies in.
 #[derive(Default)]
@@ -79,15 +81,15 @@ impl Shared {
         });
     }
 
-    /// Holds those of these removed trees whose tops the kernel has. Returns those that the mount's root may lie in,
-    /// whose tops the kernel will never look up.
+    /// Holds those of these removed trees whose tops the kernel has. Returns those whose tops it may never look up
+    /// although it is inside: by the mount's root, or by a directory that another client has moved there.
     fn trees_in_use(self: &Arc<Self>, root: Handle, mut tops: Vec<Ino>) -> Vec<Ino> {
         self.kernel.adopt_tops(&tops, |top| self.tree(top, self.client.hold(top.ino)));
         let trees = tops.iter().filter_map(|top| self.sealed.trees.0.lock().get(top)?.upgrade());
         trees.for_each(|tree| tree.note_removed());
 
         let mut above = self.sealed.above_root.lock();
-        tops.retain(|top| root.ino != Ino::ROOT && !above.others.contains(top));
+        tops.retain(|top| !above.others.contains(top));
         if tops.iter().any(|&top| Some(top) != above.outermost) && !mem::replace(&mut above.is_asking, true) {
             tokio::spawn(self.clone().rule_out(root, tops.clone()));
         }
@@ -96,13 +98,35 @@ impl Shared {
 
     /// Nothing enters or leaves a removed tree, so one answer that is later than its removal settles it.
     async fn rule_out(self: Arc<Self>, root: Handle, removed: Vec<Ino>) {
-        let outermost = self.client.outermost(root).await.ok();
+        let directories = stream::iter(self.kernel.ordinary_directories());
+        directories
+            .for_each_concurrent(CHECKED_AT_ONCE, async |id| _ = self.adopt_if_inside(id, &removed).await)
+            .await;
+        let outermost = if root.ino == Ino::ROOT { None } else { self.client.outermost(root).await.ok() };
         let mut above = self.sealed.above_root.lock();
         if above.others.len() >= MAX_RULED_OUT {
             above.others.clear();
         }
         above.others.extend(removed.iter().filter(|&&top| Some(top) != outermost));
         (above.outermost, above.is_asking) = (outermost.filter(|top| removed.contains(top)), false);
+    }
+
+    /// Holds the tree for as long as the kernel has this directory, if that is not where the kernel has it but in one of these.
+    async fn adopt_if_inside(self: &Arc<Self>, id: INodeNo, removed: &[Ino]) -> Option<()> {
+        let position = self.kernel.position(id)?;
+        let step = self
+            .client
+            .step(&Caller::root(), self.kernel.handle(position.parent).ok()?, &position.name)
+            .await;
+        if step.is_ok_and(|step| step.entry.handle.ino == position.ino) {
+            return None;
+        }
+        let top = self.ancestry(self.kernel.handle(id).ok()?, Ino::ROOT).await?.pop();
+        let top = top.filter(|top| removed.contains(&top.ino))?;
+        let tree = self.tree(top, self.client.hold(top.ino));
+        tree.note_removed();
+        self.kernel.adopt(id, tree);
+        Some(())
     }
 
     /// Makes the mount's root a node of this tree, which is then held until the mount ends.

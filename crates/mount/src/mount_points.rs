@@ -1,0 +1,64 @@
+//! Where other things are mounted inside this mount, in any namespace that has a process which the mount can see.
+
+use std::{
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::{sync::Mutex, time::timeout};
+
+use crate::{readers::spawn_blocking, table::unescape};
+
+/// A search looks at every process, so its result is kept for this many times as long as it took.
+const KEPT_FOR_SEARCHES: u32 = 20;
+/// A process that is in `execve` can hold a search up. Nor is a result kept for longer.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct MountPoints(Mutex<(Arc<Vec<PathBuf>>, Option<Instant>)>);
+
+impl MountPoints {
+    /// Paths from the top of the file system that has this device.
+    pub async fn within(&self, device: &str) -> Arc<Vec<PathBuf>> {
+        let (points, kept_until) = &mut *self.0.lock().await;
+        let (began, device) = (Instant::now(), device.to_owned());
+        if *kept_until < Some(began) {
+            if let Ok(Ok(found)) = timeout(PATIENCE, spawn_blocking(move || search(&device))).await {
+                *points = Arc::new(found);
+            }
+            *kept_until = Some(Instant::now() + PATIENCE.min(began.elapsed() * KEPT_FOR_SEARCHES));
+        }
+        points.clone()
+    }
+}
+
+fn search(device: &str) -> Vec<PathBuf> {
+    let (mut namespaces, processes) = (FxHashSet::default(), fs::read_dir("/proc").into_iter().flatten());
+    (processes.flatten().map(|process| process.path()))
+        .filter(|process| fs::read_link(process.join("ns/mnt")).is_ok_and(|it| namespaces.insert(it)))
+        .flat_map(|process| points_in(&fs::read(process.join("mountinfo")).unwrap_or_default(), device))
+        .collect()
+}
+
+fn points_in(table: &[u8], device: &str) -> Vec<PathBuf> {
+    let fields = |line| <[u8]>::split(line, |&byte| byte == b' ').take(5).collect::<Vec<_>>().try_into().ok();
+    let mounts: Vec<[&[u8]; 5]> = table.split(|&byte| byte == b'\n').filter_map(fields).collect();
+    let ours: FxHashMap<_, _> = (mounts.iter().filter(|[_, _, its, ..]| *its == device.as_bytes()))
+        .map(|&[id, _, _, root, path]| (id, (unescape(root), unescape(path))))
+        .collect();
+    let inside = |&[_, parent, _, _, path]: &[&[u8]; 5]| {
+        let (root, top) = ours.get(parent)?;
+        Some(root.strip_prefix("/").ok()?.join(unescape(path).strip_prefix(top).ok()?))
+    };
+    mounts.iter().filter_map(inside).collect()
+}
+
+#[test]
+fn a_mount_point_is_named_from_the_top_of_the_file_system_through_any_bind() {
+    let table = b"41 1 0:52 /my\\040job /work rw - fuse.rankfs x rw\n\
+        42 41 0:52 /ref /work/ref ro - fuse.rankfs x rw\n43 1 0:9 / /workshop rw - tmpfs x rw\n";
+    assert_eq!(points_in(table, "0:52"), [PathBuf::from("my job/ref")]);
+}

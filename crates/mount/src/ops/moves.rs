@@ -1,0 +1,280 @@
+//! Makes the kernel's tree of directories follow other clients' renames.
+//!
+//! The kernel answers `..` and `getcwd` from that tree, judges renames by it, and hangs mounts on it. No notice moves an entry.
+//! But a look-up that finds a directory at a new place does, if it is answered with the node id that the directory has. So:
+//!
+//! - A look-up at the new place is answered in that way, unless the kernel could not take the locks for it.
+//! - A walk that begins below a directory which has moved waits until the helper has made such a look-up.
+//! - So does a look-up of the old name if anything is mounted inside, since the truth would detach that.
+//!
+//! If the kernel has a second entry for the directory at its new place by then, the first gets an *alias* beside it.
+
+use std::{
+    ffi::OsStr,
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use fuser::INodeNo;
+use rankfs_proto::{Caller, Errno, Handle, Ino, Kind, Name, seal::Seal};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    kernel::{Found, Node, Place, Position, alias_of},
+    process::{self, Stack},
+    serve::{Call, Result, Shared},
+};
+
+/// Shadows answer for the directories above a healthy subtree. But nothing does for a place that one has left, and a job
+/// must not wait for good for a rank that it does not need.
+const PATIENCE: Duration = Duration::from_secs(5);
+const LONGEST_REST_IF_SLOW: Duration = Duration::from_secs(600);
+const REST_IF_OUTRUN: Duration = Duration::from_secs(1);
+const REST_IF_OUT_OF_REACH: Duration = Duration::from_secs(60);
+const MAX_CHECKED_DEPTH: usize = 64;
+const MAX_DEPTH: usize = 4096;
+const TRIES_TO_MOVE: u32 = 5;
+/// Two directories with mounts inside that have changed places are each in the other's way for good.
+const MOUNTS_KEPT_FOR: Duration = Duration::from_secs(30);
+
+/// What to say to a look-up of a directory's old name.
+pub enum OldName {
+    Truth,
+    /// The name is good. The caller learns better from its next request.
+    Mislead(Found),
+    /// EINTR, which leaves the kernel's entry alone.
+    Interrupt,
+}
+
+impl Call {
+    /// For a look-up that has found a directory. Says which node id it gets, if the kernel has it under another parent.
+    pub(super) async fn node_for_directory(&self, place: Place<'_>, ino: Ino) -> Node {
+        let kernel = &self.mount.kernel;
+        let doubtful = kernel.doubtful_under(place.0, ino);
+        if doubtful.is_none() && kernel.movable_to(place.0, ino).is_none() {
+            return Node::Shared;
+        }
+        let stack = process::stack(self.pid).await;
+        let revalidates = stack.as_ref().is_some_and(Stack::revalidates);
+        if let Some(id) = doubtful {
+            if revalidates || stack.is_none() {
+                // No check will follow, to show that the entry is this directory's.
+                if !self.mount.kernel_checks_permissions {
+                    kernel.confirm_place(id);
+                }
+                return Node::Shared;
+            }
+            // The kernel has no entry here, so it could not take the locks.
+            kernel.undo_move(id, self.pid);
+        }
+        let Some(id) = kernel.movable_to(place.0, ino) else { return Node::Shared };
+        // The entry is another's. The kernel drops it, and asks again.
+        if revalidates {
+            return Node::Private;
+        }
+        let may_try =
+            stack.is_some_and(|stack| !stack.is_locked_for_rename()) && kernel.has_a_second_walk(self.pid);
+        if may_try || self.must_keep_its_id(id).await {
+            kernel.note_attempt(self.pid);
+            return Node::Moved(id);
+        }
+        Node::Shared
+    }
+
+    /// Whether that matters more than the ESTALE with which the kernel may fail the call. The helper tries again.
+    async fn must_keep_its_id(&self, id: INodeNo) -> bool {
+        self.mount.kernel.is_the_helper(self.pid) || self.mount.has_mounts_inside(id).await
+    }
+
+    /// None for any other name. An alias is good for as long as the directory has its true name.
+    pub async fn find_by_alias(&self, dir: INodeNo, name: &Name) -> Result<Option<Found>> {
+        let kernel = &self.mount.kernel;
+        let Some(id) = kernel.directory_by_alias(self.pid, (dir, name)) else { return Ok(None) };
+        let attr = kernel.directory(id).ok_or(Errno::NotFound)?;
+        if process::stack(self.pid).await.is_some_and(|stack| stack.revalidates()) {
+            kernel.confirm_place(id);
+        }
+        if !kernel.is_the_helper(self.pid) {
+            let true_name = kernel.true_name(id).ok_or(Errno::NotFound)?;
+            let step = self.mount.client.step(&self.caller, self.handle(dir)?, &true_name).await;
+            if !step.is_ok_and(|step| step.entry.handle.ino == attr.handle.ino) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(Found { node: Node::Moved(id), ..Found::new(dir, name.clone(), attr) }))
+    }
+
+    /// For the check of a directory at which a walk may begin.
+    pub(super) async fn follow_moves_above(&self, start: INodeNo) {
+        let call = self.clone();
+        let mut following = Box::pin(async move {
+            let (id, position) = call.first_that_has_left(start).await?;
+            // Any other check may be under a lock that the helper needs.
+            process::stack(call.pid)
+                .await
+                .filter(|stack| stack.walks() && !call.mount.kernel.is_the_helper(call.pid))?;
+            tokio::spawn(call.mount.clone().follow(id, position)).await.ok()
+        });
+        if timeout(PATIENCE, &mut following).await.is_err() {
+            let kernel = self.mount.kernel.clone();
+            kernel.rest_from(start, MAX_CHECKED_DEPTH, LONGEST_REST_IF_SLOW);
+            tokio::spawn(async move {
+                following.await;
+                kernel.rest_from(start, MAX_CHECKED_DEPTH, Duration::ZERO);
+            });
+        }
+    }
+
+    /// On the way up. The helper's walk to its new place passes all that is above.
+    async fn first_that_has_left(&self, mut id: INodeNo) -> Option<(INodeNo, Position)> {
+        let Shared { client, kernel, .. } = &*self.mount;
+        for _ in 0..MAX_CHECKED_DEPTH {
+            let position = kernel.position(id).filter(|_| kernel.fixed(id).is_none())?;
+            kernel.directory(id).filter(|attr| attr.core.seal != Seal::Permanent)?;
+            if !kernel.is_resting(id) {
+                let step = client
+                    .step(&Caller::root(), self.handle(position.parent).ok()?, &kernel.true_name(id)?)
+                    .await;
+                let has_left = match step.map_err(Errno::from) {
+                    Ok(step) => step.entry.handle.ino != position.ino,
+                    Err(errno) => matches!(errno, Errno::NotFound | Errno::Stale),
+                };
+                if has_left || kernel.is_in_doubt(id) {
+                    return Some((id, position));
+                }
+            }
+            id = position.parent;
+        }
+        None
+    }
+
+    /// For a look-up that has not found the directory which the kernel has at that name.
+    pub async fn answer_old_name(&self, id: INodeNo, (dir, name): Place<'_>, is_empty: bool) -> OldName {
+        let kernel = &self.mount.kernel;
+        let (Some(attr), Some(position)) = (kernel.directory(id), kernel.position(id)) else {
+            return OldName::Truth;
+        };
+        if !self.mount.has_mounts_inside(id).await {
+            return OldName::Truth;
+        }
+        let stack = process::stack(self.pid).await;
+        if (position.parent, &*position.name) == (dir, name) {
+            // A disk too detaches what is mounted in a directory that is removed.
+            if self.mount.path_to(attr.handle).await.is_err_and(|errno| errno != Errno::Again)
+                || kernel.first_asked_by_old_name(id, Instant::now()).elapsed() > MOUNTS_KEPT_FOR
+            {
+                return OldName::Truth;
+            }
+            let following = tokio::spawn(self.mount.clone().follow(id, position));
+            if stack.as_ref().is_some_and(Stack::holds_the_directory)
+                || !matches!(timeout(PATIENCE, following).await, Ok(Ok(true)))
+            {
+                return OldName::Interrupt;
+            }
+        }
+        let opens = |flags| flags & (libc::O_PATH | libc::O_CREAT) == 0;
+        let asks_again = self.mount.kernel_checks_permissions
+            && (is_empty || kernel.has_a_second_walk(self.pid))
+            && (stack.is_some_and(|stack| stack.asks_for_attributes_next())
+                || process::open_flags(self.pid).await.is_some_and(opens));
+        if !asks_again {
+            return OldName::Interrupt;
+        }
+        let found = Found { node: Node::Departed(id), ..Found::new(dir, Name::new(name), attr) };
+        kernel.note_misled(self.pid, &found, process::waiting_call(self.pid).await);
+        OldName::Mislead(found)
+    }
+}
+
+impl Shared {
+    /// Has the helper look a directory up at its new place. Says whether the kernel's entry is there.
+    async fn follow(self: std::sync::Arc<Self>, id: INodeNo, old: Position) -> bool {
+        let kernel = &self.kernel;
+        let mut rest = REST_IF_OUTRUN;
+        for tries in 0..TRIES_TO_MOVE {
+            sleep(Duration::from_millis(20) * tries).await;
+            let Ok(handle) = kernel.handle(id) else { break };
+            let path = match self.path_to(handle).await {
+                Ok(path) => path,
+                Err(Errno::Again) => continue,
+                Err(_) => {
+                    rest = REST_IF_OUT_OF_REACH;
+                    break;
+                }
+            };
+            let departure = kernel.begin_departure((old.parent, old.name.clone()));
+            let name = path.file_name().map(|name| Name::new(name.as_bytes()));
+            if !self.is_found_at(id, path.clone()).await {
+                if !(kernel.is_overtaken(id) && self.is_found_at(id, path.with_file_name(alias_of(id))).await)
+                {
+                    continue;
+                }
+                kernel.note_true_name(id, name);
+            }
+            if kernel.position(id).is_some_and(|now| now != old) {
+                departure.inspect(|departure| departure.note_end());
+            }
+            return true;
+        }
+        kernel.rest_from(id, 1, rest);
+        false
+    }
+
+    /// Whether the kernel surely has this node id at that path, once the helper has walked there.
+    async fn is_found_at(&self, id: INodeNo, path: PathBuf) -> bool {
+        let kernel = &self.kernel;
+        // The second walk is what shows that the first has worked.
+        kernel.walk(path.clone()).await.is_ok()
+            && kernel.walk(path.join(".")).await.is_ok()
+            && !kernel.is_in_doubt(id)
+            && kernel.directory_path(id) == Some(path)
+    }
+
+    /// A directory and those above it, below `top`. None if it has been removed, or is not there.
+    pub async fn ancestry(&self, mut dir: Handle, top: Ino) -> Option<Vec<Handle>> {
+        let mut chain = Vec::new();
+        while dir.ino != top {
+            if dir.ino == Ino::ROOT || chain.len() == MAX_DEPTH {
+                return None;
+            }
+            chain.push(dir);
+            dir = self.client.parent(&Caller::root(), dir).await.ok()?.handle;
+        }
+        Some(chain)
+    }
+
+    /// Where a directory is now, from the mount's top. `Again` if it moves meanwhile.
+    async fn path_to(&self, dir: Handle) -> Result<PathBuf> {
+        let (mut path, mut parent) = (PathBuf::new(), self.kernel.handle(INodeNo::ROOT)?);
+        for dir in self.ancestry(dir, parent.ino).await.ok_or(Errno::NotFound)?.into_iter().rev() {
+            path.push(OsStr::from_bytes(&self.name_in(parent, dir.ino).await?));
+            parent = dir;
+        }
+        Ok(path)
+    }
+
+    async fn name_in(&self, parent: Handle, dir: Ino) -> Result<Name> {
+        let (client, root) = (&self.client, &Caller::root());
+        if let Some(name) = self.kernel.last_name(dir)
+            && client.step(root, parent, &name).await.is_ok_and(|step| step.entry.handle.ino == dir)
+        {
+            return Ok(name);
+        }
+        let mut after = Name::default();
+        loop {
+            let page = client.list(root, parent, &after, rankfs_proto::ops::MAX_PAGE_ENTRIES, false).await?;
+            let mut directories = page.entries.into_iter().filter(|it| it.entry.kind == Kind::Directory);
+            if let Some(found) = directories.find(|it| it.entry.handle.ino == dir) {
+                return Ok(found.name);
+            }
+            after = page.next.ok_or(Errno::Again)?;
+        }
+    }
+
+    async fn has_mounts_inside(&self, id: INodeNo) -> bool {
+        let paths = self.kernel.directory_paths(id);
+        let points = self.mount_points.within(self.kernel.device()).await;
+        points.iter().any(|point| paths.iter().any(|path| point.starts_with(path)))
+    }
+}
