@@ -164,8 +164,8 @@ impl File {
 
     /// For pieces that have left the backlog, since a full store refused the first of them.
     pub fn note_refused(&mut self, pieces: &[Piece]) {
-        let size = self.backlog.size_after_unsent(self.backlog.size_after_commit(self.seen.size));
-        let mut size = size.max(self.refused.end().unwrap_or(0));
+        // Those that were refused before may have been written after these, and then their end has these already.
+        let mut size = self.backlog.size_after_unsent(self.backlog.size_after_commit(self.seen.size));
         for piece in pieces {
             let bytes = piece.covers(size);
             size = size.max(bytes.end);

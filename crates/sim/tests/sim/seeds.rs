@@ -162,6 +162,12 @@ fn seeds_that_found_bugs_in_contents_pass() {
     }
 }
 
+/// A full store refused an append, and then the one before it, which the file's size came to count twice.
+#[test]
+fn the_seed_with_appends_refused_out_of_order_passes() {
+    run_one(20369, Jobs::Contents, Trace::OFF).map(drop).unwrap();
+}
+
 /// In each, old bytes once showed through a later change.
 #[test]
 fn seeds_that_found_stale_contents_pass() {
