@@ -1,10 +1,11 @@
-//! A background task that hangs or crashes each holder is set aside, and the rank serves.
+//! A background task that hangs or crashes each holder is set aside, and the rank serves. A daemon that hangs exits.
 
 #![cfg(debug_assertions)]
 
+use rankfs_proto::control::Action;
 use rankfs_testbed::Plan;
 
-use crate::harness::{Harness, eventually, small_plan};
+use crate::harness::{Harness, Raw, connect, eventually, small_plan};
 
 const IN_THE_SURVEY: &str = "rank: surveys its load";
 
@@ -74,4 +75,40 @@ async fn a_request_that_panics_in_each_holder_fails_and_the_rank_serves() {
         .await;
     // The harness would take the planted panic for a real one.
     servers.iter().for_each(|name| std::fs::remove_file(cluster.log(name)).unwrap());
+}
+
+/// Starts these daemons again so that they hang at the mark, which is in no task.
+async fn restart_to_hang(cluster: &mut Harness, daemons: &[String], mark: &str) {
+    for name in daemons {
+        cluster.kill(name).await;
+    }
+    cluster.launch.environment.push(("RANKFS_HANG_AT".into(), mark.into()));
+    cluster.heal().await;
+    cluster.launch.environment.pop();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_or_a_monitor_that_hangs_over_a_message_exits() {
+    let mut cluster = Harness::start(small_plan()).await;
+    let (servers, monitors) = (cluster.servers(), cluster.monitors());
+    restart_to_hang(&mut cluster, &servers, "rank: a new connection replaces a session's old one").await;
+    restart_to_hang(&mut cluster, &monitors, "monitor: dropped a revoked credential").await;
+    let kit = cluster.issue("laptop", "");
+    // Two, in case one is between monitors at that moment.
+    let _subscribers = [connect(&kit).await, connect(&kit).await];
+    let _first = Raw::join(&cluster, 7, 0).await;
+    let _second = Raw::hello(&cluster, "client", 0, 7, 1).await;
+    // The monitor that is to answer may be the one that hangs.
+    let revoke = Action::Revoke { credential: "laptop".into() };
+    let admin = cluster.admin();
+    let has_hung = |name: &String| {
+        cluster.pid(name).is_none()
+            && std::fs::read_to_string(cluster.log(name)).unwrap().contains("has hung")
+    };
+    let both_exit =
+        eventually("both exit", async || servers.iter().any(has_hung) && monitors.iter().any(has_hung));
+    tokio::select! {
+        () = both_exit => {}
+        () = async { eventually("it is revoked", async || admin.act(revoke.clone()).await.is_ok()).await; std::future::pending().await } => {}
+    }
 }
