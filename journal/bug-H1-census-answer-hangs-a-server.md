@@ -16,3 +16,6 @@ The simulator fixes the seed for its own threads. An answer to the census names 
 **What is left.** The row cache and the tables' filters keep their known hash. A collision there costs one miss, and lengthens no chain.
 
 **Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.
+
+Later the daemons' crates were searched again for unseeded tables. Those that remain are keyed by a connection's number or a credential's name, or belong to `rankfs check`. The hash that names capabilities could be aimed: see [H17](bug-H17-a-name-stands-for-the-root.md).
+The hostile client now sends numbers that would collide (`crates/hostile/src/aim.rs`). It was not run against this cause put back.

@@ -12,3 +12,6 @@ as too big, and its client sends it in parts. A compaction must give what it rea
 **Test.** `extents_that_overlap_are_cut_into_no_more_pieces_than_one_would_be`, and the watchdog's `a_machine_that_never_ends_its_turn_is_noticed`.
 
 **Cost.** Not measured.
+
+**Review.** With the old cutting put back, the first test failed. The hostile client now sends this shape, and `rankfs chaos hostile --seed 1` then hung a holder within a minute. With the mend the same run had no takeover.
+The watchdog's test did not show that a daemon uses it, and a monitor did not. Now both exit, and `quarantine::a_server_or_a_monitor_that_hangs_over_a_message_exits` shows that on real processes.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_long_message_of_a_kind_that_no_client_sends_never_reaches_the_machine`, and `a_connection_that_waits_may_keep_no_message_that_the_rank_would_refuse`.
 
 **Cost.** None that was measured.
+
+**Review.** Each test failed with its half of the mend taken out. The hostile client now sends such messages, but was not seen to find this cause by itself. One credential could still fill the room of all: see [H19](bug-H19-one-credential-shuts-out-new-connections.md).

@@ -13,3 +13,5 @@ State: mended
 **Cost.** As for A25.
 
 **Review.** On a busy machine the case again could not open its files in the 240 s that it allows, so it has still not been seen to pass. It needs 2,300 creates a second, and so a quiet machine.
+
+Two more runs, with four times as many busy threads as cores, missed that limit too, and such a machine made 330 to 430 files a second. A profile showed one cost that grows with the open files: [H28](bug-H28-open-files-slow-the-mount.md). The case has still not been seen to pass.

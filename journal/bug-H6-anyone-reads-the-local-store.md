@@ -11,3 +11,5 @@ State: mended
 **Test.** `no_other_user_can_enter_the_local_store`, and for Ceph `cases/run PROGRAM H6`.
 
 **Cost.** To let other users mount a local store themselves, its owner must now open its data pool to them.
+
+**Review.** The Rust test failed with the old mode put back.

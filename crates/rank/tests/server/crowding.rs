@@ -1,6 +1,11 @@
 //! One credential cannot take what the others need.
 
-use rankfs_proto::{Caller, Identity, Role, machine::Conn, ops::Query, session::ToRank};
+use rankfs_proto::{
+    Caller, Identity, Resource, Role,
+    machine::Conn,
+    ops::Query,
+    session::{MAX_RESOURCES, ToRank},
+};
 use rankfs_store::MemoryStore;
 
 use crate::rig::Rig;
@@ -48,7 +53,10 @@ fn a_credential_that_waits_for_a_later_epoch_leaves_room_for_others_to_connect()
             rig.say(conn, ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
         }
     }
-    let honest = rig.join(0, 1);
+    // As after a takeover, it brings back what it has cached.
+    let honest = rig.greet(0, 1);
+    rig.say(honest, ToRank::Rejoin((0..MAX_RESOURCES as u64).map(Resource).collect()));
+    rig.say(honest, ToRank::Ready);
     rig.run(100);
     assert!(rig.is_welcome(honest));
 }
