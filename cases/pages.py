@@ -729,3 +729,34 @@ def followers_undo_a_taskset(cluster, a, b):
     side_by_side(3, lambda: (not os.stat(a) for _ in itertools.count()))
     strays = sum(not os.sched_getaffinity(int(task.name)) <= cores for task in Path(f"/proc/{pid}/task").iterdir())
     return not strays, f"{strays} threads may run on other cores"
+
+
+@case("B25")
+@by_hand
+def stores_at_the_end_of_a_growing_log(cluster, a, b):
+    """One node appends x's to a log, and syncs. A job on another keeps turning the last that fstat shows into a y, while others there look at the size. Nothing may be undone."""
+    (a / "log").write_bytes(b"x")
+    file, stored = create(b / "log"), multiprocessing.Array("b", 64 * MIB, lock=False)
+
+    def append():
+        log = os.open(a / "log", os.O_WRONLY | os.O_APPEND)
+        while True:
+            yield os.write(log, b"x" * random.choice([10, 300])) and os.fsync(log)
+
+    def store():
+        libc.mmap.restype = ctypes.c_void_p
+        log = libc.mmap(None, ctypes.c_size_t(64 * MIB), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+        while True:
+            last = os.fstat(file).st_size - 1
+            ctypes.memset(log + last, ord("y"), 1)
+            stored[last] = 1
+            yield random.random() < 0.3 and os.fsync(file) or 0
+
+    def look():
+        while True:
+            yield random.choice([lambda: os.stat(b / "log"), lambda: os.fchmod(file, 0o644), (b / "log").read_bytes])() and None
+
+    _, stores = side_by_side(15, append, store, look, look)
+    log = (a / "log").read_bytes()
+    undone = sum(byte != b"xy"[was_stored] for byte, was_stored in zip(log, stored))
+    return not undone, f"after {stores} stores, {undone} of {len(log)} bytes are wrong, and {log.count(0)} are zeros"
