@@ -149,11 +149,7 @@ impl File {
     /// The attributes as they will be once the backlog is committed.
     pub fn with_own_writes(&self, attr: Attr) -> Attr {
         let mut attr = self.newest(attr);
-        if let Committer::Sent(commit, seen) = &self.committer {
-            let before = if commit.appends() { seen.size } else { attr.core.size };
-            attr.core.size = attr.core.size.max(self.backlog.size_after_commit(before));
-        }
-        attr.core.size = self.backlog.size_after_unsent(attr.core.size).max(self.refused.end().unwrap_or(0));
+        attr.core.size = self.size_with_own_writes(attr.core.size).max(self.refused.end().unwrap_or(0));
         let is_written = !self.backlog.is_empty() || self.refused.end().is_some();
         // `attr` may have the commit that is on its way.
         if is_written && [attr.counts.mtime, attr.counts.ctime] != [self.written; 2] {
@@ -162,10 +158,18 @@ impl File {
         attr
     }
 
+    fn size_with_own_writes(&self, mut size: u64) -> u64 {
+        if let Committer::Sent(commit, seen) = &self.committer {
+            let before = if commit.appends() { seen.size } else { size };
+            size = size.max(self.backlog.size_after_commit(before));
+        }
+        self.backlog.size_after_unsent(size)
+    }
+
     /// For pieces that have left the backlog, since a full store refused the first of them.
     pub fn note_refused(&mut self, pieces: &[Piece]) {
         // Those that were refused before may have been written after these, and then their end has these already.
-        let mut size = self.backlog.size_after_unsent(self.backlog.size_after_commit(self.seen.size));
+        let mut size = self.size_with_own_writes(self.seen.size);
         for piece in pieces {
             let bytes = piece.covers(size);
             size = size.max(bytes.end);

@@ -151,9 +151,9 @@ impl Helper {
     }
 
     /// The same for only the look-up with which a touch begins. It gives the size that the kernel then has. First look-ups
-    /// of one name wait for each other, so each attempt has a name of its own, with that many zeros before the number.
+    /// of one name wait for each other, so each attempt has a name of its own, with zeros before the number. Only a touch has none.
     pub fn look_up(&self, id: INodeNo, attempt: u32) -> impl Future<Output = io::Result<u64>> + use<> {
-        self.send(LOOK_UP, &format!("{}{}", "0".repeat((attempt % MAX_NAMES_OF_A_FILE) as usize), id.0))
+        self.send(LOOK_UP, &format!("{}{}", "0".repeat((1 + attempt % MAX_NAMES_OF_A_FILE) as usize), id.0))
     }
 
     /// The same for a walk from the mount's top.

@@ -214,6 +214,9 @@ impl Known {
         self.permissions.offer(&attr.core);
         self.attr = attr;
         self.size.offer(attr.core.size);
+        if !self.pages.may_have_any {
+            self.size.settled = attr.core.size.max(self.size.least());
+        }
         self.programs.note_mode(attr.core.mode);
     }
 }

@@ -86,7 +86,8 @@ impl Kernel {
 
     /// The parts of a write-back that were stored to, counted from its start.
     pub fn stored_parts(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
-        self.originals.lock().differences(id, offset, bytes)
+        let zeroed_from = self.may_be_zeroed_from(id).unwrap_or(u64::MAX);
+        self.originals.lock().differences(id, offset, bytes, zeroed_from)
     }
 
     pub fn may_have_any_stores(&self) -> bool {
@@ -185,13 +186,14 @@ impl Originals {
         }
     }
 
-    /// A page with no original differs all over.
-    fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
+    /// A page with no original differs all over. No zero from that offset on does.
+    fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8], zeroed_from: u64) -> Vec<Range<usize>> {
         let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
         for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
             let original = self.files.get(&id).and_then(|file| file.pages.get(&start));
             for (index, byte) in (skip..).zip(part) {
-                if original.is_none_or(|original| original.differs(index, *byte)) {
+                let is_kernels = *byte == 0 && offset + at as u64 >= zeroed_from;
+                if !is_kernels && original.is_none_or(|original| original.differs(index, *byte)) {
                     match runs.last_mut() {
                         Some(run) if run.end == at => run.end += 1,
                         _ => runs.push(at..at + 1),
@@ -281,9 +283,9 @@ mod tests {
     #[test]
     fn only_what_was_stored_since_the_last_write_back_differs() {
         let mut originals = with_pages(b"abcde");
-        assert_eq!(originals.differences(FILE, 0, b"AbcDE\0\0h"), [0..1, 3..5, 7..8]);
+        assert_eq!(originals.differences(FILE, 0, b"AbcDE\0\0h", u64::MAX), [0..1, 3..5, 7..8]);
         originals.amend(FILE, 0, b"AbcDE\0\0h");
-        assert_eq!(originals.differences(FILE, 0, b"abcDE\0\0\0"), [0..1, 7..8]);
+        assert_eq!(originals.differences(FILE, 0, b"abcDE\0\0\0", u64::MAX), [0..1, 7..8]);
         originals.release(FILE);
         assert_eq!((originals.bytes, originals.by_age.len()), (0, 0));
     }
@@ -293,10 +295,10 @@ mod tests {
         let mut originals = with_pages(b"abcdefgh");
         assert!(originals.excess(2 * (4 + OVERHEAD)).is_empty());
         let dropped = originals.excess(4 + OVERHEAD).remove(&FILE).unwrap();
-        assert_eq!(originals.differences(FILE, 0, b"aBcdeFgh"), [1..2, 5..6]);
+        assert_eq!(originals.differences(FILE, 0, b"aBcdeFgh", u64::MAX), [1..2, 5..6]);
         originals.serve(FILE, 4..8, b"ijkl");
         originals.forget(FILE, &dropped);
-        assert_eq!(originals.differences(FILE, 0, b"abcdijKl"), [0..4, 6..7]);
+        assert_eq!(originals.differences(FILE, 0, b"abcdijKl", u64::MAX), [0..4, 6..7]);
         assert_eq!(originals.bytes, 4 + OVERHEAD);
     }
 }

@@ -29,7 +29,7 @@ pub(super) struct Pages {
     /// The kernel has no page of the file from before this version.
     oldest: Option<Version>,
     /// It has read or written through its cache at some time.
-    may_have_any: bool,
+    pub may_have_any: bool,
     /// From where on it may have zeros that stand for no bytes, each with the number of the read that left them.
     paddings: Vec<(u64, u64)>,
     reads: u64,

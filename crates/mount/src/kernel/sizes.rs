@@ -3,6 +3,10 @@
 //! A read ends at the size that the kernel has. The kernel asks us first, but drops the answer if a write, an
 //! unlink or another answer overlaps the question. So we track whether it surely has the right size, and if an `open`
 //! or a lock finds that it may not, the [helper](super::helper) touches the file.
+//!
+//! After it has taken a size, the kernel cuts the file's pages to it, under no lock. If it has taken a larger one by then,
+//! that puts zeros over bytes of the file, or throws stores away. So a file that has pages gets one new size at a time, each in
+//! its [turn](SizeTurn), and by a call of the helper's, whose end we hear of.
 
 use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -10,9 +14,17 @@ use fuser::INodeNo;
 use rankfs_proto::Errno;
 
 use super::Kernel;
+use crate::process;
 
 /// How long a request that may hold one of the kernel's locks waits for the helper, which may need that lock.
 pub const PATIENCE_UNDER_A_LOCK: Duration = Duration::from_secs(1);
+
+/// The right to change the kernel's size. It holds the size that the kernel was last seen to have in a turn.
+pub type SizeTurn = tokio::sync::OwnedMutexGuard<Option<u64>>;
+
+/// An answer can be spoilt by a write or by a dropped page.
+const LOOK_UPS_IN_A_TURN: usize = 3;
+const LOOK_AT_THREAD_EVERY: Duration = Duration::from_millis(1);
 
 /// What is known of the size that the kernel has for one file.
 pub(super) struct Size {
@@ -23,12 +35,13 @@ pub(super) struct Size {
     most: u64,
     /// The same bounds, for the time since a caller that the mount cannot see last [looked](super::truncations).
     pub since_look: RangeInclusive<u64>,
+    /// Its size before the present turn, as far as is known.
+    pub settled: u64,
     renewal: Renewal,
     /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
     /// others' writes can come in between.
     emptying: u32,
-    /// The size that the helper was last sent to look up. It is locked meanwhile.
-    shown: Option<Arc<tokio::sync::Mutex<Option<u64>>>>,
+    turns: Option<Arc<tokio::sync::Mutex<Option<u64>>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,7 +83,10 @@ impl Kernel {
     pub(super) async fn renew_attributes(&self, id: INodeNo) -> io::Result<()> {
         match self.helper.touch(id).await {
             // On a read-only mount a touch gets no further than its look-up. But there only one answer can spoil another.
-            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => self.look_up_anew(id).await,
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                let mut turn = self.size_turn(id).await;
+                self.look_up_anew(id).await.map(|size| *turn = Some(size))
+            }
             touched => touched,
         }
     }
@@ -78,25 +94,69 @@ impl Kernel {
     /// Must come before an answer that the kernel may discard, if its caller will go by this size: a seek to the end, or a
     /// program that has the file mapped. The kernel then has this size or a later one, and no padding within it.
     pub async fn show_size(&self, id: INodeNo, size: u64) {
-        let Some(shown) = self.inodes.with(id, |known| {
+        self.show_size_in(&mut self.size_turn(id).await, id, size).await;
+    }
+
+    /// Returns the kernel's size, as far as is known.
+    async fn show_size_in(&self, turn: &mut SizeTurn, id: INodeNo, size: u64) -> u64 {
+        let padding = self.inodes.with(id, |known| {
             known.size.offer(size);
-            Some(known.size.shown.get_or_insert_default().clone())
-        }) else {
-            return;
-        };
-        let mut shown = shown.lock().await;
-        let is_padded = self.inodes.with(id, |known| known.pages.first_padding()).is_some_and(|at| at < size);
-        if is_padded || (self.possible_sizes(id) != (size..=size) && *shown != Some(size)) {
-            self.correct_size(id, size).await;
+            known.pages.first_padding()
+        });
+        let may_lack_it = self.possible_sizes(id) != (size..=size) && **turn != Some(size);
+        if may_lack_it || padding.is_some_and(|at| at < size) {
+            self.give_size(turn, id, size).await
+        } else {
+            size
         }
-        *shown = Some(size);
     }
 
     /// For a request that may hold the file's lock, such as an append that did not land where the kernel believes. A touch
     /// would wait for that lock, but it keeps changes from spoiling a look-up.
     pub async fn correct_size(&self, id: INodeNo, size: u64) {
+        self.give_size(&mut self.size_turn(id).await, id, size).await;
+    }
+
+    async fn give_size(&self, turn: &mut SizeTurn, id: INodeNo, size: u64) -> u64 {
         _ = self.make_way_for(id, size).await;
-        _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.look_up_anew(id)).await;
+        let mut taken = size;
+        for _ in 0..LOOK_UPS_IN_A_TURN {
+            match tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.look_up_anew(id)).await {
+                Ok(Ok(found)) => taken = found,
+                _ => break,
+            }
+            if taken >= size {
+                break;
+            }
+        }
+        **turn = Some(taken);
+        self.inodes.with(id, |known| known.size.settled = taken.max(known.size.least));
+        taken.max(size)
+    }
+
+    /// While the kernel takes a new size, it may put zeros over whatever its pages have beyond the old one, and write those back.
+    pub(super) fn may_be_zeroed_from(&self, id: INodeNo) -> Option<u64> {
+        self.inodes
+            .with(id, |known| known.size.turns.as_ref()?.try_lock().is_err().then_some(known.size.settled))
+    }
+
+    pub async fn size_turn(&self, id: INodeNo) -> SizeTurn {
+        self.inodes.with(id, |known| known.size.turns.get_or_insert_default().clone()).lock_owned().await
+    }
+
+    /// For the answer to a touch, which is the call of a thread of its own. The turn lasts as long as that.
+    pub fn keep_turn_for_touch(&self, mut turn: SizeTurn, pid: u32) {
+        *turn = None;
+        keep_turn_while(turn, move || process::exists(pid));
+    }
+
+    /// For the answer to a caller's `setattr`, whose end we would not hear of. Returns a size that the kernel has already,
+    /// and keeps the turn until the thread has run.
+    pub async fn size_for_setattr(&self, id: INodeNo, pid: u32, size: u64) -> u64 {
+        let mut turn = self.size_turn(id).await;
+        let size = self.show_size_in(&mut turn, id, size).await;
+        keep_turn_while(turn, move || process::is_runnable(pid));
+        size
     }
 
     /// Before an answer that the kernel always keeps, or a look-up by the helper.
@@ -106,6 +166,14 @@ impl Kernel {
             known.attr.core.size = size;
         });
         self.drop_padding_within(id, size).await
+    }
+
+    /// Before the answer to a change that raises the kernel's size to `end`, and cuts no pages. Later turns count that change.
+    pub async fn make_way_for_write(&self, id: INodeNo, end: u64) -> Result<(), Errno> {
+        if self.may_have_pages(id) {
+            drop(self.size_turn(id).await);
+        }
+        self.drop_padding_within(id, end).await
     }
 
     /// The size for the helper's own look-up, which dropping a page would spoil. If the file has grown over new padding
@@ -131,9 +199,9 @@ impl Kernel {
     }
 
     /// Once the older answers are dropped, the kernel keeps either this look-up's or a later one.
-    async fn look_up_anew(&self, id: INodeNo) -> io::Result<()> {
+    async fn look_up_anew(&self, id: INodeNo) -> io::Result<u64> {
         self.drop_pending_answers(id);
-        self.helper.look_up(id, 0).await.map(drop)
+        self.helper.look_up(id, 0).await
     }
 
     /// For the answer to an `open` with `O_TRUNC`.
@@ -173,6 +241,18 @@ impl Kernel {
     }
 }
 
+fn keep_turn_while(turn: SizeTurn, is_busy: impl Fn() -> bool + Send + 'static) {
+    tokio::spawn(tokio::time::timeout(PATIENCE_UNDER_A_LOCK, async move {
+        let _turn = turn;
+        loop {
+            tokio::time::sleep(LOOK_AT_THREAD_EVERY).await;
+            if !is_busy() {
+                break;
+            }
+        }
+    }));
+}
+
 impl Size {
     /// The kernel keeps what it first hears of an inode.
     pub fn new(size: u64) -> Size {
@@ -181,9 +261,10 @@ impl Size {
             least: size,
             most: size,
             since_look: size..=size,
+            settled: size,
             renewal: Renewal::Idle,
             emptying: 0,
-            shown: None,
+            turns: None,
         }
     }
 
@@ -197,7 +278,7 @@ impl Size {
 
     /// For an answer that the kernel cannot drop.
     pub fn set(&mut self, size: u64) {
-        (self.sure, self.least, self.most) = (Some(size), size, size);
+        (self.sure, self.least, self.most, self.settled) = (Some(size), size, size, size);
         self.allow(size);
     }
 
@@ -205,6 +286,7 @@ impl Size {
     fn raise(&mut self, size: u64) {
         self.sure = self.sure.map(|sure| sure.max(size));
         (self.least, self.most) = (self.least.max(size), self.most.max(size));
+        self.settled = self.settled.max(size);
         self.since_look = *self.since_look.start()..=size.max(*self.since_look.end());
     }
 

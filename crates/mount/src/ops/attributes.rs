@@ -53,8 +53,10 @@ impl Call {
         }
         let (kernel, handle) = (&self.mount.kernel, self.handle(id)?);
         if kernel.is_touch(&set) {
+            let turn = if kernel.may_have_pages(id) { Some(kernel.size_turn(id).await) } else { None };
             let core = self.core_with_own_writes(handle).await?;
             kernel.make_way_for(id, core.size).await?;
+            turn.into_iter().for_each(|turn| kernel.keep_turn_for_touch(turn, self.pid));
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         self.check_job().await?;
@@ -64,9 +66,9 @@ impl Call {
         if (set.mtime.is_some() || sets_id) && set.size.is_none() {
             kernel.write_back(id).await?;
         }
-        let attr = self.mount.files.setattr(&self.caller, handle, set).await?;
-        if set.size.is_none() {
-            _ = kernel.make_way_for(id, attr.core.size).await;
+        let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
+        if set.size.is_none() && kernel.may_have_pages(id) {
+            attr.core.size = kernel.size_for_setattr(id, self.pid, attr.core.size).await;
         }
         Ok(kernel.answer_setattr(id, attr))
     }

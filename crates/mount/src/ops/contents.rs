@@ -287,7 +287,7 @@ impl Call {
         let turn = kernel.turn_to_write(open.id).await;
         open.file.allocate(&self.caller, min_size, zero.clone()).await?;
         drop(turn);
-        kernel.drop_padding_within(open.id, min_size).await?;
+        kernel.make_way_for_write(open.id, min_size).await?;
         // The kernel would put the zeros into pages that it keeps, where they would look like stores.
         kernel.drop_overwritten_pages(open.id, zero).await?;
         if open.syncs || self.mount.client.is_synchronous() {

@@ -107,7 +107,7 @@ impl Call {
         } else if appends {
             self.after_append(open, end).await
         } else {
-            kernel.drop_padding_within(open.id, end).await?;
+            kernel.make_way_for_write(open.id, end).await?;
             kernel.drop_overwritten_pages(open.id, offset..end).await
         }
     }
@@ -149,7 +149,7 @@ impl Call {
     /// `end` is where the kernel believes that it ended.
     async fn after_append(&self, open: &OpenFile, end: u64) -> Result<()> {
         open.has_appended.store(true, Relaxed);
-        self.mount.kernel.drop_padding_within(open.id, end).await?;
+        self.mount.kernel.make_way_for_write(open.id, end).await?;
         self.follow_appends(open, Some(end)).await;
         Ok(())
     }
