@@ -732,6 +732,18 @@ def followers_undo_a_taskset(cluster, a, b):
 
 
 @case("B25")
+def lengthening_a_mapped_file_zeroes_anothers_append(cluster, a, b):
+    """A job maps a header. Another node appends to it, and syncs. The job stores a byte, and then makes the file longer still. The append must stay."""
+    (a / "f").write_bytes(b"a" * 100)
+    with mmap.mmap(file := create(a / "f"), 100) as mapping:
+        os.pwrite(other := create(b / "f"), b"b" * 50, 100), os.fsync(other)
+        mapping[0:1] = b"A"
+        os.ftruncate(file, 8192)
+    found = (b / "f").read_bytes()[:150]
+    return found == b"A" + b"a" * 99 + b"b" * 50, f"{found.count(0)} of the 50 appended bytes are zeros"
+
+
+@case("B25")
 @by_hand
 def stores_at_the_end_of_a_growing_log(cluster, a, b):
     """One node appends x's to a log, and syncs. A job on another keeps turning the last that fstat shows into a y, while others there look at the size. Nothing may be undone."""

@@ -19,8 +19,8 @@ drops the padded page. That makes the kernel discard the answer, so the helper t
 | By `io_submit`, through the cache | 4 of 1,872 | 0 of 2,640 |
 
 **What is left.** A read through the cache that is held up at one spot. `filemap_read` and `filemap_splice_read` first take their pages and then look at the size, so a page that was dropped in between is still read, up to the new size. The mount hears
-of neither step. Filling the page in place does not help, since `fuse_notify_store` raises the size before it copies. So no whole mend is possible for what goes through the cache, which before Linux 6.6 is every read. The answer to a `link`,
-and to a truncation that lengthens the file, is not ordered either.
+of neither step. Filling the page in place does not help, since `fuse_notify_store` raises the size before it copies. So no whole mend is possible for what goes through the cache, which before Linux 6.6 is every read. The answer to
+a truncation that lengthens the file is not ordered either.
 
 **Test.** The cases of B6. What is left has a case under B8.
 

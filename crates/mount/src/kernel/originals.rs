@@ -67,8 +67,8 @@ impl Kernel {
         self.change_originals(|originals| originals.serve(id, range, bytes));
     }
 
-    /// For a write-back that ends within a page, as it does at the kernel's size.
-    pub fn note_write_back_ends(&self, id: INodeNo, end: u64) {
+    /// The kernel may put zeros over the rest of this page, as it does beyond its size when it writes back or takes a larger one.
+    pub fn note_zeroing_from(&self, id: INodeNo, end: u64) {
         let mut originals = self.originals.lock();
         let cut_at = end % originals.page_bytes;
         if cut_at > 0 {

@@ -123,7 +123,11 @@ impl Kernel {
         for _ in 0..LOOK_UPS_IN_A_TURN {
             match tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.look_up_anew(id)).await {
                 Ok(Ok(found)) => taken = found,
-                _ => break,
+                _ => {
+                    // It may yet take the size, after this turn.
+                    self.note_zeroing_beyond_size(id);
+                    break;
+                }
             }
             if taken >= size {
                 break;
@@ -132,6 +136,11 @@ impl Kernel {
         **turn = Some(taken);
         self.inodes.with(id, |known| known.size.settled = taken.max(known.size.least));
         taken.max(size)
+    }
+
+    /// For a size that the kernel takes without a turn. A truncation can have none, since nothing is written back meanwhile.
+    pub fn note_zeroing_beyond_size(&self, id: INodeNo) {
+        self.note_zeroing_from(id, self.inodes.with(id, |known| known.size.settled));
     }
 
     /// While the kernel takes a new size, it may put zeros over whatever its pages have beyond the old one, and write those back.
@@ -150,9 +159,9 @@ impl Kernel {
         keep_turn_while(turn, move || process::exists(pid));
     }
 
-    /// For the answer to a caller's `setattr`, whose end we would not hear of. Returns a size that the kernel has already,
+    /// For the answer to a caller's `setattr` or `link`, whose end we would not hear of. Returns a size that the kernel has already,
     /// and keeps the turn until the thread has run.
-    pub async fn size_for_setattr(&self, id: INodeNo, pid: u32, size: u64) -> u64 {
+    pub async fn size_for_change(&self, id: INodeNo, pid: u32, size: u64) -> u64 {
         let mut turn = self.size_turn(id).await;
         let size = self.show_size_in(&mut turn, id, size).await;
         keep_turn_while(turn, move || process::is_runnable(pid));

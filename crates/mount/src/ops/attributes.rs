@@ -68,7 +68,9 @@ impl Call {
         }
         let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
         if set.size.is_none() && kernel.may_have_pages(id) {
-            attr.core.size = kernel.size_for_setattr(id, self.pid, attr.core.size).await;
+            attr.core.size = kernel.size_for_change(id, self.pid, attr.core.size).await;
+        } else if kernel.may_have_pages(id) {
+            kernel.note_zeroing_beyond_size(id);
         }
         Ok(kernel.answer_setattr(id, attr))
     }

@@ -95,7 +95,7 @@ impl Call {
         let kernel = &self.mount.kernel;
         self.check_mappers(open).await?;
         let stored = kernel.stored_parts(open.id, offset, &pages);
-        kernel.note_write_back_ends(open.id, offset + pages.len() as u64);
+        kernel.note_zeroing_from(open.id, offset + pages.len() as u64);
         if stored.is_empty() {
             // Storing what was there already is still a write, and `make` goes by its time.
             let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };

@@ -207,7 +207,11 @@ impl Call {
         let linked = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await;
         let attr = linked.map_err(|error| self.gone_if_stale(error))?.outcome;
         self.mount.kernel.note_no_rename_into(dir);
-        Ok(Found::new(dir, name, self.mount.files.with_own_writes(attr).await))
+        let mut attr = self.mount.files.with_own_writes(attr).await;
+        if self.mount.kernel.may_have_pages(id) {
+            attr.core.size = self.mount.kernel.size_for_change(id, self.pid, attr.core.size).await;
+        }
+        Ok(Found::new(dir, name, attr))
     }
 
     /// With `fs.protected_hardlinks`, only those who may read and write a file can link to one that is not theirs.
