@@ -11,7 +11,7 @@ beyond its size. Once it had the new size it wrote the page back again, and thos
 **Mend.** Where a write-back ends within a page, and at the kernel's size before a truncation, zeros after that point no longer count as stores (`mount/src/kernel/originals.rs`). That point also counts as padding, so the page is dropped
 before the kernel gets a larger size ([B6](bug-B6-a-growing-log-reads-as-zeros.md)).
 
-A file that has pages gets one new size at a time, by a call of the helper's whose end the mount hears of (`SizeTurn` in `mount/src/kernel/sizes.rs`). Meanwhile no zero beyond the old size counts as a store.
+A file that has pages gets one new size at a time, by a call of the helper's whose end the mount hears of (`SizeTurn` in `mount/src/kernel/sizes.rs`). Meanwhile no zero beyond the old size, in its page, counts as a store.
 
 **What is left.** A page that is read and stored to in the moment while the kernel takes a size with no turn: that of a truncation, of an `open` with `O_CREAT` that finds a file only then, or of a helper that has taken over a second.
 That has not been staged, so it has no case.

@@ -215,7 +215,7 @@ impl Known {
         self.attr = attr;
         self.size.offer(attr.core.size);
         if !self.pages.may_have_any {
-            self.size.settled = attr.core.size.max(self.size.least());
+            self.size.settled = attr.core.size.max(self.size.settled);
         }
         self.programs.note_mode(attr.core.mode);
     }

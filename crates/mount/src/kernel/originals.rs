@@ -186,13 +186,13 @@ impl Originals {
         }
     }
 
-    /// A page with no original differs all over. No zero from that offset on does.
+    /// A page with no original differs all over. No zero does, from that offset to the end of its page.
     fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8], zeroed_from: u64) -> Vec<Range<usize>> {
         let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
         for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
             let original = self.files.get(&id).and_then(|file| file.pages.get(&start));
             for (index, byte) in (skip..).zip(part) {
-                let is_kernels = *byte == 0 && offset + at as u64 >= zeroed_from;
+                let is_kernels = *byte == 0 && (start..=start + index as u64).contains(&zeroed_from);
                 if !is_kernels && original.is_none_or(|original| original.differs(index, *byte)) {
                     match runs.last_mut() {
                         Some(run) if run.end == at => run.end += 1,
