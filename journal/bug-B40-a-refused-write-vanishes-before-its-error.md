@@ -7,7 +7,7 @@ and the writer's next steps succeeded, among them a `close` of another descripto
 
 **Cause.** A write is accepted before the store has room for it. When the store refused it, the client dropped it, and showed the file as it had been before.
 
-**Mend.** Until the writer's descriptor has had its error, or is closed, the file keeps the size and times that the refused writes gave it, and a read of their place fails with EIO
+**Mend.** Until the writer's descriptor has had its error, or is closed, the file keeps the size and times that the refused writes gave it, and a read of their place fails with ENOSPC
 (`client/src/contents/refused.rs`). A truncation cuts that place back. `stat` and `rm` go on working, so room can still be made.
 
 **Test.** The simulator's script `a_write_that_a_full_store_refuses_does_not_vanish_before_its_writer_is_told`, and the case `accepted_write_vanishes_before_any_error`.

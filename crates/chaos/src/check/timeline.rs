@@ -13,6 +13,9 @@ use crate::{
 pub const AFTERMATH: Time = 10 * SECOND;
 /// A client that loses its link was last heard a renewal ago, and needs a moment to connect again.
 const SILENCE_MARGIN: Time = 4 * SECOND;
+/// How many of the store's answers one call may wait for in turn. With no such limit, a store that is always a little
+/// slow would excuse any wait.
+const STORE_TRIPS: Time = 4;
 
 pub struct Span<'a> {
     pub from: Time,
@@ -58,15 +61,16 @@ impl<'a> Timeline<'a> {
         Timeline { faults, holders, store_stalls }
     }
 
-    /// For how much of `from..to` the store kept a plain write waiting.
-    pub fn store_stalled_for(&self, mut from: Time, to: Time) -> Time {
-        let mut total = 0;
-        for stall in self.store_stalls.iter().take_while(|stall| stall.start < to) {
-            let end = stall.end.min(to).max(from);
-            total += end.saturating_sub(stall.start.max(from));
-            from = end;
+    /// For how much of `from..to` the store kept a plain write waiting, as far as that explains one call's wait.
+    pub fn store_stalled_for(&self, from: Time, to: Time) -> Time {
+        let (mut total, mut counted_to, mut longest) = (0, from, 0);
+        let begun = self.store_stalls.iter().take_while(|stall| stall.start < to);
+        for stall in begun.filter(|stall| stall.end > from) {
+            let end = stall.end.min(to).max(counted_to);
+            total += end.saturating_sub(stall.start.max(counted_to));
+            (counted_to, longest) = (end, longest.max(stall.end - stall.start));
         }
-        total
+        total.min(STORE_TRIPS * longest)
     }
 
     /// The faults that may be felt at some time in `from..=to`.

@@ -117,7 +117,8 @@ impl Contents {
             if self.files[&ino].refused.overlaps(&wanted) {
                 mark!("contents: a read meets a write that a full store has refused");
 
-                return Err(Errno::Io.into());
+                // EIO would tell the reader of an eviction or of damage.
+                return Err(Errno::NoSpace.into());
             }
             // Before the version is known, so that a commit in between leaves its bytes in both and not in neither.
             run.reading.overlay = Some(self.files[&ino].backlog.overlay(wanted.clone()));

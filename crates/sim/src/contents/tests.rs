@@ -163,7 +163,7 @@ fn a_write_that_a_full_store_refuses_does_not_vanish_before_its_writer_is_told()
             (outcome, script.clients.record.calls.last().unwrap().action.clone())
         };
         assert_eq!(outcome(reader, Action::Read(0..5)), (Ok(5), Action::Stat(65)));
-        assert_eq!(outcome(reader, Action::Read(0..100)), (Err(Errno::Io), Action::Stat(65)));
+        assert_eq!(outcome(reader, Action::Read(0..100)), (Err(Errno::NoSpace), Action::Stat(65)));
         assert_eq!(outcome(writer, Action::Flush), (Err(Errno::NoSpace), Action::Stat(5)));
         assert_eq!(outcome(reader, Action::Read(0..100)), (Ok(5), Action::Stat(5)));
     }

@@ -189,3 +189,10 @@ fn only_the_time_for_which_the_store_stalled_is_taken_off_a_wait() {
     let spans = [(0, 100), (25, 70), (40, 60), (65, 70)];
     assert_eq!(spans.map(|(from, to)| timeline.store_stalled_for(from, to)), [60, 25, 0, 5]);
 }
+
+#[test]
+fn a_store_that_is_always_a_little_slow_excuses_no_long_wait() {
+    let events = (0..100).map(|n| (10 * n + 10, Event::StoreStalled { began: 10 * n })).collect();
+    let history = History { logs: vec![Log { name: "conductor".into(), events }] };
+    assert_eq!(Evidence::of(&history).timeline.store_stalled_for(0, 1000), 40);
+}
