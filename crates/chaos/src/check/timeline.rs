@@ -73,6 +73,17 @@ impl<'a> Timeline<'a> {
         total.min(STORE_TRIPS * longest)
     }
 
+    /// When a wait that began at `from` had lasted for `limit`, without the store's stalls.
+    pub fn own_wait_reaches(&self, from: Time, limit: Time) -> Time {
+        let mut time = from;
+        loop {
+            match from + limit + self.store_stalled_for(from, time) {
+                later if later > time => time = later,
+                _ => return time,
+            }
+        }
+    }
+
     /// The faults that may be felt at some time in `from..=to`.
     pub fn felt(&self, from: Time, to: Time) -> impl Iterator<Item = &Span<'a>> {
         self.faults.iter().filter(move |span| span.from <= to && span.to.saturating_add(AFTERMATH) >= from)
@@ -87,16 +98,24 @@ impl<'a> Timeline<'a> {
     pub fn may_be_evicted(&self, log: &Log, from: Time, to: Time) -> bool {
         let Some(seat) = log.seat() else { return false };
         let born = log.events[0].0;
-        let (mut start, mut end) = (0, 0);
+        let (mut start, mut end, mut ordered) = (0, 0, NEVER);
         let mut silences =
             self.faults.iter().filter(|span| span.to > born && span.fault.silenced.contains(&seat));
         silences.any(|span| {
             if span.from.saturating_sub(SILENCE_MARGIN) > end {
                 start = span.from.saturating_sub(SILENCE_MARGIN);
             }
+            // It cannot hear of an order while one fault after another keeps it cut off with no break.
+            if span.from.saturating_add(SILENCE_MARGIN) > end {
+                ordered = NEVER;
+            }
             end = end.max(span.to.saturating_add(SILENCE_MARGIN));
-            let by_hand = span.fault.kind == Kind::EvictByHand;
-            let due = if by_hand { span.from } else { start + EVICT_AFTER.as_micros() as Time };
+            let due = if span.fault.kind == Kind::EvictByHand {
+                ordered = ordered.min(span.from);
+                ordered
+            } else {
+                ordered.min(start + EVICT_AFTER.as_micros() as Time)
+            };
             due <= end.min(to) && from <= end.saturating_add(AFTERMATH)
         })
     }

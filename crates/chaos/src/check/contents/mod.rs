@@ -173,7 +173,7 @@ fn unhindered_calls<'a>(
     let (timeline, rank) = (&evidence.timeline, Layout::bystander_rank(opening.path));
     opening.calls.iter().filter(move |call| {
         let (Some(rank), Some(seat)) = (rank, opening.client.log.seat()) else { return false };
-        let until = call.returned.min(call.sent + BYSTANDER_LIMIT);
+        let until = call.returned.min(timeline.own_wait_reaches(call.sent, BYSTANDER_LIMIT));
         // A mount that was killed keeps its grants from its successor until it is evicted.
         let silences = |span: &Span<'_>| span.fault.silenced.contains(&seat);
         let kills = |span: &Span<'_>| {

@@ -188,6 +188,7 @@ fn only_the_time_for_which_the_store_stalled_is_taken_off_a_wait() {
     let timeline = Evidence::of(&history).timeline;
     let spans = [(0, 100), (25, 70), (40, 60), (65, 70)];
     assert_eq!(spans.map(|(from, to)| timeline.store_stalled_for(from, to)), [60, 25, 0, 5]);
+    assert_eq!([5, 15, 35].map(|limit| timeline.own_wait_reaches(0, limit)), [5, 45, 95]);
 }
 
 #[test]
@@ -195,4 +196,18 @@ fn a_store_that_is_always_a_little_slow_excuses_no_long_wait() {
     let events = (0..100).map(|n| (10 * n + 10, Event::StoreStalled { began: 10 * n })).collect();
     let history = History { logs: vec![Log { name: "conductor".into(), events }] };
     assert_eq!(Evidence::of(&history).timeline.store_stalled_for(0, 1000), 40);
+}
+
+#[test]
+fn an_ordered_eviction_explains_late_errors_only_of_a_client_that_stayed_cut_off() {
+    let fault = |kind| Fault { kind, what: String::new(), servers: Vec::new(), silenced: vec![0] };
+    let fails_late = |second, third| {
+        let story = Story::new().event(CONDUCTOR, Event::Began(0, fault(Kind::EvictByHand)));
+        let mut story = story.event(CONDUCTOR, second).event(CONDUCTOR, third);
+        story.now += 20 * SECOND;
+        story.event(CONDUCTOR, Event::Healed(1)).open(0).answered(0, Read, Err("EIO".into()))
+    };
+    let cut = || Event::Began(1, fault(Kind::Partition));
+    fails_late(cut(), Event::Healed(0)).breaks(&[]);
+    fails_late(Event::Healed(0), cut()).breaks(&[NoErrors]);
 }
