@@ -478,6 +478,28 @@ def old_name_is_reused_just_after_a_rename(cluster, a, b):
     return not wrong, f"wrong answers: {wrong}"
 
 
+@case("C80")
+def making_the_name_of_a_moved_directory_gives_estale(cluster, a, b):
+    """Another node moves a directory out of a busy one. To make its new name must give EEXIST, and a job inside must still find its new parent."""
+    (a / "busy").mkdir(), (a / "new").mkdir(), (a / "file").touch()
+    makers = [os.mkdir, os.mkfifo, lambda path: os.symlink("file", path), lambda path: os.link(a / "file", path)]
+    inside = [((a / f"busy/{n}").mkdir(), os.open(a / f"busy/{n}", os.O_RDONLY))[1] for n in range(40)]
+    [os.rename(b / f"busy/{n}", b / f"new/{n}") for n in range(40)]
+
+    def churn(path):
+        while True:
+            path.mkdir(), path.rmdir()
+
+    churners = [start(churn, a / f"busy/other{n}") for n in range(3)]
+    try:
+        errors = collections.Counter(error_of(makers[n % 4], a / f"new/{n}") for n in range(40))
+    finally:
+        end(*churners)
+    astray = sum(os.stat("..", dir_fd=dir).st_ino != (a / "new").stat().st_ino for dir in inside)
+    [os.close(dir) for dir in inside]
+    return errors == {"EEXIST": 40} and not astray, f"the calls gave {dict(errors)}, and {astray} of 40 directories kept their old parent"
+
+
 @case("C15")
 @by_hand
 def jobs_work_on_while_their_directories_are_moved_about(cluster, a, b):

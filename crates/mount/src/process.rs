@@ -285,6 +285,11 @@ impl Stack {
         self.is_in_any(&["lookup_one_qstr_excl", "__lookup_hash", "lookup_open"])
     }
 
+    /// Its look-up is of a name that it means to make, as `mkdir` and `link` do. The kernel never repeats that after ESTALE.
+    pub fn makes_the_name(&self) -> bool {
+        self.holds_the_directory() && self.0.contains("filename_create")
+    }
+
     pub fn is_locked_for_rename(&self) -> bool {
         self.0.contains("rename") && !self.is_in_any(&["link_path_walk", "path_parentat"])
     }

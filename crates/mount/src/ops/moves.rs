@@ -73,6 +73,10 @@ impl Call {
         if revalidates {
             return Node::Private;
         }
+        // It only needs to hear that the name is taken, so the move is left to the next look-up.
+        if stack.as_ref().is_some_and(Stack::makes_the_name) {
+            return Node::Private;
+        }
         let may_try =
             stack.is_some_and(|stack| !stack.is_locked_for_rename()) && kernel.has_a_second_walk(self.pid);
         if may_try || self.must_keep_its_id(id).await {
