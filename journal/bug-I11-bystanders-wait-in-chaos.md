@@ -9,6 +9,11 @@ State: partly mended
 - **Want of processors.** In one run each mount's threads had run for under 4 s and waited over 80 s for a core, about 3 ms at each wake-up, and the servers fared alike.
 
 **Mend.** The check was wrong to blame rankfs for the store. A bystander's limit is still 250 ms, but the time for which such a plain write was kept waiting over 100 ms is not counted. On a store that answers sooner, the check is as it was.
-Nothing excuses a busy machine but `--starved`.
+Only `--starved` is meant to excuse a busy machine.
 
 **Test.** The case `chaos_finds_bystanders_waiting`, which is expected to fail, and may pass on a quiet machine.
+
+**Review.** The new check excused more than the store's own time. It took off every moment at which any of eight probes was slow, so a store that always took 101 ms would have excused any wait. What is taken off is now at most four times the longest such write during the call: `a_store_that_is_always_a_little_slow_excuses_no_long_wait`.
+And a fault that comes while a call is still waiting for the store now counts as having come in time to explain it.
+The check is still much blunter on a slow store. In two runs on RADOS on an overloaded machine, stalls covered about 80% of the time, and a hang of 1 s at a random moment would have passed in 65% and 87% of tries. A probe that waits for a core is also taken for a stall: on a tmpfs that came to 0.3 s in 124 s.
+So only a run on the local store, or on a quiet Ceph, says much about bystanders.

@@ -12,3 +12,6 @@ State: partly mended
 **What is left.** The third still needs luck, so it is run by hand. The simulator notices the same breach, `UndurableIntents`, by a script, in every run of the suite.
 
 **Test.** Those.
+
+**Review.** By reading only. The first test is now stricter: it took any `Checked` finding, and now also needs a log that names a spoilt journal. The suite's short run of jobs was repeated with new seeds, half of them on two cores ([156](156-an-outside-check-after-the-second-mends.md)).
+It failed twice in 11 runs, by [C80](bug-C80-mkdir-of-a-moved-directory-gives-estale.md), and never since that was mended. Those short runs draw a new seed each time, so any rare defect of rankfs can fail them now and then.

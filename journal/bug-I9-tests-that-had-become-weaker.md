@@ -14,3 +14,6 @@ State: partly mended
 **What is left.** The differential test's `fstat` before a call that [C33](bug-C33-new-owner-cannot-fchmod.md) would fail, and the neighbours of a dead sharer that has no witness.
 
 **Test.** `a_log_has_each_record_once_whole_and_in_order`. With the cause of [B6](bug-B6-a-growing-log-reads-as-zeros.md) put back, as the breach `CachedReads`, 15 s of chaos found 8 reads with zeros and 30 with broken records: `zeros_at_the_end_of_a_growing_log_are_noticed`.
+
+**Review.** Of the data pool's check and of the logs: both are stricter than before, by reading. The first now covers every object that is not a living rank's pack, and 600 new seeds of contents pass. A seed in which a pack lands after its rank has retired, as [137](137-packs.md) admits it can, would rightly fail.
+The second only takes an excuse away. A follower is not judged while its client may have been evicted, which weakens nothing, since the job is new. It found no wrong byte in the runs of [156](156-an-outside-check-after-the-second-mends.md), and did find [B60](bug-B60-a-full-store-fails-reads-with-eio.md).
