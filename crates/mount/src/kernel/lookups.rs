@@ -151,7 +151,7 @@ impl Kernel {
         };
         match since {
             Since::Misled(given, call) if given == id && call == process::waiting_call(pid).await => {
-                Err(if self.told_stale.has(pid) { Errno::NotFound } else { Errno::Stale })
+                Err(if self.has_a_second_walk(pid) { Errno::Stale } else { Errno::NotFound })
             }
             _ => Ok(()),
         }
@@ -195,6 +195,24 @@ mod tests {
         assert!(lookups.before_removal(other, (DIR, &name)).is_none());
         assert_eq!(lookups.set(other, (DIR, &name), None, Instant::now()), None);
         assert_eq!(lookups.before_removal(5, (DIR, &name)).unwrap().0, Some(FILE));
+    }
+
+    #[tokio::test]
+    async fn a_misled_thread_that_is_on_its_second_walk_is_told_that_the_name_has_gone() {
+        let (kernel, name) = (Kernel::new(Handle::ROOT, "/".into()), Name::new("old"));
+        let answer = async || {
+            kernel.last_lookups.set(UNSEEN, (DIR, &name), None, Instant::now());
+            kernel.last_lookups.shard(UNSEEN).by_thread.get_mut(&UNSEEN).unwrap().since =
+                Since::Misled(DIR, None);
+            kernel.check_not_misled(UNSEEN, DIR).await
+        };
+        assert_eq!(answer().await, Err(Errno::Stale));
+        let on_second_walk = async || {
+            kernel.note_second_walk(UNSEEN);
+            answer().await == Err(Errno::NotFound)
+        };
+        // A walk is remembered for only a second, which a busy machine may take between two lines.
+        assert!(on_second_walk().await || on_second_walk().await);
     }
 
     #[test]
