@@ -572,7 +572,7 @@ def one_small_table_takes_the_whole_file_system(cluster, a, b):
     size = table.stat().st_size
     lose(table), cold_holder(cluster, 0)
     lost, (code, listing) = len(unreadable(b / "p")), command(cluster, "fs", "ls", "/other")
-    return lost < 300 and code == 0, f"with a table of {size} bytes lost, {lost} of 3000 files that were not in it give EIO; `ls` of a directory on rank 1: {listing or 'works'}"
+    return lost == 0 and code == 0, f"with a table of {size} bytes lost, {lost} of 3000 files that were not in it give EIO; `ls` of a directory on rank 1: {listing or 'works'}"
 
 
 @case("A18")

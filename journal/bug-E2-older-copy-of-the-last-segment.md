@@ -25,7 +25,8 @@ bookmark goes back too. Clients know better, but one that could stop a rank by i
 **Cost.** One write of the manifest in each planned handover, up to ten small writes a second for each busy rank, and one more read in
 a takeover, beside the manifest's seal. Not measured.
 
-**Review.** The test of a holder that stops fails when the manifest is not written at a handover.
+**Review.** The test of a holder that stops fails when the manifest is not written at a handover. On a real cluster under load, holders were
+frozen, replaced and woken, a rank was drained and another added, and holders were killed. The bookmark stopped no rank, and `journal verify` passed throughout.
 
 **Tried and failed.** Counting a record as durable only once the bookmark has it does close what is left: the test above then sees the rank
 stop. But each safe reply then takes two trips to the store, and `each_change_of_a_series_takes_one_trip` in

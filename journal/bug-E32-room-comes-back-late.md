@@ -18,3 +18,5 @@ its blocks.
 
 **Cost.** On such a store, a reader of blocks that have just been replaced more often has to start again, and each rank asks for the room four
 times as often.
+
+**Review.** The case needs a Ceph of its own and is run by hand, so the simulator's test stands for it. The mend itself was not attacked.

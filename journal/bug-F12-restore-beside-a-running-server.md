@@ -23,3 +23,8 @@ step. On the local store deleters share a lock from the look to the removal, and
 **Cost.** A restore takes 2 s longer, lists the pool twice more, reads the backup's rows twice, and makes one small write for each
 block and pack. If it is interrupted while it seals, and the old file system is started again, that never frees the sealed objects. A
 deletion on the local store makes a few more system calls. Not measured.
+
+**Review.** By reading only, and nothing was found. Within a generation, a deposed holder still leaves alone all of a later epoch, with or without
+a look at the manifest. The deletions after a failed write have no fence, but name only objects that no manifest ever had. RADOS compares
+epochs as strings, so no attribute that a client sets on its block can make a deletion fail and hold the collector up. It can make the rank spare that block, which costs no more room than any
+other object that it may store in its place. Clients' keys to Ceph need no new right.

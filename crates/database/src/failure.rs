@@ -74,7 +74,7 @@ pub enum Flaw {
     Checksum,
     #[error("its contents make no sense")]
     Malformed,
-    #[error("it has format version {0}, which this rankfs does not know: run a newer one")]
+    #[error("it has format version {0}, which this rankfs does not know: run the one that wrote it")]
     Version(u8),
 }
 

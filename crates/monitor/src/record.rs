@@ -161,7 +161,7 @@ impl Record {
         let format = u16::from_le_bytes(*format);
         if format != FORMAT {
             return Err(format!(
-                "the rank map has format {format}, and this monitor reads only {FORMAT}: upgrade it"
+                "the rank map has format {format}, and this monitor reads only {FORMAT}: run the rankfs that wrote it"
             ));
         }
         postcard::from_bytes(fields).ok().filter(Record::is_coherent).ok_or_else(|| damaged("malformed"))

@@ -6,7 +6,7 @@
 mod folder;
 mod restore;
 
-use std::{path::Path, sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, path::Path, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result};
 use futures::executor::block_on;
@@ -90,13 +90,15 @@ fn copy_out(pools: Pools, folder: &Arc<Folder>, snapshot: Snapshot, earlier: Opt
         .for_each(|slot| slot.service = Service::Serving);
 
     let kept = earlier.map(|earlier| earlier.objects).unwrap_or_default();
-    let names = ranks.iter().flat_map(RankImage::objects).collect_vec();
+    let keys: BTreeSet<_> = ranks.iter().flat_map(RankImage::keys).collect();
+    let names = ranks.iter().flat_map(RankImage::objects).chain(keys.iter().cloned()).collect_vec();
     let hashes = in_parallel("copying", &names, |name| match kept.get(name) {
-        Some(&hash) if folder.read_object(name, hash).is_ok() => Ok(hash),
-        _ => {
-            let (bytes, _) = block_on(store.load(name)).with_context(|| format!("cannot read {name}"))?;
-            folder.write_object(name, &bytes)
-        }
+        Some(&hash) if folder.read_object(name, hash).is_ok() => Ok(Some(hash)),
+        _ => match block_on(store.load(name)) {
+            Ok((bytes, _)) => folder.write_object(name, &bytes).map(Some),
+            Err(_) if keys.contains(name) => Ok(None),
+            Err(error) => Err(error).context(format!("cannot read {name}")),
+        },
     })?;
     // The copies are verified, since the originals may have been read differently, or have changed since.
     let ranks = in_parallel("verifying", &ranks, |image| {
@@ -110,7 +112,7 @@ fn copy_out(pools: Pools, folder: &Arc<Folder>, snapshot: Snapshot, earlier: Opt
         snapshot,
         map,
         ranks,
-        objects: names.into_iter().zip(hashes).collect(),
+        objects: names.into_iter().zip(hashes).filter_map(|(name, hash)| Some((name, hash?))).collect(),
     })
 }
 

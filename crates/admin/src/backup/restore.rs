@@ -56,6 +56,11 @@ pub fn restore(
     ensure_stopped(&config, &store)?;
     let generation = next_generation(&pools, &store, &data, &index)?;
 
+    for name in index.ranks.iter().flat_map(RankImage::keys) {
+        if index.objects.get(&name).is_some_and(|&hash| folder.read_object(&name, hash).is_err()) {
+            index.objects.remove(&name);
+        }
+    }
     let objects = index.objects.iter().collect_vec();
     let sizes =
         in_parallel("checking", &objects, |(name, hash)| Ok(folder.read_object(name, **hash)?.len() as u64))?;

@@ -43,6 +43,16 @@ impl RankImage {
         self.manifest.snapshots.objects().into_iter().map(|object| object.name(self.rank))
     }
 
+    /// The names of the second copies of its tables' keys. Not every table has them, and it can do without any.
+    pub fn keys(&self) -> impl Iterator<Item = String> {
+        self.manifest
+            .snapshots
+            .objects()
+            .into_iter()
+            .filter_map(Object::keys)
+            .map(|keys| keys.name(self.rank))
+    }
+
     /// The names of those that it needs in the data pool, each with a length that it must reach.
     pub fn packs(&self) -> impl Iterator<Item = (String, u32)> {
         self.manifest.packs.all().map(|(pack, live)| (Object::Pack(pack).name(self.rank), live))

@@ -1,7 +1,7 @@
 //! The keys of a table, stored a second time: one small object beside each of the table's own.
 //!
 //! A read that cannot tell whether a damaged table has its key must fail. So these are read once a table is found to be
-//! damaged, and at no other time. If they are lost too, or were never restored, the table costs its whole range.
+//! damaged, and at no other time. If they are lost too, the table costs its whole range.
 
 use futures::future::try_join_all;
 
@@ -18,7 +18,7 @@ use crate::{
     objects::{Object, Objects},
 };
 
-/// In order, one block for each object of the table. Their rows have no values.
+/// In order, one block for each object of the table that has rows. Their rows have no values.
 pub struct Keys(Vec<Block>);
 
 impl Keys {
@@ -30,7 +30,7 @@ impl Keys {
         };
         match try_join_all(table.objects().filter_map(Object::keys).map(read)).await {
             Err(failure) if failure.is_damage() => Ok(None),
-            other => other.map(|blocks| Some(Keys(blocks))),
+            other => other.map(|blocks| Some(Keys(blocks.into_iter().flatten().collect()))),
         }
     }
 
@@ -64,10 +64,11 @@ impl KeysBuilder {
     }
 }
 
-fn decode(stored: &[u8]) -> Result<Block, Flaw> {
+/// A table's last object may have only its root.
+fn decode(stored: &[u8]) -> Result<Option<Block>, Flaw> {
     let plain = format::decompress(stored)?;
     let (mut rest, mut last, mut keys) = (&plain[..], Vec::new(), BlockBuilder::default());
-    while !rest.is_empty() || keys.is_empty() {
+    while !rest.is_empty() {
         let (shared, end): (usize, Vec<u8>) = format::take(&mut rest)?;
         let key = [last.get(..shared).ok_or(Flaw::Malformed)?, &end].concat();
         if key <= last && !keys.is_empty() {
@@ -76,5 +77,5 @@ fn decode(stored: &[u8]) -> Result<Block, Flaw> {
         keys.push(Row::new(&key, None));
         last = key;
     }
-    Ok(keys.finish())
+    Ok((!keys.is_empty()).then(|| keys.finish()))
 }

@@ -181,6 +181,23 @@ fn a_large_table_that_is_lost_takes_only_its_own_rows_and_its_keys_go_with_it() 
     assert!(!keys.is_empty() && keys.iter().all(|it| tables.contains(&it.replace("keys", "table"))));
 }
 
+/// One of these tables fills an object with its last row, so that the next object has only the root, and no keys.
+#[test]
+fn a_lost_table_spares_the_rows_between_its_own_wherever_its_last_object_begins() {
+    let key = |row: u16| [&[5][..], &row.to_be_bytes()].concat();
+    for rows in 100..250 {
+        let mut world = World::new(1, Tuning { tables_per_rank: 1, cache_bytes: 1 << 20, ..Tuning::tiny() });
+        let holder = world.cold_takeover();
+        load(&mut world, holder, (0..1500).map(|row| key(2 * row + 1)));
+        let lost = Vec::from_iter((0..rows).map(|row| key(2 * row)));
+        load_and_lose(&mut world, holder, &Vec::from_iter(lost.iter().map(Vec::as_slice)));
+        for row in (0..rows).step_by(20) {
+            let spared = world.try_read(holder, |database| database.get(&key(2 * row + 1)).map(drop));
+            assert_eq!(spared, Some(()), "beside row {row} of {rows}");
+        }
+    }
+}
+
 #[test]
 fn a_snapshot_can_be_read_again_once_its_tables_have_been_put_back() {
     let mut world = abandoned(1);

@@ -78,10 +78,15 @@ impl Call {
     async fn directory_attr(&self, id: INodeNo) -> Result<Attr> {
         let (client, kernel, node) = (&self.mount.client, &self.mount.kernel, self.handle(id)?);
         let mut whole = pin!(self.clone().getattr(id, false));
+        let mut is_damaged = false;
         if (client.cached(&self.caller, &Read::GetAttr { node }).is_some() || kernel.is_time_to_ask(id))
             && let Ok(attr) = timeout(PATIENCE, &mut whole).await
         {
-            return attr;
+            // Damage may have taken only the counts, which a check does without.
+            is_damaged = matches!(attr, Err(Errno::Io));
+            if !is_damaged {
+                return attr;
+            }
         }
         if process::waits_in(self.pid, CHECK).await
             && let Ok(core) = client.core(&self.caller, node).await
@@ -89,6 +94,6 @@ impl Call {
         {
             return Ok(attr);
         }
-        whole.await
+        if is_damaged { Err(Errno::Io) } else { whole.await }
     }
 }

@@ -67,7 +67,7 @@ impl Rank {
             Change::ReserveBlocks { count, .. } => Some(ledger.reserve_blocks(self.cx.id, no, count)),
             _ => None,
         };
-        let mut room = Ok(());
+        let (mut room, mut may_move_files) = (Ok(()), true);
         if replay.is_none() {
             self.coherence.release(no, &request.released);
             self.cx.admit_change()?;
@@ -75,9 +75,9 @@ impl Rank {
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
             let space = self.cx.db.room_for_changes();
-            let is_copy =
-                space != ChangesRoom::Any && self.cx.db.has_snapshots() && may_move_a_file(&request.change);
-            room = require(fits(&request.change, space) && !is_copy, Errno::NoSpace).and(room);
+            room = require(fits(&request.change, space), Errno::NoSpace).and(room);
+            // A snapshot would keep a file's old rows, and the rank that gets the new ones is not asked for room.
+            may_move_files = space == ChangesRoom::Any || !self.cx.db.has_snapshots();
         }
 
         let mut edits = Edits::new();
@@ -103,6 +103,10 @@ impl Rank {
                 }
                 None => changes::run(view, &author, &request.change)?,
             };
+            if !may_move_files && view.plan.remote.values().any(|part| part.inodes_added > 0) {
+                view.plan.safe_only = true;
+                return Err(Errno::NoSpace.into());
+            }
             confine::limit_intents(view, &task.identity, &request.change);
             grounds.into_iter().for_each(|grounds| confine::hold_to(grounds, &mut view.plan));
             view.count_plan().map(|()| outcome)
@@ -157,11 +161,6 @@ fn room_for(change: &Change, room: ContentsRoom) -> Progress<Step<()>> {
         ContentsRoom::None => Ok(require(!write.is_bulky, Errno::Bulky)),
         ContentsRoom::Now | ContentsRoom::Soon => Ok(Ok(())),
     }
-}
-
-/// A snapshot would keep the old rows, and the new ones would be another rank's, which is not asked for room.
-fn may_move_a_file(change: &Change) -> bool {
-    matches!(change, Change::Rename { from_dir, to_dir, .. } if from_dir.rank != to_dir.rank)
 }
 
 /// A full store has room only for what deletes, replaces, ends with its session or is stored already.

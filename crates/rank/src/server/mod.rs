@@ -34,6 +34,8 @@ use crate::{Ledger, Limits, Rank, RankDone, quarantine::Activity};
 
 /// A holder that is asked to stop waits this long for the monitors to warm a standby.
 const WAIT_FOR_STANDBY: Duration = Duration::from_secs(5);
+/// Then it stays this long for the monitors to act on its last beacon, which an exit could take along.
+const WAIT_TO_BE_HEARD: Duration = Duration::from_secs(1);
 /// After this long it stops even if the store has not taken its handover.
 const STOP_WITHIN: Duration = Duration::from_secs(8);
 /// An operation that the store has left open for this long has its object probed.
@@ -73,7 +75,7 @@ type Out = Vec<Effect<ServerDone>>;
 enum Life {
     Running,
     AskedToStop,
-    Stopping { since: Instant },
+    Stopping { since: Instant, rankless_since: Option<Instant> },
     Stopped,
 }
 
@@ -317,18 +319,21 @@ impl Server {
     }
 
     fn wind_down(&mut self, now: Instant, out: &mut Out) {
-        let since = match self.life {
+        let (since, rankless_since) = match self.life {
             Life::Running | Life::Stopped => return,
-            Life::AskedToStop => now,
-            Life::Stopping { since } => since,
+            Life::AskedToStop => (now, None),
+            Life::Stopping { since, rankless_since } => (since, rankless_since),
         };
         let waiting =
             self.rank().is_some() && self.monitors.any_connected() && now - since < WAIT_FOR_STANDBY;
         if !waiting {
             self.post.hand_over(out);
         }
-        let done = self.holding().is_none() || now - since >= STOP_WITHIN;
-        self.life = if done { Life::Stopped } else { Life::Stopping { since } };
+        let rankless_since = self.holding().is_none().then(|| rankless_since.unwrap_or(now));
+        let is_unheard = matches!(self.post.duty(), Duty::Released { .. }) && self.monitors.any_connected();
+        let done = rankless_since.is_some_and(|at| !is_unheard || now - at >= WAIT_TO_BE_HEARD)
+            || now - since >= STOP_WITHIN;
+        self.life = if done { Life::Stopped } else { Life::Stopping { since, rankless_since } };
     }
 
     fn send_beacons(&mut self, now: Instant, out: &mut Out) {
@@ -401,7 +406,8 @@ impl Machine for Server {
         self.backlog.set_seat(self.post.seat(), out);
         self.send_beacons(now.instant, out);
         let feeding = self.rank().is_some() && self.backlog.has_backlog();
-        let stopped = matches!(self.life, Life::Stopping { .. }) && self.holding().is_none();
+        let stopped =
+            matches!(self.life, Life::Stopping { rankless_since: None, .. }) && self.holding().is_none();
         if feeding || stopped { now.instant } else { wake.min(self.next_beacon) }
     }
 }

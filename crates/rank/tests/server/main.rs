@@ -144,8 +144,22 @@ fn a_stopping_holder_serves_until_it_is_told_to_hand_over() {
     assert!(rig.is_welcome(client) && rig.beacons.last().unwrap().standing.stopping);
     rig.order("old", 1, |orders| orders.hand_over = true);
     rig.run(20);
-    assert!(rig.server.is_stopped() && rig.closed.contains(&client));
+    assert!(rig.closed.contains(&client));
     assert_eq!(rig.duty(), released(Release::HandedOver));
+    // Its last beacon may not have left yet, and the monitors would then take the handover for a crash.
+    assert!(!rig.server.is_stopped());
+    rig.order("new", 2, |_| {});
+    rig.run(1);
+    assert!(rig.server.is_stopped());
+}
+
+#[test]
+fn a_holder_that_has_handed_over_stops_though_it_hears_of_no_successor() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    rig.server.stop();
+    rig.order("old", 1, |orders| orders.hand_over = true);
+    rig.run(1500);
+    assert!(rig.server.is_stopped());
 }
 
 #[test]

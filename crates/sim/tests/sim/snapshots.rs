@@ -135,6 +135,25 @@ fn a_full_store_moves_no_file_to_another_rank_while_a_snapshot_would_keep_its_ol
 }
 
 #[test]
+fn a_full_store_judges_a_rename_by_what_it_moves_and_not_by_its_handles() {
+    let mut scene = Scene::with(Shape { tuning: rankfs_database::Tuning::default(), ..Shape::new(2, 0) }, 0);
+    let mut snapshotter = Snapshotter::set_up(&mut scene, Dice::new(0));
+    let (here, there, moved) = (scene.dirs[0], scene.dirs[1], scene.own_dir(A, 0));
+    scene.by(A).change(Change::Move { dir: moved, to: 1, pinned: true });
+    scene.by(A).await_move(moved, 1);
+    scene.by(A).make(here, "f", Kind::File);
+    scene.by(A).make(there, "g", Kind::File);
+    snapshotter.take_one(&mut scene);
+    scene.metadata.set_reserve(1 << 40);
+    scene.run_for(seconds(5));
+    let outcomes = [(here, "f"), (there, "g")].map(|from| scene.by(B).change(rename(from, (moved, from.1))));
+    assert!(
+        outcomes[0] == Outcome::Error(Errno::NoSpace) && !matches!(outcomes[1], Outcome::Error(_)),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
 fn an_early_reply_that_only_a_witness_has_is_in_it() {
     Scene::give_each_a_witness();
     let (mut scene, mut snapshotter) = with_snapshotter(2, 1);

@@ -112,6 +112,18 @@ fn a_damaged_backup_is_refused_before_anything_is_changed_and_the_next_backup_me
 }
 
 #[test]
+fn a_restored_table_has_its_keys_again_and_a_restore_does_without_damaged_ones() {
+    let mounts = Mounts::start();
+    mounts.sh("touch a/{1..200} a/one/{1..200}; $RANKFS backup copy; test -n \"$(ls copy/rank.1.keys.*)\"");
+    mounts.sh("for keys in copy/rank.1.keys.*; do echo >> $keys; done");
+    mounts.stop();
+    mounts.sh("$RANKFS restore copy");
+    let store = mounts.cluster.config().unwrap().store.open_metadata().unwrap();
+    let keys = |rank| mounts.runtime.block_on(store.list(&format!("rank.{rank}.keys."))).unwrap().len();
+    assert!(keys(0) > 0 && keys(1) == 0);
+}
+
+#[test]
 fn a_restore_erases_a_pool_of_many_objects() {
     let mounts = Mounts::start();
     mounts.sh("$RANKFS backup copy");
