@@ -1,6 +1,7 @@
 """Work across ranks, sealed trees, and the monitors. Some cases need `nft`, and one needs Ceph."""
 import ctypes, errno, fcntl, signal
 
+from access import Raw, issue
 from rig import *
 from access import Raw, issue, listed, varint
 from outages import DATA, METADATA, ask, cut, own_ceph, servers_by_group, tool
@@ -231,18 +232,21 @@ def df_keeps_a_drain_going(cluster, a, b):
 @case("D9")
 @by_hand
 def waiting_drain_stops_all_freeing(cluster, a, b):
-    """A drain of rank 1 waits for a job's file lock, as it may for days. A file that was always on rank 0, the heir,
+    """A drain of rank 1 waits for a client that does not leave, as it may for days. A file that was always on rank 0, the heir,
     is deleted meanwhile. Its space should come back, as it does within 20 s with no drain."""
     def stored():
         return sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").rglob("*") if path.is_file()) // MIB
 
     pinned(cluster, a, "p", 1)
     fcntl.flock(create(a / "p/lock"), fcntl.LOCK_EX)
+    issue(cluster, "stays")
+    stays = Raw.session(cluster, "stays", rank=1)
     drain = start(cluster, "rank", "drain", 1)
     time.sleep(3)
     (b / "scratch").write_bytes(os.urandom(50 * MIB))
     (b / "scratch").unlink()
-    took = seconds_until(lambda: not fails(stored) and stored() < 10, 75)
+    took = seconds_until(lambda: stays.renew() or not fails(stored) and stored() < 10, 75)
+    assert drain.poll() is None, "the drain did not wait"
     drain.kill()
     return took is not None, f"freed after {took} s" if took is not None else f"{stored()} MiB are still stored after 75 s"
 

@@ -459,7 +459,6 @@ def job_reads_its_mapping_after_a_forced_unmount(cluster, a, b):
 
 
 @case("A45")
-@expected_to_fail
 @on(own_network)
 def killed_jobs_appends_land_after_its_reruns(cluster, a, b):
     """A job appends to its log, and is killed while its node is cut off. Its rerun appends and syncs, and then the first node comes back."""
@@ -473,3 +472,133 @@ def killed_jobs_appends_land_after_its_reruns(cluster, a, b):
     firewall(), time.sleep(10)
     left = (b / "log").read_text().split()
     return left == ["first", "rerun"], f"the log has {left}"
+
+
+@case("A45")
+@expected_to_fail
+@on(own_network)
+def killed_jobs_unfinished_append_lands_after_its_reruns(cluster, a, b):
+    """The same, but the job is killed within an append that it began just after the cut."""
+    node, is_ready, is_cut = mount_in_group(cluster, "node", 7000), multiprocessing.Event(), multiprocessing.Event()
+    (b / "log").touch()
+
+    def first():
+        log = os.open(node / "log", os.O_WRONLY | os.O_APPEND)
+        os.write(log, b"first "), os.fsync(log), os.fstat(log), is_ready.set(), is_cut.wait(), os.write(log, b"unfinished "), time.sleep(60)
+
+    job = start(first)
+    assert is_ready.wait(60)
+    firewall("meta skgid 7000 meta l4proto tcp drop"), is_cut.set(), time.sleep(0.5), end(job)
+    with open(b / "log", "a") as log:
+        log.write("rerun "), log.flush(), os.fsync(log.fileno())
+    firewall(), time.sleep(15)
+    left = (b / "log").read_text().split()
+    return left[-1] == "rerun", f"the log has {left}"
+
+
+def opened(*directories):
+    return [os.open(directory, os.O_RDONLY) for directory in directories]
+
+
+def appears(path, seconds):
+    deadline = time.monotonic() + seconds
+    while not path.exists() and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return path.exists()
+
+
+@case("C53")
+def directories_locked_in_one_order_wait_for_each_other(cluster, a, b):
+    """Jobs on two nodes lock the same two directories in the same order, which never deadlocks on a disk. The order is neither that in which they were made nor that
+    in which one of them opens them."""
+    for name in ("second", "first"):
+        (a / name).mkdir()
+    has_first, has_both = multiprocessing.Event(), multiprocessing.Event()
+
+    def early():
+        first, second = opened(a / "first", a / "second")
+        fcntl.flock(first, fcntl.LOCK_EX), (a / "first/f").touch(), has_first.set(), has_both.wait(), time.sleep(0.5)
+        fcntl.flock(second, fcntl.LOCK_EX), (a / "second/f").touch()
+
+    def late():
+        has_first.wait()
+        second, first = opened(b / "second", b / "first")
+        fcntl.flock(first, fcntl.LOCK_EX), fcntl.flock(second, fcntl.LOCK_EX), has_both.set()
+        assert os.listdir(b / "second") == ["f"]
+
+    jobs = [start(early), start(late)]
+    [job.join(60) for job in jobs]
+    statuses = [job.exitcode for job in jobs]
+    end(*jobs)
+    return statuses == [0, 0], f"the jobs exited with {statuses}"
+
+
+@case("C54")
+def stranger_waits_for_a_directorys_lock(cluster, a, b):
+    """A script starts two jobs in the background, and exits. One waits for a directory that another node has locked. The other has nothing to do with that."""
+    (a / "locked").mkdir()
+    script = f"""
+        (sleep 1; exec 9< {b}/locked; flock 9; touch waits; sleep 600) &
+        (until [ -e waits ]; do sleep .1; done; sleep 2; mkdir {b}/other; touch done) &"""
+    [held] = opened(a / "locked")
+    fcntl.flock(held, fcntl.LOCK_EX), (a / "locked/f").touch()
+    launcher = subprocess.Popen(["bash", "-c", script], cwd=cluster.folder, start_new_session=True)
+    is_done = appears(cluster.folder / "done", 90)
+    os.killpg(launcher.pid, signal.SIGKILL)
+    return is_done, f"the other job's mkdir returned: {is_done}"
+
+
+@case("C55")
+def closes_and_refusals_wait_for_each_other(cluster, a, b):
+    """Four processes on each of two nodes try to lock a record without waiting, and close the file. Nobody has a reason to wait, though a busy machine may
+    hold up a few turns."""
+    (a / "db").touch()
+    slow, turns, until = multiprocessing.Value("i", 0), multiprocessing.Value("i", 0), time.monotonic() + 15
+
+    def work(node, record):
+        while (began := time.monotonic()) < until:
+            file = create(node / "db")
+            fails(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, record), os.close(file)
+            with turns.get_lock():
+                turns.value, slow.value = turns.value + 1, slow.value + (time.monotonic() - began > 2.9)
+
+    jobs = [start(work, node, record) for node in (a, b) for record in range(4)]
+    [job.join(60) for job in jobs], end(*jobs)
+    return 5 * slow.value < turns.value, f"{slow.value} of {turns.value} turns took 3 s or more"
+
+
+@case("C56")
+@expected_to_fail
+@on(lambda _: ["--standbys", 0])
+def a_dead_ranks_lock_stops_a_job_that_never_used_it(cluster, a, b):
+    """A script starts two jobs in the background, and exits. One keeps a lock on rank 1, which then stays down. The other only ever uses rank 0."""
+    for name, rank in (("locks", 1), ("other", 0), ("control", 0)):
+        (a / name).mkdir(), cluster.run("pin", f"/{name}", rank).check_returncode()
+    script = f"""
+        (sleep 1; exec 9> {a}/locks/f; flock 9; touch locked; sleep 600) &
+        (until [ -e go ]; do sleep .1; done; mkdir {a}/other/new; touch done) &"""
+    launcher = subprocess.Popen(["bash", "-c", script], cwd=cluster.folder, start_new_session=True)
+    assert appears(cluster.folder / "locked", 60)
+    os.kill(cluster.status()["ranks"][1]["pid"], signal.SIGKILL), time.sleep(35), (cluster.folder / "go").touch()
+    is_done, control = appears(cluster.folder / "done", 15), within(15, lambda: outcome(os.mkdir, a / "control/new"))
+    os.killpg(launcher.pid, signal.SIGKILL)
+    return is_done, f"the other job's mkdir returned: {is_done}; one from outside their process group: {control}"
+
+
+@case("C14")
+@expected_to_fail
+def job_that_would_back_off_waits_for_ever(cluster, a, b):
+    """Jobs on two nodes each lock a directory, and then try for the other's without waiting. On a disk one is refused, and lets go."""
+    (a / "one").mkdir(), (a / "two").mkdir()
+    both = multiprocessing.Barrier(2)
+
+    def job(own, other):
+        first, second = opened(own, other)
+        fcntl.flock(first, fcntl.LOCK_EX), (own / "f").touch(), both.wait()
+        fails(fcntl.flock, second, fcntl.LOCK_EX | fcntl.LOCK_NB) or (other / "f").touch()
+
+    jobs = [start(job, a / "one", a / "two"), start(job, b / "two", b / "one")]
+    [it.join(10) for it in jobs]
+    statuses = [it.exitcode for it in jobs]
+    end(*jobs)
+    return statuses == [0, 0], f"the jobs exited with {statuses}"

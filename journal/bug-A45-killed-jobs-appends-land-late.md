@@ -1,14 +1,17 @@
 # A45. A killed job's appends land after its rerun's
 
-State: open
+State: partly mended
 
 **How it showed.** A job appended to its log, and was killed while its node was cut off. Its rerun appended and synced on another node. When the first node came back, the first attempt's line went after the rerun's. No byte was lost.
 
-**Cause.** An append is acknowledged from the mount's buffer, and gets its place when it is committed.
+**Cause.** An append was acknowledged from the client's buffer, and got its place when it was committed. Once the rerun has synced, such bytes can only go after it, move it, or be dropped.
 
-**Mend.** None has been tried. Once the rerun has synced, the late bytes can only go after it, move it, or be dropped, and the last two lose what was confirmed. So a mend must give each append its place before it is acknowledged, by a trip to the rank for every `write`.
-A job that appends under a lock is not affected, since its lock outlasts its writes, and neither is one whose rerun empties the log.
+**Mend.** An append returns only once it is committed, on a mount and in the C library (`File::write_as`). So every acknowledged append has its place before a rerun can begin. The simulator drives the machine beneath that, and still buffers its appends.
 
-**Test.** The case `killed_jobs_appends_land_after_its_reruns`, which is expected to fail.
+**Test.** The case `killed_jobs_appends_land_after_its_reruns`.
 
-**Cost.** None.
+**Cost.** A trip to the rank for every append, and an upload for every large one. In a lightly optimised build on an overloaded machine, the median for 80 bytes went from 0.04 ms to 1.9 ms, and for 128 KiB from 0.4 ms to 6 ms. A `chmod` took about 1 ms there.
+An append now waits at once for a rank that is down or a store that is slow. Writes without `O_APPEND` are buffered as before.
+
+**What is left.** The one append that a job was killed in, which was never acknowledged, can still land after the rerun's if it had been sent. The case `killed_jobs_unfinished_append_lands_after_its_reruns` shows that, and is expected to fail.
+The rank could refuse every append that has not seen the file's latest version, but then an appender far from the rank could lose to the others for ever. That was not tried.

@@ -22,3 +22,4 @@ Guarding those would make each such change a transaction with the lock's rank. A
 The case `detached_worker_changes_files_beside_a_lost_lock` shows that, and is expected to fail.
 
 **Review.** Stores through a mapping were not refused: [A42](bug-A42-stores-under-a-lost-lock-land.md). Nor were the changes of a daemon, of an orphan, of the C library, or of a job that was cut off from one rank. Each of those was staged, and is mended as above.
+A second review found that the rule for orphans and the doubt reach jobs that have nothing to do with the lock: [C56](bug-C56-a-dead-ranks-lock-stops-other-jobs.md).

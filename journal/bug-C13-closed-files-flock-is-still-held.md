@@ -16,3 +16,5 @@ A request that must not wait cannot wait for a node that may be dead. So a holde
 **Cost.** Two new messages. A refusal takes a trip to the holder longer. It takes 3 s if that has just fallen silent, and up to 1 s once after each `close` if the mount cannot find who has the descriptor. Not measured.
 
 **Tried and failed.** A request first looked again three times, for 21 ms in all. That only made the refusals rarer.
+
+**Review.** Closes and refusals on two mounts waited for each other: [C55](bug-C55-closes-and-refusals-wait-for-each-other.md). By reading, a holder that is paused or hostile delays each refusal by 3 s at most, and only for a file that it has locked.

@@ -21,3 +21,7 @@ What it does elsewhere or through a mapping before then is not guarded. Nor is a
 Watching every listing would cost each `stat` of a `find` a read of `/proc` for each level.
 
 **Tried and failed.** On paper only: the mount's helper could hold the kernel's lock on every open directory, and let go once it has the rank's. But a refused `LOCK_NB` leaves no trace, so it would always be refused, even on one node.
+
+**Review.** These held: nested and shared locks, `find`, a child with another user's rights, a locked directory that was removed, moved, sealed or pinned, a `stat` of a name that had been looked up before, and a stranger in the directory while a job waited.
+Two hangs with no fault were found and mended: [C53](bug-C53-directories-locked-in-one-order-deadlock.md) and [C54](bug-C54-stranger-waits-for-a-directorys-lock.md). One is left: jobs that each have a directory and try for the other's with `LOCK_NB` wait for ever, since neither is refused.
+`job_that_would_back_off_waits_for_ever` shows that, and is expected to fail. By reading, the mount also misses an unlock if the same descriptor is locked again within 20 ms, and keeps the rank's lock through it.

@@ -14,3 +14,4 @@ and its call fails with EDEADLK. Only marks of later waits are passed on, so onl
 **Cost.** Two new messages, and two more queries a second for each such wait. A deadlock is reported after half a second or more, even within one mount. Not measured.
 
 **Review.** The first mend followed only one mount's own waiters. From reading, it also gave EDEADLK for a circle through a waiting `F_OFD_SETLKW`, where Linux lets the caller wait. This one replaces it.
+A second reader found no false EDEADLK in it, by reading only. A client can send back a mark that it was sent, and so fail the wait of somebody who waits for it, if it can reach a file that the waiter has locked.

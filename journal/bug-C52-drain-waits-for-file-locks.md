@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_drain_ends_while_a_job_keeps_its_lock`.
 
 **Cost.** One change for each lock, and a timer each second in a client that has ever locked a file. A client that is cut off still holds the drain up until it is evicted.
+
+**Review.** Ninety locks of both families were moved by a drain in eight runs, with one of the two ranks killed at four moments, while another mount kept trying for them. It got none, the holder's writes and unlocks succeeded, and afterwards all were free.

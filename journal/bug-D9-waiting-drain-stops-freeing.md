@@ -15,3 +15,4 @@ State: partly mended
 **What is left.** A deleted file that was once on the drained rank stays until the drain ends. `an_heir_purges_a_file_of_the_drained_rank_while_the_drain_waits_for_a_lock` shows that, and is expected to fail.
 
 **Review.** A client was cut off during a drain, at five moments of the purge of the heir's own stub. Its file stayed, but it also did without the rule that keeps such stubs, since a stub that is passed on does not expire. So that rule still has no test, and may not be needed.
+Since locks follow a drain, the case's lock no longer held its drain up. It now keeps a session that does not leave, and checks that the drain is still waiting. It fails on the program from before this mend.

@@ -52,8 +52,11 @@ impl Process {
     }
 
     pub fn is_in_job_of(&self, holder: &Process) -> bool {
-        let descends = holder.id().map_or_else(|| self.is(holder), |id| self.has_in_lineage(id));
-        descends || self.is_orphan_of(holder)
+        self.descends_from(holder) || self.is_orphan_of(holder)
+    }
+
+    pub fn descends_from(&self, holder: &Process) -> bool {
+        holder.id().map_or_else(|| self.is(holder), |id| self.has_in_lineage(id))
     }
 
     pub fn has_in_lineage(&self, id: u32) -> bool {

@@ -7,6 +7,7 @@
 //! A lock often guards other files than its own, so before one is given up, its [`Job`] passes on all that it wrote.
 
 use std::{
+    collections::BTreeSet,
     pin::Pin,
     sync::{
         Arc, Weak,
@@ -70,12 +71,16 @@ impl Files {
 }
 
 type Turn = tokio::sync::Mutex<()>;
+type Owner = (LockFamily, u64);
 
 /// What this client has locked of one file.
 #[derive(Default)]
 pub struct Locks {
-    /// A rank may run one client's requests in any order, so only the holder of the turn sends one.
+    /// A rank may run one client's requests in any order, so only the holder of the turn asks for a lock.
     turn: Arc<Turn>,
+    /// An unlock must not wait for another owner's request. The rank may keep that until another client has unlocked,
+    /// whose own unlock would be waiting in the same way.
+    unlock_turn: Turn,
     /// Apart from the turn, so that a `close` by someone who has no lock waits for nobody.
     table: Mutex<Table>,
 }
@@ -86,8 +91,9 @@ struct Table {
     held: LockSet<u64>,
     /// The lock that the rank is being asked for, and its opening, for as long as its caller waits.
     asked: Option<(FileLock, u64)>,
-    /// An owner keeps its own turn while its job passes on, which may take long and must hold up no other owner.
-    owners_turns: FxHashMap<(LockFamily, u64), Weak<Turn>>,
+    /// These keep each owner's requests in order. It keeps its turn while its job passes on, which may take long and
+    /// must hold up no other owner.
+    owners_turns: FxHashMap<Owner, Weak<Turn>>,
     /// The locks that callers are waiting for, and since when.
     waits: Vec<Weak<(FileLock, Instant)>>,
 }
@@ -134,7 +140,7 @@ impl File {
     pub async fn try_lock_for(&self, job: &impl Job, lock: FileLock) -> Result<()> {
         let lock = self.with_true_owner(lock);
         if lock.mode == LockMode::Unlock {
-            if !self.inode.locks.table.lock().may_hold(Selection::Range(lock)) {
+            if self.inode.locks.table.lock().owners(Selection::Range(lock)).is_empty() {
                 return Ok(());
             }
             // The lock goes whatever became of the writes, but its holder must not think that it has passed them on.
@@ -143,7 +149,7 @@ impl File {
         }
         let shared = &self.inode.shared;
         shared.follows_drains.call_once(|| drop(tokio::spawn(follow_drains(Arc::downgrade(shared)))));
-        let owners_turn = self.inode.owners_turn(lock).await;
+        let owners_turn = self.inode.owners_turn((lock.family, lock.owner)).await;
         if self.inode.locks.table.lock().is_downgrade(lock) {
             job.pass_on().await?;
         }
@@ -262,15 +268,16 @@ impl File {
     }
 
     async fn unlock(&self, job: &impl Job, selection: Selection) -> Result<()> {
-        if !self.inode.locks.table.lock().may_hold(selection) {
+        let owners = self.inode.locks.table.lock().owners(selection);
+        if owners.is_empty() {
             return Ok(());
         }
         let (inode, caller, job) = (self.inode.clone(), self.caller.clone(), job.clone());
         run_to_completion(async move {
-            let _owners_turn = match selection {
-                Selection::Range(range) => Some(inode.owners_turn(range).await),
-                Selection::Opening(_) => None,
-            };
+            let mut owners_turns = Vec::new();
+            for owner in owners {
+                owners_turns.push(inode.owners_turn(owner).await);
+            }
             let passed_on = job.pass_on().await;
             inode.unlock(&caller, selection).await.and(passed_on)
         })
@@ -296,7 +303,7 @@ impl Inode {
         let client = &self.shared.client;
         let next = || client.machine(|machine| machine.locks_to_move(self.handle.ino).next());
         loop {
-            let _turn = self.locks.turn.lock().await;
+            let _turns = (self.locks.turn.lock().await, self.locks.unlock_turn.lock().await);
             let Some((lock, uid)) = next() else { return };
             _ = client.lock(&Caller { uid, ..Caller::root() }, self.handle, lock).await;
             if next() == Some((lock, uid)) {
@@ -305,11 +312,11 @@ impl Inode {
         }
     }
 
-    async fn owners_turn(&self, lock: FileLock) -> OwnedMutexGuard<()> {
+    async fn owners_turn(&self, owner: Owner) -> OwnedMutexGuard<()> {
         let turn = {
             let turns = &mut self.locks.table.lock().owners_turns;
             turns.retain(|_, turn| turn.strong_count() > 0);
-            let known = turns.entry((lock.family, lock.owner)).or_default();
+            let known = turns.entry(owner).or_default();
             let turn = known.upgrade().unwrap_or_default();
             *known = Arc::downgrade(&turn);
             turn
@@ -381,7 +388,7 @@ impl Inode {
     }
 
     async fn unlock(&self, caller: &Caller, selection: Selection) -> Result<()> {
-        let _turn = self.locks.turn.lock().await;
+        let _turn = self.locks.unlock_turn.lock().await;
         self.commit().await;
         let late_unlocks = || self.lost_locks(|lost| lost.late_unlocks);
         let (unlocks, late_before) = (self.locks.table.lock().unlocks(selection), late_unlocks());
@@ -391,7 +398,7 @@ impl Inode {
         if late_unlocks() == late_before { Ok(()) } else { Err(Errno::Io) }
     }
 
-    /// One request. The caller has the turn.
+    /// One request. The caller has its owner's turn.
     async fn ask(&self, caller: &Caller, lock: FileLock, opening: u64) -> Result<SessionId> {
         loop {
             match self.shared.client.lock(caller, self.handle, lock).await {
@@ -469,14 +476,21 @@ impl Table {
         firsts.iter().zip(lasts).map(|(&first, last)| FileLock { first, last, ..lock }).collect()
     }
 
-    fn may_hold(&self, selection: Selection) -> bool {
+    /// Those who have any of these locks, or are asking for one.
+    fn owners(&self, selection: Selection) -> BTreeSet<Owner> {
+        let owner = |(lock, _): (FileLock, u64)| (lock.family, lock.owner);
         match selection {
             Selection::Range(range) => {
-                let same_owner =
-                    |(lock, _): (FileLock, _)| lock.owner == range.owner && lock.overlaps(&range);
-                self.asked.is_some_and(same_owner) || self.held.within(range).next().is_some()
+                let asked = self.asked.filter(|(lock, _)| lock.owner == range.owner && lock.overlaps(&range));
+                asked.or(self.held.within(range).next()).into_iter().map(owner).collect()
             }
-            Selection::Opening(id) => self.asked.into_iter().chain(self.held.iter()).any(|(_, by)| by == id),
+            Selection::Opening(id) => self
+                .asked
+                .into_iter()
+                .chain(self.held.iter())
+                .filter(|&(_, by)| by == id)
+                .map(owner)
+                .collect(),
         }
     }
 

@@ -71,7 +71,7 @@ impl File {
     }
 
     /// Writes at wherever the end of the file is at the commit, so appenders on different machines
-    /// never overwrite each other. Up to 16 MiB stay together.
+    /// never overwrite each other. Up to 16 MiB stay together. It returns after that commit.
     pub async fn append(&self, data: &[u8]) -> Result<()> {
         self.copy_in(None, data).await
     }
@@ -80,7 +80,11 @@ impl File {
     /// now, if that is known, since set-id bits are cleared unless root writes.
     pub async fn write_as(&self, writer: Option<&Caller>, offset: Option<u64>, data: Bytes) -> Result<()> {
         let caller = writer.unwrap_or(&self.caller).clone();
-        self.run(Op::Write { opening: self.opening, caller, offset, data }).await
+        let (opening, process, appends) =
+            (self.opening, caller.process, offset.is_none() && !data.is_empty());
+        self.run(Op::Write { opening, caller, offset, data }).await?;
+        // An append that had no place yet could not be laid beneath what a killed job's rerun has appended.
+        if appends { self.commit_for(process).await } else { Ok(()) }
     }
 
     /// Writes and flushes bytes that were made from what the file held at `basis` or later. It fails with `Again`, having
@@ -118,9 +122,7 @@ impl File {
     /// The same for one of the processes that share the opening.
     pub async fn flush_by(&self, process: Option<u32>) -> Result<()> {
         if self.writing.is_some() {
-            let opening = self.opening;
-            self.run(process.map_or(Op::Flush { opening }, |process| Op::FlushBy { opening, process }))
-                .await?;
+            self.commit_for(process).await?;
         }
         if self.has_lost_flock() { Err(Errno::Io) } else { Ok(()) }
     }
@@ -137,6 +139,11 @@ impl File {
             self.client().hear_through(self.opening, caller);
         }
         synced
+    }
+
+    async fn commit_for(&self, process: Option<u32>) -> Result<()> {
+        let opening = self.opening;
+        self.run(process.map_or(Op::Flush { opening }, |process| Op::FlushBy { opening, process })).await
     }
 
     async fn run(&self, op: Op) -> Result<()> {

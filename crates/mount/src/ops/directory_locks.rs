@@ -59,6 +59,21 @@ struct Held {
     mode: Option<LockMode>,
     /// Those through which jobs were seen to have the kernel's lock.
     descriptors: Vec<Descriptor>,
+    /// A request has gone ahead under it.
+    is_relied_on: bool,
+}
+
+/// A lock that the kernel has granted.
+struct Seen {
+    watched: Arc<Watched>,
+    descriptor: Descriptor,
+    mode: LockMode,
+}
+
+impl Held {
+    fn covers(&self, seen: &Seen) -> bool {
+        self.mode == Some(seen.mode) && self.descriptors.contains(&seen.descriptor)
+    }
 }
 
 impl DirectoryLocks {
@@ -80,6 +95,17 @@ impl DirectoryLocks {
         let copy = known.upgrade().unwrap_or_default();
         *known = Arc::downgrade(&copy);
         copy
+    }
+
+    /// False if another thread of the job has given one of them back meanwhile.
+    async fn rely_on(&self, locks: &[Seen]) -> bool {
+        for seen in locks {
+            match self.copy_of(seen.watched.dir.ino).lock().await.as_mut() {
+                Some(held) if held.covers(seen) => held.is_relied_on = true,
+                _ => return false,
+            }
+        }
+        true
     }
 }
 
@@ -138,44 +164,58 @@ impl Call {
             return Ok(());
         };
         watched.retain(|it| caller.is_in_job_of(&it.opener));
+        let mut refused = None;
         loop {
-            let mut has_all = true;
-            for (watched, descriptor, mode) in self.find_locks(watched.clone(), id).await? {
-                watched.was_locked.store(true, SeqCst);
-                has_all = has_all && self.copy_lock(&watched, descriptor, mode).await?;
-            }
-            if has_all {
+            let mut locks = self.find_locks(watched.clone(), id).await?;
+            locks.sort_by_key(|seen| (Some(seen.watched.dir.ino) != refused, seen.watched.dir.ino));
+            refused = self.copy_all_or_none(&locks).await?;
+            if refused.is_none() && self.mount.directory_locks.rely_on(&locks).await {
                 return Ok(());
             }
         }
     }
 
-    async fn find_locks(
-        &self,
-        watched: Vec<Arc<Watched>>,
-        caller: u32,
-    ) -> Result<Vec<(Arc<Watched>, Descriptor, LockMode)>> {
+    /// Nothing shows in which order the job took its new locks, so it must not keep one while it waits for another.
+    /// Returns the directory that it could not have.
+    async fn copy_all_or_none(&self, locks: &[Seen]) -> Result<Option<Ino>> {
+        for (index, seen) in locks.iter().enumerate() {
+            if !self.copy_lock(seen).await? {
+                for earlier in &locks[..index] {
+                    let copy = self.mount.directory_locks.copy_of(earlier.watched.dir.ino);
+                    let mut guard = copy.lock().await;
+                    self.end_copy(guard.take_if(|held| !held.is_relied_on)).await;
+                }
+                return Ok(Some(seen.watched.dir.ino));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn find_locks(&self, watched: Vec<Arc<Watched>>, id: u32) -> Result<Vec<Seen>> {
         if watched.is_empty() {
             return Ok(Vec::new());
         }
-        let mount = self.mount.clone();
+        let (mount, caller) = (self.mount.clone(), self.process());
         let find = move |watched: Arc<Watched>| {
             let shown = mount.kernel.id(watched.dir.ino);
-            let (descriptor, mode) =
-                watched.find_lock(shown.0, &mount.kernel.name_in_locks(shown), caller)?;
-            Some((watched, descriptor, mode))
+            let name = mount.kernel.name_in_locks(shown);
+            let (descriptor, mode) = watched.find_lock(shown.0, &name, id)?;
+            watched.was_locked.store(true, SeqCst);
+            // The jobs that one script has left in the background look like each other's orphans.
+            let is_callers = caller.descends_from(&watched.opener)
+                || process::descriptors_of(id, shown.0).iter().any(|it| it.flock(&name).is_some());
+            is_callers.then_some(Seen { watched, descriptor, mode })
         };
         spawn_blocking(move || watched.into_iter().filter_map(find).collect()).await.map_err(|_| Errno::Io)
     }
 
     /// False if the rank has yet to grant it.
-    async fn copy_lock(&self, watched: &Watched, descriptor: Descriptor, mode: LockMode) -> Result<bool> {
+    async fn copy_lock(&self, seen: &Seen) -> Result<bool> {
+        let &Seen { ref watched, descriptor, mode } = seen;
         let copy = self.mount.directory_locks.copy_of(watched.dir.ino);
         let mut guard = copy.lock().await;
         match &*guard {
-            Some(held) if held.mode == Some(mode) && held.descriptors.contains(&descriptor) => {
-                return Ok(true);
-            }
+            Some(held) if held.covers(seen) => return Ok(true),
             // One job here has followed another, and those on other mounts should have their turn.
             Some(held) if !self.shows_lock(watched.dir, held).await => self.end_copy(guard.take()).await,
             _ => {}
@@ -183,14 +223,16 @@ impl Call {
         let held = guard.get_or_insert_with(|| {
             let opening = self.mount.open_files.insert(OpenFile::only_to_lock(self, watched.dir));
             tokio::spawn(self.clone().end_copy_in_time(watched.dir, copy.clone(), opening));
-            Held { opening, mode: None, descriptors: Vec::new() }
+            Held { opening, mode: None, descriptors: Vec::new(), is_relied_on: false }
         });
         if !held.descriptors.contains(&descriptor) {
             held.descriptors.push(descriptor);
         }
         held.mode = None;
         let takers = vec![self.process(), watched.opener.clone()];
-        match self.lock_directory(held.opening, mode, takers, LOOK_AGAIN_AFTER).await {
+        // Two jobs that each have what the other lacks must not give up in step.
+        let patience = LOOK_AGAIN_AFTER.mul_f64(rand::random_range(1.0..1.5));
+        match self.lock_directory(held.opening, mode, takers, patience).await {
             // No rank locks a directory that has been removed.
             Ok(()) | Err(Errno::Stale) => held.mode = Some(mode),
             Err(Errno::Again) => {}
