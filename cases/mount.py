@@ -329,12 +329,12 @@ def library_open_spins_in_a_removed_directory(cluster, a, b):
     def work(path, flags):
         library, fs = connect(cluster)
         assert library.rankfs_chdir(fs, b"/d") == 0
-        time.sleep(18)
+        are_in.wait(120), time.sleep(18)
         return library.rankfs_open(fs, path, flags, 0o644)
 
-    results = multiprocessing.Array("i", [1, 1])
+    results, are_in = multiprocessing.Array("i", [1, 1]), multiprocessing.Barrier(3)
     jobs = [start(lambda n, *call: results.__setitem__(n, work(*call)), n, *call) for n, call in enumerate([(b"f", os.O_CREAT | os.O_WRONLY), (b".", os.O_RDONLY)])]
-    time.sleep(3), (a / "d").rmdir()
+    are_in.wait(120), time.sleep(3), (a / "d").rmdir()
     for job in jobs:
         job.join(35), job.kill()
     said = ["did not return" if result == 1 else f"gave {errno.errorcode.get(-result, result)}" for result in results]
