@@ -209,6 +209,20 @@ def refusals_outlast_an_eviction(cluster, a, b):
     return refused_at < 20, f"a new file was refused {refused_at:.0f} s after the eviction"
 
 
+@case("A100")
+@expected_to_fail
+@by_hand
+def a_job_that_was_told_is_refused_again_at_its_first_removal(cluster, a, b):
+    """A job has had its new files refused after an eviction, and has gone on. Twenty seconds later it removes one of its newest."""
+    create = lambda name: os.close(os.open(a / name, os.O_CREAT | os.O_EXCL))
+    earn_early_replies(a)
+    lose_early_replies(cluster, a, lambda: create("lost"))
+    refused = [(time.sleep(1), fails(create, f"next{number}"))[1] for number in range(20)]
+    assert refused[0] and not refused[-1]
+    is_refused = fails(os.unlink, a / "next19")
+    return not is_refused, f"the removal {'failed' if is_refused else 'succeeded'}"
+
+
 @case("A14")
 @by_hand
 def umount_returns_before_anything_is_safe(cluster, a, b):

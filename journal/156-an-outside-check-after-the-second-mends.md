@@ -3,9 +3,9 @@
 The check of [journal 154](154-an-outside-check-after-the-first-mends.md) again, against the same 61 promises, by someone who had written none of the system. That person then mended what the runs found.
 **O** is the recorder from outside this repository. **X** is [`rankfs chaos`](../docs/chaos.md), with `--job-scale 25` unless a row says otherwise.
 
-O finished 15 runs with 309 faults and 656,925 calls. X finished 17, with 483 faults and 1,492,381 calls, not counting those on file contents.
+O finished 19 runs with 404 faults and 1,065,401 calls. X finished 17, with 483 faults and 1,492,381 calls, not counting those on file contents.
 **32 promises are broken, at least in a corner, 20 held in these runs, 5 held only in the project's tests, and 4 were not checked.**
-No run lost data, showed a wrong byte or name, hung, or crashed a daemon. They found three wrong errors, each brought by one of the latest mends, and all three are mended.
+No run lost data, showed a wrong byte or name, hung, or crashed a daemon. They found four kinds of wrong error, each brought by a mend. Three are mended, and one is open.
 
 ## Runs
 Lightly optimised debug builds, with every store on a tmpfs, on one machine of 32 cores whose load was mostly between 100 and 300. Mends were still landing, so each row names its commit.
@@ -29,6 +29,10 @@ The three seeds that begin with 154 had failed by A70, B40 and C50, and none of 
 | O | 156012 | `bff9b5c` | `--seconds 70 --faults harmless --tuning small,witnesses=0` | 32 | 61,507 | Kept |
 | O | 156013 | `17acf09` | `--seconds 70 --faults none --jobs trees,scramble,tokens,swaps,races` | 0 | 66,009 | Kept |
 | O | 156014 | `de962b7` | `--seconds 80 --store rados` | 29 | 51,584 | **One call gave ESTALE** (C81) |
+| O | 156015 | `de962b7` | `--seconds 80 --tuning small` | 29 | 80,164 | **32 removals gave EIO, long after an eviction** (A100) |
+| O | 156016 | `a23b3a3` | `--seconds 90 --faults none --jobs trees,scramble,tokens,swaps` | 0 | 138,204 | Kept |
+| O | 156017 | `a23b3a3` | `--seconds 90 --faults harmless --jobs trees,scramble,tokens,swaps` | 35 | 110,265 | Kept |
+| O | 156018 | `a23b3a3` | `--seconds 80 --store rados` | 31 | 79,843 | Kept |
 | X | 154112 | `f63831b` | `--seconds 60` | 31 | 97,754 | Kept, but for 2 slow calls of bystanders, of up to 0.35 s |
 | X | 156101 | `f63831b` | `--seconds 30 --overlap 0` | 0 | 42,663 | Kept, but for 15 slow calls of bystanders, of up to 0.40 s |
 | X | 156102 | `f63831b` | `--seconds 70 --store rados --faults KNOWN` | 24 | 81,450 | **30 reads gave EIO on a full store** (B60) |
@@ -51,6 +55,8 @@ The suite's `a_short_run_of_jobs_keeps_every_promise_about_contents` was also ru
 
 ## What failed
 **156011, 156014, 156113, 156205 and 156207.** `mkdir` of a directory that another node had moved gave ESTALE: [C80](bug-C80-mkdir-of-a-moved-directory-gives-estale.md). So did one `opendir` each in 156011 and 156014, where mends met: [C81](bug-C81-two-reasons-to-walk-again.md). Neither needs a fault. Both are mended.
+
+**156015.** 25 s after an eviction, a job that had been told of it had its first removals refused: [A100](bug-A100-a-told-job-is-refused-again.md), open.
 
 **156102.** While the store was full, readers of a shared log got EIO: [B60](bug-B60-a-full-store-fails-reads-with-eio.md), mended. They now get ENOSPC.
 
@@ -81,7 +87,7 @@ The last column names the defects whose entries were not marked as mended at `de
 | 12 | Listings are true | Held | Held in O and X |  |
 | 13 | Renames and links are all or nothing | Held | Held in O and X |  |
 | 14 | A race for a name has one winner | Held | Held in O and X |  |
-| 15 | Calls give POSIX's results | **Broken** | **Broken in O and X** by C80 and C81, and held once they were mended | C15, C64 (renames beside moves); C38 (very deep moves); B45 (memory that cannot be pinned); C30, C33 (`access` and `fchmod`); C62 (inotify is late); C37 (a directory that leaves a confined path) |
+| 15 | Calls give POSIX's results | **Broken** | **Broken in O and X** by C80 and C81, since mended, and in O by A100 | A100 (late refusals after a loss); C15, C64 (renames beside moves); C38 (very deep moves); B45 (memory that cannot be pinned); C30, C33 (`access` and `fchmod`); C62 (inotify is late); C37 (a directory that leaves a confined path) |
 | 16 | Users get what modes allow | **Broken** | Held in O | C30, C33, C39 (judged by old or too few attributes); H13 (a container's bind is detached) |
 | 17 | Closed or unlocked bytes are seen | Held | Held in O and X |  |
 | 18 | Reads show only written bytes | **Broken** | Held in O and X | B6, B7, B8 (zeros through the cache while a size changes) |
@@ -94,7 +100,7 @@ The last column names the defects whose entries were not marked as mended at `de
 | 25 | No block goes early, and none stays for ever | **Broken** | Held in O. Leaks only by the simulator | F11, D9, D10 (room comes back late); A53, H5 (a hostile or deaf client delays it); H24 (a hostile writer destroys its blocks) |
 | 26 | Every call is answered within 60 s of the last fault | **Broken** | Held in O and X | G23 (a request that kills each holder); H22 (a client that never finishes joining); H5 (a deaf client holds up seals) |
 | 27 | Other ranks serve while one is down | **Broken** | Held in O. **Broken in X,** by its limit of 250 ms | A36, D16 (jobs behind one that waits); I11 (250 ms on a busy machine) |
-| 28 | No needless eviction | Held | Held in O and X |  |
+| 28 | No needless eviction | Held | Held in X. O blamed it for the errors of 156015, whose evictions were all ordered |  |
 | 29 | No daemon or mount crashes | **Broken** | Held in O and X | G9 (the limit on threads); G23 (a request that kills its holder) |
 | 30 | A slow store, a monitor or a clock deposes nobody | **Broken** | Held in X | G27 (a late verdict) |
 | 31 | A silent client delays a change by about 1 s | **Broken** | Not checked | G28 (a holder that dies with its witness) |
