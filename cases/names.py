@@ -35,14 +35,13 @@ def exchange(one, other):
     rename_with(EXCHANGE, one, other)
 
 
-def claim_all(a, b, make, tasks=1000):
+def claim_all(a, b, make, tasks=1000, uid=0):
     """Two workers try to take each task in turn. Returns how many both were told that they had, and how many nobody was."""
-    (a / "queue").mkdir(), (a / "running").mkdir()
-    for task in range(tasks):
-        make(a / "queue" / str(task))
+    start(lambda: (become(uid), (a / "queue").mkdir(), (a / "running").mkdir(), [make(a / "queue" / str(task)) for task in range(tasks)])).join()
     told, together = [multiprocessing.Array("b", tasks) for _ in range(2)], multiprocessing.Barrier(2)
 
     def work(top, mine):
+        become(uid)
         for task in range(tasks):
             together.wait(30)
             mine[task] = not fails(os.rename, top / "queue" / str(task), top / "running" / str(task))
@@ -438,19 +437,32 @@ def move_to_a_very_deep_place_fails(cluster, a, b):
     return not error, f"the rename gave {error}"
 
 
+def set_gid_bits(cluster, b, *ways):
+    """Another node gives a job's set-gid directory to the job's own group, or to a third. A set-gid program that the job then makes there
+    should keep its bit in the first only."""
+    (b / "dir").mkdir(), os.chown(b / "dir", 0, 2000), (b / "dir").chmod(0o2777)
+    wrong = []
+    for option in ("default_permissions", "nodefault_permissions"):
+        job = os.open(mount_with(cluster, option, option) / "dir", os.O_RDONLY)
+        for (number, make), group in itertools.product(enumerate(ways), (1234, 3000)):
+            name = f"{option}.{number}.{group}"
+            os.chown(b / "dir", 0, 2000), os.fstat(job), os.chown(b / "dir", 0, group)
+            as_user(make, job, name).join()
+            if bool((b / "dir" / name).stat().st_mode & 0o2000) != (group == 1234):
+                wrong.append(name)
+    return not wrong, f"the bit was wrong for {wrong}"
+
+
+@case("C39")
+def set_gid_bit_is_judged_by_old_attributes(cluster, a, b):
+    return set_gid_bits(cluster, b, lambda job, name: os.open(name, os.O_CREAT, 0o2755, dir_fd=job), lambda job, name: os.mknod(name, 0o102755, dir_fd=job))
+
+
 @case("C39")
 @expected_to_fail
-def set_gid_bit_is_judged_by_old_attributes(cluster, a, b):
-    """Another node gives a job's set-gid directory to the job's own group. A set-gid program that the job then makes there should keep its bit."""
-    (b / "dir").mkdir(), os.chown(b / "dir", 0, 2000), (b / "dir").chmod(0o2777)
-    kept = {}
-    for option in ("default_permissions", "nodefault_permissions"):
-        os.chown(b / "dir", 0, 2000)
-        job = os.open(mount_with(cluster, option, option) / "dir", os.O_RDONLY)
-        os.fstat(job), os.chown(b / "dir", 0, 1234)
-        as_user(lambda: os.close(os.open(option, os.O_CREAT, 0o2755, dir_fd=job))).join()
-        kept[option] = bool((b / "dir" / option).stat().st_mode & 0o2000)
-    return all(kept.values()), f"the bit was kept: {kept}"
+def set_gid_bit_is_judged_by_old_attributes_in_openat2(cluster, a, b):
+    how = (ctypes.c_uint64 * 3)(os.O_CREAT, 0o2755, 0)
+    return set_gid_bits(cluster, b, lambda job, name: libc.syscall(437, job, name.encode(), how, ctypes.c_size_t(24)))
 
 
 @case("C34")
@@ -536,3 +548,77 @@ def jobs_work_on_while_their_directories_are_moved_about(cluster, a, b):
     assert [process.exitcode for process in processes] == [0] * len(processes)
     wrong, calls, longest = zip(*(said.get() for _ in processes))
     return not any(wrong), f"{sum(calls)} calls succeeded, the longest took {max(longest):.1f} s, and these were wrong: {sum(wrong, [])}"
+
+
+@case("C40")
+def a_name_like_an_alias_moves_a_strangers_directory(cluster, a, b):
+    """A user names a directory as the mount might call a stranger's, and has the helper walk there. The stranger's `getcwd` must stay as it is."""
+    (a / "closed").mkdir(0o700), (a / "closed/job").mkdir(), (a / "open").mkdir(), (a / "open").chmod(0o777)
+    victim, name = subprocess.Popen(["sleep", "300"], cwd=a / "closed/job"), f".rankfs-moved-{(a / 'closed/job').stat().st_ino}"
+
+    def lure():
+        (a / "open/own").mkdir(), os.chdir(a / "open/own"), os.rename(b / "open/own", b / "open" / name), os.path.exists("anything")
+
+    (user := as_user(lure)).join()
+    seen = Path(os.readlink(f"/proc/{victim.pid}/cwd"))
+    victim.kill()
+    return user.exitcode == 0 and seen == a / "closed/job", f"the stranger's working directory is {seen.relative_to(a)}"
+
+
+@case("C41")
+@by_hand
+def unseen_callers_both_win_where_the_helper_cannot_go(cluster, a, b):
+    """As C35, but root is squashed and the queue is closed to it."""
+    issue(cluster, "squashed", "--root-squash"), (a / "home").mkdir(0o700), os.chown(a / "home", 1234, 1234)
+    mounts = [mount_apart(cluster, name, "-o", "credential=squashed") / "home" for name in "cd"]
+    twice, never = claim_all(*mounts, Path.touch, 100, uid=1234)
+    return not twice and not never, f"of 100 tasks, both workers' renames succeeded for {twice}, and neither's for {never}"
+
+
+def enter_by_alias(a, b, name):
+    """Returns what `getcwd` then gives. The directory is `end/job` below the name."""
+    [(a / name / below).mkdir(parents=True) for below in ("from/job", "to", "end")], os.chdir(a / name / "from/job")
+    os.rename(b / name / "from/job", b / name / "to/job"), os.rename(a / name / "to/job", a / name / "end/job"), os.stat("..")
+    return Path.cwd()
+
+
+@case("C42")
+def changes_of_an_alias_miss_its_directory(cluster, a, b):
+    """A job that has been told an alias removes, renames or replaces its directory by that path."""
+    def replace(path):
+        (a / "new/other").mkdir(parents=True), os.rename(a / "new", path)
+
+    seen = {}
+    for name, change in dict(rmdir=os.rmdir, rename=lambda path: path.rename(path.with_name("done")), replace=replace).items():
+        seen[name] = error_of(change, enter_by_alias(a, b, name)) or [str(path.relative_to(b / name / "end")) for path in (b / name / "end").rglob("*")]
+    os.chdir("/")
+    return seen == dict(rmdir=[], rename=["done"], replace=["job", "job/other"]), f"another node then saw {seen}"
+
+
+@case("C40")
+def an_alias_that_was_seen_moves_its_directory(cluster, a, b):
+    """A user who has seen an alias gives that name to another directory, and has the helper walk there."""
+    (a / "open").mkdir(), (a / "open").chmod(0o777)
+    alias = enter_by_alias(a, b, "victim")
+
+    def lure():
+        (a / "open/own").mkdir(), os.chdir(a / "open/own"), os.rename(b / "open/own", b / "open" / alias.name), os.path.exists("anything")
+
+    (user := as_user(lure)).join()
+    seen = Path.cwd()
+    os.chdir("/")
+    return user.exitcode == 0 and seen == alias, f"the working directory is {seen.relative_to(a)}"
+
+
+@case("C15")
+@by_hand
+@on(lambda _: ["--ranks", 3, "--standbys", 0])
+def relative_paths_go_on_while_the_ranks_above_are_down(cluster, a, b):
+    """A job on rank 1 works below a directory of rank 2, below rank 0's. Both die. No call may wait for them, even for a few seconds."""
+    (b / "lab/team/job/work").mkdir(parents=True)
+    [cluster.run("pin", path, rank).check_returncode() for path, rank in (("/lab/team", 2), ("/lab/team/job", 1))]
+    os.chdir(a / "lab/team/job/work"), os.mkdir("before"), time.sleep(2)
+    [os.kill(rank["pid"], signal.SIGKILL) for rank in cluster.status()["ranks"][::2]]
+    longest = longest_wait(Path("."), 25)
+    os.chdir("/")
+    return longest < 4, f"the longest wait was {longest:.1f} s"

@@ -249,13 +249,11 @@ def a_watched_file_is_never_freed(cluster, a, b):
     return left < 16 and told == 2, f"{left} MiB were left, and {told} of 2 watchers were told"
 
 
-@case("C63")
-@expected_to_fail
-def an_open_file_seems_deleted_after_its_own_nodes_rename(cluster, a, b):
-    """One process renames a file to and fro, and another looks for its old name. `/proc` must go on showing a name that it has."""
+def rename_an_open_file(a, use):
+    """One process renames a file to and fro, and another uses its old name. `/proc` must go on showing a name that it has."""
     def look():
         while True:
-            os.path.exists(a / "one")
+            fails(use, a / "one")
 
     file, looker, wrong = create(a / "one"), start(look), 0
     for _ in range(200):
@@ -267,6 +265,18 @@ def an_open_file_seems_deleted_after_its_own_nodes_rename(cluster, a, b):
                 file = create(a / new)
     end(looker)
     return not wrong, f"after {wrong} of 400 renames the descriptor showed a deleted file"
+
+
+@case("C63")
+@by_hand
+def an_open_file_seems_deleted_after_its_own_nodes_rename(cluster, a, b):
+    return rename_an_open_file(a, lambda name: (fails(os.stat, name), Path.read_bytes(name)))
+
+
+@case("C63")
+@expected_to_fail
+def an_open_file_seems_deleted_if_its_old_name_is_being_changed(cluster, a, b):
+    return rename_an_open_file(a, os.utime)
 
 
 @case("C64")

@@ -8,7 +8,9 @@ State: partly mended
 
 **Mend.** A mount with a read-only credential is now a read-only mount, so there the kernel says no. Where root is squashed, the mount reads from `/proc` whether root's check is for `access` or `chdir`, and for which rights, and fails it if the credential lacks them (`mount/src/ops/checks.rs`).
 
-**What is left.** Sealed trees on an ordinary mount. The kernel keeps their attributes, so `fuse_permission` sends nothing. A mend is possible, by keeping none and reading the caller's stack at each step of each path there, but that would make a sealed tree slower than one that is not, and was not built. A tree's own mount, or `-o nodefault_permissions`, answers rightly.
+**What is left.** Sealed trees on an ordinary mount. The kernel keeps their attributes, so `fuse_permission` sends nothing. A tree's own mount, or `-o nodefault_permissions`, answers rightly.
+
+**Tried and failed.** To let the kernel keep no attributes there, and read the caller's stack at each check. `access` then said no. But a `stat` of a path of three names went from no request to four, and from 5 µs to 9.6 ms on a heavily loaded machine. That breaks what a seal is for, and what [Environments](../docs/environments.md) promises, so it was undone. To show modes with no right to write would falsify `stat`, and not stop root.
 
 **Test.** The cases `access_allows_a_squashed_root_everything` and `open_heeds_the_limits_of_the_credential`. `access_allows_what_an_open_refuses` is expected to fail.
 

@@ -12,6 +12,8 @@ State: mended
 
 **Cost.** Only for such callers: two errands of the helper when a file is first found at a new name. The loser of a race waits about 0.2 s, as does a removal or an `O_CREAT` that is the first to find it there.
 
-**Limits.** Where the helper cannot reach the directory, as in one that is closed to a squashed root, the doubt ends after a second. A rename would then have to stall for that long between its look-ups. An `O_PATH` descriptor that is made while the directory's lock is taken for 0.2 s cannot be reopened through `/proc`.
+**Limits.** Where the helper cannot reach the directory, as in one that is closed to a squashed root, the doubt ends a second after the file was last found elsewhere. A rename would then have to stall for that long between its look-ups. An `O_PATH` descriptor that is made while the directory's lock is taken for 0.2 s cannot be reopened through `/proc`.
 
 **Tried and failed.** A stand-in that is good for nothing else: on a loaded machine the helper was late, and `fstat` of an `O_PATH` descriptor gave ESTALE.
+
+**Review.** Somebody else found that the timer let both win with no stall at all ([C41](bug-C41-unseen-callers-both-win-out-of-reach.md)). Reading found no wait for the helper that lacks a limit. The first two cases failed with the old program. `unseen_callers_can_use_what_another_node_has_renamed` passes with it, as it should: it guards against harm from the mend.

@@ -15,3 +15,5 @@ still given. A process inside a directory that is renamed in that way loses `get
 **Test.** The cases of C60. `a_renames_first_look_up_is_taken_for_its_second` is expected to fail.
 
 **Cost.** One look at `/proc` for each stand-in. Not measured.
+
+**Review.** Somebody else ran both cases again after the mend of [C15](bug-C15-rename-sees-an-old-ancestor.md), with the same results.

@@ -13,3 +13,5 @@ error went to a later call.
 **Test.** The case of C61.
 
 **Cost.** Two more looks at `/proc` when a look-up overlaps such a rename. Not measured.
+
+**Review.** Somebody else read the mend, and saw its case pass after that of [C15](bug-C15-rename-sees-an-old-ancestor.md).

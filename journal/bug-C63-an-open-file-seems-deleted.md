@@ -1,16 +1,17 @@
 # C63. On one mount, an open file seems deleted after its rename
 
-State: open
+State: partly mended
 
 **How it showed.** One process renamed a file while another on the same mount looked for its old name. After 127 of 400 renames, `/proc/self/fd` showed the file as
 deleted. The descriptor went on working.
 
-**Cause.** That of [C6](bug-C6-getcwd-fails-after-own-rename.md), whose mend covers only directories: the look-up finds nothing, and the kernel drops the entry, which by
+**Cause.** That of [C6](bug-C6-getcwd-fails-after-own-rename.md), whose mend covered only directories: the look-up finds nothing, and the kernel drops the entry, which by
 then has the new name.
 
-**Mend.** None has been tried. C6's would have to answer with the file's present size, since an old one would make the kernel cut its pages off. Use the descriptor, or
-open the new name again.
+**Mend.** C6's now covers a file that is open on this mount. A `stat`, an `access` or an `open` without `O_CREAT` is told that the name is good, with the file's present size, and its next request is failed so that it walks again.
 
-**Test.** The case of C63, which is expected to fail.
+**What is left.** Any other call that overlaps the rename, such as `utimes` or an `open` with `O_CREAT`: it either makes no request that could be failed, or could be left with a wrong ENOENT. Also a mount without `default_permissions`, an exchange, and an old name that has been taken again at once. Use the descriptor, or open the new name again.
 
-**Cost.** None.
+**Test.** The case `an_open_file_seems_deleted_after_its_own_nodes_rename` went from 66 of 400 renames to none. `an_open_file_seems_deleted_if_its_old_name_is_being_changed` is expected to fail.
+
+**Cost.** A look in the client's cache for each rename, and at `/proc` for a look-up that overlaps one of an open file. Not measured.

@@ -16,3 +16,5 @@ by a node id for each parent (`mount/src/kernel/directories.rs`). A look-up that
 
 **Tried and failed.** Noting which node ids the kernel will move when the rename arrives, and not after it is made. The error then came after 78 and 177 exchanges. Another
 look-up can still come between the rename's own and its request, so the ids would have to be those that its own look-ups were given.
+
+**Review.** The mend of [C15](bug-C15-rename-sees-an-old-ancestor.md) did not end it: 33 of 1,111 exchanges gave ESTALE in seven runs since. On a loaded machine the case can pass by luck.

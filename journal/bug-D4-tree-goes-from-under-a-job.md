@@ -15,3 +15,5 @@ State: mended
 **The rest.** If another node had moved the job's directory into the tree, the kernel had it under its old parent, and the top was not held. Now, for each tree that a census names, a mount checks once that each of its kernel's directories still has its name, and climbs from those that do not. It claims the tree meanwhile. The case `removed_tree_goes_from_under_a_job_that_was_moved_into_it` failed before. So every tree is freed a round later, and not while a rank that such a check needs is down. The check costs a request for each directory whose name the client has not cached.
 
 **Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.
+
+Another reviewer saw `removed_tree_goes_from_under_a_job_that_was_moved_into_it` fail with the old program too. It is run by hand because it waits for 30 s.

@@ -9,7 +9,7 @@ State: partly mended
 - **Chaos let a reader's last record be cut short,** which a disk never does. That excuse is gone, and a new job, `follow`, follows the shared log with three readers on each client.
 - **The limits on dialing** stay as they are. The old tests demanded redials that had swamped a holder, and a rule that kept a client on an old map, so they were wrong. No promise names those numbers.
 - **`91bc551`** only moved a test's set-up into a function. **`3ce9fe4`** deleted a seed that no longer staged what it was named for. The cause was [I3](bug-I3-an-eviction-in-the-last-step.md).
-- **The differential test** has `.` and `..` in its paths, and excuses no rename by an old tree and no set-gid bit, where the kernel checks permissions. It always draws the sticky bit: where Linux's protections are on, its first mount checks permissions too. The excuses for a removed directory and for `O_CREAT` now ask for their reasons, though a link that is followed need not lie in a sticky directory. This changes what each seed draws. It found old parents ([C15](bug-C15-rename-sees-an-old-ancestor.md)), and since their mend seeds 1 and 3 have passed 12,000 steps each.
+- **The differential test** has `.` and `..` in its paths, and excuses no rename by an old tree and no set-gid bit, where the kernel checks permissions. Where Linux's protections in sticky directories are on, even seeds draw the sticky bit, and odd ones use the mount without `default_permissions`. The excuses for a removed directory and for `O_CREAT` now ask for their reasons, though a link that is followed need not lie in a sticky directory. This changes what each seed draws. It found old parents ([C15](bug-C15-rename-sees-an-old-ancestor.md)), and since their mend seeds 1 and 3 have passed 12,000 steps each.
 
 **What is left.** The differential test's `fstat` before a call that [C33](bug-C33-new-owner-cannot-fchmod.md) would fail, and the neighbours of a dead sharer that has no witness.
 
@@ -17,3 +17,5 @@ State: partly mended
 
 **Review.** Of the data pool's check and of the logs: both are stricter than before, by reading. The first now covers every object that is not a living rank's pack, and 600 new seeds of contents pass. A seed in which a pack lands after its rank has retired, as [137](137-packs.md) admits it can, would rightly fail.
 The second only takes an excuse away. A follower is not judged while its client may have been evicted, which weakens nothing, since the job is new. It found no wrong byte in the runs of [156](156-an-outside-check-after-the-second-mends.md), and did find [B60](bug-B60-a-full-store-fails-reads-with-eio.md).
+
+**Review.** Somebody else read the changes to the differential test. Each excuse is narrower than before. But where those protections are on, no mount had `nodefault_permissions` any more, so seeds now take turns. That branch has not been run, since this machine has them off. Seeds 4101 and 4102 passed 8,000 steps each.

@@ -13,7 +13,7 @@ use rustix::fs::{
 
 use crate::{
     call::{Bits, Call, Noise, Place, Slot, Step, Target},
-    cluster::{Fault, MOUNTS, RANKS, kernel_checks_permissions},
+    cluster::{Fault, MOUNTS, RANKS, are_sticky_directories_protected, kernel_checks_permissions},
     compare::LONG_AGO,
     pair::{Pair, SLOTS},
     users::{GROUPS, ROOT, USERS, User},
@@ -37,6 +37,9 @@ pub struct Chooser {
     mount: usize,
     /// The last path from the top. To use it again, often from another mount, is what finds stale caches.
     last_path: String,
+    first_mount: usize,
+    /// Those of set-uid, set-gid and sticky that may be used.
+    special_bits: u32,
 }
 
 /// What a path should end in. It is only a leaning, since errors need testing too.
@@ -51,7 +54,20 @@ enum Wanted {
 
 impl Chooser {
     pub fn new(seed: u64, local: PathBuf) -> Chooser {
-        Chooser { random: SmallRng::seed_from_u64(seed), local, mount: 0, last_path: NAMES[0].into() }
+        // The first mount lacks those protections. So where they are on, a seed leaves out either that or the sticky bit.
+        let (first_mount, special_bits) = match are_sticky_directories_protected() {
+            false => (0, 0o7000),
+            true if seed.is_multiple_of(2) => (1, 0o7000),
+            true => (0, 0o6000),
+        };
+        Chooser {
+            random: SmallRng::seed_from_u64(seed),
+            local,
+            mount: first_mount,
+            last_path: NAMES[0].into(),
+            first_mount,
+            special_bits,
+        }
     }
 
     pub fn fault(&mut self, step: u64) -> Option<Fault> {
@@ -65,7 +81,7 @@ impl Chooser {
 
     pub fn step(&mut self, pair: &Pair) -> Step {
         if self.percent(40) {
-            self.mount = self.random.random_range(0..MOUNTS);
+            self.mount = self.random.random_range(self.first_mount..MOUNTS);
         }
         let call = match self.random.random_range(0..100) {
             0..30 => self.call_on_names(pair),
@@ -314,7 +330,7 @@ impl Chooser {
         let usual = self.one_of(&[0o777, 0o777, 0o777, 0o775, 0o770, 0o755, 0o767, 0o707]);
         let rights = if self.percent(15) { self.random.random_range(0..0o1000) } else { usual };
         let special = if self.percent(35) { self.random.random_range(0..8) } else { 0 };
-        Bits(special << 9 | rights)
+        Bits((special << 9) & self.special_bits | rights)
     }
 
     fn time(&mut self) -> Timespec {

@@ -4,7 +4,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
-    sync::{LazyLock, mpsc::Receiver},
+    sync::mpsc::Receiver,
     thread,
     time::{Duration, Instant},
 };
@@ -16,15 +16,16 @@ pub const RANKS: usize = 3;
 pub const MOUNTS: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// It does on all but the first mount. Linux's optional protections in sticky directories need that, so where any is on,
-/// it does on the first too.
+/// It does on all but the first mount.
 pub fn kernel_checks_permissions(mount: usize) -> bool {
-    static IS_PROTECTED: LazyLock<bool> = LazyLock::new(|| {
-        let is_off =
-            |name| fs::read(format!("/proc/sys/fs/protected_{name}")).is_ok_and(|it| it.starts_with(b"0"));
-        !["symlinks", "regular", "fifos"].into_iter().all(is_off)
-    });
-    mount > 0 || *IS_PROTECTED
+    mount > 0
+}
+
+/// Linux's optional protections, which need the kernel's checks.
+pub fn are_sticky_directories_protected() -> bool {
+    let is_off =
+        |name| fs::read(format!("/proc/sys/fs/protected_{name}")).is_ok_and(|it| it.starts_with(b"0"));
+    !["symlinks", "regular", "fifos"].into_iter().all(is_off)
 }
 
 pub enum Fault {

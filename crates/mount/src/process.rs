@@ -179,6 +179,22 @@ pub async fn open_flags(pid: u32) -> Option<i32> {
     flags_of_open(&waiting_call(pid).await?)
 }
 
+/// The mode that its `open`, `creat` or `mknod` asks for, likewise.
+pub async fn mode_asked_for(pid: u32) -> Option<u16> {
+    let call = waiting_call(pid).await?;
+    let mut words = call.split_whitespace();
+    let before_mode = match words.next()?.parse().ok()? {
+        libc::SYS_openat => 3,
+        libc::SYS_mknodat => 2,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => 2,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_creat | libc::SYS_mknod => 1,
+        _ => return None,
+    };
+    Some(argument(words.nth(before_mode)?)? as u16)
+}
+
 /// The descriptor and the command of the `fcntl` in which it waits, likewise.
 pub async fn fcntl_arguments(pid: u32) -> Option<(i32, i32)> {
     let call = waiting_call(pid).await?;

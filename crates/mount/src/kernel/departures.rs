@@ -1,9 +1,9 @@
-//! The old names of directories that this mount has just renamed, or has just had the kernel [move](super::moves).
+//! The old names of directories and open files that this mount has just renamed, or has just had the kernel [move](super::moves).
 //!
 //! Before the kernel uses a name that it has cached, it asks for it again. If the name has gone, it drops its entry,
 //! even if a rename has meanwhile given that entry the new name. Then `getcwd` fails inside the directory, and whatever
-//! is mounted there is detached. So such a look-up is told that the name is still good. Its caller learns the truth
-//! from the next request, in which a kernel that checks permissions asks for the directory's attributes.
+//! is mounted there is detached. A file seems deleted in `/proc`. So such a look-up is told that the name is still good. Its caller learns the truth
+//! from the next request, in which a kernel that checks permissions asks for the attributes.
 
 use std::time::Instant;
 
@@ -19,7 +19,7 @@ const SWEEP_EVERY: usize = 256;
 #[derive(Default)]
 pub(super) struct Departures(Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
 
-/// The directory, and when its rename ended.
+/// What had the name, and when its rename ended.
 type Renamed = (INodeNo, Option<Instant>);
 
 /// It lasts as long as the rename, and counts for nothing afterwards unless its [end](Departure::note_end) is noted.
@@ -33,9 +33,13 @@ fn is_recent(ended_at: Option<Instant>) -> bool {
 }
 
 impl Kernel {
-    /// None unless the kernel has a directory at this name.
-    pub fn begin_departure(&self, place: (INodeNo, Name)) -> Option<Departure<'_>> {
-        let id = self.inodes.directory_at(&place)?;
+    /// None unless the kernel has a directory at this name, or that file.
+    pub fn begin_departure(
+        &self,
+        place: (INodeNo, Name),
+        open_file: Option<INodeNo>,
+    ) -> Option<Departure<'_>> {
+        let id = open_file.or_else(|| self.inodes.directory_at(&place))?;
         let mut departures = self.departures.0.lock();
         if departures.len().is_multiple_of(SWEEP_EVERY) {
             departures.retain(|_, (_, ended_at)| is_recent(*ended_at));
@@ -56,7 +60,7 @@ impl Kernel {
     /// The answer for a look-up that has found nothing, if it is one of a cached name.
     pub fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
         let (id, ended_at) = *self.departures.0.lock().get(&(dir, name.clone()))?;
-        let attr = self.directory(id).filter(|_| is_recent(ended_at))?;
+        let attr = self.inodes.with(id, |known| Some(known.attr)).filter(|_| is_recent(ended_at))?;
         Some(Found { node: Node::Departed(id), ..Found::new(dir, name.clone(), attr) })
     }
 }

@@ -65,6 +65,7 @@ pub(super) struct Known {
     found_otherwise_at: Option<Instant>,
     /// For a directory. See [`unseen`](super::unseen).
     pub free_of_renames_at: Option<Instant>,
+    pub probe_failed_at: Option<Instant>,
     /// It has been found elsewhere too, and the kernel may still have those names.
     pub has_other_places: bool,
     pub pages: Pages,
@@ -284,6 +285,7 @@ impl Inodes {
             found_as: found_as.clone(),
             found_otherwise_at: None,
             free_of_renames_at: None,
+            probe_failed_at: None,
             has_other_places: false,
             pages: Pages::default(),
             size: Size::new(core.size),

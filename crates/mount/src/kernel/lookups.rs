@@ -40,7 +40,7 @@ enum Since {
     /// It may be in a rename. If that was the look-up of the new name, this is the old one, and what it held.
     Nothing(Option<((INodeNo, Name), Entry)>),
     Removal,
-    /// Nothing, and it was given a directory that has [left](super::departures) that name, in this call.
+    /// Nothing, and it was given what has [left](super::departures) that name, in this call.
     Misled(INodeNo, Option<String>),
     Other,
 }
@@ -133,7 +133,7 @@ impl Kernel {
         node
     }
 
-    /// For a look-up that found nothing, and is answered with this [departed](super::departures) directory.
+    /// For a look-up that found nothing, and is answered with what has [departed](super::departures).
     pub fn note_misled(&self, pid: u32, found: &Found, call: Option<String>) {
         if let (Some(last), Node::Departed(id)) =
             (self.last_lookups.shard(pid).by_thread.get_mut(&pid), found.node)

@@ -13,7 +13,7 @@
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
 //! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`], [`unseen`] and [`stand_ins`] |
 //! | A mode and an owner | A call that is judged by the old ones | [`permissions`] |
-//! | A directory's entry, while it is renamed | ENOENT from `getcwd` | [`departures`] |
+//! | An entry, while it is renamed | ENOENT from `getcwd`, or an open file that seems deleted | [`departures`] |
 //! | One place for each directory | An old `..`, a refused `rename`, or mounts that are detached | [`directories`] and [`moves`] |
 //! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
 //! | A file that it uses without opening it | ESTALE once that has been replaced and purged | [`unlinked`] |
@@ -118,7 +118,7 @@ pub enum Node {
     Sealed,
     /// One that is good only for removing the name. See [`stand_ins`].
     StandIn,
-    /// The directory that has just left this name. See [`departures`].
+    /// What has just left this name. See [`departures`].
     Departed(INodeNo),
     /// The directory that the kernel has under another parent, from which it will try to [move](moves) it.
     Moved(INodeNo),

@@ -1,8 +1,10 @@
 //! What is known of the kernel's own moves of its entries, which [follow other clients' renames](crate::ops).
 
 use std::{
+    hash::{BuildHasher, RandomState},
     io,
     path::PathBuf,
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -13,12 +15,15 @@ use super::{Kernel, Place, Position};
 
 const ALIAS: &str = ".rankfs-moved-";
 
+/// Nobody can guess it, and so take the name first, or lay it in the helper's way.
 pub fn alias_of(id: INodeNo) -> String {
-    format!("{ALIAS}{}", id.0)
+    static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    format!("{ALIAS}{}-{:x}", id.0, KEY.hash_one(id.0))
 }
 
 pub(super) fn aliased(name: &[u8]) -> Option<INodeNo> {
-    Some(INodeNo(str::from_utf8(name).ok()?.strip_prefix(ALIAS)?.parse().ok()?))
+    let (id, _) = str::from_utf8(name).ok()?.strip_prefix(ALIAS)?.split_once('-')?;
+    Some(INodeNo(id.parse().ok()?)).filter(|&id| alias_of(id).as_bytes() == name)
 }
 
 /// For one place of one directory.
@@ -52,6 +57,13 @@ impl Kernel {
         let id = aliased(name)?;
         let position = self.position(id)?;
         ((position.parent, &*position.name) == (dir, name) || self.is_the_helper(pid)).then_some(id)
+    }
+
+    /// The name to give the rank, in a change of one that may be an alias.
+    pub fn behind_alias(&self, (dir, name): Place) -> Name {
+        let id = aliased(name)
+            .filter(|&id| self.position(id).is_some_and(|at| (at.parent, &*at.name) == (dir, name)));
+        id.and_then(|id| self.true_name(id)).unwrap_or_else(|| Name::new(name))
     }
 
     pub fn note_true_name(&self, id: INodeNo, name: Option<Name>) {

@@ -28,15 +28,27 @@ impl Kernel {
     }
 
     /// Whether this may be the second look-up of a rename whose first found the same inode.
-    pub async fn may_end_a_rename(self: &Arc<Self>, place: Place<'_>, found: Entry) -> bool {
+    pub async fn may_end_a_rename(
+        self: &Arc<Self>,
+        place: Place<'_>,
+        found: Entry,
+        asked_at: Instant,
+    ) -> bool {
         let id = match found.kind {
             Kind::Directory => self.inodes.directories.lock().id_under(place.0, found.handle.ino),
             _ => Some(self.id(found.handle.ino)),
         };
         let elsewhere_at = id.and_then(|id| self.inodes.with(id, |known| known.found_elsewhere_at(place)));
         let dir = place.0;
-        let is_in_doubt =
-            move |kernel: &Kernel| elsewhere_at > kernel.inodes.with(dir, |known| known.free_of_renames_at);
+        // Where the helper has no way, time is all that is left to go by. Only the time before this look-up came counts,
+        // since a rename keeps the directory for as long as it waits here.
+        let is_long_ago = elsewhere_at.is_some_and(|at| at + NEXT_REQUEST_WITHIN <= asked_at);
+        let is_in_doubt = move |kernel: &Kernel| {
+            kernel.inodes.with(dir, |known| {
+                elsewhere_at > known.free_of_renames_at
+                    && !(is_long_ago && elsewhere_at < known.probe_failed_at)
+            })
+        };
         if is_in_doubt(self) {
             // The way there shows how slow the helper is just now.
             let (path, began) = (self.directory_path(dir), Instant::now());
@@ -50,10 +62,12 @@ impl Kernel {
                 if let Some(path) = path {
                     _ = kernel.helper.probe(path).await;
                 }
-                // The helper has no way there, so time is all that is left to go by.
+                if is_in_doubt(&kernel) {
+                    kernel.inodes.with(dir, |known| known.probe_failed_at = Some(Instant::now()));
+                }
+                // So that a second walk comes late enough.
                 if is_in_doubt(&kernel) {
                     sleep(NEXT_REQUEST_WITHIN).await;
-                    kernel.note_no_rename_into(dir);
                 }
             });
             _ = timeout(patience, probe).await;

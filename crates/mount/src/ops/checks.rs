@@ -32,6 +32,7 @@ impl Call {
         is_within_a_walk: bool,
     ) -> Result<Option<Attr>> {
         let (kernel, pid) = (&self.mount.kernel, self.pid);
+        kernel.check_not_misled(pid, id).await?;
         let Some(known) = kernel.directory(id).filter(|_| self.mount.kernel_checks_permissions) else {
             let attr = self.clone().getattr(id, for_opening).await?;
             self.check_squashed(&attr.core).await?;
@@ -45,7 +46,6 @@ impl Call {
             }
             return Ok(Some(attr));
         };
-        kernel.check_not_misled(pid, id).await?;
         if id == HELPER_DIRECTORY {
             return Ok(Some(known));
         }

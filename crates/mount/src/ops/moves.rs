@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     kernel::{Found, Node, Place, Position, alias_of},
-    process::{self, Stack},
+    process::{self, Stack, UNSEEN},
     serve::{Call, Result, Shared},
 };
 
@@ -99,7 +99,13 @@ impl Call {
         if process::stack(self.pid).await.is_some_and(|stack| stack.revalidates()) {
             kernel.confirm_place(id);
         }
-        if !kernel.is_the_helper(self.pid) {
+        if kernel.is_the_helper(self.pid) {
+            // Whoever has seen an alias can give that name to a directory elsewhere, and have the helper walk there.
+            let parent = self.mount.client.parent(&Caller::root(), attr.handle).await;
+            if !parent.is_ok_and(|parent| self.handle(dir).is_ok_and(|dir| dir.ino == parent.handle.ino)) {
+                return Ok(None);
+            }
+        } else {
             let true_name = kernel.true_name(id).ok_or(Errno::NotFound)?;
             let step = self.mount.client.step(&self.caller, self.handle(dir)?, &true_name).await;
             if !step.is_ok_and(|step| step.entry.handle.ino == attr.handle.ino) {
@@ -111,6 +117,9 @@ impl Call {
 
     /// For the check of a directory at which a walk may begin.
     pub(super) async fn follow_moves_above(&self, start: INodeNo) {
+        if self.pid == UNSEEN || !process::can_see_stacks() {
+            return;
+        }
         let call = self.clone();
         let mut following = Box::pin(async move {
             let (id, position) = call.first_that_has_left(start).await?;
@@ -177,17 +186,22 @@ impl Call {
                 return OldName::Interrupt;
             }
         }
-        let opens = |flags| flags & (libc::O_PATH | libc::O_CREAT) == 0;
         let asks_again = self.mount.kernel_checks_permissions
             && (is_empty || kernel.has_a_second_walk(self.pid))
-            && (stack.is_some_and(|stack| stack.asks_for_attributes_next())
-                || process::open_flags(self.pid).await.is_some_and(opens));
+            && self.asks_for_attributes_next(stack.as_ref()).await;
         if !asks_again {
             return OldName::Interrupt;
         }
         let found = Found { node: Node::Departed(id), ..Found::new(dir, Name::new(name), attr) };
         kernel.note_misled(self.pid, &found, process::waiting_call(self.pid).await);
         OldName::Mislead(found)
+    }
+
+    /// After its look-up, if the kernel checks permissions. Only such a call can be misled and then put right.
+    pub(super) async fn asks_for_attributes_next(&self, stack: Option<&Stack>) -> bool {
+        let opens = |flags| flags & (libc::O_PATH | libc::O_CREAT) == 0;
+        stack.is_some_and(Stack::asks_for_attributes_next)
+            || process::open_flags(self.pid).await.is_some_and(opens)
     }
 }
 
@@ -207,7 +221,7 @@ impl Shared {
                     break;
                 }
             };
-            let departure = kernel.begin_departure((old.parent, old.name.clone()));
+            let departure = kernel.begin_departure((old.parent, old.name.clone()), None);
             let name = path.file_name().map(|name| Name::new(name.as_bytes()));
             if !self.is_found_at(id, path.clone()).await {
                 if !(kernel.is_overtaken(id) && self.is_found_at(id, path.with_file_name(alias_of(id))).await)

@@ -8,6 +8,7 @@ use rankfs_client::file::Access;
 use rankfs_proto::{
     Core, Entry, Errno, Handle, Kind, Name,
     access::{READ, WRITE},
+    attr::SET_GID,
     ops::NewNode,
 };
 
@@ -34,7 +35,7 @@ impl Call {
         }
         let mut entry = step.map(|step| step.entry).map_err(|errno| self.gone_if_stale(errno));
         let moved_from = match entry {
-            Ok(entry) => self.moved_from((dir, &name), entry).await,
+            Ok(entry) => self.moved_from((dir, &name), entry, asked_at).await,
             Err(_) => None,
         };
         // The thread's last look-up may also have been for an earlier call, since which another has moved the file.
@@ -52,10 +53,7 @@ impl Call {
         let node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, entry, moved_from);
         if node == Err(Errno::NotFound)
             && self.mount.kernel_checks_permissions
-            && let Some(found) = kernel.departed_from(dir, &name)
-            && process::stack(self.pid)
-                .await
-                .is_some_and(|stack| stack.revalidates() && !stack.holds_the_directory())
+            && let Some(found) = self.departed_from(dir, &name).await
         {
             kernel.note_misled(self.pid, &found, process::waiting_call(self.pid).await);
             return Ok(found);
@@ -90,11 +88,31 @@ impl Call {
         Ok(Found { dir, name, handle, core, counts: None, node })
     }
 
+    /// What has just left a name that the kernel is asking about again, if the caller may be told that it is still there.
+    async fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
+        let kernel = &self.mount.kernel;
+        let found = kernel.departed_from(dir, name)?;
+        let stack =
+            process::stack(self.pid).await.filter(|it| it.revalidates() && !it.holds_the_directory())?;
+        if found.core.kind == Kind::Directory {
+            return Some(found);
+        }
+        if stack.walks() || !self.asks_for_attributes_next(Some(&stack)).await {
+            return None;
+        }
+        // An old size would make the kernel cut the file's pages off.
+        let (id, core) = (kernel.id(found.handle.ino), self.core_with_own_writes(found.handle).await.ok()?);
+        if kernel.may_have_pages(id) {
+            kernel.show_size(id, core.size).await;
+        }
+        Some(Found { core, counts: None, ..found })
+    }
+
     /// The directory in which the kernel has just found this inode, if that may have been for the same rename.
-    async fn moved_from(&self, place: Place<'_>, found: Entry) -> Option<INodeNo> {
+    async fn moved_from(&self, place: Place<'_>, found: Entry, asked_at: Instant) -> Option<INodeNo> {
         let kernel = &self.mount.kernel;
         if self.pid == UNSEEN {
-            return kernel.may_end_a_rename(place, found).await.then_some(place.0);
+            return kernel.may_end_a_rename(place, found, asked_at).await.then_some(place.0);
         }
         let (from, old) = kernel.same_inode_at(self.pid, place, found)?;
         (!self.are_links([(from, &old), place]).await).then_some(from)
@@ -170,7 +188,25 @@ impl Call {
         Ok(if has_a_right { Node::Shared } else { Node::Private })
     }
 
-    pub async fn make(self, dir: INodeNo, name: Name, node: NewNode) -> Result<Found> {
+    /// The kernel takes the set-gid bit from a new program by what it last heard of the directory, which is old unless it
+    /// checks permissions. So the bit is put back, for the rank to judge.
+    async fn mode_as_asked(&mut self, dir: INodeNo, mode: u16) -> u16 {
+        const PROGRAM: u16 = SET_GID | 0o010;
+        if !self.mount.kernel_checks_permissions
+            && mode & PROGRAM == 0o010
+            && self.mount.kernel.directory(dir).is_some_and(|attr| attr.core.mode & SET_GID != 0)
+            && process::mode_asked_for(self.pid).await.is_some_and(|asked| asked & PROGRAM == PROGRAM)
+        {
+            self.learn_groups();
+            return mode | SET_GID;
+        }
+        mode
+    }
+
+    pub async fn make(mut self, dir: INodeNo, name: Name, mut node: NewNode) -> Result<Found> {
+        if !matches!(node.kind, Kind::Directory | Kind::Symlink) {
+            node.mode = self.mode_as_asked(dir, node.mode).await;
+        }
         let made = self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await;
         Ok(Found::new(dir, name, made.map_err(|error| self.gone_if_stale(error))?.outcome))
     }
@@ -178,12 +214,13 @@ impl Call {
     /// A CREATE can be answered only with a file. If another client has given the name to something else since the
     /// kernel looked, the kernel must look again.
     pub async fn create_or_follow(
-        self,
+        mut self,
         dir: INodeNo,
         name: Name,
         mode: u16,
         flags: i32,
     ) -> Result<(Found, OpenFile)> {
+        let mode = self.mode_as_asked(dir, mode).await;
         let Shared { client, kernel, .. } = &*self.mount;
         loop {
             match self.clone().create(dir, name.clone(), mode, flags).await {

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use fuser::{INodeNo, RenameFlags};
+use rankfs_client::{Read, Step, Value};
 use rankfs_proto::{
     Errno, Handle, Name,
     access::WRITE,
@@ -11,7 +12,7 @@ use rankfs_proto::{
 
 use crate::{
     kernel::Place,
-    serve::{Call, Result},
+    serve::{Call, Result, Shared},
 };
 
 #[derive(PartialEq, Eq)]
@@ -29,7 +30,7 @@ impl Call {
     }
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
-        let handle = self.handle(dir)?;
+        let (handle, name) = (self.handle(dir)?, self.mount.kernel.behind_alias((dir, &name)));
         self.unlinking((dir, &name), |expected| Change::Rmdir { dir: handle, name: name.clone(), expected })
             .await
     }
@@ -47,24 +48,32 @@ impl Call {
             _ => return Err(Errno::Invalid),
         };
         self.mount.kernel.note_no_rename_into(to.0);
-        let (source, target) = ((self.handle(from.0)?, &*from.1), (self.handle(to.0)?, &*to.1));
+        let [from_name, to_name] =
+            [&from, &to].map(|(dir, name)| self.mount.kernel.behind_alias((*dir, name)));
+        // The kernel has the directory twice, and would take one of them for dead.
+        if (from.0, &from_name) == (to.0, &to_name) {
+            return Err(Errno::Busy);
+        }
+        let (source, target) = ((self.handle(from.0)?, &*from_name), (self.handle(to.0)?, &*to_name));
         self.commit_named(source).await;
         if mode == RenameMode::Exchange {
             self.commit_named(target).await;
         }
         // An exchange leaves neither name empty.
         let leaves = mode != RenameMode::Exchange;
-        let departure = leaves.then(|| self.mount.kernel.begin_departure(from.clone())).flatten();
+        let departure = leaves
+            .then(|| self.mount.kernel.begin_departure(from.clone(), self.open_file_at(source)))
+            .flatten();
         let rename = |replaced| Change::Rename {
             from_dir: source.0,
-            from_name: from.1.clone(),
+            from_name: from_name.clone(),
             to_dir: target.0,
-            to_name: to.1.clone(),
+            to_name: to_name.clone(),
             mode,
             expected: [Expected::Anything, replaced],
         };
         let unlinked = match mode {
-            RenameMode::Replace => self.unlinking((to.0, &to.1), rename).await?,
+            RenameMode::Replace => self.unlinking((to.0, &to_name), rename).await?,
             _ => {
                 self.mount.kernel.note_no_rename(self.pid);
                 self.change_names(rename(Expected::Anything)).await.map(|()| Unlinked::Yes)?
@@ -78,6 +87,17 @@ impl Call {
             self.mount.kernel.note_rename(from, to, mode == RenameMode::Exchange);
         }
         Ok(unlinked)
+    }
+
+    /// For a name that the kernel has just looked up.
+    fn open_file_at(&self, (dir, name): (Handle, &[u8])) -> Option<INodeNo> {
+        let Shared { client, files, kernel, .. } = &*self.mount;
+        match client.cached(&self.caller, &Read::Step { dir, name: Name::new(name) })? {
+            Ok(Value::Step(Step { entry, .. })) if files.is_open(entry.handle.ino) => {
+                Some(kernel.id(entry.handle.ino))
+            }
+            _ => None,
+        }
     }
 
     /// So that the file is whole when it appears under another name. Its writers hear of a failure.
