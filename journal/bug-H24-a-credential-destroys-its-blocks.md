@@ -1,13 +1,15 @@
 # H24. A credential can destroy the blocks that it once wrote
 
-State: open
+State: mended
 
 **How it showed.** On Ceph, a credential wrote a file of 1 MiB, and root sealed its directory. The credential deleted the block with its Ceph key, and the file gave EIO.
 
-**Cause.** A Ceph key that may make an object may also overwrite or delete it.
+**Cause.** Its key had Ceph's right to write, which is also the right to overwrite and delete.
 
-**Mend.** None. The credential can change an unsealed file through its token anyway ([H23](bug-H23-a-credential-keeps-what-it-was-shown.md)), so this matters for sealed trees, snapshots and backups. No reader is given wrong bytes. Copy such a tree with another credential before sealing it.
+**Mend.** The key has no such right. It may call one method, `chunk_create_or_get_ref` of the class `cas`, which every OSD loads by default, and which writes only an object that is missing (`store/src/rados/create_only.rs`).
+A store turns to that when its first plain write is denied. `credential issue` refuses a `--data-user` that can delete.
 
-**Tried and failed.** On paper only. Ceph's capabilities have no right to create alone, short of a class that would have to be installed on every OSD. The other way is for a server to copy each block to a place of its own, which doubles every large write, and sends it through a rank.
+**Test.** The case `a_credential_destroys_a_sealed_file_that_it_wrote`, on a replicated pool, and `a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place`, on an erasure-coded one.
+That test used to let a credential overwrite its block. It now wants that refused, and does the damage with a daemon's key.
 
-**Test.** The case `a_credential_destroys_a_sealed_file_that_it_wrote`, which is expected to fail.
+**Cost.** Each block is copied once more, and a process sends its first blocks twice. Not measured. The OSDs must load the class, and only Ceph 16 was tried. A Ceph user that was made before keeps its old rights, so issue a new credential.

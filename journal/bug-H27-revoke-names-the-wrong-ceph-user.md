@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place`, in `crates/rankfs/tests/cluster/access`.
 
 **Cost.** None.
+
+**Review.** Somebody else ran that test, and it passed. The next check of the cluster then failed, twice out of twice, since the file that the test had damaged was not yet purged. The test now puts the block back.

@@ -1,5 +1,5 @@
-//! A client's key to Ceph. Each credential has a Ceph user of its own, who can write only to that credential's
-//! place in the data pool, and nowhere if it is read-only.
+//! A client's key to Ceph. Each credential has a Ceph user of its own, who can only add blocks to that credential's
+//! place in the data pool, and none if it is read-only.
 
 use std::path::{Path, PathBuf};
 
@@ -57,8 +57,9 @@ impl CephKey {
             matches!(block_on(store.guard(MAP_OBJECT)), Ok(_) | Err(StoreError::Missing))
         };
         // No rank ever issues this id, so deleting it changes nothing.
-        let can_write =
-            |place| block_on(data.delete(&BlockName { place, id: BlockId(u64::MAX) }.object())).is_ok();
+        let block = |place| BlockName { place, id: BlockId(u64::MAX) }.object();
+        let can_delete = |place| block_on(data.delete(&block(place))).is_ok();
+        let can_write = |place| can_delete(place) || block_on(data.may_create(&block(place))) == Ok(true);
         let faults = [
             (!can_read(&data), "cannot read the data pool"),
             (can_write(Place(!self.place.0)), "can write to other credentials' blocks"),
@@ -67,6 +68,7 @@ impl CephKey {
                 "can write, and the credential is read-only",
             ),
             (self.user.writes.is_some() && !can_write(self.place), "cannot write this credential's blocks"),
+            (can_delete(self.place), "can delete the blocks that it has written"),
             (
                 RadosStore::connect(&login, &self.metadata_pool).is_ok_and(|metadata| can_read(&metadata)),
                 "can read the metadata pool, which has the key of every block",

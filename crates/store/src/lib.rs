@@ -97,7 +97,8 @@ pub trait Store: Send + Sync + 'static {
     fn guard(&self, name: &str) -> Pending<Guard>;
 
     /// Makes an object with this epoch and position 0, unless it exists. A journal starts empty, so
-    /// that its position is its length.
+    /// that its position is its length. With a [`DataUser`]'s key the position is the length of `data`, and it may
+    /// also succeed if the object exists with the same contents.
     fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()>;
 
     /// Writes `data` at `expected.position`, if the guard is exactly `expected`.

@@ -72,6 +72,7 @@ api! {
     fn write_op_write(Handle, *const u8, usize, u64);
     fn write_op_write_full(Handle, *const u8, usize);
     fn write_op_remove(Handle);
+    fn write_op_exec(Handle, Text, Text, *const u8, usize, *mut c_int);
     fn aio_write_op_operate(Handle, Handle, Handle, Text, *mut libc::time_t, c_int) -> c_int;
 
     fn create_read_op() -> Handle;

@@ -4,6 +4,7 @@
 #[allow(unsafe_code, reason = "calls librados")]
 mod cluster;
 mod connection;
+mod create_only;
 #[allow(unsafe_code, reason = "calls librados")]
 mod exit;
 #[allow(unsafe_code, reason = "loads librados")]
@@ -16,7 +17,7 @@ use std::{
     collections::HashMap,
     ffi::{CStr, CString},
     fs, io,
-    sync::LazyLock,
+    sync::{LazyLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -78,6 +79,15 @@ impl RadosStore {
     /// The reserve is what lies beyond Ceph's full ratio, or the pool's quota.
     pub fn with(self, reserve: Reserve) -> Self {
         Self(self.0, reserve)
+    }
+
+    /// Whether the key has a [`DataUser`]'s right to make this object. Nothing is made.
+    pub fn may_create(&self, name: &str) -> Pending<bool> {
+        let (object, reserve) = (name.to_owned(), self.1);
+        self.0.run(Some(name), move |pool| async move {
+            let probed = pool.write(&object, &[create_only::probe()], reserve).await;
+            Ok(probed.is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput))
+        })
     }
 
     fn write(&self, name: &str, steps: Vec<Step>) -> Pending<()> {
@@ -151,10 +161,26 @@ impl Store for RadosStore {
     }
 
     fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
-        self.write(
-            name,
-            vec![Step::MustBeNew, Step::Replace(data), Step::Set(EPOCH, epoch), Step::Set(POSITION, 0)],
-        )
+        let (object, reserve) = (name.to_owned(), self.1);
+        self.0.run(Some(name), move |pool| async move {
+            if epoch > 0 || !pool.only_creates.load(Relaxed) {
+                let contents = Step::Replace(data.clone());
+                let steps = [Step::MustBeNew, contents, Step::Set(EPOCH, epoch), Step::Set(POSITION, 0)];
+                match pool.write(&object, &steps, reserve).await {
+                    Err(error) if epoch == 0 && is_denied(&error) => {}
+                    other => return other.map_err(translate),
+                }
+            }
+            let created = pool.write(&object, &[create_only::create(&data)], reserve).await;
+            pool.only_creates.store(!created.as_ref().is_err_and(is_denied), Relaxed);
+            let Err(error) = created else { return Ok(()) };
+            // An OSD that lacks the class gives one of these too.
+            let may_exist = matches!(error.raw_os_error(), Some(libc::ENOMSG | libc::EOPNOTSUPP));
+            if may_exist && pool.read(&object, 0, 0, false).await.is_ok() {
+                return Err(StoreError::Exists);
+            }
+            Err(translate(error))
+        })
     }
 
     fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
@@ -235,6 +261,10 @@ fn unreadable(error: io::Error) -> StoreError {
     }
 }
 
+fn is_denied(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied
+}
+
 fn translate(error: io::Error) -> StoreError {
     match error.raw_os_error() {
         Some(libc::ENOENT) => StoreError::Missing,
@@ -242,7 +272,7 @@ fn translate(error: io::Error) -> StoreError {
         Some(libc::ECANCELED) => StoreError::Refused,
         Some(libc::ENOSPC | libc::EDQUOT) => StoreError::Full,
         Some(libc::EPERM | libc::EACCES) => {
-            StoreError::Unknown("permission denied: give this cephx user `allow rw` on the pool".into())
+            StoreError::Unknown("permission denied: a daemon's cephx user needs `allow rw` on the pool, and a client's needs the OSDs to load the class `cas`".into())
         }
         _ => StoreError::Unknown(format!("RADOS: {error}")),
     }

@@ -8,7 +8,7 @@ use std::{
     ptr::{null, null_mut},
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     thread,
 };
@@ -35,6 +35,8 @@ pub struct Pool {
     pub identity: ([u8; 40], i64),
     /// Set when another connection has taken this one's place.
     pub retired: OnceCell<()>,
+    /// Its key has turned out to have [no other right](super::create_only) to write.
+    pub only_creates: AtomicBool,
     io: Handle,
     slots: Arc<Semaphore>,
 }
@@ -58,6 +60,8 @@ pub enum Step {
     Write(u64, Bytes),
     Replace(Bytes),
     Remove,
+    /// A class, its method, and the input.
+    Call(&'static CStr, &'static CStr, Bytes),
 }
 
 /// An object as of one instant. librados writes into this until the operation completes.
@@ -99,6 +103,7 @@ impl Pool {
             name: name.to_owned(),
             identity: (fsid, pool_id),
             retired: OnceCell::new(),
+            only_creates: AtomicBool::new(false),
             io,
             slots: Arc::new(Semaphore::new(MAX_IN_FLIGHT)),
         }))
@@ -262,6 +267,10 @@ impl Step {
                 Self::Write(offset, data) => (api.write_op_write)(op, data.as_ptr(), data.len(), *offset),
                 Self::Replace(data) => (api.write_op_write_full)(op, data.as_ptr(), data.len()),
                 Self::Remove => (api.write_op_remove)(op),
+                Self::Call(class, method, input) => {
+                    let (class, method) = (class.as_ptr(), method.as_ptr());
+                    (api.write_op_exec)(op, class, method, input.as_ptr(), input.len(), null_mut())
+                }
             }
         }
     }

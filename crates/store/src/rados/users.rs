@@ -4,15 +4,15 @@ use serde_json::json;
 
 use crate::{
     Login, SetupError,
-    rados::{Cluster, Service},
+    rados::{Cluster, Service, create_only},
 };
 
-/// May read all of the data pool, which is encrypted, and write to one part of it or to none.
+/// May read all of the data pool, which is encrypted, and add objects to one part of it or to none.
 pub struct DataUser {
     /// Without `client.`.
     pub name: String,
     pub pool: String,
-    /// What the names of the objects that it may write begin with.
+    /// What the names of the objects that it may make begin with. It cannot change or delete them.
     pub writes: Option<String>,
 }
 
@@ -41,7 +41,10 @@ impl DataUser {
     fn osd_caps(&self) -> String {
         let pool = &self.pool;
         match &self.writes {
-            Some(prefix) => format!("allow r pool={pool}, allow rw pool={pool} object_prefix {prefix}"),
+            Some(prefix) => format!(
+                "allow r pool={pool}, allow {} pool={pool} object_prefix {prefix}",
+                create_only::right()
+            ),
             None => format!("allow r pool={pool}"),
         }
     }

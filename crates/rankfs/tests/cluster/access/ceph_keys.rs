@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rankfs_client::{Client, Options};
 use rankfs_net::{ClusterConfig, Credential};
 use rankfs_proto::{Errno, block::Place, control::MAP_OBJECT};
-use rankfs_store::StoreConfig;
+use rankfs_store::{StoreConfig, StoreError};
 use rankfs_testbed::ceph::{DATA_POOL, METADATA_POOL};
 
 use crate::harness::{Harness, connect, succeeds};
@@ -26,6 +26,11 @@ fn rados(kit: &Path, pool: &str, words: &[&str]) -> Option<Vec<u8>> {
     command.arg("--conf").arg(ceph_conf).arg("--keyring").arg(keyring.unwrap());
     let output = command.args(["--id", &user.unwrap(), "--pool", pool]).args(words).output().unwrap();
     output.status.success().then_some(output.stdout)
+}
+
+/// As a client stores a block.
+async fn create(kit: &Path, object: &str, contents: &'static str) -> Result<(), StoreError> {
+    ClusterConfig::load(kit).unwrap().store.open_data().unwrap().create(object, 0, contents.into()).await
 }
 
 /// Acts on `/secret` through a new mount of this kit, which has nothing cached.
@@ -55,18 +60,31 @@ pub async fn a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place
     assert!(stolen.len() >= contents.len() && !String::from_utf8_lossy(&stolen).contains(SECRET));
 
     assert!(!put(&stranger, block) && rados(&stranger, DATA_POOL, &["rm", block]).is_none());
-    assert!(!put(&stranger, "cluster-id") && put(&stranger, &(Place::of("stranger").prefix() + "x")));
-    assert!(!put(&reader, block) && !put(&reader, &(Place::of("reader").prefix() + "x")));
+    let spare = |name| Place::of(name).prefix() + "x";
+    assert!(!put(&stranger, "cluster-id") && create(&stranger, &spare("stranger"), "first").await.is_ok());
+    assert!(create(&stranger, &spare("owner"), "first").await.is_err());
+    assert!(!put(&reader, block) && !put(&reader, &spare("reader")));
+    assert!(create(&reader, &spare("reader"), "first").await.is_err());
+
+    // Nor can the credential that wrote a block do anything to it.
+    assert_eq!(create(&owner, block, "second").await, Err(StoreError::Exists));
+    for words in [&["rm", block][..], &["truncate", block, "0"], &["setxattr", block, "rankfs.epoch", "9"]] {
+        assert!(rados(&owner, DATA_POOL, words).is_none(), "{words:?}");
+    }
+    assert!(!put(&owner, block));
     let opens_metadata = |kit| rados(kit, METADATA_POOL, &["stat", MAP_OBJECT]).is_some();
     assert!(!opens_metadata(&owner) && opens_metadata(&server));
     assert_eq!(on_a_mount(&reader, fs::read).unwrap(), contents);
 
-    // The credential that wrote a block can destroy it, but not change what is read.
-    assert!(put(&owner, block));
+    // A daemon's key can destroy a block, but not change what is read.
+    assert!(put(&server, block));
     assert_eq!(on_a_mount(&reader, fs::read).unwrap_err().raw_os_error(), Some(Errno::Io as i32));
     assert!(fs::read_to_string(reader.join("logs/mount.log")).unwrap().contains("cannot read /secret"));
+    // A later scenario may check the cluster before the file is purged.
+    fs::write(&scratch, &stolen).unwrap();
+    assert!(put(&server, block));
     cluster.run("credential revoke owner");
-    assert!(!put(&owner, block) && rados(&owner, DATA_POOL, &["ls"]).is_none());
+    assert!(rados(&owner, DATA_POOL, &["ls"]).is_none());
     let issue = format!("credential issue owner --out {}", cluster.scratch().join("again").display());
     cluster.refuses(&issue, "never reused");
 
