@@ -338,22 +338,40 @@ def many_open_files_cut_a_confined_mount_off(cluster, a, b):
     """On a mount with `--path`, an ordinary user holds 551,000 files of rank 1 open, in 29 processes. A file is then deleted
     elsewhere. The rank should not keep closing the mount's connection, and another user of the mount should not wait."""
     (a / "lab").mkdir(), (a / "lab").chmod(0o777), cluster.run("pin", "/lab", 1).check_returncode()
+    return hold_many_files(cluster, b, lambda directory: directory.mkdir(), os.O_CREAT, at_once=4, patience=240)
+
+
+@case("H4")
+@by_hand
+def many_imported_open_files_cut_a_confined_mount_off(cluster, a, b):
+    """The same, for a machine that cannot make so many files in time."""
+    entry = lambda kind, path: f"{kind} 777 0 0 0 1.0 1 1 1 {path}\0\0"
+    files = (entry("f", f"{holder}/{n}") for holder in range(29) for n in range(19_000))
+    (listing := cluster.folder / "listing").write_text("".join([entry("d", ""), *(entry("d", holder) for holder in range(29)), *files]))
+    cluster.run("import", "/lab", "--listing", listing, "--rank", 1, timeout=300).check_returncode()
+    return hold_many_files(cluster, b, os.listdir, 0, at_once=29, patience=720)
+
+
+def hold_many_files(cluster, b, prepare, flags, at_once, patience):
     issue(cluster, "lab", "--path", "/lab")
-    lab, turns, done = mount_with(cluster, "lab-mount", "credential=lab"), multiprocessing.Semaphore(4), multiprocessing.Semaphore(0)
+    lab, turns, done = mount_with(cluster, "lab-mount", "credential=lab"), multiprocessing.Semaphore(at_once), multiprocessing.Semaphore(0)
     (lab / "other").mkdir()
+    opened = multiprocessing.SimpleQueue()
 
     def hold(name):
         with turns:
-            (lab / name).mkdir(), os.chdir(lab / name)
+            prepare(lab / name), os.chdir(lab / name)
             for n in range(19_000):
-                if fails(os.open, str(n), os.O_RDONLY | os.O_CREAT):
+                if fails(os.open, str(n), os.O_RDONLY | flags):
                     break
+        opened.put(n + 1)
         done.release()
-        time.sleep(300)
+        time.sleep(patience + 60)
 
-    holders, end = [as_user(hold, str(n)) for n in range(29)], time.monotonic() + 240
+    holders, end = [as_user(hold, str(n)) for n in range(29)], time.monotonic() + patience
     try:
         assert all(done.acquire(timeout=end - time.monotonic()) for _ in holders), "the files were not opened in time"
+        assert sum(opened.get() for _ in holders) >= 29 * 19_000, "some files could not be opened"
         before = longest_wait(lab / "other", 2)
         (b / "lab/scratch").touch(), (b / "lab/scratch").unlink()
         worst = longest_wait(lab / "other", 45)
@@ -613,7 +631,7 @@ def a_credential_keeps_a_file_that_it_has_only_listed(cluster, a, b):
 
 
 @case("H24")
-@expected_to_fail
+@by_hand
 @on(lambda _: ["--store", "rados", "--ranks", 1, "--standbys", 1])
 def a_credential_destroys_a_sealed_file_that_it_wrote(cluster, a, b):
     """A credential writes a large file, and root seals its directory. The credential then deletes the block with its Ceph key.

@@ -12,7 +12,7 @@ A lone client is believed only if the standby cannot reach the holder either. Wh
 
 An appeal also shows that its client lives, however few appeal. Monitors and standbys *vouch* for such clients to the holder every 4 s, and their silence starts afresh.
 
-What is left: a session that cannot be reached cannot answer a census, so nothing is freed on that rank while it lasts, and a liar looks just the same. So a confined credential in a minority is passed over once one question has waited for ten minutes, as it would be if it were connected. It is not evicted, but may lose a deleted file that it has open outside its path, or its writes to a tree that is then sealed.
+What is left: a session that cannot be reached cannot answer a census, so nothing is freed on that rank while it lasts, and a liar looks just the same. So a confined credential in a minority is passed over once one question has waited for ten minutes. It is not evicted, but may lose a deleted file that it has open outside its path, or its writes to a tree that is then sealed.
 Mending that would need a way to carry a session through another server.
 
 Servers also *call* on each other every second. If two holders have had no path for 12 s, one is replaced by a standby that reaches more of the others: the one with more bad paths, if they differ.

@@ -18,4 +18,5 @@ The simulator fixes the seed for its own threads. An answer to the census names 
 **Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.
 
 Later the daemons' crates were searched again for unseeded tables. Those that remain are keyed by a connection's number or a credential's name, or belong to `rankfs check`. The hash that names capabilities could be aimed: see [H17](bug-H17-a-name-stands-for-the-root.md).
-The hostile client now sends numbers that would collide (`crates/hostile/src/aim.rs`). It was not run against this cause put back.
+The hostile client now sends numbers that would collide (`crates/hostile/src/aim.rs`).
+With each answer put into an unseeded table before its length was checked, `rankfs chaos hostile --seed 1` hung a holder within a minute, and failed. Without that, the same seed hung nobody in 90 s.

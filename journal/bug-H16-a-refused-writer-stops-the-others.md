@@ -11,3 +11,5 @@ State: mended
 **Test.** `doors::a_credential_that_may_not_write_a_file_gets_no_turn_at_it` and `a_writer_that_is_always_refused_does_not_keep_the_others_waiting_for_ever`, in the simulator.
 
 **Cost.** None known. A hostile credential that may write the file can still delay each change to it by that long.
+
+**Review.** Somebody else read the mend, and found nothing. It makes nobody wait longer than before.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `doors::no_name_in_ones_own_directory_takes_the_root_from_everybodys_cache`, in the simulator.
 
 **Cost.** A dearer hash for each name, in clients and ranks. Not measured. Messages and prepared transactions carry these hashes, so both formats have changed, and a spread directory chooses other ranks.
+
+**Review.** Somebody else searched for another place that hashes a name into a capability or a lock. Clients, ranks and the hostile client all call `Resource::name`.

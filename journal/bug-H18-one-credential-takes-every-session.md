@@ -11,3 +11,5 @@ State: mended
 **Test.** `crowding::a_credential_that_opens_all_the_sessions_that_it_can_leaves_room_for_others` among the rank's tests.
 
 **Cost.** Nodes that share one credential can have 49,152 sessions at a rank, where they could have 65,536.
+
+**Review.** Somebody else read the mend. The limit applies only to new sessions, so it refuses nobody who comes back after a takeover, and it takes no notice of addresses. 12,000 nodes with one credential have four sessions each at a rank.

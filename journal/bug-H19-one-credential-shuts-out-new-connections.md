@@ -11,3 +11,5 @@ State: mended
 **Test.** `crowding::a_credential_that_waits_for_a_later_epoch_leaves_room_for_others_to_connect` among the rank's tests.
 
 **Cost.** After a takeover, nodes that share a squashed or read-only credential have 768 MiB to wait in, and not 1 GiB. Those beyond it dial again.
+
+**Review.** Somebody else read the mend. 12,000 waiting connections count as 188 MiB of a credential's 768 MiB, or as 94 MiB of a confined one's 128 MiB, which is half of what they did. No storm of that size was run.

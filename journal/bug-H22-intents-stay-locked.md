@@ -8,7 +8,8 @@ State: open
 
 **Mend.** None. It needs a takeover that finds no witness, and reaches only directories that the credential has just changed. `rankfs blocked` names the client, and `rankfs client evict` ends it.
 
-**Tried and failed.** On paper only. An honest client looks just the same behind a path that passes its hello and drops the large packets of its replays. To lift its locks, by eviction or otherwise, would lose changes that it was told were done,
-though it is not silent. Closing a connection that renews too early would stop only an attacker who does not then repeat its hello.
+**Tried and failed.** A rank was changed so that neither a hello nor a renewal counted as contact while the session owed replays. The test below then passed. But an honest client looks just the same behind a path that passes its hello and drops the
+large packets of its replays. That one was evicted within 69 s, which loses changes that it was told were done, though it is not silent. The change was taken out, and `censuses::a_client_whose_replays_do_not_arrive_is_not_evicted` now guards against it.
+Closing a connection that renews too early would stop only an attacker who does not then repeat its hello.
 
 **Test.** `censuses::a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever` among the rank's tests, which is expected to fail.

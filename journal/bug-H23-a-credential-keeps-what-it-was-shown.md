@@ -11,3 +11,5 @@ So whatever a rank might ask for in its place, such as a message at each open or
 To take a file away, copy it and delete the old one, or revoke the credential.
 
 **Test.** The case `a_credential_keeps_a_file_that_it_has_only_listed`, which is expected to fail.
+
+**Review.** Somebody else read the proof, and found no way round it. Tying a token to a session or to a time would not help, since the credential can keep both alive. It rests on the promise that a file stays open wherever it is moved.

@@ -12,4 +12,4 @@ State: mended
 
 **Cost.** None that was measured.
 
-**Review.** Each test failed with its half of the mend taken out. The hostile client now sends such messages, but was not seen to find this cause by itself. One credential could still fill the room of all: see [H19](bug-H19-one-credential-shuts-out-new-connections.md).
+**Review.** Each test failed with its half of the mend taken out. The hostile client now sends such messages, but was not seen to find this cause by itself: with both halves taken out, a server grew by 1,187 MiB in 90 s, against 636 MiB with them, and 2,048 are allowed. One credential could still fill the room of all: see [H19](bug-H19-one-credential-shuts-out-new-connections.md).

@@ -8,10 +8,13 @@ State: mended
 
 **Mend.** The rank names 4,096 candidates at a time, and the answer lists only those: see [A25](bug-A25-purged-after-an-open.md).
 
-**Test.** `connections::a_census_hears_of_every_held_candidate` among the client's tests, `censuses::many_candidates_are_named_in_parts_and_those_that_are_held_stay` among the rank's. The case has not been seen to pass: on a busy machine it could not open its files in time, with or without the mend.
+**Test.** `connections::a_census_hears_of_every_held_candidate` among the client's tests, `censuses::many_candidates_are_named_in_parts_and_those_that_are_held_stay` among the rank's. The case `many_imported_open_files_cut_a_confined_mount_off`.
 
 **Cost.** As for A25.
 
 **Review.** On a busy machine the case again could not open its files in the 240 s that it allows, so it has still not been seen to pass. It needs 2,300 creates a second, and so a quiet machine.
 
 Two more runs, with four times as many busy threads as cores, missed that limit too, and such a machine made 330 to 430 files a second. A profile showed one cost that grows with the open files: [H28](bug-H28-open-files-slow-the-mount.md). The case has still not been seen to pass.
+
+It missed the limit once more at a higher scheduling weight. So a second case imports the files, and has 720 s to open them, in all 29 processes at once. It demands the same afterwards, and passed: no connection was closed, and a bystander waited 0.5 s. With the program from before the mend it failed: the connection was closed 311 times.
+Both cases now also require that the files were really opened.

@@ -8,26 +8,30 @@ State: partly mended
 
 **Mend.** A rank cannot tell a client that will not answer from one that hears nothing, so it evicts neither. It takes such a session to hold all that it could:
 - A read-only credential is not asked what it is writing.
-- A client that needs tokens counts its renewals. After three without knowing that it has missed no question, it sends the tokens of what it holds, unasked. So after eight renewals and 45 s the rank passes it over,
-  and keeps those files and all that lie inside its path. One that sends eight renewals and neither that nor an answer has broken the protocol. It is passed over at once, and never waited for again.
+- A client that needs tokens counts its renewals. After three without knowing that it has missed no question, it sends the tokens of what it holds, unasked. So after eight renewals and 45 s a seal passes it over.
+  A purge does not ([A81](bug-A81-a-purge-passes-over-a-deaf-node.md)). One that sends eight renewals and neither that nor an answer has broken the protocol. It is passed over at once, keeps all inside its path, and is never waited for again.
 - A purge waits for any credential without a path, and a seal for any without limits, since those could have anything open. `status` names the client.
 
 The time and the count add up over connections (`rank/src/background/census.rs`).
 
 **Test.** Among the rank's tests, `censuses::a_client_that_hears_nothing_keeps_its_session_and_whatever_it_could_have_open`, `a_confined_client_that_ignores_the_census_is_not_evicted_and_holds_up_the_purge_only_once`,
-`a_confined_client_that_only_speaks_unasked_keeps_what_it_has_a_token_for_and_no_more`, `a_seal_waits_for_a_deaf_client_only_as_far_as_that_could_be_writing` and `a_seal_finds_the_writer_that_a_deaf_client_has_named_unasked`.
+`a_seal_waits_for_a_deaf_client_only_as_far_as_that_could_be_writing` and `a_seal_finds_the_writer_that_a_deaf_client_has_named_unasked`.
 Among the client's, `connections::a_confined_client_that_hears_nothing_says_unasked_what_it_holds`. And the case.
 
 Two older tests wanted an eviction, and were replaced. Their deaf client is now confined, since no purge may pass over any other. Their upper limits are the same or lower.
 
-**Cost.** A new message, which a limited client sends with every third renewal while its rank is slow to answer: 26 bytes or so for each open file. Not measured. While a node without limits is heard and hears nothing, its ranks free no deleted file and seal no tree.
+**Cost.** A new message, which a limited client sends with every third renewal while its rank is slow to answer: 26 bytes or so for each open file. Not measured. While a node is heard and hears nothing, its ranks free no deleted file, and unless it has limits they seal no tree.
 
-**What is left.** A confined credential can delay each purge and each seal, by 45 s for each question or by ten minutes if it does not renew, and a squashed one each seal. `censuses::a_confined_credential_does_not_delay_a_seal_outside_its_path` is expected to fail.
-The rank would have to remember every token that it gave. `credential revoke` ends it.
+**What is left.** A confined credential that passes for a deaf node, by speaking unasked or by never renewing, stops its ranks' purges until it is revoked. `status` names its client. It can also delay each seal, by 45 s or by ten minutes, as can a squashed one.
+To tell it from an honest node, the rank would have to remember every token that it gave. Three tests in `censuses` are expected to fail: `a_confined_credential_does_not_delay_a_seal_outside_its_path`,
+`a_confined_client_that_only_speaks_unasked_keeps_what_it_has_a_token_for_and_no_more` and `a_confined_client_that_is_at_work_and_never_renews_has_ten_minutes_for_a_question`.
 
-Passing over is no proof in two corners, both for a confined client that hears nothing, and a file that has left its path and been deleted. One is a file that is only bound into a container, and not open. The other is
-ten minutes in which the client's hellos arrive and fewer than eight of its renewals do.
+A seal that passes over a client of which only hellos have arrived for ten minutes can overlook a writer, who then gets an error.
 
 **Tried and failed.** The first mend evicted the session after 45 s. That hit honest clients ([A50](bug-A50-slow-client-is-evicted-by-a-census.md), [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md)), and broke the promise that only silence gets a client evicted.
+The second let a purge pass over a deaf client too, which could lose its file.
 
-**Review.** A session need not be deaf to stop purges, since it can claim everything: see [A52](bug-A52-confined-credential-stops-all-purges.md) and [A53](bug-A53-a-credential-keeps-deleted-files.md). Nobody else has attacked the present mend.
+**Review.** A session need not be deaf to stop purges, since it can claim everything: see [A52](bug-A52-confined-credential-stops-all-purges.md) and [A53](bug-A53-a-credential-keeps-deleted-files.md).
+
+Somebody else staged the two corners in which passing over was no proof: that is A81. A deaf node without limits still held up a purge after 700 s, and `status` named it. The counting of renewals was read for ways in which a correct client could seem to break the protocol, and one was found: [A82](bug-A82-renewals-that-waited-count-against-a-client.md).
+The lower limit of 24 s in the changed test is the time of eight renewals, which is the rule that it now tests.

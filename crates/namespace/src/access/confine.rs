@@ -42,6 +42,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
             }
             match position(view, identity, dir, name.is_empty().then_some(dir.ino))? {
                 Position::OnTheWay(next) if **name == *next => require_no_file(view, query),
+                Position::OnTheWay(_) if matches!(query, Query::Sealed { .. }) => Err(Errno::Denied.into()),
                 Position::OnTheWay(_) => require(name.is_empty(), Errno::Denied),
                 position => require(matches!(position, Position::Inside), Errno::Denied),
             }

@@ -1,8 +1,8 @@
 //! Waiting for every session to say what it has open, and telling one that will not from one that cannot.
 //!
 //! Nobody is evicted for not answering, since a client that is heard may itself hear nothing. A census simply waits for
-//! a credential that could have anything open. It must not wait for ever for one that is shut out of some files. Such a
-//! client says unasked what it holds, so its session can be passed over once it has had its chance to.
+//! a credential that could have anything open. One that is shut out of some files says unasked what it holds, and is passed
+//! over if it breaks that rule. What it says is enough for a seal, but not for a purge.
 
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ const LONGEST_TALK: Duration = Duration::from_secs(600);
 pub enum Heard {
     Renewal,
     Unasked,
+    /// To a monitor or a standby.
+    Appeal,
     Other,
 }
 
@@ -42,6 +44,9 @@ pub enum Overdue {
 
 /// Each question has a place, from 0 up.
 pub trait Questions {
+    /// Whether to wait for ever for a session that is heard here, and may be correct.
+    const NEED_ANSWERS: bool;
+
     fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient>;
 }
 
@@ -128,11 +133,14 @@ impl<Q: Questions> Census<Q> {
         match heard {
             Heard::Renewal => chances.renewals = chances.renewals.saturating_add(1),
             Heard::Unasked => chances.has_spoken_unasked = true,
-            Heard::Other => {}
+            Heard::Appeal | Heard::Other => {}
+        }
+        if Q::NEED_ANSWERS && !matches!(heard, Heard::Appeal) {
+            chances.in_touch = Duration::ZERO;
         }
         let has_renewed = chances.renewals >= ENOUGH_RENEWALS;
         // What it says unasked may be from before the question, so it is given time to say it afresh.
-        let patience = if has_renewed { EVICT_AFTER } else { LONGEST_TALK };
+        let patience = if has_renewed && !Q::NEED_ANSWERS { EVICT_AFTER } else { LONGEST_TALK };
         let overdue = if has_renewed && !chances.has_spoken_unasked {
             Overdue::Defiant
         } else if chances.in_touch >= patience {

@@ -67,6 +67,9 @@ pub(super) struct Round {
 }
 
 impl Questions for Round {
+    /// What a client says unasked may not arrive, and lacks the files that a kernel uses without opening them.
+    const NEED_ANSWERS: bool = true;
+
     fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient> {
         [
             ToClient::Candidates(self.parts[place as usize].clone()),

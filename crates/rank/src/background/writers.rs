@@ -52,6 +52,9 @@ impl Search {
 }
 
 impl Questions for Search {
+    /// A writer that is overlooked gets an error.
+    const NEED_ANSWERS: bool = false;
+
     fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient> {
         [match place {
             0 => ToClient::WriterCensus(self.number),

@@ -84,7 +84,7 @@ impl Rank {
         for (no, is_limited) in vouched.collect::<Vec<_>>() {
             self.sessions.vouch_for(&mut self.cx, no);
             if is_limited && !is_out_of_reach {
-                self.expect_answers(no, Heard::Other);
+                self.expect_answers(no, Heard::Appeal);
             }
         }
     }

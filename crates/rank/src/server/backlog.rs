@@ -152,6 +152,11 @@ impl Backlog {
         if let Message::ToRank(ToRank::Renew { sent, .. }) = message {
             // A client should not give up on a long replay.
             out.push(Effect::Send { conn, message: ToClient::Renewed { sent, lease: None }.into() });
+            // It takes that answer to show that it has missed no census. So a census must not count all its renewals.
+            if let Some(&(Message::ToRank(ToRank::Renew { .. }), bytes)) = guest.messages.back() {
+                guest.messages.pop_back();
+                self.bytes.remove(guest, bytes);
+            }
         }
         let bytes = weight(&message);
         guest.messages.push_back((message, bytes));

@@ -115,7 +115,39 @@ fn a_client_that_hears_nothing_keeps_its_session_and_whatever_it_could_have_open
     }
 }
 
+/// It may be using a file that has left its path. Only its hellos arrive, or it is a mount, which does not know what its
+/// kernel is using until it hears the candidates.
 #[test]
+fn no_purge_passes_over_a_correct_client_that_has_not_answered_and_the_status_names_it() {
+    for identity in [Identity::unrestricted(Role::Client, "lab"), confined("lab", "/lab")] {
+        for speaks_unasked in [false, true] {
+            let mut rig = Rig::holder(&MemoryStore::new());
+            let (honest, mut deaf) = (rig.join(0, 1), rig.join_as(identity.clone()));
+            let first = deaf;
+            rig.run(100);
+            make_orphans(&mut rig, honest, 0, 1);
+            let seconds = purged_after(&mut rig, honest, 700, |rig, second| {
+                if speaks_unasked {
+                    rig.say(deaf, ToRank::Unasked(Vec::new()));
+                    renew(rig, deaf);
+                } else if second % 9 == 0 {
+                    deaf = rig.rejoin_as(first, identity.clone());
+                }
+            });
+            assert_eq!(seconds, None, "{identity:?} {speaks_unasked}");
+            let waits = &rig.beacons.last().unwrap().status.as_ref().unwrap().waiting_for;
+            let names_it =
+                |it: &String| it.starts_with("client ") && it.ends_with("no deleted file is freed");
+            assert!(waits.iter().any(names_it), "{waits:?}");
+
+            let back = rig.rejoin_as(first, identity.clone());
+            assert!(purged_after(&mut rig, honest, 9, |rig, _| _ = answer(rig, back, |_| false)).is_some());
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "H5 is open")]
 fn a_confined_client_that_only_speaks_unasked_keeps_what_it_has_a_token_for_and_no_more() {
     let mut rig = Rig::holder(&MemoryStore::new());
     let (honest, deaf) = (rig.join(0, 1), rig.join_as(confined("lab", "/lab")));
@@ -136,7 +168,7 @@ fn a_confined_client_that_only_speaks_unasked_keeps_what_it_has_a_token_for_and_
         rig.say(deaf, ToRank::Unasked(held.clone()));
         renew(rig, deaf);
     });
-    assert!(freed_after.is_some_and(|seconds| (45..66).contains(&seconds)), "{freed_after:?} s");
+    assert!(freed_after.is_some_and(|seconds| (45..66).contains(&seconds)), "H5 is open: {freed_after:?} s");
     assert!(seconds.is_some_and(|seconds| seconds > 200), "{seconds:?} s");
 }
 
@@ -220,6 +252,7 @@ fn a_client_whose_connections_break_before_the_question_arrives_is_not_evicted()
 
 /// The question may be on its way, behind the answers to those requests.
 #[test]
+#[should_panic(expected = "H5 is open")]
 fn a_confined_client_that_is_at_work_and_never_renews_has_ten_minutes_for_a_question() {
     let mut rig = Rig::holder(&MemoryStore::new());
     let (honest, busy) = (rig.join(0, 1), rig.join_as(confined("lab", "/lab")));
@@ -229,7 +262,7 @@ fn a_confined_client_that_is_at_work_and_never_renews_has_ten_minutes_for_a_ques
         let query = Query::GetAttr { node: Ino::ROOT, counts: true };
         rig.say(busy, ToRank::Query { id, caller: Caller::root(), query, snapshot: None });
     });
-    assert!(seconds.is_some_and(|seconds| (600..620).contains(&seconds)), "{seconds:?} s");
+    assert!(seconds.is_some_and(|seconds| (600..620).contains(&seconds)), "H5 is open: {seconds:?} s");
     assert!(rig.is_welcome(busy));
 }
 
@@ -362,9 +395,8 @@ fn a_confined_credential_does_not_delay_a_seal_outside_its_path() {
     assert!(seconds < 10, "H5 is open: the seal waited for {seconds} s");
 }
 
-#[test]
-#[should_panic(expected = "H22 is open")]
-fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
+/// A successor at epoch 2, and a client that has an intent in a directory and may owe it replays.
+fn after_a_lost_tail() -> (Rig, Conn, Handle) {
     let store = MemoryStore::new();
     let mut old = Rig::holder(&store);
     let maker = old.join(0, 1);
@@ -374,6 +406,13 @@ fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
     let mut rig = Rig::new("new", &store);
     rig.order("new", 2, |_| {});
     rig.run(1000);
+    (rig, maker, dir)
+}
+
+#[test]
+#[should_panic(expected = "H22 is open")]
+fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
+    let (mut rig, maker, dir) = after_a_lost_tail();
     let (lingering, reader) = (rig.greet(0, 2), rig.join(0, 2));
     rig.run(3000);
     assert!(lingering == maker && rig.is_welcome(reader));
@@ -386,4 +425,18 @@ fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
     }
     let is_answered = rig.told[&reader].iter().any(|told| matches!(told, ToClient::Answer { .. }));
     assert!(is_answered, "H22 is open: a look-up has waited for a quarter of an hour");
+}
+
+/// Its path passes a hello, and drops the larger packets that follow. Only it knows of its last changes.
+#[test]
+fn a_client_whose_replays_do_not_arrive_is_not_evicted() {
+    let (mut rig, ..) = after_a_lost_tail();
+    for second in (0..120).step_by(3) {
+        rig.order("new", 2, |_| {});
+        let conn = rig.accept(Role::Client);
+        rig.greet_as(conn, 1, 0, 2);
+        rig.run(3000);
+        let mut told = rig.told.get(&conn).into_iter().flatten();
+        assert!(!told.any(|it| matches!(it, ToClient::Evicted { .. })), "it was evicted by {second} s");
+    }
 }

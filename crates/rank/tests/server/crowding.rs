@@ -4,7 +4,7 @@ use rankfs_proto::{
     Caller, Identity, Resource, Role,
     machine::Conn,
     ops::Query,
-    session::{MAX_RESOURCES, ToRank},
+    session::{MAX_RESOURCES, ToClient, ToRank},
 };
 use rankfs_store::MemoryStore;
 
@@ -59,4 +59,25 @@ fn a_credential_that_waits_for_a_later_epoch_leaves_room_for_others_to_connect()
     rig.say(honest, ToRank::Ready);
     rig.run(100);
     assert!(rig.is_welcome(honest));
+}
+
+#[test]
+fn a_credential_that_lets_its_sessions_die_does_not_make_a_rank_forget_anothers_eviction() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let evictions = |rig: &Rig| rig.beacons.last().unwrap().status.as_ref().unwrap().counters.evictions_total;
+    let (victim, mut opened) = (rig.join(0, 1), 1);
+    for _ in 0..2 {
+        for _ in 0..TRIES / 200 {
+            (0..100).for_each(|_| _ = rig.join_as(reader("greedy")));
+            rig.run(2);
+        }
+        opened += TRIES as u64 / 2;
+        while evictions(&rig) < opened {
+            rig.order("old", 1, |_| {});
+            rig.run(500);
+        }
+    }
+    let back = rig.rejoin(victim);
+    rig.run(100);
+    assert_eq!(rig.told[&back], [ToClient::Evicted { committed: Some(Vec::new()) }]);
 }

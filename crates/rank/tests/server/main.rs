@@ -78,6 +78,37 @@ fn a_connection_that_waits_may_keep_no_message_that_the_rank_would_refuse() {
     assert!(rig.closed.contains(&hoarder) && !rig.closed.contains(&patient));
 }
 
+/// A census that found eight would take the client for one that has broken the protocol.
+#[test]
+fn the_rank_hears_only_the_last_of_the_renewals_that_were_answered_for_it() {
+    let mut rig = Rig::new("new", &MemoryStore::new());
+    let client = rig.join(0, 1);
+    for _ in 0..10 {
+        rig.say(client, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
+        rig.run(1);
+    }
+    assert_eq!(rig.told.remove(&client).unwrap().len(), 10);
+    rig.order("new", 1, |_| {});
+    rig.run(1000);
+    assert!(rig.is_welcome(client));
+    assert_eq!(rig.told[&client].iter().filter(|told| matches!(told, ToClient::Renewed { .. })).count(), 1);
+}
+
+#[test]
+fn an_empty_name_above_a_path_is_refused_like_any_other_read_of_a_sealed_directory() {
+    use rankfs_proto::{Caller, Errno, Identity, Ino, Name, Role, ops, seal::Span};
+
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let lab =
+        rig.join_as(Identity { path: Some("/lab".into()), ..Identity::unrestricted(Role::Client, "lab") });
+    rig.run(100);
+    let query = ops::Query::Sealed { dir: Ino::ROOT, span: Span::Only(Name::default()) };
+    rig.say(lab, ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
+    rig.run(100);
+    let refusal = ToClient::Answer { id: 0, answer: ops::Answer::Error(Errno::Denied) };
+    assert!(rig.told[&lab].contains(&refusal), "{:?}", rig.told[&lab]);
+}
+
 #[test]
 fn a_revoked_client_is_told_so() {
     let mut rig = Rig::holder(&MemoryStore::new());

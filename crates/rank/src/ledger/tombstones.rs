@@ -1,0 +1,68 @@
+//! Which evictions to forget when there are too many.
+//!
+//! A client whose eviction is forgotten cannot tell which of its last changes were lost. So the credential that has left
+//! the most gives way, and none can push out the few of another.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rankfs_namespace::rows::SessionNo;
+use serde::{Deserialize, Serialize};
+
+use super::SessionRecord;
+
+pub(super) const MAX_TOMBSTONES: usize = 1 << 16;
+/// In all tombstones together. No credential is charged for those, since a dead client can never give them back.
+const MAX_RESULTS: usize = 1 << 19;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Shares {
+    by_credential: BTreeMap<String, Share>,
+    tombstones: usize,
+    results: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Share {
+    /// In the order of their making, which is the order in which they are forgotten.
+    sessions: VecDeque<SessionNo>,
+    results: usize,
+}
+
+impl Shares {
+    pub fn add(&mut self, session: SessionNo, record: &SessionRecord) {
+        let share = self.by_credential.entry(record.credential.clone()).or_default();
+        share.sessions.push_back(session);
+        share.results += record.results.len();
+        self.tombstones += 1;
+        self.results += record.results.len();
+    }
+
+    pub fn remove(&mut self, session: SessionNo, record: &SessionRecord) {
+        let Some(Share { sessions, results }) = self.by_credential.get_mut(&record.credential) else {
+            return;
+        };
+        // Nearly always it is the oldest, or among the newest.
+        let is_oldest = sessions.front() == Some(&session);
+        let place = if is_oldest { Some(0) } else { sessions.iter().rposition(|&no| no == session) };
+        place.and_then(|place| sessions.remove(place));
+        *results -= record.results.len();
+        self.tombstones -= 1;
+        self.results -= record.results.len();
+        if sessions.is_empty() {
+            self.by_credential.remove(&record.credential);
+        }
+    }
+
+    /// The next to forget, if a limit is passed.
+    pub fn one_too_many(&self) -> Option<SessionNo> {
+        let shares = self.by_credential.values();
+        let largest = if self.tombstones > MAX_TOMBSTONES {
+            shares.max_by_key(|share| share.sessions.len())
+        } else if self.results > MAX_RESULTS {
+            shares.max_by_key(|share| share.results)
+        } else {
+            None
+        };
+        largest?.sessions.front().copied()
+    }
+}

@@ -1,0 +1,13 @@
+# H30. An empty name above a path gives EINVAL, which fails the hostile client's run
+
+State: mended
+
+**How it showed.** `rankfs chaos hostile --seed 1` asked for the empty name in a directory above its path, as if that were sealed, and got EINVAL. Its judge wants every such request refused. Nothing was shown, but any run could fail by it.
+
+**Cause.** The path's check let an empty name through for this query, as it does for a look-up.
+
+**Mend.** It gives EACCES.
+
+**Test.** `an_empty_name_above_a_path_is_refused_like_any_other_read_of_a_sealed_directory` among the rank's tests.
+
+**Cost.** None.
