@@ -9,10 +9,22 @@ def servers(cluster):
     return [it["pid"] for it in status["ranks"] + status["standbys"]]
 
 
+def has_threads_left(pid):
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+    return "(zombie)" not in status or "Threads:\t1\n" not in status
+
+
 def kill(pids):
+    """On a busy machine a process can take seconds to go, and until then `up` takes it for running."""
+    pids, deadline = list(pids), time.monotonic() + 20
     for pid in pids:
         fails(os.kill, pid, signal.SIGKILL)
     time.sleep(0.5)
+    while any(map(has_threads_left, pids)) and time.monotonic() < deadline:
+        time.sleep(0.05)
 
 
 def freeze(cluster, folders):
@@ -27,7 +39,8 @@ def jam(cluster, rank):
 
 
 def start_again(cluster, *words):
-    cluster.run("up", "--ranks", 2, "--standbys", 2, *words).check_returncode()
+    up = cluster.run("up", "--ranks", 2, "--standbys", 2, *words)
+    assert up.returncode == 0, up.stderr
 
 
 def evict(cluster, pid):
@@ -190,6 +203,77 @@ def step_at_another_rank_outlives_the_lost_one_before_it(cluster, a, b):
     ends = [job.wait(120) for job in jobs]
     left = {name: [read(b / name / "data"), read(b / "one" / name)] for name in steps}
     return all(b"safe\n" in files for files in left.values()), f"the scripts ended with {ends}, and of the originals and their copies left {left}"
+
+
+def stall_rank_one(cluster, node):
+    """Leaves `one` on rank 1, whose journal stalls, and a safe file `zero/old` on rank 0. Returns what ends the stall."""
+    (node / "one").mkdir(), (node / "zero").mkdir(), cluster.run("pin", "/one", 1).check_returncode()
+    (node / "zero/old").write_text("safe\n"), sync(node / "zero/old"), earn_early_replies(node / "one")
+    return jam(cluster, 1)
+
+
+def ends_beside_a_stalled_rank(script, cluster, node, within=20):
+    """Whether the script, which is one job, ends before rank 1 is back. $FLAG is a path for its tasks to meet at."""
+    mend = stall_rank_one(cluster, node)
+    job = subprocess.Popen(["sh", "-ec", script], cwd=node, process_group=0, env=os.environ | {"FLAG": str(cluster.folder / "flag")})
+    ends = outcome(job.wait, within=within) == "ok"
+    mend(), job.wait(120), fails(os.killpg, job.pid, signal.SIGKILL)
+    assert job.returncode == 0
+    return ends, f"the script {'ended' if ends else 'waited for rank 1'}"
+
+
+@case("A60")
+def task_waits_for_the_dead_rank_of_another(cluster, a, b):
+    """One job runs two tasks side by side, as `xargs -P` does. The first has an unsafe change at rank 1. The second uses only rank 0, and must go on."""
+    first = "mkdir one/made; touch $FLAG; sleep 120"
+    second = "until [ -e $FLAG ]; do sleep 0.1; done; cd zero; echo next | dd of=old conv=notrunc status=none; mv old new; sync new .; rm new"
+    return ends_beside_a_stalled_rank(f"({first}) & ({second}) & wait $!", cluster, a)
+
+
+@case("A60")
+def later_stage_of_a_pipeline_still_waits(cluster, a, b):
+    """These run side by side too, but the second removes what the first says that it has copied."""
+    ends, seen = ends_beside_a_stalled_rank("(cp zero/old one/copy; echo zero/old; until [ -e $FLAG ]; do sleep 0.1; done) | (read name; rm $name; touch $FLAG)", cluster, a, 5)
+    return not ends, seen
+
+
+@case("A60")
+@expected_to_fail
+def thread_waits_for_the_dead_rank_of_another(cluster, a, b):
+    """The same for two threads, which is also how the C library's callers are placed."""
+    program = "import os, threading; threading.Thread(target=lambda: (os.mkdir('one/made'), threading.Event().wait(3))).start(); threading.Event().wait(1); os.unlink('zero/old')"
+    return ends_beside_a_stalled_rank(f'python3 -c "{program}"', cluster, a, 10)
+
+
+@case("A7")
+@expected_to_fail
+def marker_at_another_rank_outlives_a_lost_step(cluster, a, b):
+    """A script writes its output on rank 1, and then a marker on rank 0. An eviction loses the output. The marker must not be there."""
+    (a / "one").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
+    jobs = []
+    begin = lambda: (jobs.append(subprocess.Popen(["sh", "-ec", "echo result > one/out; touch done"], cwd=a, process_group=0, stderr=subprocess.DEVNULL)), time.sleep(3))
+    lose_early_replies(cluster, a, begin, rank=1)
+    status, left = jobs[0].wait(120), [read(b / "one/out"), read(b / "done")]
+    return left[0] == b"result\n" or left[1] is None, f"the script ended with {status}, and left {left} of its output and its marker"
+
+
+@case("A7")
+def new_name_waits_for_no_other_rank(cluster, a, b):
+    """What a mend of that must keep: a call that needs only rank 0 goes on."""
+    return ends_beside_a_stalled_rank("mkdir one/made; touch zero/new", cluster, a)
+
+
+@case("A61")
+@by_hand
+def progress_file_takes_the_news_of_a_lost_copy(cluster, a, b):
+    """An eviction loses a script's copy. Its logger is refused a file and tries again later. The script must not then be able to remove the original."""
+    (a / "data").write_text("safe\n"), sync(a / "data"), (a / "kept").mkdir(), earn_early_replies(a / "kept")
+    script = "cp data kept/copy; echo; read resumed; (until touch progress; do sleep 1; done); rm data"
+    job = subprocess.Popen(["sh", "-ec", "read begun; " + script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    job.stdin.write(b"\n"), job.wait(120)
+    left = [read(b / "data"), read(b / "kept/copy")]
+    return b"safe\n" in left, f"the script ended with {job.returncode}, and of the original and its copy left {left}"
 
 
 @case("A70")
@@ -532,6 +616,21 @@ def umount_without_a_loop_device_does_not_wait(cluster, a, b):
     kill(pid for pid in doomed if pid != cluster.mounts[node].pid), cluster.mounts[node].kill()
     waits or mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
     return script.returncode == 0 and read(b / "result") == b"data", f"the script {'waited' if waits else 'did not wait'}, and the file holds {read(b / 'result')}"
+
+
+@case("A63")
+def write_without_a_loop_device_fails_for_a_strangers_loss(cluster, a, b):
+    """An eviction loses two jobs' new directories, each before it was told. Another job's append, and then its truncation, have nothing to do with those."""
+    node, said = mount_without_loop_devices(cluster), []
+    (b / "log").touch()
+    for name, step in {"first": "printf record >> log", "second": "truncate -s 3 log"}.items():
+        (b / name).mkdir(), earn_early_replies(node / name)
+        begin = lambda: (subprocess.Popen(["mkdir", f"{name}/made"], cwd=node, process_group=0, stderr=subprocess.DEVNULL), time.sleep(1))
+        lose_early_replies(cluster, node, begin)
+        said.append((shell(step, node, 60), read(b / "log")))
+        # The next sync on that rank is still told.
+        fails(sync, node)
+    return said == [(0, b"record"), (0, b"rec")], f"the steps ended with, and left, {said}"
 
 
 def mapped_store_is_saved_by(call, cluster, node, b):

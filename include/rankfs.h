@@ -8,8 +8,9 @@
  * A change is seen by every client once its call returns, and written bytes once their file is closed.
  * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
  * wait until that can no longer happen, and give -EIO if it has. Once a change has been lost, further ones
- * fail with -EIO too, until rankfs_sync has reported the loss or they have failed for 5 s. Removals and
- * truncations go on failing for a minute, unless a new name is made first.
+ * fail with -EIO too, until rankfs_sync has reported the loss or they have failed for 5 s. The first change
+ * that would destroy something fails however late it comes. Removals and truncations then go on failing
+ * for a minute, unless a new name is made first.
  *
  * Close files before calling exit() or returning from main. On RADOS, exit() ends the connection to
  * Ceph, so a read or write of contents from an exit handler or a static destructor may give -EIO.

@@ -21,3 +21,5 @@ The documents used to say that `fsync` waits for *everything* before it, which t
 A sync now covers all that it did then, and more. `syncfs` covers everything.
 
 **Review.** The original cases pass, and the tests in `client/tests/machine/syncs.rs` were seen to fail with the mend taken out. A job that waits in a directory's sync now holds up its neighbours: that is [A36](bug-A36-waiting-sync-holds-its-directory.md). A commit of two jobs' writes counted as the first one's only: that is [A57](bug-A57-a-shared-commit-counts-for-one-job.md).
+Tasks of one process group waited for each other's dead rank: that is [A60](bug-A60-tasks-wait-for-each-others-rank.md). The judge of contents had come to excuse a file's every `fsync` for a loss at another rank, and now excuses only the first.
+The old words, that `fsync` waits for everything before it, do conflict with the promise that other ranks keep serving. But the narrower ones leave a real gap: `fsync` does not save what another job has named, on another rank, even if this one has seen it. `sync -f` does.

@@ -20,3 +20,4 @@ The first of those used to write in its own thread, which now waits. It runs a s
 **Tried and failed.** Rejected on paper: a helper for umount(8) misses `fusermount3 -u` and the system call. To wait only at `close` leaves a killed job's writes, and [A17](bug-A17-syncfs-saves-nothing.md).
 
 **Review.** Plain, lazy, forced, bound, moved and copied mounts all ended, after a busy caller, as did one with an open file or a waiting lock, one that got SIGTERM, and 24 at once. The loop device was freed each time that this was looked at, after SIGKILL too. With every daemon dead, `umount -c` of an idle mount took 3 s. Plain `umount` waits then, as it did before, since it asks for the root's attributes. The mend had brought [A34](bug-A34-mount-a-fails-the-second-time.md) and [A37](bug-A37-waiting-umount-cannot-be-killed.md).
+The waiting at each write had brought [A63](bug-A63-write-fails-for-a-strangers-loss.md). Root's mounts before Linux 6.18 need it only for `syncfs` and `sync`, since `umount` waits there anyway. An ordinary user's mount was not tried, since the machine lets only root open `/dev/fuse`.

@@ -12,5 +12,5 @@ State: mended
 
 **Cost.** The file's other writers wait that much longer, even if the slow client has died meanwhile; not measured. A client that is slower still can be starved.
 
-**Review.** By reading only: each refusal begins a new turn, so a client that keeps naming an old version on purpose can keep one file's other writers waiting for as long as it likes. Evict it. No way was found for an honest client to do so.
+**Review.** Each refusal began a new turn, so a client that kept naming an old version on purpose could keep one file's other writers waiting: that is [A64](bug-A64-refusals-on-purpose-stall-a-file.md).
 On a real cluster, 16 appenders in the truncating client itself, whom no turn holds back, delayed none of eight truncations by more than 60 ms.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_commit_counts_for_every_job_whose_writes_it_has` in `client/tests/machine/contents.rs`. The simulator's judge of contents now allows those jobs to be told of the loss too.
 
 **Cost.** A look through the unsafe changes at each commit; not measured.
+
+**Review.** The commit itself still waited only for its first writer's earlier steps: that is [A62](bug-A62-shared-commit-skips-the-order.md).

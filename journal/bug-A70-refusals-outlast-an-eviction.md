@@ -13,3 +13,5 @@ A failed sync ends them at once, as before. A file that has lost writes still ge
 Seed 154006 then kept every promise. So did a run of 150 s in which 11 sessions lost changes, and whose latest EIO came 7 s after its eviction.
 
 **Cost.** A job that ignores its errors for 5 s can then build on the loss. So can one task of a job, if another was refused and it made no change in those 5 s itself. The syncs of an inode that lost a change still fail for a minute, and the first change of such an inode however late, since both are promised.
+
+**Review.** A script that tried a harmless change until it worked could then remove an original: that is [A61](bug-A61-harmless-refusal-uses-up-the-guard.md).

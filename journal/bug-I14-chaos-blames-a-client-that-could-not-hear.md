@@ -11,3 +11,6 @@ State: mended
 **Test.** `an_ordered_eviction_explains_late_errors_only_of_a_client_that_stayed_cut_off`. The saved record of that run now has no such finding, and that of seed 156102 still has its 30 ([B60](bug-B60-a-full-store-fails-reads-with-eio.md)).
 
 **Cost.** None.
+
+**Review.** By reading only. A break between two faults does end the excuse. If a client hears of the order just before the second fault begins, its errors are excused until that ends too, which is wider than it need be.
+The same change lets a fault excuse a bystander if it begins before the 250 ms are used up without the store's stalls. That agrees with how the wait is judged, and changes nothing on a store that does not stall.

@@ -258,6 +258,7 @@ impl Inventor {
             groups: (0..groups as u32).collect(),
             token: self.one_of(&[own, own.or(altered), other, None]),
             process_group: None,
+            lineage: None,
             process: None,
         }
     }

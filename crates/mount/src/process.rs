@@ -69,6 +69,15 @@ pub fn with_parent(pid: u32) -> Option<(u32, u32)> {
     field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok())
 }
 
+/// Whether its standard input may be a pipe or a socket, other than one that it has from this ancestor.
+pub fn may_read_a_pipe_of_its_own(pid: u32, ancestor: u32) -> bool {
+    let input_of = |pid| fs::read_link(format!("/proc/{pid}/fd/0"));
+    match input_of(pid) {
+        Ok(input) => input.is_relative() && input_of(ancestor).ok() != Some(input),
+        Err(error) => error.kind() != ErrorKind::NotFound,
+    }
+}
+
 /// A thread gives up its memory before it closes its files. This may be one of several, but only the last closes any.
 pub fn is_exiting(pid: u32) -> bool {
     !runs_a_program(pid)

@@ -34,6 +34,7 @@ use crate::{
     readers::Readers,
     sealed::Sealed,
     table::OtherMounts,
+    tasks::Tasks,
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -66,6 +67,7 @@ pub struct Shared {
     pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
     pub jobs: Jobs,
+    pub tasks: Tasks,
     pub closings: Closings,
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
@@ -124,6 +126,7 @@ impl Shared {
             listing_shares: ListingShares::default(),
             lock_waits: LockWaits::default(),
             jobs: Jobs::default(),
+            tasks: Tasks::new(),
             closings: Closings::default(),
             directory_locks: DirectoryLocks::default(),
             mount_points: MountPoints::default(),
@@ -232,7 +235,8 @@ impl Shared {
             (0, gid) => Caller { gid, ..Caller::root() },
             (uid, gid) => Caller::with_unknown_groups(uid, gid),
         };
-        let caller = Caller { process_group: Some(process::group_of(pid)), ..caller };
+        let group = process::group_of(pid);
+        let caller = Caller { process_group: Some(group), lineage: self.tasks.lineage(pid, group), ..caller };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(result) => {
@@ -272,6 +276,7 @@ impl Shared {
             biased;
             result = &mut work => return self.finish(pid, reply, result),
             () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => {}
+            never = self.tasks.ask_for_looks() => match never {}
         }
         // First, because the job may be run again as soon as it has gone.
         drop(work);

@@ -3,12 +3,16 @@
 //! A sync that fails has told its caller of a loss only if the caller is still there. So where a caller can be killed,
 //! the sync takes a future, `is_listening`, which it awaits only if it has an error to give.
 
-use std::{future::ready, sync::atomic::Ordering::Relaxed};
+use std::{collections::BTreeSet, future::ready, sync::atomic::Ordering::Relaxed};
 
 use rankfs_proto::{Caller, Handle, Ino, access::Job};
 
 use super::Client;
-use crate::{Error, Result, contents::OpeningId, machine::Call};
+use crate::{
+    Error, Result,
+    contents::OpeningId,
+    machine::{Call, Holdup},
+};
 
 impl Client {
     /// Waits until every change that has been answered so far is safe. It fails if anything has
@@ -36,6 +40,20 @@ impl Client {
         if self.0.driver.read(|shell, _| shell.machine.is_unsafe_elsewhere(caller, node)) {
             _ = self.sync_as(caller, Some(node), ready(false)).await;
         }
+    }
+
+    /// Waits until the inode's changes are safe or lost, but not for its callers' others. It takes no news of a loss from anybody.
+    pub(crate) async fn settle(&self, node: Handle) -> Result<()> {
+        self.sync_as(&Caller::root(), Some(node), ready(false)).await
+    }
+
+    pub fn holdups(&self) -> BTreeSet<Holdup> {
+        self.0.driver.read(|shell, _| shell.machine.holdups())
+    }
+
+    /// See [`ClientMachine::end_holdup`](crate::machine::ClientMachine::end_holdup).
+    pub fn end_holdups(&self, holdups: Vec<Holdup>) {
+        self.0.driver.with(|shell, _, _| holdups.into_iter().for_each(|it| shell.machine.end_holdup(it)));
     }
 
     /// From now on a change of names, attributes or length returns only once it is safe.

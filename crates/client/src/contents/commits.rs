@@ -34,7 +34,7 @@ impl Contents {
     }
 
     /// Sends the file's next commit, if it is time.
-    pub(super) fn commit(&mut self, client: &ClientMachine, ino: Ino) {
+    pub(super) fn commit(&mut self, client: &mut ClientMachine, ino: Ino) {
         let settings = self.settings;
         if self.has_backlog(ino)
             && let Err(errno) = lost_locks::check_change(client, ino, self.files[&ino].users.iter().copied())
@@ -92,6 +92,7 @@ impl Contents {
             file.backlog.cancel_commit();
             return self.lose_from(ino, 0, Errno::Io);
         }
+        client.note_writers(ino, file.backlog.committers().filter_map(|writer| writer.job).collect());
         let change = Change::Write { file: file.handle, write };
         self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
         file.committer = Committer::Sent(commit, file.seen());
@@ -158,9 +159,6 @@ impl Contents {
         };
         let pieces = file.backlog.end_commit();
         file.on_changed(now, attr);
-        if early.is_some() {
-            client.note_writers(ino, pieces.iter().filter_map(|piece| piece.writer.job).collect());
-        }
         file.has_compacted = false;
         file.most_pieces = file.most_pieces.saturating_add(1);
         for (chunk, load) in commit.loads {

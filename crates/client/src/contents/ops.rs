@@ -302,6 +302,9 @@ impl Contents {
             return Err(Errno::FileTooBig.into());
         }
         if !data.is_empty() {
+            if offset.is_some_and(|offset| offset < core.size) {
+                client.check_overwrite(caller, run.file().ino).map_err(Errno::from)?;
+            }
             if offset.is_some() {
                 self.begin_writing(client, run, (opening, caller))?;
             }

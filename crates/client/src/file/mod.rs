@@ -256,10 +256,14 @@ impl Files {
 
     /// Changes attributes after any buffered writes, which would otherwise undo a new size or time.
     pub async fn setattr(&self, caller: &Caller, handle: Handle, set: SetAttr) -> Result<Attr> {
-        match self.0.client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {
-            Done::Attr(attr) if self.0.client.is_synchronous() => {
-                Ok(self.0.client.sync_as(caller, Some(attr.handle), ready(true)).await.map(|()| attr)?)
-            }
+        let client = &self.0.client;
+        let losses = client.is_synchronous().then(|| client.loss_count());
+        match client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {
+            Done::Attr(attr) if losses.is_some() => match client.settle(attr.handle).await {
+                // An older loss is somebody else's.
+                Err(error) if Some(client.loss_count()) != losses => Err(error.into()),
+                _ => Ok(attr),
+            },
             Done::Attr(attr) => Ok(attr),
             other => unreachable!("setting attributes gave {other:?}"),
         }

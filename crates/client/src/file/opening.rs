@@ -146,6 +146,13 @@ impl File {
         self.run(process.map_or(Op::Flush { opening }, |process| Op::FlushBy { opening, process })).await
     }
 
+    /// Returns once the file's writes are safe. Unlike an `fsync`, it fails only if this opening has lost some.
+    pub async fn save_by(&self, process: Option<u32>) -> Result<()> {
+        self.flush_by(process).await?;
+        _ = self.client().settle(self.handle()).await;
+        self.flush_by(process).await
+    }
+
     async fn run(&self, op: Op) -> Result<()> {
         self.client().perform(op).await.map(drop)
     }

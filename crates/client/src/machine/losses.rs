@@ -62,6 +62,8 @@ struct Record {
     error: Error,
     fails_syncs_until: Instant,
     refusals: Refusals,
+    /// Of changes that destroy. The refusal of a harmless one may have gone to a logger, or to a program that ignores it.
+    grave_refusals: Refusals,
 }
 
 #[derive(Clone, Copy)]
@@ -76,28 +78,41 @@ enum Refusals {
 enum Effect {
     Makes,
     Alters,
+    Overwrites,
     Destroys,
+}
+
+impl Refusals {
+    /// Whether they have begun less than this long ago, or begin now.
+    fn last(&mut self, span: Duration, now: Instant) -> bool {
+        if let Refusals::Due = self {
+            *self = Refusals::Since(now);
+        }
+        matches!(*self, Refusals::Since(first) if now < first + span)
+    }
 }
 
 impl Record {
     fn refuses(&mut self, scope: Scope, effect: Effect, now: Instant) -> bool {
-        match self.refusals {
-            Refusals::Due => self.refusals = Refusals::Since(now),
-            Refusals::Since(first) if now < first + REFUSE_FOR => {}
+        let span = match (scope, effect) {
+            // The latter refuses only what would publish a file that is surely damaged.
+            (Scope::Anywhere, Effect::Destroys) | (Scope::Bytes(_), _) => REPEAT_FOR,
+            _ => REFUSE_FOR,
+        };
+        let refuses = self.refusals.last(span, now);
+        match (effect, self.grave_refusals) {
+            (Effect::Overwrites | Effect::Destroys, _) => return self.grave_refusals.last(span, now),
             // The job has been told, and has gone on to other work.
-            Refusals::Since(_) if effect == Effect::Makes => self.refusals = Refusals::Over,
-            Refusals::Since(first) => {
-                let insists = match scope {
-                    Scope::Anywhere => effect == Effect::Destroys,
-                    // It refuses only what would publish a file that is surely damaged.
-                    Scope::Bytes(_) => true,
-                    _ => false,
-                };
-                return insists && now < first + REPEAT_FOR;
+            (Effect::Makes, Refusals::Since(first)) if now >= first + REFUSE_FOR => {
+                self.grave_refusals = Refusals::Over
             }
-            Refusals::Over => {}
+            _ => {}
         }
-        !matches!(self.refusals, Refusals::Over)
+        refuses
+    }
+
+    fn end_refusals(&mut self) {
+        (self.refusals, self.grave_refusals) = (Refusals::Over, Refusals::Over);
     }
 }
 
@@ -152,7 +167,10 @@ impl Losses {
     fn put(&mut self, key: Key, error: &Error) {
         let (error, fails_syncs_until, refusals) = (error.clone(), Instant::NEVER, Refusals::Due);
         self.count += 1;
-        self.records.insert(key, Record { number: self.count, error, fails_syncs_until, refusals });
+        self.records.insert(
+            key,
+            Record { number: self.count, error, fails_syncs_until, refusals, grave_refusals: refusals },
+        );
     }
 
     pub fn count(&self) -> u64 {
@@ -201,7 +219,8 @@ impl Losses {
             if !matches!(key.0, Scope::Inode(_) | Scope::Inodes { .. }) {
                 self.records.remove(&key);
             } else if record.fails_syncs_until == Instant::NEVER {
-                (record.fails_syncs_until, record.refusals) = (now + REPEAT_FOR, Refusals::Over);
+                record.fails_syncs_until = now + REPEAT_FOR;
+                record.end_refusals();
                 self.expiring.push_back((now + REPEAT_FOR, key));
             }
         }
@@ -209,7 +228,7 @@ impl Losses {
             // It knows that anything may be missing, but its next sync of an inode still tells it what.
             self.records.retain(|&(scope, audience), record| {
                 if audiences(caller).any(|own| own == audience) {
-                    record.refusals = Refusals::Over;
+                    record.end_refusals();
                 }
                 !matches!(scope, Scope::Rank(_))
             });
@@ -256,6 +275,10 @@ impl Losses {
 
     pub fn check_write(&mut self, caller: &Caller, file: Ino, now: Instant) -> Result<(), Error> {
         self.check(caller, [Scope::Inode(file)].into_iter(), Effect::Alters, now)
+    }
+
+    pub fn check_overwrite(&mut self, caller: &Caller, file: Ino, now: Instant) -> Result<(), Error> {
+        self.check(caller, [Scope::Inode(file)].into_iter(), Effect::Overwrites, now)
     }
 
     /// A caller with no job is a program that can ask each reply what became of it, and so is never refused.

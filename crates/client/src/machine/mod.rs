@@ -50,7 +50,7 @@ mod waits;
 mod window;
 
 use std::{
-    collections::{BTreeMap, btree_map},
+    collections::{BTreeMap, BTreeSet, btree_map},
     ops::Bound,
     sync::Arc,
     time::Duration,
@@ -60,6 +60,7 @@ pub use call::*;
 pub use locks::{Inquiry, LockNews, LockTroubles, LostLocks};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
+    access::Job,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
     session::ToClient,
@@ -68,7 +69,6 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 
-pub use self::censuses::Question;
 use self::{
     appeals::Appeals,
     censuses::Censuses,
@@ -88,6 +88,7 @@ use self::{
     usage::Tallies,
     window::Order,
 };
+pub use self::{censuses::Question, sequences::Holdup};
 use crate::Error;
 
 pub type Out = Vec<Effect<()>>;
@@ -112,6 +113,8 @@ pub struct ClientMachine {
     resting: Vec<(Instant, Order)>,
     syncs: Vec<Sync>,
     losses: Losses,
+    /// For a file whose commit is about to be asked for, the jobs that wrote it.
+    writers: BTreeMap<Ino, BTreeSet<Job>>,
     locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
@@ -143,6 +146,7 @@ impl ClientMachine {
             resting: Vec::new(),
             syncs: Vec::new(),
             losses: Losses::default(),
+            writers: BTreeMap::new(),
             locks: Locks::default(),
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
@@ -181,11 +185,13 @@ impl ClientMachine {
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
+                let other_jobs = self.take_other_writers(&caller, &change);
                 self.place(Order {
                     ticket,
                     serial,
                     named,
-                    other_jobs: Vec::new(),
+                    other_jobs,
+                    beside: Vec::new(),
                     losses_before: self.losses.count(),
                     caller,
                     lock_losses: self.locks.losses_under(&change),

@@ -3,32 +3,81 @@
 //! One session's changes are kept or lost in their order, but two ranks know nothing of each other's. So a change
 //! that [destroys](Order::destroys) something leaves only when all that its job was told before by other ranks is
 //! safe. If any of that is lost instead, the [loss](super::losses) refuses the change.
+//!
+//! A job may also run tasks side by side, and one's dead rank must not stop another. Only the driver can tell which
+//! those are, so it is shown each [`Holdup`] and may end it.
 
-use rankfs_proto::{Caller, Handle, RankId, access::Job, ops::Outcome, probe::Breach};
+use std::collections::BTreeSet;
 
-use super::{ClientMachine, window::Order};
+use rankfs_proto::{
+    Caller, Handle, RankId,
+    access::{Job, Lineage},
+    ops::Outcome,
+    probe::Breach,
+};
+
+use super::{ClientMachine, Ticket, window::Order};
+
+/// A change or a sync that waits for a step which another process of its job has made.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holdup {
+    ticket: Ticket,
+    pub waiter: Lineage,
+    pub awaited: Lineage,
+}
+
+impl Holdup {
+    pub(super) fn of(ticket: Ticket, waiter: &Caller, step: &Order) -> Option<Holdup> {
+        let (waiter, awaited) = (waiter.lineage.as_ref()?, step.caller.lineage.as_ref()?);
+        (waiter != awaited).then(|| Holdup { ticket, waiter: waiter.clone(), awaited: awaited.clone() })
+    }
+}
 
 impl ClientMachine {
     /// Another rank than the order's own, whose early replies it must wait for.
     pub(super) fn rank_of_unsafe_step(&self, order: &Order, own: RankId) -> Option<RankId> {
-        let job = order.caller.job().filter(|_| order.destroys() && !Breach::UnorderedSteps.planted())?;
-        self.unsafe_beside(own, job, order.serial)
+        self.steps_before(order, own).next().map(|(rank, _)| rank)
     }
 
     /// Whether the caller's sync of this inode would wait for another rank than the inode's.
     pub fn is_unsafe_elsewhere(&self, caller: &Caller, node: Handle) -> bool {
-        caller.job().is_some_and(|job| self.unsafe_beside(self.routes.rank_of(node), job, u64::MAX).is_some())
+        let own = self.routes.rank_of(node);
+        caller.job().is_some_and(|job| self.unsafe_steps(own, job, u64::MAX).next().is_some())
     }
 
-    fn unsafe_beside(&self, own: RankId, job: Job, serial: u64) -> Option<RankId> {
-        let mut others = self.sessions.values().filter(|session| session.id.rank != own);
-        let unsafe_at = others.find(|session| {
-            let mut before = session.window.early().take_while(|(_, _, early)| early.serial < serial);
-            before.any(|(_, sent, early)| {
-                let has_effect = sent.order.alters_files() && !matches!(early.outcome, Outcome::Error(_));
-                has_effect && sent.order.jobs().any(|its| its == job)
-            })
+    pub fn holdups(&self) -> BTreeSet<Holdup> {
+        let of_changes = self.resting.iter().flat_map(|(_, order)| {
+            let steps = self.steps_before(order, order.change.home().rank);
+            steps.filter_map(|(_, step)| Holdup::of(order.ticket, &order.caller, step))
         });
-        unsafe_at.map(|session| session.id.rank)
+        of_changes.chain(self.holdups_of_syncs()).collect()
+    }
+
+    /// Says that the two processes run side by side, so that neither can count on the other's steps. A poll must follow.
+    pub fn end_holdup(&mut self, Holdup { ticket, awaited, .. }: Holdup) {
+        match self.resting.iter_mut().find(|(_, order)| order.ticket == ticket) {
+            Some((_, order)) => order.beside.push(awaited),
+            None => self.narrow_sync(ticket, awaited),
+        }
+    }
+
+    fn steps_before(&self, order: &Order, own: RankId) -> impl Iterator<Item = (RankId, &Order)> {
+        let waits = order.destroys() && !Breach::UnorderedSteps.planted();
+        let jobs = order.jobs().filter(move |_| waits);
+        let steps = jobs.flat_map(move |job| self.unsafe_steps(own, job, order.serial));
+        steps.filter(|(_, step)| !step.is_by_any(&order.beside))
+    }
+
+    /// Those that other ranks answered before this serial.
+    fn unsafe_steps(&self, own: RankId, job: Job, serial: u64) -> impl Iterator<Item = (RankId, &Order)> {
+        let others = self.sessions.values().filter(move |session| session.id.rank != own);
+        others.flat_map(move |session| {
+            let before = session.window.early().take_while(move |(_, _, early)| early.serial < serial);
+            before.filter_map(move |(_, sent, early)| {
+                let has_effect = sent.order.alters_files() && !matches!(early.outcome, Outcome::Error(_));
+                (has_effect && sent.order.jobs().any(|its| its == job))
+                    .then_some((session.id.rank, &sent.order))
+            })
+        })
     }
 }

@@ -8,11 +8,15 @@
 use std::collections::BTreeSet;
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Ino, RankId, access::Job, ops::Outcome, probe::Breach, session::ToRank,
+    Caller, Errno, Handle, Ino, RankId,
+    access::{Job, Lineage},
+    ops::{Change, Outcome, Write, WriteKind},
+    probe::Breach,
+    session::ToRank,
 };
 
 use super::{
-    ClientMachine, Ticket, Value,
+    ClientMachine, Holdup, Ticket, Value,
     losses::Target,
     window::{Early, Order},
 };
@@ -20,7 +24,9 @@ use crate::{Error, Lost, Result};
 
 pub(super) struct Sync {
     ticket: Ticket,
-    job: Option<Job>,
+    caller: Caller,
+    /// The processes of its job whose changes it need not cover.
+    beside: Vec<Lineage>,
     target: Target,
     /// It covers no early reply with a higher serial.
     serial: u64,
@@ -33,7 +39,8 @@ pub(super) struct Sync {
 impl Sync {
     fn covers(&self, rank: RankId, order: &Order, early: Early) -> bool {
         let is_its_own = |ino| {
-            let is_of_its_job = order.jobs().any(|job| Some(job) == self.job);
+            let is_of_its_job =
+                order.jobs().any(|job| Some(job) == self.caller.job()) && !order.is_by_any(&self.beside);
             !Breach::OneRankSync.planted()
                 && (is_of_its_job || order.touched(Some(early.outcome)).any(|touched| touched == ino))
         };
@@ -45,14 +52,42 @@ impl ClientMachine {
     pub(super) fn start_sync(&mut self, ticket: Ticket, caller: &Caller, of: Option<Handle>) {
         let (target, serial) = (self.target(of), self.env.next_serial());
         let lost = self.losses.for_sync(caller, target, self.env.now);
-        let mut sync = Sync { ticket, job: caller.job(), target, serial, awaited: Vec::new(), lost };
-        for (&rank, session) in &self.sessions {
-            let last =
-                session.window.early().rfind(|(_, sent, early)| sync.covers(rank, &sent.order, *early));
-            sync.awaited.extend(last.map(|(_, _, early)| (rank, early.serial)));
-        }
+        let (caller, beside) = (caller.clone(), Vec::new());
+        let mut sync = Sync { ticket, caller, beside, target, serial, awaited: Vec::new(), lost };
+        sync.awaited = self.awaited_by(&sync);
         sync.awaited.iter().for_each(|&(rank, _)| self.flush(rank));
         self.syncs.push(sync);
+    }
+
+    fn awaited_by(&self, sync: &Sync) -> Vec<(RankId, u64)> {
+        let last_of_each = self.sessions.iter().filter_map(|(&rank, session)| {
+            let last =
+                session.window.early().rfind(|(_, sent, early)| sync.covers(rank, &sent.order, *early));
+            last.map(|(_, _, early)| (rank, early.serial))
+        });
+        last_of_each.collect()
+    }
+
+    pub(super) fn holdups_of_syncs(&self) -> impl Iterator<Item = Holdup> {
+        self.syncs.iter().flat_map(move |sync| {
+            // At the inode's own rank it covers everybody's.
+            let is_other = |rank| sync.target.is_some_and(|(_, home)| home != rank);
+            let others = self.sessions.iter().filter(move |(rank, _)| is_other(**rank));
+            others.flat_map(move |(&rank, session)| {
+                let early = session.window.early();
+                let covered = early.filter(move |(_, sent, early)| {
+                    sync.covers(rank, &sent.order, *early) && !sent.order.is_by_any(&sync.beside)
+                });
+                covered.filter_map(|(_, sent, _)| Holdup::of(sync.ticket, &sync.caller, &sent.order))
+            })
+        })
+    }
+
+    pub(super) fn narrow_sync(&mut self, ticket: Ticket, beside: Lineage) {
+        if let Some(place) = self.syncs.iter().position(|sync| sync.ticket == ticket) {
+            self.syncs[place].beside.push(beside);
+            self.syncs[place].awaited = self.awaited_by(&self.syncs[place]);
+        }
     }
 
     fn target(&self, of: Option<Handle>) -> Target {
@@ -100,13 +135,18 @@ impl ClientMachine {
         }
     }
 
-    /// Says that the file's latest commit, which has just been answered early, has writes of all these jobs.
-    pub fn note_writers(&mut self, file: Ino, mut jobs: BTreeSet<Job>) {
-        let early = self.sessions.values_mut().filter_map(|session| session.window.last_early_of(file));
-        if let Some(sent) = early.max_by_key(|sent| sent.order.serial) {
-            jobs.retain(|&job| Some(job) != sent.order.caller.job());
-            sent.order.other_jobs.extend(jobs);
-        }
+    /// Says that the commit of this file which is about to be asked for has writes of all these jobs.
+    pub fn note_writers(&mut self, file: Ino, jobs: BTreeSet<Job>) {
+        self.writers.insert(file, jobs);
+    }
+
+    pub(super) fn take_other_writers(&mut self, caller: &Caller, change: &Change) -> Vec<Job> {
+        let Change::Write { file, write: Write { kind: WriteKind::Place | WriteKind::Append, .. } } = change
+        else {
+            return Vec::new();
+        };
+        let jobs = self.writers.remove(&file.ino).into_iter().flatten();
+        jobs.filter(|&job| Some(job) != caller.job()).collect()
     }
 
     /// Puts on record that writes were acknowledged, and will never be committed.
@@ -134,6 +174,11 @@ impl ClientMachine {
     /// Refuses a write that may build on a loss.
     pub fn check_write(&mut self, caller: &Caller, file: Ino) -> Result<()> {
         self.losses.check_write(caller, file, self.env.now)
+    }
+
+    /// The same, once it is known that the write would replace bytes.
+    pub fn check_overwrite(&mut self, caller: &Caller, file: Ino) -> Result<()> {
+        self.losses.check_overwrite(caller, file, self.env.now)
     }
 
     /// Whether the job has lost a change since the [count](Self::loss_count) was this, and no sync has told it so.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
     Caller, Ino,
-    access::Job,
+    access::{Job, Lineage},
     lock::FileLock,
     ops::{Change, Outcome, SetAttr, Write, WriteKind},
     session::{Acked, Proviso, Request, RequestId, WINDOW},
@@ -29,6 +29,8 @@ pub(super) struct Order {
     pub caller: Caller,
     /// A commit has one caller, and may also carry the writes of these.
     pub other_jobs: Vec<Job>,
+    /// The processes of its job whose steps it need not wait for.
+    pub beside: Vec<Lineage>,
     pub change: Change,
     /// What the name that it removes or moves led to, and the name that it replaces, as far as is known.
     pub named: [Option<Ino>; 2],
@@ -90,6 +92,10 @@ impl Order {
     /// Those whose change it is.
     pub fn jobs(&self) -> impl Iterator<Item = Job> {
         self.caller.job().into_iter().chain(self.other_jobs.iter().copied())
+    }
+
+    pub fn is_by_any(&self, processes: &[Lineage]) -> bool {
+        self.caller.lineage.as_ref().is_some_and(|own| processes.contains(own))
     }
 
     /// Whether it is this call's, and may be left undone. Locks and blocks have state here that rests on the answer.
@@ -257,12 +263,6 @@ impl Window {
             let sent = self.sent.get(&id)?;
             Some((id, sent, sent.early?))
         })
-    }
-
-    /// The latest change of this inode that was answered early.
-    pub fn last_early_of(&mut self, ino: Ino) -> Option<&mut Sent> {
-        let (id, ..) = self.early().rfind(|(_, sent, _)| sent.order.change.home().ino == ino)?;
-        self.get_mut(id)
     }
 
     pub fn unanswered(&mut self) -> impl Iterator<Item = (RequestId, &mut Sent)> {

@@ -9,7 +9,7 @@ use rankfs_proto::{
     Attr, BlockId, Caller, Errno, Now,
     block::Place,
     ops::{Change, Outcome, SetAttr},
-    session::{ToClient, WINDOW},
+    session::{ToClient, ToRank, WINDOW},
 };
 
 use crate::stage::*;
@@ -97,7 +97,7 @@ impl Jobs {
         opening
     }
 
-    /// Rank 1 answers each commit early.
+    /// Rank 1 answers each commit early. None if the operation waits.
     fn run(&mut self, op: Op) -> Option<Result<(), Errno>> {
         self.last_id += 1;
         self.contents.submit(Now::default(), &mut self.stage.machine, op, self.last_id);
@@ -108,7 +108,10 @@ impl Jobs {
                 Output::Call { ticket, call: Call::Read { .. } } => (ticket, Ok(Value::Core(self.attr.core))),
                 Output::Call { ticket, call } => {
                     let commit = self.stage.call(call);
-                    let id = self.stage.request(1).id;
+                    let sent = self.stage.sent(1).into_iter();
+                    let id = sent
+                        .filter_map(|it| if let ToRank::Change(it) = it { Some(it.id) } else { None })
+                        .last()?;
                     self.stage.reply_early(1, id, Outcome::Node(self.attr));
                     (ticket, self.stage.result(commit).unwrap())
                 }
@@ -127,6 +130,16 @@ fn a_commit_counts_for_every_job_whose_writes_it_has() {
     assert_eq!(jobs.run(Op::Flush { opening }), Some(Ok(())));
     let sync = jobs.stage.call(Call::Sync { caller: second, of: Some(ROOT) });
     assert_eq!(jobs.stage.result(sync), None);
+}
+
+#[test]
+fn an_overwrite_waits_for_its_jobs_copy_whoever_else_has_written_to_its_commit() {
+    let (mut jobs, second) = (Jobs::new(), job(1, 2));
+    jobs.stage.call(Call::Change { caller: second.clone(), change: create(ROOT, "copy"), session: None });
+    jobs.stage.reply_early(0, 0, Outcome::Done);
+    jobs.write(&job(1, 1), 10);
+    let opening = jobs.write(&second, 0);
+    assert_eq!(jobs.run(Op::Flush { opening }), None);
 }
 
 #[test]

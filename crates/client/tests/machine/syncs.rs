@@ -204,3 +204,35 @@ fn a_job_that_has_been_refused_and_goes_on_to_other_work_is_refused_no_more() {
     assert!(stage.machine.check_write(&removes, Ino(5)).is_ok(), "it may log its errors");
     assert!(stage.refuses(&removes, unlink("a")));
 }
+
+#[test]
+fn the_refusal_of_a_harmless_change_does_not_let_a_later_one_destroy() {
+    let (mut stage, [removes, overwrites]) = (Stage::new(1).joined(&[0]), [1, 2].map(|n| job(1, n)));
+    [&removes, &overwrites].into_iter().for_each(|job| stage.answered_early(0, job, create(ROOT, "copy")));
+    stage.evict(0);
+    for (is_refused, pause) in [(true, 6000), (false, 600_000)] {
+        for job in [&removes, &overwrites] {
+            assert_eq!(stage.refuses(job, create(ROOT, "progress")), is_refused);
+        }
+        stage.pass(pause);
+    }
+    assert!(stage.refuses(&removes, truncation(handle(5, 0))));
+    assert!(stage.machine.check_overwrite(&overwrites, Ino(5)).is_err());
+    stage.pass(6000);
+    assert!(stage.machine.check_overwrite(&overwrites, Ino(5)).is_ok());
+}
+
+#[test]
+fn a_removal_and_a_sync_go_on_once_no_step_is_left_but_those_of_other_tasks() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let [own, first, second] = [2, 3, 4].map(|id| Caller { lineage: Some([id, 1].into()), ..job(1, 1) });
+    [first, second].iter().for_each(|task| stage.answered_early(1, task, create(handle(5, 1), "output")));
+    stage.call(Call::Change { caller: own.clone(), change: unlink("scratch"), session: None });
+    let sync = stage.call(Call::Sync { caller: own, of: Some(ROOT) });
+    for (task, is_last) in [(4, false), (3, true)] {
+        let holdups = stage.machine.holdups().into_iter().filter(|holdup| holdup.awaited[0] == task);
+        holdups.for_each(|holdup| stage.machine.end_holdup(holdup));
+        stage.pass(20);
+        assert_eq!((stage.has_sent_a_change(0), stage.result(sync).is_some()), (is_last, is_last));
+    }
+}

@@ -254,8 +254,10 @@ impl Call {
                 open.trusting_writer.store(self.caller.process.unwrap_or(UNSEEN), Relaxed);
                 self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
                 // The kernel does this only for a write that goes through its cache.
-                if (syncs && open.is_direct) || self.mount.client.is_synchronous() {
+                if syncs && open.is_direct {
                     open.note_result(open.file.fsync_as(&self.caller, self.is_listening()).await)?;
+                } else if self.mount.client.is_synchronous() {
+                    open.note_result(open.file.save_by(self.caller.process).await)?;
                 }
             }
             Source::Mapping => self.write_back(&open, offset, data).await?,
@@ -290,8 +292,10 @@ impl Call {
         kernel.make_way_for_write(open.id, min_size).await?;
         // The kernel would put the zeros into pages that it keeps, where they would look like stores.
         kernel.drop_overwritten_pages(open.id, zero).await?;
-        if open.syncs || self.mount.client.is_synchronous() {
+        if open.syncs {
             open.file.fsync_as(&self.caller, self.is_listening()).await?;
+        } else if self.mount.client.is_synchronous() {
+            open.file.save_by(None).await?;
         }
         kernel.note_allocation(open.id, min_size);
         Ok(())

@@ -114,7 +114,7 @@ impl Call {
         // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
         open.file.flush().await?;
         if self.mount.client.is_synchronous() {
-            open.file.fsync_as(&self.caller, std::future::ready(false)).await?;
+            open.file.save_by(None).await?;
         }
         kernel.note_pages_written(open.id, offset, &pages);
         Ok(())

@@ -3,8 +3,9 @@
 //! A change of contents names the version that it is meant for, so that a killed job's cannot land on its rerun's. If
 //! others have changed the file since, it is refused and sent again. So a few appenders could keep a log from ever being
 //! truncated. When one session has been refused several times in a row, the others wait a moment for its next try.
+//! Each such turn is followed by as long again with none, since a client can be refused on purpose.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rankfs_database::Seq;
 use rankfs_namespace::rows::SessionNo;
@@ -36,14 +37,25 @@ pub struct Overtaken(BTreeMap<Ino, Loser>);
 
 struct Loser {
     session: SessionNo,
+    /// Zero once it has got through.
     refusals: u32,
-    /// The record of the last refusal, and the last time at which that was not known to be durable.
+    /// The record of the last refusal that counted, and the last time at which that was not known to be durable.
     refused: (Seq, Instant),
+    /// The file's latest turn, whosever that was.
+    turn: Range<Instant>,
 }
 
 impl Loser {
-    fn turn_ends(&self) -> Instant {
-        self.refused.1 + TURN * (1 << self.refusals.saturating_sub(REFUSALS_FOR_A_TURN).min(MAX_DOUBLINGS))
+    fn length_of_turn(&self) -> Duration {
+        TURN * (1 << self.refusals.saturating_sub(REFUSALS_FOR_A_TURN).min(MAX_DOUBLINGS))
+    }
+
+    fn next_turn_from(&self) -> Instant {
+        self.turn.end + (self.turn.end - self.turn.start)
+    }
+
+    fn has_turn(&self) -> bool {
+        self.refusals >= REFUSALS_FOR_A_TURN
     }
 }
 
@@ -56,24 +68,29 @@ impl Overtaken {
         seq: Seq,
     ) {
         let Some(file) = file_of(&request.change) else { return };
-        let (now, is_its_own) = (cx.now.instant, self.0.get(&file).is_some_and(|it| it.session == session));
+        let now = cx.now.instant;
         if outcome != Outcome::Error(Errno::Again) || request.proviso == Proviso::Abandoned {
-            if is_its_own && self.0.remove(&file).is_some() {
+            if let Some(loser) = self.0.get_mut(&file).filter(|it| it.session == session && it.refusals > 0) {
+                (loser.refusals, loser.turn.end) = (0, loser.turn.end.min(now));
                 cx.tasks.wake(Wait::Unlock(Resource::core(file)));
             }
             return;
         }
         if self.0.len() >= MAX_FILES {
-            self.0.retain(|_, loser| now < loser.turn_ends());
+            self.0.retain(|_, loser| now < loser.next_turn_from());
         }
-        let first = Loser { session, refusals: 1, refused: (seq, now) };
-        match self.0.get_mut(&file) {
-            Some(loser) if now >= loser.refused.1 + REMEMBERED_FOR => *loser = first,
-            Some(loser) if is_its_own => {
-                *loser = Loser { refusals: loser.refusals.saturating_add(1), ..first }
-            }
-            Some(_) => {}
-            None => _ = self.0.insert(file, first),
+        let loser =
+            self.0.entry(file).or_insert(Loser { session, refusals: 0, refused: (seq, now), turn: now..now });
+        if loser.refusals == 0 || now >= loser.refused.1 + REMEMBERED_FOR {
+            (loser.session, loser.refusals) = (session, 0);
+        }
+        let earns_a_turn = loser.refusals >= REFUSALS_FOR_A_TURN - 1;
+        if loser.session != session || (earns_a_turn && now < loser.next_turn_from()) {
+            return;
+        }
+        (loser.refusals, loser.refused) = (loser.refusals.saturating_add(1), (seq, now));
+        if earns_a_turn {
+            loser.turn = now..now + loser.length_of_turn();
         }
     }
 
@@ -88,12 +105,13 @@ impl Overtaken {
         else {
             return Ok(());
         };
-        if loser.refused.0 > cx.db.durable() {
+        if loser.has_turn() && loser.refused.0 > cx.db.durable() {
             loser.refused.1 = cx.now.instant;
+            loser.turn = cx.now.instant..cx.now.instant + loser.length_of_turn();
         }
         let (until, wait) =
-            (loser.turn_ends().min(waiting_since + LONGEST_WAIT), Wait::Unlock(Resource::core(file)));
-        if loser.session == session || loser.refusals < REFUSALS_FOR_A_TURN || cx.now.instant >= until {
+            (loser.turn.end.min(waiting_since + LONGEST_WAIT), Wait::Unlock(Resource::core(file)));
+        if loser.session == session || cx.now.instant >= until {
             return Ok(());
         }
         cx.tasks.wake_at(until, wait);

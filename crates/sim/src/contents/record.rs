@@ -234,9 +234,10 @@ impl Record {
             let told = syncs.iter().find(|sync| is_of_file(sync) && sync.1.job == lost.job);
             let is_recent = told.is_none_or(|(told, _)| fsync.time < told.ended_at + A_SLOW_MINUTE);
             // Whoever syncs first on its rank hears too.
-            let is_first = !syncs.iter().any(|(sync, _)| {
-                sync.action == Action::Sync || self.ranks_of_failures.get(&sync.ended) == Some(&lost.rank)
-            });
+            let is_there = |sync: &Call| self.ranks_of_failures.get(&sync.ended) == Some(&lost.rank);
+            let is_first = !syncs.iter().any(|(sync, _)| sync.action == Action::Sync || is_there(sync))
+                // The file may have left that rank during the call, but not during one after another.
+                && (is_there(fsync) || !syncs.iter().any(is_of_file));
             (lost.ino == opening.ino && is_recent)
                 || (lost.job == opening.job && !syncs.iter().any(is_own))
                 || lost.is_news_to_other_writer(opening, &syncs)

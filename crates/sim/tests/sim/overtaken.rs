@@ -57,3 +57,27 @@ fn a_writer_that_takes_a_second_for_each_try_gets_through() {
     });
     assert!(gets_through, "it was overtaken every time");
 }
+
+#[test]
+fn a_client_that_is_refused_on_purpose_leaves_others_half_of_the_time() {
+    for gets_through_between in [false, true] {
+        let mut cluster = Cluster::start(Shape::new(1, 0), 0, Trace::OFF);
+        let [hostile, other] = [(); 2].map(|()| cluster.add_client(0));
+        let node = cluster.by(other).make(Handle::ROOT, "log", Kind::File);
+        let resize = |if_version| {
+            change(Change::SetAttr { node, set: SetAttr { size: Some(1), if_version, ..SetAttr::default() } })
+        };
+        let (mut latest, mut done) = (cluster.submit(other, resize(None)), 0);
+        for step in 0..600 {
+            if gets_through_between && step % 3 == 0 {
+                cluster.submit(hostile, resize(None));
+            }
+            (0..8).for_each(|_| _ = cluster.submit(hostile, resize(Some(u64::MAX))));
+            cluster.run_for(millis(50));
+            if cluster.history.records[latest].is_finished() {
+                (latest, done) = (cluster.submit(other, resize(None)), done + 1);
+            }
+        }
+        assert!(done >= 240, "the other's change ended in only {done} of 600 steps");
+    }
+}

@@ -1,0 +1,13 @@
+# A64. A client that is refused on purpose stalls a file's writers
+
+State: mended
+
+**How it showed.** In the simulator, one client kept naming a wrong version of a file. Another's changes of that file each waited for many seconds.
+
+**Cause.** Since the mend of [A38](bug-A38-slow-writer-starves.md), every refusal began a new turn.
+
+**Mend.** A turn is never renewed, and is followed by as long again in which the file has none, whoever asks (`rank/src/rank/overtaken.rs`).
+
+**Test.** `a_client_that_is_refused_on_purpose_leaves_others_half_of_the_time`, in `sim/tests/sim/overtaken.rs`.
+
+**Cost.** A slow client needs a few more tries. A hostile one that may write the file can still take half of the time, in spells of up to 6.4 s.
