@@ -11,3 +11,4 @@ State: mended
 **Test.** `the_refusal_of_a_harmless_change_does_not_let_a_later_one_destroy` in `client/tests/machine/syncs.rs`, and the case `progress_file_takes_the_news_of_a_lost_copy`.
 
 **Cost.** A job can get EIO in two spells, the second long after its eviction. What a job does once it has ignored the refusal of a destroying change is still A70's cost.
+Chaos excuses errors for only 10 s after an eviction, so it may report such a spell. One of two runs with `evict-by-hand` had one error that no fault explained, and its record was not kept.
