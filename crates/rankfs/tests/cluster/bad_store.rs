@@ -237,14 +237,27 @@ async fn appends_that_a_full_store_refused_are_not_read_as_zeros() {
     disk.fill();
     let shows_zeros = |log: &&PathBuf| {
         let [mut lost, mut busy] = [(); 2].map(|()| fs::File::options().append(true).open(log).unwrap());
-        let (reader, mut bytes) = (fs::File::open(log).unwrap(), [0; 4096]);
-        thread::scope(|scope| {
+        let reader = fs::File::open(log).unwrap();
+        let has_zeros_at = |offset| {
+            let mut bytes = [0; 4096];
+            let length = reader.read_at(&mut bytes, offset)?;
+            assert!(length >= 1000);
+            io::Result::Ok(bytes[..length].contains(&0))
+        };
+        // The place of a refused append gives ENOSPC, or EIO through the cache, but only until its writer has been told.
+        let has_zeros_meanwhile = || match has_zeros_at(69_000) {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EIO)) => false,
+            read => read.unwrap(),
+        };
+        let had_zeros = thread::scope(|scope| {
             // The kernel takes a short read for the end of the file only if no write overlaps it.
             scope.spawn(move || (0..20).for_each(|_| _ = busy.write(&[2; 8])));
             _ = lost.write(&[3; 100_000]);
-            let length = reader.read_at(&mut bytes, 69_000).unwrap();
-            bytes[..length].contains(&0)
-        })
+            let before = has_zeros_meanwhile() | has_zeros_at(60_000).unwrap();
+            drop(lost);
+            before | has_zeros_meanwhile()
+        });
+        had_zeros | has_zeros_at(69_000).unwrap()
     };
     assert_eq!(logs.iter().filter(shows_zeros).count(), 0);
 }

@@ -143,10 +143,18 @@ impl Record {
 
     /// Whether its client's store had refused a write to this read's file, and the writer had yet to be told.
     pub fn may_meet_refused_write(&self, read: &Call) -> bool {
+        let (Action::Read(bytes), Some(Err(Errno::NoSpace))) = (&read.action, &read.result) else {
+            return false;
+        };
         let reader = &self.openings[read.opening];
         self.calls.iter().any(|write| {
             let writer = &self.openings[write.opening];
+            let is_beyond = matches!(
+                write.action,
+                Action::Write { offset: Some(offset), length, appends: false, .. } if offset + length <= bytes.start
+            );
             (writer.client, writer.file) == (reader.client, reader.file)
+                && !is_beyond
                 && self.refusal_after(write) < read.ended
                 && read.began < self.told_of(write)
         })

@@ -95,7 +95,7 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
         let is_excused = || {
             record.had_trouble(opening.client, since..until)
                 || (is_a_change && record.may_be_refused(call))
-                || (matches!(call.action, Action::Read(_)) && record.may_meet_refused_write(call))
+                || record.may_meet_refused_write(call)
         };
         if let Some(flush) = failed_flush.filter(|_| {
             matches!(
