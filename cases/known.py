@@ -188,6 +188,21 @@ def refused_append_reads_as_zeros(cluster, a, b):
     return before + after == 0, f"zeros were read in {before} of 100 logs that the reader opened first, and in {after} of 100 that it opened last"
 
 
+@case("B36")
+@expected_to_fail
+@on(small_data_pool)
+def a_refused_append_fails_readers_after_room_is_back(cluster, a, b):
+    """A full store refuses a logger's append, and the logger then idles. Room comes back, and another node appends. The logger's node should be able to read that."""
+    (a / "log").write_bytes(b"a" * 70_000), sync(a / "log")
+    subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
+    os.write(os.open(a / "log", os.O_WRONLY | os.O_APPEND), b"r" * 100_000)
+    fails((a / "log").read_bytes), os.unlink(f"{cluster.pool}/filler"), time.sleep(5)
+    with open(b / "log", "ab") as log:
+        log.write(b"b" * 200_000)
+    failed = fails((a / "log").read_bytes)
+    return not failed, f"the log {'cannot' if failed else 'can'} be read"
+
+
 @case("B6")
 @by_hand
 def followers_of_a_log_read_zeros(cluster, a, b):

@@ -4,6 +4,7 @@ import ctypes, fcntl, functools, itertools, mmap, random, signal, struct, thread
 from durable import servers
 from known import own_mounts
 from mount import READ, WRITE, libc, start, submit
+from names import end
 from outside import appender, shrinker, side_by_side
 from rig import *
 
@@ -772,3 +773,60 @@ def stores_at_the_end_of_a_growing_log(cluster, a, b):
     log = (a / "log").read_bytes()
     undone = sum(byte != b"xy"[was_stored] for byte, was_stored in zip(log, stored))
     return not undone, f"after {stores} stores, {undone} of {len(log)} bytes are wrong, and {log.count(0)} are zeros"
+
+
+@case("B34")
+def zeros_are_lost_once_a_file_has_an_earlier_size_again(cluster, a, b):
+    """A job has seen a file at 150 bytes, and cuts it. Another node fills it again. The job sees that, and clears those bytes in a mapping, and the file grows once more."""
+    def grow(offset):
+        os.pwrite(other, b"b" * 50, offset), os.fsync(other)
+        assert os.fstat(file).st_size == offset + 50
+
+    (a / "f").write_bytes(b"a" * 100)
+    file, other = create(a / "f"), create(b / "f")
+    with mmap.mmap(file, 100) as mapping:
+        assert mapping[0:1] == b"a"
+    grow(100), os.ftruncate(file, 100), grow(100)
+    with mmap.mmap(file, 150) as mapping:
+        mapping[100:] = bytes(50)
+        grow(150), mapping.flush()
+    kept = (b / "f").read_bytes()[100:150].count(b"b")
+    return not kept, f"{kept} of 50 stored zeros were lost"
+
+
+@case("B25")
+@by_hand
+def a_store_during_a_truncation_zeroes_anothers_append(cluster, a, b):
+    """A job lengthens a header, and is slow to get a processor again. Meanwhile another node writes after the header, and the job's second process stores to it. The write must stay."""
+    def on_one_core(work):
+        return start(lambda: (os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]), work()))
+
+    def spin():
+        while True:
+            pass
+
+    def lengthen():
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        os.ftruncate(file, 8192)
+
+    spinners, spoilt = [on_one_core(spin) for _ in range(3)], 0
+    for name in map(str, range(15)):
+        (a / name).write_bytes(b"a" * 100)
+        with mmap.mmap(file := create(a / name), 100) as mapping:
+            other, slow = create(b / name), on_one_core(lengthen)
+            while os.fstat(other).st_size < 8192:
+                time.sleep(0.001)
+            os.pwrite(other, b"b" * 50, 100), os.close(other)
+            mapping[0:1] = b"A"
+            fails(os.sched_setscheduler, slow.pid, os.SCHED_OTHER, os.sched_param(0))
+            slow.join()
+        spoilt += (b / name).read_bytes()[:150] != b"A" + b"a" * 99 + b"b" * 50
+    end(*spinners)
+    return not spoilt, f"{spoilt} of 15 files were spoilt"
+
+
+@case("B25")
+@expected_to_fail
+def a_store_during_an_unseen_truncation_zeroes_anothers_append(cluster, a, b):
+    """The same, on a mount in a container."""
+    return a_store_during_a_truncation_zeroes_anothers_append(cluster, mount_under(cluster, *OWN_PROCESSES), b)

@@ -72,6 +72,34 @@ def earlier_stores_take_a_programs_new_rights(cluster, a, b):
     return (mode, names) == (0o4755, ["security.capability"]), f"one has the mode {mode:o}, and the other has {names}"
 
 
+def writes_back_in_bulk(a, b, act):
+    def requests():
+        return int(os.getxattr(a, "system.rankfs.counters").split()[1].partition(b"=")[2])
+
+    file, pages = create(a / "draft"), 4 * MIB // mmap.PAGESIZE
+    os.ftruncate(file, 4 * MIB)
+    with mmap.mmap(file, 0) as mapping, open(b / "draft", "rb") as other:
+        mapping[:] = b"x" * 4 * MIB
+        before = requests()
+        act(file)
+        sent, found = requests() - before, other.read().count(b"x")
+    return sent < pages and found == 4 * MIB, f"it took {sent} requests for {pages} pages, and another node found {found} bytes"
+
+
+@case("B35")
+@by_hand
+def renaming_a_filled_mapping_commits_each_page_by_itself(cluster, a, b):
+    """A job fills 4 MiB through a mapping, and renames the file before it unmaps it. Its directory is locked meanwhile, so that must not take a commit for each page."""
+    return writes_back_in_bulk(a, b, lambda _: os.rename(a / "draft", a / "final"))
+
+
+@case("B35")
+@expected_to_fail
+def mapping_a_filled_file_again_commits_each_page_by_itself(cluster, a, b):
+    """The same for a second mapping."""
+    return writes_back_in_bulk(a, b, lambda file: mmap.mmap(file, 0).close())
+
+
 @case("B43")
 def storing_the_same_bytes_leaves_the_time(cluster, a, b):
     """A step makes its output again in place, and that comes out the same. It must be newer than its input all the same."""

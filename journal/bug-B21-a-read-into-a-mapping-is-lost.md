@@ -31,3 +31,5 @@ cache have B6 to B9 and B11 again.
 drop back: the pages are picked before the mount hears of the read.
 
 A second reviewer lost bytes in three more ways. Two are B32, and the third is [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md).
+
+A third checked the proof against `fuse_file_mmap`, and found no way round. With only the output's openings sent through the cache, the case with io_uring still lost 68 KiB.

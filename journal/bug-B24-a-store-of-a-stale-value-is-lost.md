@@ -17,3 +17,7 @@ State: open
 **Test.** The case of B24, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** Someone who did not write this agrees that no mend is whole, by reasoning alone. One for runs with no fault is still untried. The mount would have to keep a cache lease on each file with originals, and answer its revoke only
+once the pages are dropped. They can now be written back in bulk first ([B35](bug-B35-renaming-a-mapped-file-takes-minutes.md)), but that commit would still wait for the change. More drops would also lose more reads
+([B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md)).

@@ -12,3 +12,5 @@ That also covers the size which the answer to a `link` can leave behind. The wai
 **Test.** The case of B26, which needs that second to be enough, and so is run by hand.
 
 **Cost.** A trip to the helper for the first such seek after another client has changed the size. On an overloaded machine the case made 430 seeks in 10 s, against 2,486 by a more optimised build from before.
+
+**Review.** Someone who did not write it found that the look-up was left out when a file came back to an earlier size, which is [B34](bug-B34-zeros-are-lost-at-an-earlier-size.md). They staged that with stores, not with a seek.

@@ -12,3 +12,5 @@ the same way a program lost the set-id bit or the capability that it was given a
 **Test.** The two cases of B42.
 
 **Cost.** Such a call waits for the write-back, and the pages are read again. Not measured.
+
+**Review.** Someone who did not write it linked and renamed files while fsx stored to them, and nothing differed or hung. But a `rename` took a commit for each dirty page, which is [B35](bug-B35-renaming-a-mapped-file-takes-minutes.md).

@@ -8,9 +8,12 @@ output, while another process kept mapping that. From 128 to 320 KiB of 32 MiB s
 **Cause.** That of [B21](bug-B21-a-read-into-a-mapping-is-lost.md): the kernel drops all of a file's pages at each `mmap` of an opening that goes round the cache, even
 those that a device is filling. But here the mount hears of neither the read nor the `mmap`, so B21's mend cannot reach it.
 
-**Mend.** None has been tried. Sending every opening that reads and writes through the cache would spare those pages at an `mmap`, though not at an `open` or a lock, and
-would bring B6 back for all such openings. Read into a buffer and copy, or read without `O_DIRECT`.
+**Mend.** None. Read into a buffer and copy, or read without `O_DIRECT`.
 
 **Test.** The case of B44, which is expected to fail.
 
 **Cost.** None.
+
+**Tried and failed.** A build that sent every opening for reading and writing through the cache, so that an `mmap` drops nothing. The case then passed twice. But when the other process kept opening the file instead, 128 KiB were still
+lost in one of three runs that ended, since such an `open` drops the pages too. And [B9](bug-B9-a-write-at-the-end-hides-bytes.md) came back: `a_write_at_the_end_hides_anothers_bytes_from_a_mapping` showed 3,996 zeros.
+Still untried is to keep the pages at an `open` as well, where only this mount has changed the file.

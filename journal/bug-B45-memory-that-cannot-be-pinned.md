@@ -7,8 +7,11 @@ Memory that a device's driver maps should fare the same, which was not tried. So
 
 **Cause.** For a call that goes round the cache, the kernel pins the caller's pages before it asks the mount. It refuses to pin those.
 
-**Mend.** None has been tried. The mount never hears of the call, and an opening's way is fixed before its program need have such memory. Go through an ordinary buffer.
+**Mend.** None. The mount never hears of the call, and an opening's way is fixed before its program need have such memory. Go through an ordinary buffer.
 
 **Test.** The case of B45, which is expected to fail.
 
 **Cost.** None.
+
+**Tried and failed.** The build of [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md), which sent every opening for reading and writing through the cache. The case passed, but wrong bytes came back in place of an error.
+Openings that only read or only write would have had to go the same way, which is B6 again.

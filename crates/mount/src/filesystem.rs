@@ -4,9 +4,9 @@ use std::{ffi::OsStr, future::ready, io, os::unix::ffi::OsStrExt, path::Path, sy
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, FallocateFlags, FileHandle, FileType, Forget, INodeNo, InitFlags, IoctlFlags, KernelConfig,
-    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
+    AccessFlags, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, INodeNo, InitFlags, IoctlFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, WriteFlags, XattrFlags,
 };
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
@@ -229,6 +229,9 @@ impl fuser::Filesystem for Filesystem {
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.kernel.note_no_rename(req.pid());
+        if self.0.kernel.is_helpers_opening(req.pid(), flags.0) {
+            return reply.opened(NO_OPENING, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
+        }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.open(id, flags.0));
     }
 

@@ -178,6 +178,12 @@ pub fn is_runnable(pid: u32) -> bool {
     field(&read(pid, "status"), "State:").starts_with('R')
 }
 
+/// The processor time that the thread has had, in hundredths of a second.
+pub fn ticks_used(pid: u32) -> u64 {
+    let stat = read(pid, &format!("task/{pid}/stat"));
+    [11, 12].into_iter().filter_map(|index| stat_field::<u64>(&stat, index)).sum()
+}
+
 fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {
     stat.rsplit(')').next()?.split_whitespace().nth(index)?.parse().ok()
 }
@@ -255,6 +261,13 @@ pub async fn rights_asked_about(pid: u32) -> Option<u16> {
 pub async fn syncs_the_machine(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
     call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
+}
+
+/// Whether it waits in a call that sets a file's size.
+pub async fn truncates(pid: u32) -> bool {
+    let call = waiting_call(pid).await.unwrap_or_default();
+    let number = call.split_whitespace().next().and_then(|number| number.parse().ok());
+    matches!(number, Some(libc::SYS_truncate | libc::SYS_ftruncate))
 }
 
 /// Whether it is closing a descriptor by some other call than `close`, such as `exit` or `dup2`. Those drop the error.

@@ -4,8 +4,10 @@
 //! notice can set them. But it always keeps those that answer a `setattr`, and it holds the inode's lock meanwhile.
 //! So the helper *touches* the file: it sets the access time to a secret value, which the mount knows to ignore.
 //!
-//! It finds the file by its node id, in a directory whose name is the same secret. It opens nothing, so no lease
-//! holds it up, and nothing that it may do would give access to anyone else who learned the secret.
+//! It finds the file by its node id, in a directory whose name is the same secret. A touch opens nothing, so no lease
+//! holds it up, and nothing that the helper may do would give access to anyone else who learned the secret.
+//!
+//! It has the kernel *write back* a file's dirty pages in bulk, through an opening that can neither read nor write.
 //!
 //! It also *walks* to a path, following no link, for the sake of the look-ups that the kernel makes on the way.
 //!
@@ -15,9 +17,12 @@
 use std::{
     ffi::OsString,
     io::{self, BufRead, BufReader, Write},
-    os::unix::{
-        ffi::{OsStrExt, OsStringExt},
-        process::CommandExt,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::{
+            ffi::{OsStrExt, OsStringExt},
+            process::CommandExt,
+        },
     },
     path::{Path, PathBuf},
     process::{Child, ChildStdin, Command, Stdio},
@@ -51,6 +56,9 @@ pub const DIRECTORY: INodeNo = INodeNo(u64::MAX);
 const TOUCH: &str = "touch";
 const LOOK_UP: &str = "look-up";
 const WALK: &str = "walk";
+const WRITE_BACK: &str = "write-back";
+/// How it opens a file for that. Few programs do so.
+const TO_WRITE_BACK: OFlags = OFlags::NONBLOCK.union(OFlags::NOFOLLOW).union(OFlags::DSYNC);
 /// After the secret name.
 const PROBE: &str = ".probe";
 const RESUME_EVERY: Duration = Duration::from_secs(1);
@@ -101,6 +109,10 @@ impl Kernel {
     pub fn is_the_helper(&self, thread: u32) -> bool {
         let pid = self.helper.running.lock().as_ref().map(|running| running.pid.as_raw_nonzero());
         pid.is_some_and(|pid| Path::new(&format!("/proc/{pid}/task/{thread}")).exists())
+    }
+
+    pub fn is_helpers_opening(&self, thread: u32, flags: i32) -> bool {
+        OFlags::from_bits_retain(flags as u32).contains(TO_WRITE_BACK) && self.is_the_helper(thread)
     }
 
     /// None for any look-up but the helper's.
@@ -156,7 +168,17 @@ impl Helper {
         self.send(LOOK_UP, &format!("{}{}", "0".repeat((1 + attempt % MAX_NAMES_OF_A_FILE) as usize), id.0))
     }
 
-    /// The same for a walk from the mount's top.
+    /// The same for writing the file's dirty pages back. It needs none of the file's locks.
+    pub fn write_back(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
+        self.send(WRITE_BACK, &id.0.to_string()).map_ok(drop)
+    }
+
+    /// Has it find its directory, which the first time needs the lock of the mount's top. A later `rename` may hold that.
+    pub fn prepare(&self) {
+        drop(self.walk(self.directory_name.clone().into()));
+    }
+
+    /// Starts a walk from the mount's top, as `touch` does.
     pub fn walk(&self, path: PathBuf) -> impl Future<Output = io::Result<()>> + use<> {
         self.send(
             WALK,
@@ -256,6 +278,18 @@ fn path_from_hexadecimal(digits: &str) -> PathBuf {
     OsString::from_vec(digits.as_bytes().chunks(2).filter_map(byte).collect()).into()
 }
 
+/// An `fsync` would wait for the file's lock.
+#[allow(unsafe_code, reason = "neither rustix nor nix binds this call")]
+fn write_back(file: &OwnedFd) -> rustix::io::Result<()> {
+    let how =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it takes only numbers.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, how) } {
+        0 => Ok(()),
+        _ => Err(rustix::io::Errno::IO),
+    }
+}
+
 /// All that the helper process does. It returns when the mount has ended.
 pub fn run_helper(mount_point: &Path) -> io::Result<()> {
     let mut lines = io::stdin().lines();
@@ -274,6 +308,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         };
         let (way, times, touches) =
             (Path::new(&directory_name(secret)).join(id), times.clone(), errand == TOUCH);
+        let writes_back = errand == WRITE_BACK;
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let run_at = move |top: &Path| {
             if let Some(path) = &walk {
@@ -282,7 +317,9 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                     .map(|_| 0);
             }
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
-            if touches {
+            if writes_back {
+                write_back(&open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?).map(|()| 0)
+            } else if touches {
                 utimensat(CWD, &path, &times, flags).map(|()| 0)
             } else {
                 statx(CWD, &path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)

@@ -6,18 +6,31 @@
 //! An original must last as long as its page. To keep them within their bound, the kernel is made to drop the pages
 //! that it has had longest.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Kernel, pages};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, pages};
 
 const MAX_BYTES: usize = 256 << 20;
 const DROPPED_AT_ONCE: usize = 8 << 20;
 /// What it takes to keep a page, apart from its bytes.
 const OVERHEAD: usize = 128;
+const MANY_PAGES: usize = 16;
+
+/// Before Linux 6.16, a page counts as written back once it has been copied.
+static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| {
+    let system = rustix::system::uname();
+    let release = system.release().to_string_lossy();
+    let numbers = release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
+    numbers.take(2).ge([6, 16])
+});
 
 pub(super) struct Originals {
     page_bytes: u64,
@@ -64,7 +77,11 @@ impl Kernel {
 
     /// For the answer to a read of whole pages into the cache.
     pub fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+        let had_many = self.may_have_many_stores(id);
         self.change_originals(|originals| originals.serve(id, range, bytes));
+        if !had_many && self.may_have_many_stores(id) {
+            self.helper.prepare();
+        }
     }
 
     /// The kernel may put zeros over the rest of this page, as it does beyond its size when it writes back or takes a larger one.
@@ -81,6 +98,7 @@ impl Kernel {
 
     /// For bytes of the kernel's own pages that have been written to the file.
     pub fn note_pages_written(&self, id: INodeNo, offset: u64, bytes: &[u8]) {
+        self.end_lengthening_within(id, offset..offset + bytes.len() as u64);
         self.change_originals(|originals| originals.amend(id, offset, bytes));
     }
 
@@ -101,6 +119,18 @@ impl Kernel {
     /// Returns once all that was stored through the file's mappings so far has been written back.
     pub async fn write_back(&self, id: INodeNo) -> Result<(), rankfs_proto::Errno> {
         if self.may_have_stores(id) { self.drop_all_pages(id).await } else { Ok(()) }
+    }
+
+    /// Before a drop, for which the kernel would write dirty pages back one commit at a time. The drop then finds them
+    /// clean or on their way, and takes any that the helper has not reached.
+    pub(super) async fn start_writing_back(&self, id: INodeNo) {
+        if self.may_have_many_stores(id) && *DROPS_WAIT_FOR_WRITE_BACKS {
+            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.helper.write_back(id)).await;
+        }
+    }
+
+    fn may_have_many_stores(&self, id: INodeNo) -> bool {
+        self.originals.lock().files.get(&id).is_some_and(|file| file.pages.len() >= MANY_PAGES)
     }
 
     fn change_originals(&self, change: impl FnOnce(&mut Originals)) {

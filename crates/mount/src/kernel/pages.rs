@@ -78,7 +78,7 @@ impl Kernel {
     /// The caller has the file's [turn](Kernel::turn_to_renew).
     pub async fn drop_pages_before(&self, id: INodeNo, version: Version) -> Result<(), Errno> {
         if !self.has_only_pages_of(id, version) {
-            self.drop_pages_from(id, 0).await?;
+            self.drop_all_pages(id).await?;
             self.note_no_pages_before(id, version);
         }
         Ok(())
@@ -118,6 +118,7 @@ impl Kernel {
 
     /// The kernel writes back those that are dirty first.
     pub async fn drop_all_pages(&self, id: INodeNo) -> Result<(), Errno> {
+        self.start_writing_back(id).await;
         self.drop_pages_from(id, 0).await
     }
 

@@ -8,10 +8,15 @@
 //! that puts zeros over bytes of the file, or throws stores away. So a file that has pages gets one new size at a time, each in
 //! its [turn](SizeTurn), and by a call of the helper's, whose end we hear of.
 
-use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    io,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use fuser::INodeNo;
-use rankfs_proto::Errno;
+use rankfs_proto::{Attr, Errno};
 
 use super::Kernel;
 use crate::process;
@@ -19,12 +24,14 @@ use crate::process;
 /// How long a request that may hold one of the kernel's locks waits for the helper, which may need that lock.
 pub const PATIENCE_UNDER_A_LOCK: Duration = Duration::from_secs(1);
 
-/// The right to change the kernel's size. It holds the size that the kernel was last seen to have in a turn.
-pub type SizeTurn = tokio::sync::OwnedMutexGuard<Option<u64>>;
+/// The right to change the kernel's size.
+pub type SizeTurn = tokio::sync::OwnedMutexGuard<()>;
 
 /// An answer can be spoilt by a write or by a dropped page.
 const LOOK_UPS_IN_A_TURN: usize = 3;
 const LOOK_AT_THREAD_EVERY: Duration = Duration::from_millis(1);
+/// Two, since the first may be all but over.
+const TICKS_TO_FINISH_A_CALL: u64 = 2;
 
 /// What is known of the size that the kernel has for one file.
 pub(super) struct Size {
@@ -37,11 +44,22 @@ pub(super) struct Size {
     pub since_look: RangeInclusive<u64>,
     /// Its size before the present turn, as far as is known.
     pub settled: u64,
+    /// The size that it took in the last turn, unless it has been offered another since.
+    taken: Option<u64>,
+    /// The last truncation, until the kernel has surely made it.
+    lengthening: Option<Lengthening>,
     renewal: Renewal,
     /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
     /// others' writes can come in between.
     emptying: u32,
-    turns: Option<Arc<tokio::sync::Mutex<Option<u64>>>>,
+    turns: Option<Arc<tokio::sync::Mutex<()>>>,
+}
+
+/// A truncation to a larger size than the kernel had.
+#[derive(Clone, Copy)]
+struct Lengthening {
+    thread: u32,
+    from: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,8 +102,8 @@ impl Kernel {
         match self.helper.touch(id).await {
             // On a read-only mount a touch gets no further than its look-up. But there only one answer can spoil another.
             Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
-                let mut turn = self.size_turn(id).await;
-                self.look_up_anew(id).await.map(|size| *turn = Some(size))
+                let _turn = self.size_turn(id).await;
+                self.look_up_anew(id).await.map(drop)
             }
             touched => touched,
         }
@@ -94,16 +112,16 @@ impl Kernel {
     /// Must come before an answer that the kernel may discard, if its caller will go by this size: a seek to the end, or a
     /// program that has the file mapped. The kernel then has this size or a later one, and no padding within it.
     pub async fn show_size(&self, id: INodeNo, size: u64) {
-        self.show_size_in(&mut self.size_turn(id).await, id, size).await;
+        self.show_size_in(&self.size_turn(id).await, id, size).await;
     }
 
     /// Returns the kernel's size, as far as is known.
-    async fn show_size_in(&self, turn: &mut SizeTurn, id: INodeNo, size: u64) -> u64 {
-        let padding = self.inodes.with(id, |known| {
+    async fn show_size_in(&self, turn: &SizeTurn, id: INodeNo, size: u64) -> u64 {
+        let (padding, taken) = self.inodes.with(id, |known| {
             known.size.offer(size);
-            known.pages.first_padding()
+            (known.pages.first_padding(), known.size.taken)
         });
-        let may_lack_it = self.possible_sizes(id) != (size..=size) && **turn != Some(size);
+        let may_lack_it = self.possible_sizes(id) != (size..=size) && taken != Some(size);
         if may_lack_it || padding.is_some_and(|at| at < size) {
             self.give_size(turn, id, size).await
         } else {
@@ -114,11 +132,13 @@ impl Kernel {
     /// For a request that may hold the file's lock, such as an append that did not land where the kernel believes. A touch
     /// would wait for that lock, but it keeps changes from spoiling a look-up.
     pub async fn correct_size(&self, id: INodeNo, size: u64) {
-        self.give_size(&mut self.size_turn(id).await, id, size).await;
+        self.give_size(&self.size_turn(id).await, id, size).await;
     }
 
-    async fn give_size(&self, turn: &mut SizeTurn, id: INodeNo, size: u64) -> u64 {
+    async fn give_size(&self, _: &SizeTurn, id: INodeNo, size: u64) -> u64 {
         _ = self.make_way_for(id, size).await;
+        // Before the look-ups, so that any other size which the kernel gets meanwhile cancels it.
+        self.inodes.with(id, |known| known.size.taken = Some(size));
         let mut taken = size;
         for _ in 0..LOOK_UPS_IN_A_TURN {
             match tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.look_up_anew(id)).await {
@@ -133,14 +153,65 @@ impl Kernel {
                 break;
             }
         }
-        **turn = Some(taken);
-        self.inodes.with(id, |known| known.size.settled = taken.max(known.size.least));
+        self.inodes.with(id, |known| {
+            known.size.taken.take_if(|size| *size != taken);
+            known.size.settled = taken.max(known.size.least);
+        });
         taken.max(size)
     }
 
-    /// For a size that the kernel takes without a turn. A truncation can have none, since nothing is written back meanwhile.
-    pub fn note_zeroing_beyond_size(&self, id: INodeNo) {
+    /// For a size that the kernel takes without a turn.
+    fn note_zeroing_beyond_size(&self, id: INodeNo) {
         self.note_zeroing_from(id, self.inodes.with(id, |known| known.size.settled));
+    }
+
+    /// A truncation can have no turn, since nothing is written back meanwhile.
+    pub fn answer_truncation(&self, id: INodeNo, thread: u32, attr: Attr) -> Attr {
+        let from = self.inodes.with(id, |known| known.size.settled);
+        let attr = self.answer_setattr(id, attr);
+        if from < attr.core.size {
+            let lengthening = Lengthening { thread, from };
+            self.inodes.with(id, |known| known.size.lengthening = Some(lengthening));
+        }
+        if self.may_have_pages(id) {
+            self.note_zeroing_from(id, from);
+        }
+        attr
+    }
+
+    /// For pages that have been served. If they have another client's bytes beyond the size from before a truncation, and
+    /// its thread has yet to finish that, it will put zeros over them. A thread that runs shows no call, so we wait for it.
+    pub async fn note_zeroing_by_truncation(&self, id: INodeNo, offset: u64, bytes: &[u8]) {
+        let Some(Lengthening { thread, from }) = self.inodes.with(id, |known| known.size.lengthening) else {
+            return;
+        };
+        let page_bytes = rustix::param::page_size() as u64;
+        let beyond = from.checked_sub(offset).and_then(|skip| bytes.get(skip as usize..)).unwrap_or_default();
+        let mut at_risk = beyond.iter().take((from.next_multiple_of(page_bytes) - from) as usize);
+        if !self.may_have_stores(id) || at_risk.all(|&byte| byte == 0) {
+            return;
+        }
+        let (began, ticks) = (Instant::now(), process::ticks_used(thread));
+        let is_unfinished = loop {
+            if !process::is_runnable(thread) {
+                break process::truncates(thread).await;
+            } else if process::ticks_used(thread) >= ticks + TICKS_TO_FINISH_A_CALL {
+                break false;
+            } else if began.elapsed() > PATIENCE_UNDER_A_LOCK {
+                break true;
+            }
+            tokio::time::sleep(LOOK_AT_THREAD_EVERY).await;
+        };
+        if is_unfinished {
+            self.note_zeroing_from(id, from);
+        } else {
+            self.end_lengthening_within(id, from..from + 1);
+        }
+    }
+
+    /// For a write-back. Bytes that it puts beyond the old size are this mount's own.
+    pub(super) fn end_lengthening_within(&self, id: INodeNo, range: Range<u64>) {
+        self.inodes.with(id, |known| _ = known.size.lengthening.take_if(|it| range.contains(&it.from)));
     }
 
     /// While the kernel takes a new size, it may put zeros over whatever its pages have beyond the old one, and write those back.
@@ -154,16 +225,15 @@ impl Kernel {
     }
 
     /// For the answer to a touch, which is the call of a thread of its own. The turn lasts as long as that.
-    pub fn keep_turn_for_touch(&self, mut turn: SizeTurn, pid: u32) {
-        *turn = None;
+    pub fn keep_turn_for_touch(&self, turn: SizeTurn, pid: u32) {
         keep_turn_while(turn, move || process::exists(pid));
     }
 
     /// For the answer to a caller's `setattr` or `link`, whose end we would not hear of. Returns a size that the kernel has already,
     /// and keeps the turn until the thread has run.
     pub async fn size_for_change(&self, id: INodeNo, pid: u32, size: u64) -> u64 {
-        let mut turn = self.size_turn(id).await;
-        let size = self.show_size_in(&mut turn, id, size).await;
+        let turn = self.size_turn(id).await;
+        let size = self.show_size_in(&turn, id, size).await;
         keep_turn_while(turn, move || process::is_runnable(pid));
         size
     }
@@ -271,6 +341,8 @@ impl Size {
             most: size,
             since_look: size..=size,
             settled: size,
+            taken: None,
+            lengthening: None,
             renewal: Renewal::Idle,
             emptying: 0,
             turns: None,
@@ -288,6 +360,7 @@ impl Size {
     /// For an answer that the kernel cannot drop.
     pub fn set(&mut self, size: u64) {
         (self.sure, self.least, self.most, self.settled) = (Some(size), size, size, size);
+        self.lengthening = None;
         self.allow(size);
     }
 
@@ -296,6 +369,8 @@ impl Size {
         self.sure = self.sure.map(|sure| sure.max(size));
         (self.least, self.most) = (self.least.max(size), self.most.max(size));
         self.settled = self.settled.max(size);
+        self.taken = self.taken.map(|taken| taken.max(size));
+        self.lengthening.take_if(|it| it.from < size);
         self.since_look = *self.since_look.start()..=size.max(*self.since_look.end());
     }
 
@@ -306,6 +381,7 @@ impl Size {
     }
 
     fn allow(&mut self, size: u64) {
+        self.taken.take_if(|taken| *taken != size);
         (self.least, self.most) = (self.least.min(size), self.most.max(size));
         self.since_look = size.min(*self.since_look.start())..=size.max(*self.since_look.end());
     }

@@ -67,10 +67,11 @@ impl Call {
             kernel.write_back(id).await?;
         }
         let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
-        if set.size.is_none() && kernel.may_have_pages(id) {
+        if set.size.is_some() {
+            return Ok(kernel.answer_truncation(id, self.pid, attr));
+        }
+        if kernel.may_have_pages(id) {
             attr.core.size = kernel.size_for_change(id, self.pid, attr.core.size).await;
-        } else if kernel.may_have_pages(id) {
-            kernel.note_zeroing_beyond_size(id);
         }
         Ok(kernel.answer_setattr(id, attr))
     }

@@ -53,6 +53,7 @@ impl Call {
             }
         }
         kernel.note_pages_served(open.id, range, &bytes);
+        kernel.note_zeroing_by_truncation(open.id, offset, &bytes).await;
         Ok(bytes)
     }
 
