@@ -1,5 +1,5 @@
 """Legal calls in an unusual order or size, with no fault. A local disk passes each."""
-import collections, ctypes, errno, mmap, random, resource, signal, socket, struct, tempfile
+import collections, ctypes, errno, fcntl, mmap, random, resource, signal, socket, struct, tempfile
 
 from access import mount_with
 from names import EXCHANGE, end, error_of, libc, rename_with, start
@@ -91,6 +91,19 @@ def writes_back_in_bulk(a, b, act):
 def renaming_a_filled_mapping_commits_each_page_by_itself(cluster, a, b):
     """A job fills 4 MiB through a mapping, and renames the file before it unmaps it. Its directory is locked meanwhile, so that must not take a commit for each page."""
     return writes_back_in_bulk(a, b, lambda _: os.rename(a / "draft", a / "final"))
+
+
+@case("B35")
+def writing_back_in_bulk_breaks_a_lease(cluster, a, b):
+    """A job has a lease on the file that it has mapped, and renames it. It must keep the lease."""
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    (a / "d").mkdir(), os.ftruncate(file := create(a / "d/draft"), 32 * mmap.PAGESIZE)
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    with mmap.mmap(file, 0) as mapping:
+        mapping[:] = b"x" * len(mapping)
+        os.rename(a / "d/draft", a / "d/final")
+    is_kept = fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
+    return is_kept, f"the lease was {'kept' if is_kept else 'broken'}"
 
 
 @case("B35")

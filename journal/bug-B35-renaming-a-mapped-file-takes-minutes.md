@@ -11,8 +11,8 @@ meanwhile. An `msync` of as much took 0.7 s. Both were on an overloaded machine.
 (`start_writing_back` in `mount/src/kernel/originals.rs`). That opening can neither read nor write. The drop follows after a second at most, so nothing depends on the helper. The same `rename` then took 0.4 s.
 
 **What is left.** The kernel's own drops are as slow as ever: at another `open` or `mmap` of the file. So are all drops before Linux 6.16, where a page counts as written back once it has been copied, and a drop would
-not wait for it. Call `msync` first.
+not wait for it. A file with a lease is left to the drop too, since the helper's `open` would break that. Call `msync` first.
 
 **Test.** The cases of B35. In one, a `rename` took 2,564 requests before the mend and 8 after. `mapping_a_filled_file_again_commits_each_page_by_itself` is expected to fail.
 
-**Cost.** A trip to the helper for such a call or lock, if the kernel has had 16 or more pages of a file that is open for reading and writing. To inotify and to a lease, that is an `open` for reading. Not measured.
+**Cost.** A trip to the helper for such a call or lock, if the kernel has had 16 or more pages of a file that is open for reading and writing. The helper reads `/proc/locks` each time, and to inotify it is an `open` for reading. Not measured.

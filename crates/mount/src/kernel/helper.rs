@@ -278,6 +278,12 @@ fn path_from_hexadecimal(digits: &str) -> PathBuf {
     OsString::from_vec(digits.as_bytes().chunks(2).filter_map(byte).collect()).into()
 }
 
+/// An `open` would break a lease for writing, whose holder the signal for that may kill.
+fn may_be_leased(id: &str) -> bool {
+    let (locks, number) = (std::fs::read_to_string("/proc/locks").unwrap_or_default(), format!(":{id} "));
+    locks.lines().any(|lock| lock.contains(" LEASE ") && lock.contains(&number))
+}
+
 /// An `fsync` would wait for the file's lock.
 #[allow(unsafe_code, reason = "neither rustix nor nix binds this call")]
 fn write_back(file: &OwnedFd) -> rustix::io::Result<()> {
@@ -308,7 +314,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         };
         let (way, times, touches) =
             (Path::new(&directory_name(secret)).join(id), times.clone(), errand == TOUCH);
-        let writes_back = errand == WRITE_BACK;
+        let to_write_back = (errand == WRITE_BACK).then(|| id.to_owned());
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let run_at = move |top: &Path| {
             if let Some(path) = &walk {
@@ -317,7 +323,9 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                     .map(|_| 0);
             }
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
-            if writes_back {
+            if to_write_back.as_deref().is_some_and(may_be_leased) {
+                Ok(0)
+            } else if to_write_back.is_some() {
                 write_back(&open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?).map(|()| 0)
             } else if touches {
                 utimensat(CWD, &path, &times, flags).map(|()| 0)

@@ -147,16 +147,19 @@ impl Record {
             return false;
         };
         let reader = &self.openings[read.opening];
+        let reaches_it = |call: &Call| match call.action {
+            Action::Write { offset: Some(offset), length, appends: false, .. } => {
+                offset + length > bytes.start
+            }
+            Action::Write { .. } => true,
+            _ => false,
+        };
         self.calls.iter().any(|write| {
             let writer = &self.openings[write.opening];
-            let is_beyond = matches!(
-                write.action,
-                Action::Write { offset: Some(offset), length, appends: false, .. } if offset + length <= bytes.start
-            );
             (writer.client, writer.file) == (reader.client, reader.file)
-                && !is_beyond
                 && self.refusal_after(write) < read.ended
                 && read.began < self.told_of(write)
+                && self.calls.iter().any(|call| call.opening == write.opening && reaches_it(call))
         })
     }
 
