@@ -510,7 +510,7 @@ def moved_file_is_written_under_a_lost_lock(cluster, a, b):
     firewall(*(f"meta skgid 7000 tcp dport {it['address'].split(':')[1]} drop" for it in (status["ranks"][1], *status["monitors"], *status["standbys"])))
     began, files = time.monotonic(), {}
     if outcome(lambda: files.update(lock(b)), within=100) != "ok":
-        return True, "the first job kept its locks"
+        return False, "the first job kept its locks, so nothing was staged"
     waited = time.monotonic() - began
     for file in files.values():
         store(file, b"mine")

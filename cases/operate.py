@@ -526,6 +526,17 @@ def request_that_overflows_each_holders_stack(cluster, a, b):
     return beside_a_fatal_request(cluster, a, b, "RANKFS_OVERFLOW_AT")
 
 
+@case("G32")
+def server_ignores_the_signal_to_abort(cluster, a, b):
+    """An administrator wants a core dump of a server, or a supervisor has given up on it."""
+    server = again(cluster, cluster.status()["standbys"][0])
+    time.sleep(3), server.send_signal(signal.SIGABRT)
+    try:
+        return server.wait(20) == -signal.SIGABRT, f"it ended with {server.returncode}"
+    except subprocess.TimeoutExpired:
+        return False, "it still runs after 20 s"
+
+
 def beside_a_fatal_request(cluster, a, b, crash):
     """Only a debug build has the planted crashes."""
     status, fatal = cluster.status(), {**os.environ, crash: "rank: refuses a rename that would make a cycle"}

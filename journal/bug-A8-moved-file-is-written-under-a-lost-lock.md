@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_file_that_has_moved_is_not_changed_under_a_lock_that_its_old_rank_has_ended`, in the simulator, and the case `moved_file_is_written_under_a_lost_lock`.
 
 **Cost.** `Request` has a new field in place of `is_abandoned`. A moved file on which one client has 32 or more locks cannot be written while their old rank is down. Speed was not measured.
+
+**Review.** Since [G1](bug-G1-a-holder-that-nobody-reaches.md), a node that is cut from one holder alone is not evicted. The case as it was first written then passes with the words "the first job kept its locks", and tests nothing. The case here also cuts the node from the monitors and standbys. It was seen to get the eviction after 45 s, and it now fails if none comes.

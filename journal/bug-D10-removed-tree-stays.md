@@ -15,3 +15,4 @@ State: partly mended
 **What is left.** A kernel before Linux 6.18 cannot be asked that. There the second case should fail, and the tree stay until memory is short. It was not run on one.
 
 **Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.
+The second case was also seen to fail with the program from before its mend.

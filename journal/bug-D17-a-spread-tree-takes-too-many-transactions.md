@@ -11,3 +11,5 @@ State: mended
 **Test.** `sealing::a_spread_tree_is_taken_apart_by_a_few_transactions_for_each_directory`, in which 400 take 917.
 
 **Cost.** One more transaction for a directory that is not on its parent's rank.
+
+**Review.** `sealing::a_spread_tree_goes_whole_through_a_takeover_and_a_drain` drains one rank and kills another's holder at eight stages of the removal, and every inode goes. 380 new seeds of sealing passed. By reading, the census that keeps a held tree whole comes before the changed step.

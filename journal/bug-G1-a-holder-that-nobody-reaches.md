@@ -29,3 +29,4 @@ Clients that share a credential and an address, as on loopback or behind NAT, ar
 **Review.** Scenes in the simulator found five defects: a majority evicted when there is no standby ([G18](bug-G18-a-majority-is-evicted.md)), a sound holder deposed ([G19](bug-G19-a-sound-holder-is-deposed.md)), moves that need not end if clients lie ([G20](bug-G20-false-appeals-keep-a-rank-moving.md)), appeals that outlive a revocation ([G21](bug-G21-a-revoked-credential-still-appeals.md)), and evictions that appeals can stop for ever ([G22](bug-G22-false-appeals-stop-evictions.md)).
 `rankfs bench storm` with 1,200 clients, on an overloaded machine, deposed and evicted nobody. That says little, since its clients are all one node: a storm of thousands of nodes whose dials time out was not tried.
 A second reading found [G24](bug-G24-a-rank-moves-every-ten-minutes.md) and [G26](bug-G26-an-administrators-mount-appeals-and-is-not-counted.md).
+A review of the vouching found [G29](bug-G29-an-appellant-keeps-its-directories-locked.md) and [G30](bug-G30-a-successor-does-not-know-an-appellants-limits.md). `a_client_that_only_appeals_is_named_in_the_status` shows that the holder names such a client all the while, before and after a takeover. A drain waits for it too, by reading.

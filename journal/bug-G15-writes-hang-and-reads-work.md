@@ -14,3 +14,5 @@ So the standby shows that it can write there too. A local store that is mounted 
 **Cost.** While an object hangs, each server moves up to 48 KiB a second for it, for 20 objects at most in each pool. Not measured.
 
 **Tried and failed.** A seal with epoch 0 was the first probe. It carries no bytes, so a path that loses only large packets answered it.
+
+**Review.** On a real Ceph, with two ranks that were writing, all three OSDs were stopped again and again for 3 s and for 6 s, then one alone, and then all with both pools over their quota. No rank moved. The case passes, and hangs with the program from before. A slow link to the store was not tried. Writes that hang in the data pool alone are not probed.

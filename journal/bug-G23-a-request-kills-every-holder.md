@@ -14,3 +14,5 @@ What is left: a holder that is killed within the task's first second, as for lac
 **Test.** `quarantine::a_request_that_panics_in_each_holder_fails_and_the_rank_serves` and the case `request_that_overflows_each_holders_stack` on real processes, and `bounds::requests_in_which_two_holders_stuck_fail_and_no_others_do` in the simulator. The case `request_that_gets_each_holder_killed` is expected to fail.
 
 **Cost.** A new holder serves only when it has read the reports, or has waited 2 s for them. That read runs beside its other phases. Each request takes an idle lock twice. A holder that crashes in a request is replaced after about a second, and not at once. Not measured.
+
+**Review.** It found [G31](bug-G31-innocent-requests-are-set-aside.md) and [G32](bug-G32-a-server-ignores-sigabrt.md). By reading, a change that has taken effect cannot get EIO, since its result is found before any task is made. Two holders that each stand still for a second in the same user's requests about one inode, as when swapping, would set those aside although they are harmless. That was not staged. A planted panic in one rename cost three of four servers, and hung a bystander, with the program from before the mend.

@@ -33,15 +33,21 @@ const MAX_SHOWN: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Suspect {
     Background(TaskName),
-    /// One session's requests of one kind about one inode, so that no client can get another's refused.
-    Requests(SessionNo, TaskName),
+    /// One user's requests of one kind about one inode, in one session, so that nobody can get another's refused.
+    Requests {
+        session: SessionNo,
+        uid: u32,
+        kind: TaskName,
+    },
 }
 
 impl fmt::Display for Suspect {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Suspect::Background(task) => write!(f, "{task}"),
-            Suspect::Requests(session, task) => write!(f, "session {session}'s {task}"),
+            Suspect::Requests { session, uid, kind } => {
+                write!(f, "{kind} by user {uid} of session {session}")
+            }
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
-    Instant, RankId,
+    Instant,
     control::{APPEAL_EVERY, Control, MAX_APPEALED, RankMap, Seat},
     machine::Conn,
     mark,
@@ -14,8 +14,8 @@ use rankfs_proto::{
 
 use super::{
     env::{Env, Peer},
-    link::Link,
     monitors::Monitors,
+    session::Session,
 };
 
 const MAX_STANDBYS: usize = 32;
@@ -32,14 +32,14 @@ pub(super) struct Appeals {
 impl Appeals {
     pub fn tick<'a>(
         &mut self,
-        links: impl Iterator<Item = (RankId, &'a Link)>,
+        sessions: impl Iterator<Item = &'a Session> + Clone,
         map: &RankMap,
         monitors: &mut Monitors,
         env: &mut Env,
     ) {
         // A holder that is merely silent may be swamped, and more handshakes would help nobody.
         let (mut unreachable, mut silent) = (Vec::new(), Vec::new());
-        for (rank, link) in links {
+        for (rank, link) in sessions.clone().map(|session| (session.host, &session.link)) {
             if link.is_unreachable(env) {
                 unreachable.push((rank, link.epoch()));
             } else if link.is_unanswered(env) {
@@ -54,11 +54,11 @@ impl Appeals {
         }
         self.next_at = env.now + APPEAL_EVERY;
         env.wake_by(self.next_at);
-        monitors.tell(&appeal(unreachable.iter().chain(&silent), env), env);
+        monitors.tell(&appeal(unreachable.iter().chain(&silent), sessions.clone(), env), env);
         if !unreachable.is_empty() {
             // Each monitor counts by itself, and would otherwise hear only its own share of the clients.
             monitors.worry(env.now);
-            self.tell_standbys(&appeal(unreachable.iter(), env), map, env);
+            self.tell_standbys(&appeal(unreachable.iter(), sessions, env), map, env);
         }
     }
 
@@ -82,6 +82,17 @@ impl Appeals {
     }
 }
 
-fn appeal<'a>(seats: impl Iterator<Item = &'a Seat>, env: &Env) -> Control {
-    Control::Appeal { seats: seats.take(MAX_APPEALED).copied().collect(), secret: env.secret }
+fn appeal<'a, 'b>(
+    seats: impl Iterator<Item = &'a Seat>,
+    sessions: impl Iterator<Item = &'b Session> + Clone,
+    env: &Env,
+) -> Control {
+    let seats: Vec<_> = seats.take(MAX_APPEALED).copied().collect();
+    // A link that knows of an epoch has left every earlier holder, so no early reply of theirs can still arrive.
+    let is_settled = |&(rank, epoch): &Seat| {
+        let mut there = sessions.clone().filter(|session| session.host == rank);
+        there.all(|session| session.link.epoch() == epoch && session.window.early().next().is_none())
+    };
+    let settled = seats.iter().copied().filter(is_settled).collect();
+    Control::Appeal { seats, secret: env.secret, settled }
 }

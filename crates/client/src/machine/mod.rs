@@ -454,8 +454,8 @@ impl ClientMachine {
         if self.shut_out.is_none() {
             self.review_waits();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
-            let links = self.sessions.values().map(|session| (session.host, &session.link));
-            self.appeals.tick(links, &self.routes.map, &mut self.monitors, &mut self.env);
+            let sessions = self.sessions.values().map(Box::as_ref);
+            self.appeals.tick(sessions, &self.routes.map, &mut self.monitors, &mut self.env);
         }
         self.tick_reads();
         self.tick_changes();

@@ -77,12 +77,13 @@ pub struct AppealCount {
     pub is_limited: bool,
 }
 
-/// A client that has lately appealed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Clients that have lately appealed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouched {
-    /// No client can appeal under another's id.
-    pub client: u64,
-    pub is_limited: bool,
+    /// No client can appeal under another's id. With each is the epoch, if any, for whose holder it has no replay.
+    pub clients: Vec<(u64, Option<Epoch>)>,
+    /// Their credential, if it has limits. A holder that they have never reached could not know those otherwise.
+    pub limits: Option<Identity>,
 }
 
 /// The appeals that one standby or monitor has had.
@@ -96,9 +97,9 @@ pub struct Appeals {
 
 struct Appellant {
     node: Node,
-    credential: String,
+    peer: Identity,
     secret: u64,
-    is_limited: bool,
+    settled: Vec<Seat>,
     heard: Instant,
     /// With when each was first named.
     seats: Vec<(Seat, Instant)>,
@@ -112,12 +113,11 @@ impl Appeals {
     /// Says whether there was room for it.
     pub fn admit(&mut self, now: Instant, conn: Conn, peer: &Identity) -> bool {
         if self.appellants.len() < MAX_APPELLANTS {
-            let (node, is_limited) = (peer.node(), peer.is_limited());
-            self.appellants.entry(conn).or_insert(Appellant {
-                node,
-                credential: peer.name.clone(),
+            self.appellants.entry(conn).or_insert_with(|| Appellant {
+                node: peer.node(),
+                peer: peer.clone(),
                 secret: 0,
-                is_limited,
+                settled: Vec::new(),
                 heard: now,
                 seats: Vec::new(),
             });
@@ -125,9 +125,10 @@ impl Appeals {
         self.has(conn)
     }
 
-    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64) {
+    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64, settled: &[Seat]) {
         let Some(appellant) = self.appellants.get_mut(&conn) else { return };
         appellant.secret = secret;
+        appellant.settled = settled.iter().take(MAX_APPEALED).copied().collect();
         if now - std::mem::replace(&mut appellant.heard, now) >= FORGET_AFTER {
             appellant.seats.clear();
         }
@@ -147,7 +148,7 @@ impl Appeals {
             return Vec::new();
         }
         self.next_count = now + COUNT_EVERY;
-        let is_over = |it: &Appellant| now - it.heard >= FORGET_AFTER || map.revoked.contains(&it.credential);
+        let is_over = |it: &Appellant| now - it.heard >= FORGET_AFTER || map.revoked.contains(&it.peer.name);
         let over: Vec<_> =
             self.appellants.iter().filter(|(_, it)| is_over(it)).map(|(conn, _)| *conn).collect();
         over.iter().for_each(|conn| self.forget(*conn));
@@ -159,7 +160,7 @@ impl Appeals {
                 if is_current && appellant.heard - since >= COUNTS_AFTER {
                     let (nodes, trusted) = tallies.entry(seat).or_default();
                     nodes.insert(appellant.node);
-                    *trusted += usize::from(!appellant.is_limited);
+                    *trusted += usize::from(!appellant.peer.is_limited());
                 }
             }
         }
@@ -177,19 +178,22 @@ impl Appeals {
 
     /// What to tell each rank's holder, if it is time to. An appeal that is full may have left any rank out.
     pub fn vouch(&mut self, now: Instant, map: &RankMap, key: &ClusterKey) -> BTreeMap<RankId, Vec<Vouched>> {
-        let mut vouched = BTreeMap::<_, Vec<_>>::new();
         if self.appellants.is_empty() || now < self.next_vouching {
-            return vouched;
+            return BTreeMap::new();
         }
         self.next_vouching = now + VOUCH_EVERY;
-        for Appellant { credential, secret, is_limited, seats, .. } in self.appellants.values() {
-            let it = Vouched { client: key.client_id(credential, *secret), is_limited: *is_limited };
+        let mut by_rank = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for Appellant { peer, secret, settled, seats, .. } in self.appellants.values() {
+            let (client, limits) = (key.client_id(&peer.name, *secret), peer.is_limited().then_some(peer));
+            let nobody = || Vouched { clients: Vec::new(), limits: limits.cloned() };
             let is_meant = |rank| seats.len() == MAX_APPEALED || seats.iter().any(|(seat, _)| seat.0 == rank);
             for rank in map.living().filter(|rank| is_meant(*rank)) {
-                vouched.entry(rank).or_default().push(it);
+                let group = by_rank.entry(rank).or_default().entry(limits.map(|it| &it.name));
+                let settled = settled.iter().find(|seat| seat.0 == rank).map(|seat| seat.1);
+                group.or_insert_with(nobody).clients.push((client, settled));
             }
         }
-        vouched
+        by_rank.into_iter().map(|(rank, groups)| (rank, groups.into_values().collect())).collect()
     }
 
     /// As of the last review.
@@ -212,7 +216,7 @@ mod tests {
         for now in (0..=seconds).map(|second| Instant(0) + Duration::from_secs(second)) {
             for (conn, peer) in (0..).map(Conn::Accepted).zip(peers) {
                 appeals.admit(now, conn, peer);
-                appeals.hear(now, conn, &[(0, epoch); 3], 0);
+                appeals.hear(now, conn, &[(0, epoch); 3], 0, &[]);
             }
             appeals.review(now, &map);
         }

@@ -12,7 +12,10 @@ use rankfs_proto::{
 };
 
 use super::Rank;
-use crate::{accounts::Cost, background::Heard, outbox::Link, sessions::Violation, txn::PeerMessage};
+use crate::{
+    accounts::Cost, background::Heard, ledger::Edit, outbox::Link, sessions::Violation, tasks::Wait,
+    txn::PeerMessage,
+};
 
 impl Rank {
     pub(super) fn message(&mut self, conn: Conn, message: Message) -> Result<(), Violation> {
@@ -73,17 +76,25 @@ impl Rank {
 
     /// These clients live, and cannot connect. A limited one may be lying to hold up a census, so that counts it as in
     /// touch, unless this holder `is_out_of_reach` of most nodes.
-    pub fn hear_vouching(&mut self, now: Now, clients: &[Vouched], is_out_of_reach: bool) {
+    pub fn hear_vouching(&mut self, now: Now, groups: &[Vouched], is_out_of_reach: bool) {
         if self.has_stopped() {
             return;
         }
         self.cx.now = now;
-        let limited: HashMap<_, _> = clients.iter().map(|it| (it.client, it.is_limited)).collect();
+        let mut by_client = HashMap::default();
+        for Vouched { clients, limits } in groups {
+            by_client.extend(clients.iter().map(|&(client, settled)| (client, (settled, limits.as_ref()))));
+        }
         let sessions = self.cx.db.ledger().sessions.iter();
-        let vouched = sessions.filter_map(|(&no, record)| Some((no, *limited.get(&record.client)?)));
-        for (no, is_limited) in vouched.collect::<Vec<_>>() {
-            self.sessions.vouch_for(&mut self.cx, no);
-            if is_limited && !is_out_of_reach {
+        let vouched = sessions.filter_map(|(&no, record)| Some((no, *by_client.get(&record.client)?)));
+        for (no, (settled, limits)) in vouched.collect::<Vec<_>>() {
+            self.sessions.vouch_for(&mut self.cx, no, limits);
+            // Others would wait for its replays for as long as it appeals.
+            if settled == Some(self.cx.epoch) && self.cx.db.ledger().owe_replays.contains(&no) {
+                self.cx.edit_ledger(Edit::Replayed { session: no });
+                self.cx.tasks.wake(Wait::Session(no));
+            }
+            if limits.is_some() && !is_out_of_reach {
                 self.expect_answers(no, Heard::Appeal);
             }
         }

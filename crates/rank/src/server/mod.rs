@@ -238,8 +238,11 @@ impl Server {
                 self.calls.hear_answer(self.now, conn, &address, out)
             }
             Control::Vouch(clients) if self.calls.is_caller(conn) => self.hear_vouching(now, &clients),
-            Control::Appeal { seats, secret } if self.appeals.has(conn) || self.backlog.has(conn) => {
-                self.hear_appeal(now.instant, conn, &seats, secret, out)
+            Control::Appeal { seats, secret, settled }
+                if self.appeals.has(conn) || self.backlog.has(conn) =>
+            {
+                self.admit_appellant(now.instant, conn, out);
+                self.appeals.hear(now.instant, conn, &seats, secret, &settled)
             }
             other => self.pass_to_post(now, conn, other.into(), out),
         }
@@ -253,14 +256,13 @@ impl Server {
         }
     }
 
-    fn hear_appeal(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64, out: &mut Out) {
+    fn admit_appellant(&mut self, now: Instant, conn: Conn, out: &mut Out) {
         if let Some(peer) = self.backlog.take_newcomer(conn) {
             let stands = self.orders.as_ref().is_some_and(|orders| !orders.map.revoked.contains(&peer.name));
             if !(stands && self.appeals.admit(now, conn, &peer)) {
                 out.push(Effect::Close { conn });
             }
         }
-        self.appeals.hear(now, conn, seats, secret);
     }
 
     fn hear_vouching(&mut self, now: Now, clients: &[Vouched]) {

@@ -150,7 +150,7 @@ impl Sessions {
         self.sessions.get(&no).map(|session| &*session.identity)
     }
 
-    /// Until a session has said hello to this holder, it counts as having no limits.
+    /// Until a session has said hello to this holder or been vouched for, it counts as having no limits.
     pub fn may_write(&self, no: SessionNo) -> bool {
         self.identity(no).is_some_and(|identity| !identity.read_only)
     }

@@ -4,11 +4,11 @@
 //! nor against a client that tells the monitors or the standbys that it cannot connect.
 //! It is journaled as it grows, so that takeovers do not keep a dead client's locks for ever.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Instant,
+    Identity, Instant,
     access::Node,
     control::VOUCH_EVERY,
     mark,
@@ -104,8 +104,11 @@ impl Sessions {
     }
 
     /// Its client lives, so its silence starts afresh, for this holder and for the next.
-    pub fn vouch_for(&mut self, cx: &mut Context, no: SessionNo) {
+    pub fn vouch_for(&mut self, cx: &mut Context, no: SessionNo, limits: Option<&Identity>) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
+        if let Some(limits) = limits.filter(|_| session.inherited_silence.is_some()) {
+            session.identity = Arc::new(limits.clone());
+        }
         mark!("rank: keeps a client that appeals");
         session.vouched_until = cx.now.instant + VOUCH_EVERY;
         session.inherited_silence.iter_mut().for_each(|earlier| *earlier = Absence::default());

@@ -73,18 +73,24 @@ impl Goal {
 
     /// None for what is never set aside.
     pub fn suspect(&self) -> Option<Suspect> {
-        let requests = |session, what, ino| Some(Suspect::Requests(session, TaskName(what, ino)));
+        let requests = |session, caller: &Caller, what, ino| {
+            Some(Suspect::Requests { session, uid: caller.uid, kind: TaskName(what, ino) })
+        };
         match self {
             Goal::Background(task) => Some(task.work.name().into()),
             // The order to resume is among these.
             Goal::Query(QueryTask { query: Query::Manage(_), .. }) => None,
             Goal::Query(task) => match task.query.subject() {
-                None => requests(task.session, "other queries", None),
-                subject => requests(task.session, "queries about", subject),
+                None => requests(task.session, &task.caller, "other queries", None),
+                subject => requests(task.session, &task.caller, "queries about", subject),
             },
             // It is only to be failed.
             Goal::Change(ChangeTask { met_damage: true, .. }) => None,
-            Goal::Change(task) => requests(task.session, "changes to", Some(task.request.change.home().ino)),
+            Goal::Change(ChangeTask { session, request, replay, .. }) => {
+                // A replay has run before and done no harm, so it must not be lost for what a later change did.
+                let what = if replay.is_some() { "replays of changes to" } else { "changes to" };
+                requests(*session, &request.caller, what, Some(request.change.home().ino))
+            }
             _ => None,
         }
     }

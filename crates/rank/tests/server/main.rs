@@ -281,7 +281,7 @@ fn a_standby_stops_counting_the_appeals_of_a_credential_that_is_revoked() {
     let conn = rig.accept(Role::Client);
     let appeal = |rig: &mut Rig| {
         for _ in 0..8 {
-            rig.say(conn, Control::Appeal { seats: vec![(0, 1)], secret: 0 });
+            rig.say(conn, Control::Appeal { seats: vec![(0, 1)], secret: 0, settled: Vec::new() });
             rig.run(1000);
         }
         (rig.beacons.last().unwrap().paths.appeals.len(), rig.closed.contains(&conn))

@@ -11,6 +11,8 @@ use rankfs_store::SharedStore;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// No sound task takes a tenth as long, and the monitors are about to replace the holder.
 const LOOKS_BEFORE_REPORT: u32 = 10;
+/// After a crash, this leaves the store three seconds to take the report.
+const LOOKS_BEFORE_ABORT: u32 = 40;
 /// A server that hangs is no use as a standby either, so it makes way for a fresh one.
 const LOOKS_BEFORE_EXIT: u32 = 50;
 /// For a hang anywhere else. Its rank has long had another holder by then, so there is no hurry.
@@ -53,16 +55,20 @@ pub fn start(activity: Activity, metadata: SharedStore) {
 }
 
 /// A panic, an overflow of the stack and a failed allocation all abort. If a task is running, this makes that look like a
-/// hang for long enough that the watchdog reports it.
+/// hang for long enough that the watchdog reports it. A signal from outside ends the process too, and accuses no task.
 #[expect(unsafe_code, reason = "a signal handler")]
 fn linger_on_abort(activity: Activity) {
-    let linger = move || {
-        if activity.is_in_a_task() {
-            thread::sleep(2 * LOOKS_BEFORE_REPORT * LOOK_EVERY);
+    let linger = move |signal: &libc::siginfo_t| {
+        // Only `abort` sends it to one thread.
+        let mut looks = if signal.si_code == libc::SI_TKILL { LOOKS_BEFORE_ABORT } else { 0 };
+        while looks > 0 && activity.is_in_a_task() {
+            thread::sleep(LOOK_EVERY);
+            looks -= 1;
         }
+        _ = signal_hook::low_level::emulate_default_handler(libc::SIGABRT);
     };
     // SAFETY: the handler neither allocates nor waits for a lock.
-    let registered = unsafe { signal_hook::low_level::register(libc::SIGABRT, linger) };
+    let registered = unsafe { signal_hook_registry::register_sigaction(libc::SIGABRT, linger) };
     registered.expect("SIGABRT can be handled");
 }
 

@@ -58,7 +58,7 @@ async fn a_task_that_panics_in_each_holder_is_set_aside() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_request_that_panics_in_each_holder_fails_and_the_rank_serves() {
-    // The report of a crash is lost if the store takes over a second, so a slow machine may need a spare.
+    // The report of a crash is lost if the store takes over three seconds, so a slow machine may need a spare.
     let mut cluster = Harness::start(Plan { standbys: 4, ..small_plan() }).await;
     let servers: Vec<_> = cluster.nodes().into_iter().filter(|name| name.starts_with('s')).collect();
     for name in &servers {

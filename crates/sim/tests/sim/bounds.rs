@@ -2,10 +2,10 @@
 //! The cluster checks after every step that each turn, record and message has kept within the limits.
 
 use futures::FutureExt;
-use rankfs_client::machine::{Read, Value};
+use rankfs_client::machine::{Call, Read, Value};
 use rankfs_namespace::{TaskName, WorkLimits};
 use rankfs_proto::{
-    Errno, Handle, Kind, RankId,
+    Caller, Errno, Handle, Kind, RankId,
     control::{Action, RankStatus},
     manage::{Manage, Report},
     ops::{Answer, Change, Outcome, Query},
@@ -16,7 +16,7 @@ use rankfs_rank::{
     server::Server,
 };
 use rankfs_sim::{
-    cluster::{Cluster, Shape, make},
+    cluster::{Cluster, Fault, Shape, make},
     dice::{millis, seconds},
     random::large::{deep_directory, large_file, runaway_tree, write_bytes},
 };
@@ -246,23 +246,32 @@ fn only_a_task_in_which_two_holders_stuck_is_set_aside_until_it_is_resumed() {
     scene.end();
 }
 
-#[test]
-fn requests_in_which_two_holders_stuck_fail_and_no_others_do() {
-    let mut scene = Scene::new(1, 1);
-    let [twice, once] = ["twice", "once"].map(|name| scene.by(A).make(Handle::ROOT, name, Kind::Directory));
-    scene.exists(B, Handle::ROOT, "any");
+fn session_of(scene: &mut Scene, client: usize) -> u64 {
+    scene.exists(client, Handle::ROOT, "any");
     let Ok(Value::Raw(Answer::Report(Report::Clients(clients)))) =
         scene.by(A).read(Read::Raw { rank: 0, query: Query::Manage(Manage::Clients { after: 0 }) })
     else {
         panic!("the rank lists its clients")
     };
-    let session = clients.iter().find(|it| Some(it.client) == scene.client_id(scene.clients[B]));
-    let session = session.unwrap().session;
+    clients.iter().find(|it| Some(it.client) == scene.client_id(scene.clients[client])).unwrap().session
+}
+
+/// As the holder at `epoch` would report of one of root's requests.
+fn accuse(scene: &Scene, session: u64, (what, dir): (&'static str, Handle), epoch: u64) {
+    let task = Suspect::Requests { session, uid: 0, kind: TaskName(what, Some(dir.ino)) };
+    let store = std::sync::Arc::new(scene.metadata.clone());
+    quarantine::report(store, Running { rank: 0, epoch, task, serial: 0 }).now_or_never().unwrap();
+}
+
+#[test]
+fn requests_in_which_two_holders_stuck_fail_and_no_others_do() {
+    let mut scene = Scene::new(1, 1);
+    let [twice, once] = ["twice", "once"].map(|name| scene.by(A).make(Handle::ROOT, name, Kind::Directory));
+    scene.by(A).change(chmod(twice, 0o777));
+    let session = session_of(&mut scene, B);
     for (dir, epoch) in [(twice, 1), (once, 1), (twice, 2)] {
         for what in ["changes to", "queries about"] {
-            let task = Suspect::Requests(session, TaskName(what, Some(dir.ino)));
-            let store = std::sync::Arc::new(scene.metadata.clone());
-            quarantine::report(store, Running { rank: 0, epoch, task, serial: 0 }).now_or_never().unwrap();
+            accuse(&scene, session, (what, dir), epoch);
         }
     }
     scene.fail_over(0);
@@ -271,4 +280,23 @@ fn requests_in_which_two_holders_stuck_fail_and_no_others_do() {
     for (client, dir) in [(B, once), (A, twice)] {
         assert!(matches!(scene.by(client).change(create(dir, "f")), Outcome::Node(_)));
     }
+    // A mount has one session for all its node's users.
+    let caller = Caller { uid: 1000, gid: 1000, ..Caller::default() };
+    let call = scene.submit(B, Call::Change { caller, change: create(twice, "c"), session: None });
+    assert!(matches!(scene.finish(call), Some(Outcome::Node(_))));
+}
+
+#[test]
+fn an_early_reply_is_not_lost_for_a_later_change_in_which_two_holders_stuck() {
+    let mut scene = Scene::new(1, 1);
+    let (own, session) = (scene.own_dir(B, 0), session_of(&mut scene, B));
+    [1, 2].into_iter().for_each(|epoch| accuse(&scene, session, ("changes to", own), epoch));
+    scene.by(B).change(create(own, "first"));
+    scene.stall_journal(0);
+    let made = scene.early(B, create(own, "f"));
+    let holder = scene.server(0);
+    scene.inflict(Fault::PowerCut(holder));
+    scene.await_successor(0, holder);
+    scene.run_for(seconds(10));
+    assert!(!scene.is_lost(made) && scene.exists(A, own, "f"));
 }

@@ -187,6 +187,13 @@ impl Scene {
         self.inflict(Fault::Isolate { node, from, ways: Ways::Both })
     }
 
+    /// They still reach the monitors, and appeal there.
+    pub fn cut_from_servers(&mut self, clients: &[ClientId]) -> FaultId {
+        let nodes = clients.iter().map(|&client| self.clients[client]).collect();
+        let servers = self.servers.clone();
+        self.inflict(Fault::Partition(nodes, servers, Ways::Both))
+    }
+
     pub fn kill(&mut self, rank: RankId) -> FaultId {
         let holder = self.server(rank);
         self.inflict(Fault::Kill(holder))

@@ -686,3 +686,46 @@ fn a_spread_tree_is_taken_apart_by_a_few_transactions_for_each_directory() {
     let spent = total(&scene, |it| it.transactions_total) - before;
     assert!(spent <= 4 * DIRECTORIES, "{spent}");
 }
+
+#[test]
+fn a_read_only_credential_that_appeals_and_never_greets_a_successor_holds_up_no_seal() {
+    let (mut scene, tree) = scene_with_tree();
+    let reader = Identity { read_only: true, ..Identity::unrestricted(Role::Client, "reader") };
+    let reader = scene.add_client_as(reader, 0);
+    scene.exists(reader, tree.top, "absent");
+    scene.cut_from_servers(&[reader]);
+    scene.fail_over(0);
+    seal(&mut scene, A, Caller::root(), tree.top).unwrap();
+}
+
+#[test]
+fn a_spread_tree_goes_whole_through_a_takeover_and_a_drain() {
+    let inodes = |scene: &Scene| {
+        let ranks = scene.status().ranks.into_iter().filter_map(|rank| rank.status);
+        ranks.map(|rank| rank.counters.inodes).sum::<u64>()
+    };
+    for (moment, rank) in (0..8).flat_map(|moment| [(moment, 1), (moment, 2)]) {
+        let mut scene = Scene::with(Shape { limits: Limits::tiny(), ..Shape::new(3, 1) }, moment);
+        let top = scene.by(A).mkdir_on(Handle::ROOT, "top", 1);
+        scene.by(A).change(Change::Spread { dir: top, on: true });
+        for n in 0..12 {
+            let dir = scene.by(A).make(top, &n.to_string(), Kind::Directory);
+            let inner = scene.by(A).mkdir_on(dir, "inner", n % 3);
+            scene.by(A).make(inner, "f", Kind::File);
+        }
+        seal(&mut scene, A, Caller::root(), top).unwrap();
+        scene.by(A).change(remove(Handle::ROOT, "top"));
+        scene.run_for(seconds(1));
+        let whole = inodes(&scene);
+        let mut steps = 0;
+        while inodes(&scene) + 3 * moment >= whole && inodes(&scene) > 4 {
+            scene.run_for(millis(2));
+            steps += 1;
+            assert!(steps < 30_000, "it is never taken apart");
+        }
+        scene.order(Action::Drain { rank, heir: 0 });
+        scene.kill(3 - rank);
+        scene.run_for(seconds(90));
+        assert_eq!((inodes(&scene), scene.live_ranks().len()), (4, 2), "{moment} {rank}");
+    }
+}

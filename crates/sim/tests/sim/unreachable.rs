@@ -7,7 +7,7 @@ use rankfs_proto::{
 };
 use rankfs_sim::{
     check::history::ClientId,
-    cluster::{Fault, Ways},
+    cluster::{Fault, FaultId, Ways},
     dice::seconds,
     world::{Barrier, NodeId},
 };
@@ -297,6 +297,52 @@ fn a_client_that_reaches_only_a_standby_is_kept_through_takeovers_and_until_it_d
     scene.end();
 }
 
+/// `A` makes a file, and then reaches the monitors and no server. Rank 0's holder dies, and has no witness.
+fn lose_a_tail_that_is_out_of_reach(is_safe: bool) -> (Scene, Handle, FaultId) {
+    let mut scene = settled(2, 1);
+    let own = scene.own_dir(A, 0);
+    if is_safe {
+        scene.by(A).change(create(own, "f"));
+    } else {
+        scene.stall_journal(0);
+        scene.early(A, create(own, "f"));
+    }
+    let (cut, holder) = (scene.cut_from_servers(&[A]), scene.server(0));
+    scene.inflict(Fault::PowerCut(holder));
+    scene.await_successor(0, holder);
+    assert_eq!(crate::bounds::status(&scene, 0).counters.sessions_owing_replays, 1);
+    (scene, own, cut)
+}
+
+#[test]
+fn nobody_waits_for_the_replays_of_a_client_that_appeals_and_has_none() {
+    let (mut scene, own, _) = lose_a_tail_that_is_out_of_reach(true);
+    scene.promptly(B, unlink(own, "f"), seconds(15));
+    scene.run_for(seconds(60));
+    assert_eq!(evictions(&scene), 0);
+    scene.end();
+}
+
+#[test]
+fn the_early_replies_of_a_client_that_appeals_are_hidden_from_nobody() {
+    let (mut scene, own, cut) = lose_a_tail_that_is_out_of_reach(false);
+    let look = scene.begin_lookup(C, own, "f");
+    scene.stays_blocked(look, seconds(100));
+    scene.lift(cut);
+    scene.answer(look).unwrap();
+    assert!(scene.exists(C, own, "f"));
+    scene.end();
+}
+
+#[test]
+#[should_panic(expected = "G29 is open")]
+fn nobody_waits_over_a_minute_for_the_replays_of_a_client_that_appeals() {
+    let (mut scene, own, _) = lose_a_tail_that_is_out_of_reach(false);
+    let look = scene.begin_lookup(C, own, "f");
+    scene.run_for(seconds(60));
+    assert!(scene.is_answered(look), "G29 is open");
+}
+
 /// So many nodes of a confined credential are shut out, beside three that are not, and a file outside its path is deleted.
 /// Says whether that has been purged after 590 s, and after 680 s.
 fn purges_beside_confined_appellants(count: u8) -> [bool; 2] {
@@ -326,6 +372,40 @@ fn appeals_let_a_confined_credential_hold_up_a_purge_for_ten_minutes_unless_most
 #[should_panic(expected = "G1 is open")]
 fn a_confined_client_that_cannot_reach_the_holder_is_never_passed_over() {
     assert_eq!(purges_beside_confined_appellants(1), [false, false], "G1 is open");
+}
+
+#[test]
+fn a_confined_credential_that_appeals_and_never_greets_a_successor_holds_up_its_purges_no_longer() {
+    let mut scene = settled(1, 1);
+    let lab = Identity { path: Some("/d0".to_owned()), ..Identity::unrestricted(Role::Client, "lab") };
+    let (confined, dir) = (scene.add_client_as(lab, 0), scene.dirs[0]);
+    scene.exists(confined, dir, "absent");
+    let inside = scene.by(A).make(dir, "f", rankfs_proto::Kind::File);
+    let outside = scene.by(A).make(Handle::ROOT, "f", rankfs_proto::Kind::File);
+    scene.cut_from_servers(&[confined]);
+    scene.fail_over(0);
+    scene.by(A).change(unlink(dir, "f"));
+    scene.by(A).change(unlink(Handle::ROOT, "f"));
+    scene.run_for(seconds(700));
+    let is_kept = [inside, outside].map(|node| scene.by(C).read(Read::GetAttr { node }).is_ok());
+    assert_eq!((is_kept, evictions(&scene)), ([true, false], 0));
+}
+
+#[test]
+fn a_client_that_only_appeals_is_named_in_the_status() {
+    let mut scene = settled(1, 1);
+    scene.cut_from_servers(&[A]);
+    for takes_over in [false, true] {
+        if takes_over {
+            scene.fail_over(0);
+        }
+        scene.run_for(seconds(15));
+        for _ in 0..100 {
+            scene.run_for(seconds(1));
+            let waits = scene.status().ranks.remove(0).status.unwrap().waiting_for;
+            assert!(waits.iter().any(|it| it.contains("may be cut off: 1, among them")), "{waits:?}");
+        }
+    }
 }
 
 /// No client reaches rank 0's holder, and the only standby does not reach rank 1's.

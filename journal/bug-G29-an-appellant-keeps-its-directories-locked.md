@@ -1,0 +1,17 @@
+# G29. A client that cannot reach a successor keeps its directories locked for ever
+
+State: partly mended
+
+**How it showed.** In a review of [G1](bug-G1-a-holder-that-nobody-reaches.md). A holder died with no witness, and a client that had just been writing reached the monitors and not the successor. Another's rename into its directory was not answered in 52 s, and nothing would have ended that wait.
+
+**Cause.** Those directories stay locked until the client has replayed or is evicted. G1's mend took away the eviction.
+
+**Mend.** An appeal says for which holders the client has no early reply that is not yet safe. Such a holder lifts the locks, and the client keeps its session. An intent outlasts its changes by two seconds, so that covers a client that had paused in its work.
+
+What is left: a client that does have such replies is waited for, as in [H22](bug-H22-intents-stay-locked.md), and no snapshot can be taken meanwhile. `status` names it. To end the wait with no loss, mend the path or move the rank by `rankfs rank fail`. Mending it would need a way to carry replays through another server.
+
+**Test.** In `unreachable`: `nobody_waits_for_the_replays_of_a_client_that_appeals_and_has_none`, which was not run without the mend, and `the_early_replies_of_a_client_that_appeals_are_hidden_from_nobody`. `nobody_waits_over_a_minute_for_the_replays_of_a_client_that_appeals` is expected to fail.
+
+**Cost.** A field in appeals, and a byte or so for each client that is vouched for.
+
+**Tried and failed.** Evicting such a client once somebody had waited 45 s for it was written, and taken out again. It turns a wait into lost changes of a live client, which is G1 itself, and the simulator's judge allows no eviction for a fault of the server's.
