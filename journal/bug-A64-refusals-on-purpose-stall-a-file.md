@@ -2,7 +2,7 @@
 
 State: mended
 
-**How it showed.** In the simulator, one client kept naming a wrong version of a file. Another's changes of that file each waited for many seconds.
+**How it showed.** In the simulator, one client kept naming a wrong version of a file. Another, which tried to change that file 600 times in 30 s, got 3 changes through.
 
 **Cause.** Since the mend of [A38](bug-A38-slow-writer-starves.md), every refusal began a new turn.
 
