@@ -10,3 +10,6 @@ So was one whose whole disk, logs included, was frozen 15 times for 1 to 20 s. A
 **Mend.** None. The test now shows the run's result when it fails, and `scripts/test` lets the disk take the build before the tests begin.
 
 **Test.** That one. It does not fail at will.
+
+**Seen again** at a load of 200 on 32 cores, in that test's `workflow`: one takeover, with no wrong answer and no eviction. Four other tests had takeovers in the same run. The two whose logs were shown each say that the holder fell silent.
+So it is most likely a holder that was starved of processors. Such tests need a machine that is not overloaded.

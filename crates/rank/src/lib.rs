@@ -11,13 +11,13 @@
 //! | `ledger` | the journaled state that is wholly in memory |
 //! | `accounts` | the memory that is charged to each session and credential |
 //! | `locks` | what open transactions hold |
-//! | `lock_holders` | asking a file lock's holder before another is refused, and telling it who waits |
 //! | `lock_waiters` | clients that a file lock has turned away, so that each gets its turn |
 //! | [`quarantine`] | background tasks in which holders hung or died |
 //! | `collector` | deleting blocks that no file uses |
 //! | `tasks` | what there is to do, and what each task waits for |
 //! | `outbox` | connections, and messages that wait to leave |
 //! | `context` | those of the above that every part works with |
+//! | `lock_holders` | asking a file lock's holder before another is refused, and telling it who waits |
 //! | `coherence` | clients' caches, and who may see what is not yet durable |
 //! | `host`, `snapshot_host` | the rank, and a snapshot of it, as the namespace's operations see them |
 //! | `txn` | transactions with other ranks |
