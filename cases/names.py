@@ -428,6 +428,18 @@ def confined_mount_loses_a_directory_that_leaves_its_path(cluster, a, b):
     return not error, f"making a file there gave {error}"
 
 
+@case("C82")
+@expected_to_fail
+def confined_mount_is_refused_a_removed_directory_after_a_takeover(cluster, a, b):
+    """A job on a confined mount has a directory open. It is removed, and so is its parent, and then the holder dies. It should still list as empty."""
+    (a / "lab/parent/job").mkdir(parents=True), issue(cluster, "lab", "--path", "/lab")
+    job = os.open(mount_with(cluster, "theirs", "credential=lab") / "parent/job", os.O_RDONLY)
+    os.rmdir(a / "lab/parent/job"), os.rmdir(a / "lab/parent"), sync(a / "lab"), time.sleep(8)
+    os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL), time.sleep(3)
+    errors = [error_of(call, job) for call in (os.fstat, os.listdir, os.listxattr)]
+    return not any(errors), f"fstat, a listing and listxattr gave {errors}"
+
+
 @case("C38")
 @expected_to_fail
 def move_to_a_very_deep_place_fails(cluster, a, b):

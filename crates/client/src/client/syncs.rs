@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, future::ready, sync::atomic::Ordering::Relaxed};
 
-use rankfs_proto::{Caller, Handle, Ino, access::Job};
+use rankfs_proto::{Caller, Errno, Handle, Ino, access::Job};
 
 use super::Client;
 use crate::{
@@ -66,8 +66,8 @@ impl Client {
     }
 
     /// See [`ClientMachine::note_unheard_writes`](crate::machine::ClientMachine::note_unheard_writes).
-    pub fn note_unheard_writes(&self, job: Job) {
-        self.0.driver.read(|shell, _| shell.machine.note_unheard_writes(job));
+    pub fn note_unheard_writes(&self, job: Job, errno: Errno) {
+        self.0.driver.read(|shell, _| shell.machine.note_unheard_writes(job, errno));
     }
 
     /// Forgets what only ended jobs had yet to hear of, since their numbers will be used again.

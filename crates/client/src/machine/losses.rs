@@ -145,8 +145,8 @@ impl Losses {
     }
 
     /// The job goes on as if its writes had been kept.
-    pub fn note_unheard_writes(&mut self, job: Job) {
-        self.put((Scope::Anywhere, Audience::Job(job)), &Errno::Io.into());
+    pub fn note_unheard_writes(&mut self, job: Job, errno: Errno) {
+        self.put((Scope::Anywhere, Audience::Job(job)), &errno.into());
     }
 
     /// Every descriptor that the inode has now must hear of this too, whoever uses it.

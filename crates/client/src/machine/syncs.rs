@@ -161,8 +161,8 @@ impl ClientMachine {
 
     /// Says that the job's writes were lost, and that the only error for it went to a call which reports none.
     /// That counts as a lost change.
-    pub fn note_unheard_writes(&mut self, job: Job) {
-        self.losses.note_unheard_writes(job);
+    pub fn note_unheard_writes(&mut self, job: Job, errno: Errno) {
+        self.losses.note_unheard_writes(job, errno);
     }
 
     /// Says that the error of such a sync has reached its caller. Until then the losses that it reports stay on record,

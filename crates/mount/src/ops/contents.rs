@@ -321,21 +321,22 @@ impl Call {
         );
         self.follow_commit(&open).await;
         let flushed = settled.and(flushed);
-        if flushed.is_err() {
-            self.note_failed_close(&open).await;
+        if let Err(errno) = flushed {
+            self.note_failed_close(&open, errno).await;
         }
         flushed.and(unlocked)
     }
 
     /// A program that leaves its output to be closed by its exit succeeds although that fails, and its script may go on
     /// to remove the input.
-    async fn note_failed_close(&self, open: &OpenFile) {
+    async fn note_failed_close(&self, open: &OpenFile, errno: Errno) {
         let is_the_writer = |id| open.trusting_writer.compare_exchange(id, UNSEEN, Relaxed, Relaxed).is_ok();
         if self.process().id().is_some_and(is_the_writer)
             && let Some(job) = self.caller.job()
             && process::closes_in_passing(self.pid).await
         {
-            self.mount.client.note_unheard_writes(job);
+            let errno = if errno == Errno::NoSpace { errno } else { Errno::Io };
+            self.mount.client.note_unheard_writes(job, errno);
         }
     }
 
