@@ -141,6 +141,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 153 [What intents, packs and witnesses gained together, and what they cost](153-what-the-new-mechanisms-gained-and-cost.md)
 - 154 [An outside check after the first mends](154-an-outside-check-after-the-first-mends.md)
 - 155 [What the mends cost](155-what-the-mends-cost.md)
+- 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -154,14 +155,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A4 | [A second job's `fsync` succeeds over its loss, a minute after the first job was told](bug-A4-second-job-is-not-told.md) | mended |
 | A5 | [A killed `fsync` uses up the report of a loss](bug-A5-killed-fsync-takes-the-news.md) | mended |
 | A6 | [A lost rename does not fail its file's `fsync`](bug-A6-lost-rename-is-not-told.md) | mended |
-| A7 | [The second half of a lost sequence destroys safe files](bug-A7-second-half-of-a-lost-sequence.md) | mended |
+| A7 | [The second half of a lost sequence destroys safe files](bug-A7-second-half-of-a-lost-sequence.md) | **partly mended** |
 | A8 | [A file that has moved is written under a lock that its old rank has ended](bug-A8-moved-file-is-written-under-a-lost-lock.md) | mended |
-| A9 | [An evicted job never hears that its lock has gone](bug-A9-job-never-hears-that-its-lock-was-lost.md) | mended |
+| A9 | [An evicted job never hears that its lock has gone](bug-A9-job-never-hears-that-its-lock-was-lost.md) | **partly mended** |
 | A10 | [A killed job's delayed `rm` deletes its rerun's synced output](bug-A10-killed-jobs-rm-lands-late.md) | mended |
 | A11 | [A killed job's truncation empties a file that was published afterwards](bug-A11-killed-jobs-truncation-lands-late.md) | mended |
 | A12 | [If a job and its rerun are both killed, the first attempt can end on top](bug-A12-twice-killed-job-ends-with-its-first-attempt.md) | mended |
 | A13 | [A successor refuses the replays of holes](bug-A13-replayed-holes-are-refused.md) | mended |
-| A14 | [`umount` returns before anything is safe](bug-A14-umount-does-not-wait.md) | **partly mended** |
+| A14 | [`umount` returns before anything is safe](bug-A14-umount-does-not-wait.md) | mended |
 | A15 | [`rankfs down` drops closed files, and exits 0](bug-A15-down-drops-closed-files.md) | mended |
 | A16 | [With `-o sync`, changes of names can still be undone](bug-A16-sync-mount-changes-names-early.md) | mended |
 | A17 | [`sync` and `syncfs` succeed and save nothing](bug-A17-syncfs-saves-nothing.md) | **partly mended** |
@@ -183,23 +184,41 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A33 | [An unmount drops a killed job's writes after a minute of outage](bug-A33-unmount-drops-a-backlog.md) | mended |
 | A34 | [`mount -a` fails once rankfs is mounted](bug-A34-mount-a-fails-the-second-time.md) | mended |
 | A35 | [`rankfs down` says nothing of a mount's lost changes](bug-A35-down-is-silent-about-a-loss.md) | mended |
-| A36 | [A directory's `fsync` that waits for another rank holds up its neighbours](bug-A36-waiting-sync-holds-its-directory.md) | **open** |
-| A37 | [An `umount` that waits cannot be killed](bug-A37-waiting-umount-cannot-be-killed.md) | **open** |
+| A36 | [A directory's `fsync` that waits for another rank holds up its neighbours](bug-A36-waiting-sync-holds-its-directory.md) | **partly mended** |
+| A37 | [An `umount` that waits cannot be killed](bug-A37-waiting-umount-cannot-be-killed.md) | **partly mended** |
 | A38 | [A slow client can never truncate a busy file](bug-A38-slow-writer-starves.md) | mended |
 | A40 | [A killed process makes late the writes of a living one that shares its descriptor](bug-A40-killed-process-makes-anothers-writes-late.md) | mended |
 | A41 | [An unlock leaves behind what a child stored through an inherited descriptor](bug-A41-unlock-misses-a-childs-mapping.md) | mended |
 | A42 | [Stores through a mapping land after their lock was lost](bug-A42-stores-under-a-lost-lock-land.md) | mended |
+| A43 | [A lock ends without the writes of a daemon that had inherited it](bug-A43-daemons-writes-are-not-passed-on.md) | mended |
+| A44 | [After `umount -f`, a job reads on while its lock is free](bug-A44-job-reads-on-after-a-forced-unmount.md) | mended |
+| A45 | [A killed job's appends land after its rerun's](bug-A45-killed-jobs-appends-land-late.md) | **partly mended** |
 | A50 | [A census evicts an honest client that is only slow](bug-A50-slow-client-is-evicted-by-a-census.md) | mended |
 | A51 | [A census evicts a mount that cannot say what its kernel holds](bug-A51-stuck-mount-is-evicted-by-a-census.md) | mended |
 | A52 | [A credential that is confined to nothing keeps every deleted file](bug-A52-confined-credential-stops-all-purges.md) | mended |
 | A53 | [A hostile credential can keep deleted files from being freed](bug-A53-a-credential-keeps-deleted-files.md) | **open** |
-| A70 | [After a loss, a job's harmless changes fail for a minute](bug-A70-refusals-outlast-an-eviction.md) | **open** |
+| A54 | [`rankfs down` says nothing of a loss if the mount has ended before](bug-A54-down-forgets-a-loss.md) | mended |
+| A55 | [A script removes its input after a full store has lost its output](bug-A55-script-goes-on-after-a-lost-output.md) | mended |
+| A56 | [On RADOS, the library hangs when an exit handler writes](bug-A56-library-hangs-in-an-exit-handler.md) | **partly mended** |
+| A57 | [A commit of two jobs' writes counts for only one](bug-A57-a-shared-commit-counts-for-one-job.md) | mended |
+| A58 | [A refused truncation is sent again after its lock has gone](bug-A58-refused-truncation-ignores-its-lock.md) | mended |
+| A59 | [An append that a full store refuses counts twice in the file's size](bug-A59-refused-append-counts-twice.md) | mended |
+| A60 | [Unrelated tasks in one process group wait for each other's dead rank](bug-A60-tasks-wait-for-each-others-rank.md) | **partly mended** |
+| A61 | [The refusal of a harmless change lets a later one destroy an original](bug-A61-harmless-refusal-uses-up-the-guard.md) | mended |
+| A62 | [An overwrite does not wait for its job's copy if another job wrote first](bug-A62-shared-commit-skips-the-order.md) | mended |
+| A63 | [On a mount that waits at each change, a write fails for a stranger's loss, and lands](bug-A63-write-fails-for-a-strangers-loss.md) | mended |
+| A64 | [A client that is refused on purpose stalls a file's writers](bug-A64-refusals-on-purpose-stall-a-file.md) | mended |
+| A70 | [After a loss, a job's harmless changes fail for a minute](bug-A70-refusals-outlast-an-eviction.md) | mended |
+| A80 | [Two confined credentials together keep every deleted file](bug-A80-two-confined-credentials-keep-everything.md) | mended |
+| A81 | [A purge passes over a confined node that hears nothing](bug-A81-a-purge-passes-over-a-deaf-node.md) | mended |
+| A82 | [Renewals that waited through a takeover can count against a confined client](bug-A82-renewals-that-waited-count-against-a-client.md) | mended |
+| A100 | [A job that has been told of a loss is refused again at its first removal](bug-A100-a-told-job-is-refused-again.md) | **open** |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
 |---|---|---|
 | B1 | [One failed direct or asynchronous write truncates the file](bug-B1-a-failed-write-truncates.md) | mended |
-| B2 | [One dirty mapped byte undoes other nodes' bytes in its page](bug-B2-write-back-commits-whole-pages.md) | **partly mended** |
+| B2 | [One dirty mapped byte undoes other nodes' bytes in its page](bug-B2-write-back-commits-whole-pages.md) | mended |
 | B3 | [An unlock leaves stores through a mapping behind](bug-B3-unlock-leaves-mapped-pages-behind.md) | mended |
 | B4 | [A mapped page's write-back undoes a write to its other bytes](bug-B4-a-mapped-page-undoes-a-write.md) | mended |
 | B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | **partly mended** |
@@ -222,7 +241,27 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B22 | [An asynchronous reader stops at the old end of a file](bug-B22-asynchronous-followers-stop.md) | mended |
 | B23 | [A mount that cannot see its callers refuses their truncations](bug-B23-unseen-truncations-are-refused.md) | mended |
 | B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **open** |
-| B40 | [On a full store, a write vanishes from its own mount before its writer is told](bug-B40-a-refused-write-vanishes-before-its-error.md) | **open** |
+| B25 | [A mapped page's write-back turns another node's append into zeros](bug-B25-the-kernel-zeroes-a-pages-tail.md) | **partly mended** |
+| B26 | [A seek to the end finds an old size](bug-B26-a-seek-finds-an-old-size.md) | mended |
+| B27 | [`tail` cuts a shared log's last line](bug-B27-tail-cuts-a-shared-log.md) | mended |
+| B28 | [A stopped helper hangs opens](bug-B28-a-stopped-helper.md) | mended |
+| B29 | [A mount that is killed while it drops a page or a name never exits](bug-B29-a-killed-mount-stays.md) | **partly mended** |
+| B30 | [A killed job with dirty mapped pages stays while its rank is down](bug-B30-a-job-with-dirty-pages-stays.md) | **open** |
+| B31 | [`statfs` ends following, unseen callers wait, and followers undo a `taskset`](bug-B31-three-defects-of-followers.md) | mended |
+| B32 | [A read into a mapping is lost if that has moved, or another user opened it](bug-B32-the-mount-overlooks-a-mapping.md) | mended |
+| B33 | [On a mount that cannot see its callers, a failed write can still truncate the file](bug-B33-an-old-look-lets-a-write-truncate.md) | mended |
+| B34 | [Stored zeros are lost once a file has an earlier size again](bug-B34-zeros-are-lost-at-an-earlier-size.md) | mended |
+| B35 | [Renaming a file that was filled through a mapping takes minutes](bug-B35-renaming-a-mapped-file-takes-minutes.md) | **partly mended** |
+| B36 | [A write that a full store refused fails readers after room is back](bug-B36-a-refused-write-fails-readers-for-long.md) | **open** |
+| B40 | [On a full store, a write vanishes from its own mount before its writer is told](bug-B40-a-refused-write-vanishes-before-its-error.md) | mended |
+| B41 | [An append that ends early is held back, and outlives a truncation](bug-B41-a-short-append-is-held-back.md) | mended |
+| B42 | [Stores through a mapping land after a later `rename`, `link` or `chmod`](bug-B42-mapped-stores-come-after-a-rename.md) | mended |
+| B43 | [Storing the bytes that a file already has leaves its mtime](bug-B43-same-bytes-leave-the-time.md) | mended |
+| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **open** |
+| B45 | [`read` and `write` give EFAULT for memory that cannot be pinned](bug-B45-memory-that-cannot-be-pinned.md) | **open** |
+| B46 | [Appends by io_uring are not in their file after `fsync`](bug-B46-appends-by-io-uring-are-held-back.md) | mended |
+| B47 | [Zeros that are stored over a write beyond an earlier end are lost](bug-B47-stored-zeros-are-lost.md) | mended |
+| B60 | [On a full store, readers of a shared log get EIO](bug-B60-a-full-store-fails-reads-with-eio.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -239,11 +278,11 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C10 | [The library's `stat` misses its own write](bug-C10-library-stat-misses-its-own-write.md) | mended |
 | C11 | [The library's `close` takes away a capability that was set after the write](bug-C11-library-close-takes-a-capability.md) | mended |
 | C12 | [A free byte cannot be locked if over 1,024 ranges end just before it](bug-C12-free-range-cannot-be-locked.md) | mended |
-| C13 | [An `flock` is refused just after its holder's `close` has returned](bug-C13-closed-files-flock-is-still-held.md) | **partly mended** |
+| C13 | [An `flock` is refused just after its holder's `close` has returned](bug-C13-closed-files-flock-is-still-held.md) | mended |
 | C14 | [An `flock` on a directory does not exclude other mounts](bug-C14-directory-flock-is-local.md) | **partly mended** |
-| C15 | [A legal rename fails after another node's move of an ancestor](bug-C15-rename-sees-an-old-ancestor.md) | **open** |
+| C15 | [A legal rename fails after another node's move of an ancestor](bug-C15-rename-sees-an-old-ancestor.md) | **partly mended** |
 | C16 | [A wait for a lock misses its signal](bug-C16-lock-wait-misses-its-signal.md) | mended |
-| C17 | [Crossed record locks wait for ever](bug-C17-crossed-record-locks-wait-for-ever.md) | **partly mended** |
+| C17 | [Crossed record locks wait for ever](bug-C17-crossed-record-locks-wait-for-ever.md) | mended |
 | C18 | [`rankfs_readdir` hangs in a forked child](bug-C18-library-readdir-hangs-in-a-child.md) | mended |
 | C19 | [`rankfs_open` spins in a removed directory](bug-C19-library-open-spins.md) | mended |
 | C20 | [A waiter for a lock starves behind a busy worker](bug-C20-waiter-starves-behind-a-busy-worker.md) | mended |
@@ -258,9 +297,28 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C32 | [A directory that another node has removed is still found, for a second after a rename](bug-C32-removed-directory-is-still-found.md) | mended |
 | C33 | [`fchmod` is refused to an owner whom another node has just named](bug-C33-new-owner-cannot-fchmod.md) | **open** |
 | C34 | [The loser of a `RENAME_NOREPLACE` gets EEXIST, where a disk gives ENOENT](bug-C34-loser-of-a-rename-gets-eexist.md) | mended |
-| C35 | [Two renames of one file still both succeed for callers that the mount cannot see](bug-C35-unseen-callers-both-win-a-rename.md) | **open** |
+| C35 | [Two renames of one file still both succeed for callers that the mount cannot see](bug-C35-unseen-callers-both-win-a-rename.md) | mended |
 | C36 | [`link` gives ENOENT for a file whose first write the kernel takes in late](bug-C36-late-write-spoils-a-link.md) | mended |
-| C50 | [A mount's lock calls stall for 14 s, under `healthy`](bug-C50-lock-calls-stall-together.md) | **open** |
+| C37 | [A confined mount loses an open directory that leaves its path](bug-C37-confined-mount-loses-a-moved-directory.md) | **no mend is possible** |
+| C38 | [A directory cannot be moved to a place over 4,096 levels deep](bug-C38-move-to-a-very-deep-place-fails.md) | **open** |
+| C39 | [Without `default_permissions`, a new program's set-gid bit is judged by old attributes](bug-C39-set-gid-bit-by-old-attributes.md) | **partly mended** |
+| C40 | [A user can move a stranger's directory in the kernel's tree](bug-C40-an-alias-moves-a-strangers-directory.md) | mended |
+| C41 | [Unseen callers both win a rename where the helper cannot go](bug-C41-unseen-callers-both-win-out-of-reach.md) | mended |
+| C42 | [A change by a directory's alias misses the directory](bug-C42-changes-of-an-alias-miss-its-directory.md) | mended |
+| C50 | [A mount's lock calls stall for 14 s, under `healthy`](bug-C50-lock-calls-stall-together.md) | mended |
+| C51 | [A record lock on a sealed file survives the `close` of a copied descriptor](bug-C51-sealed-record-lock-outlasts-a-close.md) | mended |
+| C52 | [A drain waits for file locks for ever](bug-C52-drain-waits-for-file-locks.md) | mended |
+| C53 | [Jobs that lock two directories in the same order wait for each other for ever](bug-C53-directories-locked-in-one-order-deadlock.md) | mended |
+| C54 | [A job waits for a directory that another job wants to lock](bug-C54-stranger-waits-for-a-directorys-lock.md) | mended |
+| C55 | [Locks that must not wait take 3 s each, when two nodes share a file](bug-C55-closes-and-refusals-wait-for-each-other.md) | mended |
+| C56 | [A lock on a dead rank stops jobs that never used that rank](bug-C56-a-dead-ranks-lock-stops-other-jobs.md) | **open** |
+| C60 | [A file that another process has moved is taken for the second half of a rename](bug-C60-a-moved-file-is-taken-for-a-rename.md) | **partly mended** |
+| C61 | [A directory that was opened with `O_PATH` during its rename seems to have gone](bug-C61-a-descriptor-of-a-renamed-directory-fails.md) | mended |
+| C62 | [A watched file that is deleted is never freed, and its watcher is not told](bug-C62-no-event-for-a-deleted-file.md) | **partly mended** |
+| C63 | [On one mount, an open file seems deleted after its rename](bug-C63-an-open-file-seems-deleted.md) | **partly mended** |
+| C64 | [An exchange of directories can give ESTALE while another node exchanges them too](bug-C64-an-exchange-gives-estale.md) | **open** |
+| C80 | [`mkdir` of a directory that another node has moved gives ESTALE](bug-C80-mkdir-of-a-moved-directory-gives-estale.md) | mended |
+| C81 | [A path gives ESTALE if its last directory moves and one above gets a new mode or owner](bug-C81-two-reasons-to-walk-again.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -268,18 +326,21 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D1 | [A seal misses a writer with over 16,384 files open](bug-D1-seal-misses-a-writer.md) | mended |
 | D2 | [The owner of a tree's top destroys others' files in it](bug-D2-owner-of-a-top-removes-all.md) | mended |
 | D3 | [A refused import lands in `/`, where anyone can list it](bug-D3-refused-import-in-the-root.md) | mended |
-| D4 | [A removed tree vanishes under a job that entered it before the seal](bug-D4-tree-goes-from-under-a-job.md) | **partly mended** |
+| D4 | [A removed tree vanishes under a job that entered it before the seal](bug-D4-tree-goes-from-under-a-job.md) | mended |
 | D5 | [A removed tree vanishes under a mount of one of its directories](bug-D5-tree-goes-from-under-a-mount.md) | mended |
 | D6 | [A seal shuts a confined credential out of its own path](bug-D6-seal-shuts-a-credential-out.md) | mended |
 | D7 | [An ordinary user's seal takes the mount to 3.4 GiB](bug-D7-seal-fills-the-mount.md) | mended |
 | D8 | [A reader, or `df`, keeps a drain going for ever](bug-D8-reader-keeps-a-drain-going.md) | mended |
-| D9 | [While a drain waits, its heir frees no deleted file](bug-D9-waiting-drain-stops-freeing.md) | mended |
-| D10 | [A removed tree is never freed, if a file was opened before the seal](bug-D10-removed-tree-stays.md) | mended |
+| D9 | [While a drain waits, its heir frees no deleted file](bug-D9-waiting-drain-stops-freeing.md) | **partly mended** |
+| D10 | [A removed tree is never freed, if a file was opened before the seal](bug-D10-removed-tree-stays.md) | **partly mended** |
 | D11 | [A removed tree is never freed, if it left a confined mount's path first](bug-D11-tree-stays-for-a-confined-mount.md) | mended |
 | D12 | [A stranger's empty `chown` fails every seal](bug-D12-empty-chown-fails-a-seal.md) | mended |
 | D13 | [A sealed file waits for a dead rank that has only its neighbour](bug-D13-sealed-file-waits-for-a-neighbour.md) | mended |
 | D14 | [`status` says healthy while a seal waits for a dead client](bug-D14-healthy-while-a-seal-waits.md) | mended |
 | D15 | [A seal misses a writer that moves to an heir](bug-D15-seal-misses-a-writer-in-a-drain.md) | mended |
+| D16 | [One job's stuck changes stop its user's other jobs](bug-D16-one-jobs-stuck-changes-stop-its-users-others.md) | **partly mended** |
+| D17 | [Removing a spread tree takes dozens of transactions for each directory](bug-D17-a-spread-tree-takes-too-many-transactions.md) | mended |
+| D18 | [A sealed file's link count and ctime stand still](bug-D18-a-sealed-files-link-count-stands-still.md) | **open** |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
@@ -298,14 +359,22 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E12 | [Damage on another rank hangs a rename, and all renames on that mount](bug-E12-damage-on-another-rank-hangs-a-rename.md) | mended |
 | E13 | [A replay that meets damage hangs its mount, and locks a directory](bug-E13-replay-that-meets-damage-hangs.md) | mended |
 | E14 | [Thirty imports behind a damaged table stop the rank](bug-E14-imports-behind-a-damaged-table.md) | mended |
-| E15 | [The loss of one small table gives EIO for every older file](bug-E15-one-small-table-takes-everything.md) | **partly mended** |
+| E15 | [The loss of one small table gives EIO for every older file](bug-E15-one-small-table-takes-everything.md) | mended |
 | E16 | [If the local store's folder vanishes for an instant, that is taken for damage](bug-E16-folder-that-blinks.md) | mended |
 | E17 | [A tool's sweep of old drafts can empty a live segment](bug-E17-sweep-of-drafts-empties-a-segment.md) | mended |
 | E18 | [`abandon-tail` undoes locks under living sessions](bug-E18-abandon-tail-undoes-locks.md) | mended |
-| E19 | [An older rank map passes for the latest if no daemon remembers better](bug-E19-older-rank-map-passes-for-the-latest.md) | mended |
+| E19 | [An older rank map passes for the latest if no daemon remembers better](bug-E19-older-rank-map-passes-for-the-latest.md) | **partly mended** |
+| E20 | [`check` passes a damaged store, and waits for ever on a stopped rank](bug-E20-check-misses-damage.md) | mended |
+| E21 | [An unreadable fence stops its rank, and an older manifest is blamed on another object](bug-E21-two-harms-cost-too-much.md) | mended |
+| E22 | [Running clients wait for ever after the rank map has gone back](bug-E22-clients-ignore-a-map-that-went-back.md) | mended |
+| E23 | [Beside a snapshot, one `pin` fills the store for good](bug-E23-migration-fills-the-reserve.md) | mended |
+| E24 | [A handover is recorded as a crash](bug-E24-handover-is-recorded-as-a-crash.md) | mended |
+| E25 | [Some tables have no usable second copy of their keys](bug-E25-a-table-does-without-its-keys.md) | mended |
+| E26 | [A full store judges a rename by the ranks in its handles](bug-E26-full-store-judges-a-rename-by-its-handles.md) | mended |
+| E27 | [Below a directory whose counts are lost, a sound file gives EIO every 2 s](bug-E27-sound-files-fail-below-lost-counts.md) | mended |
 | E30 | [Beside a backup, a full Ceph cannot be emptied](bug-E30-full-ceph-beside-a-backup.md) | mended |
 | E31 | [A full store refuses to punch a hole](bug-E31-full-store-refuses-a-hole.md) | mended |
-| E32 | [On a full Ceph, writes are refused for 20 s or more after a removal](bug-E32-room-comes-back-late.md) | **open** |
+| E32 | [On a full Ceph, writes are refused for 20 s or more after a removal](bug-E32-room-comes-back-late.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -321,16 +390,18 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F9 | [A snapshot keeps giving EIO after its table is put back](bug-F9-snapshot-keeps-mended-damage.md) | mended |
 | F10 | [A restore makes revoked credentials valid again](bug-F10-restore-undoes-revocations.md) | mended |
 | F11 | [A snapshot keeps blocks that were written and deleted after it](bug-F11-snapshot-keeps-later-blocks.md) | **partly mended** |
-| F12 | [A restore does not fence a server that was left running](bug-F12-restore-beside-a-running-server.md) | **partly mended** |
+| F12 | [A restore does not fence a server that was left running](bug-F12-restore-beside-a-running-server.md) | mended |
 | F13 | [A trial restore shares the data pool with the live cluster](bug-F13-trial-restore-shares-the-data-pool.md) | mended |
 | F14 | [A schedule that keeps 63 snapshots fails every backup but the first](bug-F14-schedule-crowds-out-backups.md) | mended |
 | F15 | [A create that Ceph sends twice can fail a restore half way](bug-F15-resent-create-fails-a-restore.md) | mended |
 | F16 | [A rank waits for a catalog that was lost, and frees no more blocks](bug-F16-rank-waits-for-a-lost-catalog.md) | mended |
+| F17 | [A restore and `check` take a block that has lost its end for whole](bug-F17-restore-takes-a-cut-block-for-whole.md) | mended |
+| F18 | [With one small object lost, a restore gives inode numbers and block ids again](bug-F18-generation-comes-twice.md) | mended |
 
 ### G. Takeovers and daemons
 | | Bug | State |
 |---|---|---|
-| G1 | [A holder that its clients or peers cannot reach keeps its rank, and evicts them](bug-G1-a-holder-that-nobody-reaches.md) | mended |
+| G1 | [A holder that its clients or peers cannot reach keeps its rank, and evicts them](bug-G1-a-holder-that-nobody-reaches.md) | **partly mended** |
 | G2 | [A standby that nobody can reach is promoted, under `healthy`](bug-G2-a-standby-that-nobody-reaches.md) | mended |
 | G3 | [A holder that is cut from the data pool keeps its rank](bug-G3-a-holder-cut-from-the-data-pool.md) | mended |
 | G4 | [A read-only client that keeps dialing blocks writers](bug-G4-a-reader-that-keeps-dialing.md) | mended |
@@ -344,14 +415,24 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G12 | [A standby that wakes from a pause gets a healthy holder deposed](bug-G12-a-woken-standby.md) | mended |
 | G13 | [An idle client with no monitor stays with a deposed holder](bug-G13-an-idle-client-stays.md) | mended |
 | G14 | [A deposed holder answers with old contents behind a firewall](bug-G14-a-lease-that-rested-on-a-read.md) | mended |
-| G15 | [A holder whose reads of the store work and whose writes hang keeps its rank](bug-G15-writes-hang-and-reads-work.md) | **partly mended** |
-| G16 | [A stray monitor with a shorter list of monitors keeps changing the map](bug-G16-a-stray-monitor.md) | **partly mended** |
+| G15 | [A holder whose reads of the store work and whose writes hang keeps its rank](bug-G15-writes-hang-and-reads-work.md) | mended |
+| G16 | [A stray monitor with a shorter list of monitors keeps changing the map](bug-G16-a-stray-monitor.md) | mended |
 | G17 | [A confined client hears that a rank has too many writers, for a tree outside its path](bug-G17-an-error-before-the-refusal.md) | mended |
 | G18 | [With no standby, a holder evicts a majority that cannot reach it](bug-G18-a-majority-is-evicted.md) | mended |
 | G19 | [A sound holder is replaced by a standby that nobody can reach](bug-G19-a-sound-holder-is-deposed.md) | mended |
 | G20 | [A read-only credential keeps a rank moving](bug-G20-false-appeals-keep-a-rank-moving.md) | mended |
 | G21 | [A revoked credential's appeals still count](bug-G21-a-revoked-credential-still-appeals.md) | mended |
-| G22 | [False appeals keep a dead client's session and locks for ever](bug-G22-false-appeals-stop-evictions.md) | **open** |
+| G22 | [False appeals keep a dead client's session and locks for ever](bug-G22-false-appeals-stop-evictions.md) | mended |
+| G23 | [A request that crashes its holder uses up every standby](bug-G23-a-request-kills-every-holder.md) | **partly mended** |
+| G24 | [A rank goes back and forth every ten minutes](bug-G24-a-rank-moves-every-ten-minutes.md) | **partly mended** |
+| G25 | [A name whose first address drops packets cannot be dialed by a monitor](bug-G25-one-dead-address-hides-the-others.md) | mended |
+| G26 | [A mount with an administrator's credential counts against a holder, and not for it](bug-G26-an-administrators-mount-appeals-and-is-not-counted.md) | mended |
+| G27 | [A verdict can land long after the holder is back](bug-G27-a-verdict-lands-late.md) | **no mend is possible** |
+| G28 | [A holder that dies with its witness leaves a dead client's directories locked for 45 s](bug-G28-a-holder-dies-with-its-witness.md) | **no mend is possible** |
+| G29 | [A client that cannot reach a successor keeps its directories locked for ever](bug-G29-an-appellant-keeps-its-directories-locked.md) | **partly mended** |
+| G30 | [After a takeover, a limited credential that only appeals stops seals and purges for ever](bug-G30-a-successor-does-not-know-an-appellants-limits.md) | mended |
+| G31 | [A request that is set aside costs its node early replies, and fails other users' requests](bug-G31-innocent-requests-are-set-aside.md) | mended |
+| G32 | [A server ignores `kill -ABRT`](bug-G32-a-server-ignores-sigabrt.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -368,9 +449,24 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H10 | [A squashed client reads root's private files](bug-H10-squashed-client-reads-roots-files.md) | mended |
 | H11 | [A file's token opens a directory outside the path](bug-H11-a-files-token-opens-a-directory.md) | mended |
 | H12 | [Whoever may write a set-uid program can become its owner](bug-H12-a-writer-of-a-set-uid-program.md) | mended |
-| H13 | [Another node's rename strips a container's read-only bind](bug-H13-rename-elsewhere-strips-a-container.md) | **open** |
+| H13 | [Another node's rename strips a container's read-only bind](bug-H13-rename-elsewhere-strips-a-container.md) | **partly mended** |
 | H14 | [A removed sealed tree is no longer behind its closed directory](bug-H14-removed-tree-leaves-its-closed-directory.md) | mended |
 | H15 | [A listing gives tokens for files that may not be reached](bug-H15-listing-gives-tokens-without-search.md) | mended |
+| H16 | [A credential that may not write a file stops all who may](bug-H16-a-refused-writer-stops-the-others.md) | mended |
+| H17 | [A name in a user's own directory revokes the root from every cache](bug-H17-a-name-stands-for-the-root.md) | mended |
+| H18 | [One credential can take all of a rank's sessions](bug-H18-one-credential-takes-every-session.md) | mended |
+| H19 | [One credential can keep everybody from connecting to a server](bug-H19-one-credential-shuts-out-new-connections.md) | mended |
+| H20 | [A credential can make files that root cannot remove](bug-H20-files-of-nobody.md) | mended |
+| H21 | [Nothing checks a revocation on a mount](bug-H21-revocation-on-a-mount-is-unchecked.md) | mended |
+| H22 | [A client that never finishes joining keeps its directories locked](bug-H22-intents-stay-locked.md) | **open** |
+| H23 | [A credential keeps every file that it was ever shown](bug-H23-a-credential-keeps-what-it-was-shown.md) | **no mend is possible** |
+| H24 | [A credential can destroy the blocks that it once wrote](bug-H24-a-credential-destroys-its-blocks.md) | mended |
+| H25 | [The status shows paths to strangers and to confined credentials](bug-H25-the-status-shows-paths.md) | mended |
+| H26 | [Certificates never expire](bug-H26-certificates-never-expire.md) | **open** |
+| H27 | [Revoking a server's credential names the wrong Ceph user](bug-H27-revoke-names-the-wrong-ceph-user.md) | mended |
+| H28 | [One user's open files slow the whole mount](bug-H28-open-files-slow-the-mount.md) | **partly mended** |
+| H29 | [One credential makes a rank forget everybody's evictions](bug-H29-one-credential-flushes-evictions.md) | mended |
+| H30 | [An empty name above a path gives EINVAL, which fails the hostile client's run](bug-H30-an-empty-name-above-a-path.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
@@ -379,9 +475,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I3 | [The simulator's judge misses an eviction in a holder's last step](bug-I3-an-eviction-in-the-last-step.md) | mended |
 | I4 | [The simulator excuses too many lost writes](bug-I4-simulator-excuses-lost-writes.md) | mended |
 | I5 | [The simulator lets a client's open files be purged for ever after one eviction](bug-I5-simulator-excuses-purged-files.md) | mended |
-| I6 | [The simulator's faults step round an unreachable holder](bug-I6-faults-that-stepped-round-g1.md) | **partly mended** |
+| I6 | [The simulator's faults step round an unreachable holder](bug-I6-faults-that-stepped-round-g1.md) | mended |
 | I7 | [Chaos excuses any error near a full store](bug-I7-chaos-excuses-a-full-store.md) | mended |
+| I8 | [Three tests of faults prove little, or depend on luck](bug-I8-planted-breaches-that-prove-little.md) | **partly mended** |
+| I9 | [Some tests had become weaker](bug-I9-tests-that-had-become-weaker.md) | **partly mended** |
 | I10 | [The fuzzer of the rank map panics, by an overflow](bug-I10-rank-map-fuzzer-overflows.md) | mended |
-| I11 | [`rankfs chaos` fails on a busy machine, by its bystanders' waits](bug-I11-bystanders-wait-in-chaos.md) | **open** |
+| I11 | [`rankfs chaos` fails on a busy machine, by its bystanders' waits](bug-I11-bystanders-wait-in-chaos.md) | **partly mended** |
 | I12 | [One test stalls the others for 45 s](bug-I12-one-test-stalls-the-others.md) | mended |
 | I13 | [A run of `bench programs` did not count, once](bug-I13-a-run-of-programs-did-not-count.md) | **open** |
+| I14 | [Chaos blames rankfs for an eviction that its client could not hear of sooner](bug-I14-chaos-blames-a-client-that-could-not-hear.md) | mended |
+| I15 | [Chaos can come to no verdict after many kills of all the clients](bug-I15-chaos-cannot-judge-many-dead-clients.md) | **open** |
