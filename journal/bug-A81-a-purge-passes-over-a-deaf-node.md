@@ -7,7 +7,7 @@ It took 51 s if it spoke unasked, and what a mount says unasked lacks the files 
 
 **Cause.** The mend of [H5](bug-H5-one-session-stops-purges.md) took time for proof.
 
-**Mend.** A purge waits for the answer of every session that the rank hears, unless that has broken the protocol. Ten minutes of nothing but appeals still pass for one, which is what is left of [G1](bug-G1-a-holder-that-nobody-reaches.md).
+**Mend.** A purge waits for the answer of every session that the rank hears, unless that has broken the protocol. So it does for one that only appeals, as in [G1](bug-G1-a-holder-that-nobody-reaches.md).
 
 **Test.** `censuses::no_purge_passes_over_a_correct_client_that_has_not_answered_and_the_status_names_it` among the rank's tests.
 

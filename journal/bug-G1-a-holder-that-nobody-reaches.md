@@ -1,6 +1,6 @@
 # G1. A holder that its clients or peers cannot reach keeps its rank, and evicts them
 
-State: partly mended
+State: mended
 
 **How it showed.** A firewall shut a holder's port, to everybody or only to the clients. It kept its rank beside idle standbys, and after 45 s evicted every client.
 
@@ -12,14 +12,13 @@ A lone client is believed only if the standby cannot reach the holder either. Wh
 
 An appeal also shows that its client lives, however few appeal. Monitors and standbys *vouch* for such clients to the holder every 4 s, and their silence starts afresh.
 
-What is left: a session that cannot be reached cannot answer a census, so nothing is freed on that rank while it lasts, and a liar looks just the same. So a confined credential in a minority is passed over once one question has waited for ten minutes. It is not evicted, but may lose a deleted file that it has open outside its path, or its writes to a tree that is then sealed.
-Mending that would need a way to carry a session through another server.
+A session that cannot be reached cannot answer a census, so nothing is freed on that rank while it lasts. A seal passes over a limited credential in a minority after ten minutes, as in [H5](bug-H5-one-session-stops-purges.md), and a writer that it overlooks gets an error.
 
 Servers also *call* on each other every second. If two holders have had no path for 12 s, one is replaced by a standby that reaches more of the others: the one with more bad paths, if they differ.
 Each move leaves fewer nodes or fewer pairs cut off, so the moves end. Where the two aims conflict the clients win, and a server that they could not reach is not brought back for its peers' sake for ten minutes.
 
 **Test.** The simulator's `unreachable.rs` makes each cut both ways, each one way, and at the port with packets dropped or refused. Its random faults and `rankfs chaos --faults shun-holder` do the same. The three cases pass.
-`a_minority_that_cannot_reach_the_holder_keeps_its_sessions` tests the vouching, and `a_confined_client_that_cannot_reach_the_holder_is_never_passed_over` is expected to fail.
+`a_minority_that_cannot_reach_the_holder_keeps_its_sessions` tests the vouching, and `no_purge_passes_over_a_confined_client_that_cannot_reach_the_holder` the purge, which at first went ahead after ten minutes.
 Tests that got a client evicted by cutting it from one holder now cut it from the monitors and standbys too.
 
 **Cost.** Four new messages, and new fields in beacons and orders. Each server keeps a connection to each holder, and renews it every 10 s. While no monitor is up, a dead client keeps its locks, so one test of an eviction had to be given a monitor that keeps speaking.

@@ -28,8 +28,6 @@ const LONGEST_TALK: Duration = Duration::from_secs(600);
 pub enum Heard {
     Renewal,
     Unasked,
-    /// To a monitor or a standby.
-    Appeal,
     Other,
 }
 
@@ -44,7 +42,7 @@ pub enum Overdue {
 
 /// Each question has a place, from 0 up.
 pub trait Questions {
-    /// Whether to wait for ever for a session that is heard here, and may be correct.
+    /// Whether to wait for ever for a session that may be correct.
     const NEED_ANSWERS: bool;
 
     fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient>;
@@ -133,9 +131,9 @@ impl<Q: Questions> Census<Q> {
         match heard {
             Heard::Renewal => chances.renewals = chances.renewals.saturating_add(1),
             Heard::Unasked => chances.has_spoken_unasked = true,
-            Heard::Appeal | Heard::Other => {}
+            Heard::Other => {}
         }
-        if Q::NEED_ANSWERS && !matches!(heard, Heard::Appeal) {
+        if Q::NEED_ANSWERS {
             chances.in_touch = Duration::ZERO;
         }
         let has_renewed = chances.renewals >= ENOUGH_RENEWALS;

@@ -74,7 +74,7 @@ impl Rank {
         }
     }
 
-    /// These clients live, and cannot connect. A limited one may be lying to hold up a census, so that counts it as in
+    /// These clients live, and cannot connect. A limited one may be lying to hold up a seal, so that counts it as in
     /// touch, unless this holder `is_out_of_reach` of most nodes.
     pub fn hear_vouching(&mut self, now: Now, groups: &[Vouched], is_out_of_reach: bool) {
         if self.has_stopped() {
@@ -95,7 +95,7 @@ impl Rank {
                 self.cx.tasks.wake(Wait::Session(no));
             }
             if limits.is_some() && !is_out_of_reach {
-                self.expect_answers(no, Heard::Appeal);
+                self.expect_answers(no, Heard::Other);
             }
         }
     }

@@ -364,31 +364,8 @@ fn purges_beside_confined_appellants(count: u8) -> [bool; 2] {
 }
 
 #[test]
-fn appeals_let_a_confined_credential_hold_up_a_purge_for_ten_minutes_unless_most_nodes_appeal() {
-    assert_eq!([1, 5].map(purges_beside_confined_appellants), [[false, true], [false, false]]);
-}
-
-#[test]
-#[should_panic(expected = "G1 is open")]
-fn a_confined_client_that_cannot_reach_the_holder_is_never_passed_over() {
-    assert_eq!(purges_beside_confined_appellants(1), [false, false], "G1 is open");
-}
-
-#[test]
-fn a_confined_credential_that_appeals_and_never_greets_a_successor_holds_up_its_purges_no_longer() {
-    let mut scene = settled(1, 1);
-    let lab = Identity { path: Some("/d0".to_owned()), ..Identity::unrestricted(Role::Client, "lab") };
-    let (confined, dir) = (scene.add_client_as(lab, 0), scene.dirs[0]);
-    scene.exists(confined, dir, "absent");
-    let inside = scene.by(A).make(dir, "f", rankfs_proto::Kind::File);
-    let outside = scene.by(A).make(Handle::ROOT, "f", rankfs_proto::Kind::File);
-    scene.cut_from_servers(&[confined]);
-    scene.fail_over(0);
-    scene.by(A).change(unlink(dir, "f"));
-    scene.by(A).change(unlink(Handle::ROOT, "f"));
-    scene.run_for(seconds(700));
-    let is_kept = [inside, outside].map(|node| scene.by(C).read(Read::GetAttr { node }).is_ok());
-    assert_eq!((is_kept, evictions(&scene)), ([true, false], 0));
+fn no_purge_passes_over_a_confined_client_that_cannot_reach_the_holder() {
+    assert_eq!([1, 5].map(purges_beside_confined_appellants), [[false, false], [false, false]]);
 }
 
 #[test]
