@@ -19,6 +19,19 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | E9 | The local store keeps an eighth of its disk in reserve, up to 1 GiB | |
 | G1 | A holder that hears no monitor evicts nobody, so a dead client keeps its locks | |
 | H10 | Under root squash, root's files that others may only write or run cannot be opened | |
+| A14, A17 | A mount with no loop device, and any before Linux 6.18, waits for the journal at each change, unless it has `-o async` | Loaded: 1,000 writes took 19 s, from 0.5 |
+| A45 | An append is committed before it returns | Loaded: 80 bytes took 1.9 ms, from 0.04 |
+| A7 | A job's removal, rename, truncation or overwrite waits until its changes at other ranks are safe | No |
+| A9 | A job with an exclusive lock on a rank that has been down for 30 s can change nothing on the others | |
+| C13 | A refused lock takes a trip to its holder first, or 3 s if that is silent | No |
+| C15 | A relative path checks the directories above it, and waits up to 5 s while their rank is down | With rank 0 down, 1.3 s at most |
+| G1, H5, A81 | A living client that is deaf, or cut off from a holder, is not evicted. It holds up purges and seals until it is, by hand | |
+| E2 | Each busy rank makes up to ten more small writes a second | No |
+| E15 | A table's keys are stored twice | 18% more space for tables |
+| E23 | Migrations wait on a store that is nearly full | |
+| F12 | A restore makes one small write for each block | No |
+| H18 | Nodes that share a credential can have 49,152 sessions at a rank, where they had 65,536 | |
+| H25 | The status page no longer shows the busiest subtrees | |
 
 ## All together
 `rankfs bench programs --target rankfs-mount`, on the local store and an idle machine of 32 cores, before the mends (`97cd377`) and after most of them (`2e5d895`). Seconds, as the median and range of three runs in turn.
@@ -39,8 +52,8 @@ There is no upgrade from the earlier ones. An old store, peer or certificate get
 
 | What | From | To |
 |---|---|---|
-| Messages | 2 | 3 |
-| Journals, tables and manifests | 9 | 10 |
-| The rank map | 1 | 2 |
+| Messages | 2 | 4 |
+| Journals, tables and manifests | 9 | 11 |
+| The rank map | 1 | 3 |
 | A backup's index | 1 | 2 |
 | Certificates | | They name their cluster, so they must be issued again |

@@ -213,6 +213,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A81 | [A purge passes over a confined node that hears nothing](bug-A81-a-purge-passes-over-a-deaf-node.md) | mended |
 | A82 | [Renewals that waited through a takeover can count against a confined client](bug-A82-renewals-that-waited-count-against-a-client.md) | mended |
 | A100 | [A job that has been told of a loss is refused again at its first removal](bug-A100-a-told-job-is-refused-again.md) | **open** |
+| A101 | [On a full store, a script's changes are refused with EIO](bug-A101-a-full-store-refuses-a-script-with-eio.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -319,6 +320,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C64 | [An exchange of directories can give ESTALE while another node exchanges them too](bug-C64-an-exchange-gives-estale.md) | **open** |
 | C80 | [`mkdir` of a directory that another node has moved gives ESTALE](bug-C80-mkdir-of-a-moved-directory-gives-estale.md) | mended |
 | C81 | [A path gives ESTALE if its last directory moves and one above gets a new mode or owner](bug-C81-two-reasons-to-walk-again.md) | mended |
+| C82 | [A confined mount is refused a removed directory that it has open](bug-C82-confined-mount-loses-a-removed-directory.md) | **open** |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -401,7 +403,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 ### G. Takeovers and daemons
 | | Bug | State |
 |---|---|---|
-| G1 | [A holder that its clients or peers cannot reach keeps its rank, and evicts them](bug-G1-a-holder-that-nobody-reaches.md) | **partly mended** |
+| G1 | [A holder that its clients or peers cannot reach keeps its rank, and evicts them](bug-G1-a-holder-that-nobody-reaches.md) | mended |
 | G2 | [A standby that nobody can reach is promoted, under `healthy`](bug-G2-a-standby-that-nobody-reaches.md) | mended |
 | G3 | [A holder that is cut from the data pool keeps its rank](bug-G3-a-holder-cut-from-the-data-pool.md) | mended |
 | G4 | [A read-only client that keeps dialing blocks writers](bug-G4-a-reader-that-keeps-dialing.md) | mended |
@@ -430,7 +432,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G27 | [A verdict can land long after the holder is back](bug-G27-a-verdict-lands-late.md) | **no mend is possible** |
 | G28 | [A holder that dies with its witness leaves a dead client's directories locked for 45 s](bug-G28-a-holder-dies-with-its-witness.md) | **no mend is possible** |
 | G29 | [A client that cannot reach a successor keeps its directories locked for ever](bug-G29-an-appellant-keeps-its-directories-locked.md) | **partly mended** |
-| G30 | [After a takeover, a limited credential that only appeals stops seals and purges for ever](bug-G30-a-successor-does-not-know-an-appellants-limits.md) | mended |
+| G30 | [After a takeover, a limited credential that only appeals stops seals for ever](bug-G30-a-successor-does-not-know-an-appellants-limits.md) | mended |
 | G31 | [A request that is set aside costs its node early replies, and fails other users' requests](bug-G31-innocent-requests-are-set-aside.md) | mended |
 | G32 | [A server ignores `kill -ABRT`](bug-G32-a-server-ignores-sigabrt.md) | mended |
 
