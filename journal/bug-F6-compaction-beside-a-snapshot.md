@@ -23,3 +23,6 @@ thirty-second afresh.
 overloaded machine, with the store at 63% throughout. There the same job took 121 s on an empty cluster.
 It missed that limit again on a machine with three times as many runnable threads as cores, with a lightly optimised program. The store stayed at
 63%, and `snapshot remove` and the next job worked.
+With the job's limit raised to 150 s in a copy of the case, it missed that both beside the snapshot and after its removal. The case needs 333 rounds a second. On an empty
+cluster, on a machine with twice as many runnable threads as cores, the program from before any of these mends made 167, the one after the first mends 70, and a lightly optimised later
+one 50, in one run of 4 s each. So the store is not what holds the job up. Why each call has become slower has not been found.
