@@ -1,5 +1,5 @@
 """Legal calls in an unusual order or size, with no fault. A local disk passes each."""
-import collections, ctypes, errno, fcntl, mmap, random, resource, signal, socket, struct, tempfile
+import collections, ctypes, errno, fcntl, mmap, multiprocessing, random, resource, signal, socket, struct, tempfile
 
 from access import mount_with
 from names import EXCHANGE, end, error_of, libc, rename_with, start
@@ -340,3 +340,31 @@ def an_exchange_of_busy_directories_gives_estale(cluster, a, b):
         errors[exchange(a)] += 1
     end(*others)
     return set(errors) == {None}, f"the exchanges gave {dict(errors)}"
+
+
+@case("H28")
+@expected_to_fail
+def anothers_open_files_slow_every_lock(cluster, a, b):
+    """A lock and its unlock should take no longer because another job has 100,000 descriptors."""
+    def median_turn():
+        turns = []
+        for _ in range(101):
+            began = time.monotonic()
+            fcntl.flock(file, fcntl.LOCK_EX), fcntl.flock(file, fcntl.LOCK_UN)
+            turns.append(time.monotonic() - began)
+        return sorted(turns)[50]
+
+    def hoard():
+        resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+        [os.open(a / "many", os.O_RDONLY) for _ in range(4000)]
+        opened.wait(), time.sleep(600)
+
+    (a / "many").touch()
+    opened = multiprocessing.Barrier(26)
+    file = create(a / "lock")
+    before = median_turn()
+    hoarders = [start(hoard) for _ in range(25)]
+    opened.wait(200)
+    after = median_turn()
+    end(*hoarders)
+    return after < 3 * before, f"a turn took {before * 1000:.1f} ms, and then {after * 1000:.1f}"

@@ -195,3 +195,15 @@ Three changes, checked by someone who wrote none of them. None touches a daemon 
 | `a_dead_client_is_found_from_the_warning_and_evicted` runs on a cluster with no witnesses, and earns its intent just before the kill | Restarting the other servers raced with the takeover on a busy machine, and so did the intent's two seconds with `client list`. It failed three times so. Its assertions are the same | Accepted, from reading. The assertions and deadlines are the same, and with no witness it is the scene that was first written. The race was in its staging. It no longer shows that a *lost* witness leads to the same wait |
 | Chaos excuses a change of unknown fate if the store was full at any time before it was settled, and not only before its reply | Seed 12604: an `fsync` rightly failed for lack of space in the data pool, which leaves the changes before it unknown. The audit still reads their names | **Weaker,** from reading, though the old rule was wrong: it blamed a change for an `fsync` that rightly failed. Each failed `fsync` must still be explained in its own span, and a discarded change is never excused. But the wider span also applies to the library's changes, which no `fsync` settles, and a full data pool excuses as much as a full metadata pool. The audit accepts such a name either way, so it would not see one lost. *Narrowed since, as that asks:* only a change that a failed `fsync` left in doubt is excused, and only if the store was full during that `fsync`. The narrowing is accepted, from reading. The library's changes are held to the first rule again, and an `fsync` that fails without cause is still a finding of its own. What remains is that a full data pool excuses as much as a full metadata pool, and that the `fsync`'s error need not be ENOSPC |
 | The simulator's judge takes all that a client read of a snapshot as one read, made while that snapshot was asked for ([145](145-snapshots.md)) | Those reads show the past, so they cannot be judged at their own times | Accepted, from reading. Other clients are judged as before. The new rule is stricter than theirs: every fact and refusal must hold at one instant, no count may lag, and no lost change is excused. But a snapshot is read only after the faults have healed, with at most one more kill. One that was scheduled, removed during the run or given up on is never read, and a block is only checked to exist |
+
+## From `324734a`
+Most changes have their verdict in the **Review** of their bug's entry. These were made by the reviewers themselves, and then read by somebody else.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `appends_that_a_full_store_refused_are_not_read_as_zeros` | Accepts ENOSPC or EIO at the refused place until the writer has been told, and makes three more reads | Stricter about zeros, but **weaker in one way:** the old read had to succeed. It did so by hiding a write that had been accepted, which is B40. The case of [B36](README.md#bugs) holds what is wrong with the error |
+| The simulator's judge of such reads | Excuses only ENOSPC, and no read beyond the refused write | Stricter than the excuse that came with B40 |
+| Three scripts of G1 | One is left, which demands that no purge passes over a client | It demands what the expected failure did. The other two demanded a purge without proof. The wait that they bounded is open again, under H5 |
+| The test of clients' Ceph keys | The owner's key is refused too, so a daemon's does the damage | Stricter. The read of a damaged block is checked as before |
+| `a_stopping_holder_serves_…` | It must stay until it hears of a successor, and a second test bounds that | The old one demanded the exit that caused E24. As strict |
+| The case `waiting_drain_stops_all_freeing` | A session holds the drain up, since a lock no longer does | As strict, and it now asserts that the drain waited |

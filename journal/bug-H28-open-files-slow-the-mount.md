@@ -13,3 +13,4 @@ State: partly mended
 **Cost.** None.
 
 **What is left.** That pass, and one at each lock and unlock, still take longer the more files are open on the mount. They give no wrong answer.
+The case `anothers_open_files_slow_every_lock` shows that, and is expected to fail: on a busy machine a lock and its unlock took 2.3 ms, and 60 ms beside 100,000 descriptors.
