@@ -428,6 +428,29 @@ def confined_mount_loses_a_directory_that_leaves_its_path(cluster, a, b):
     return not error, f"making a file there gave {error}"
 
 
+@case("C83")
+@by_hand
+def a_slow_second_walk_gives_estale(cluster, a, b):
+    """Another node has moved directories out of a busy one. Jobs list them at their new place, while their mount keeps stalling for over a second."""
+    (a / "busy").mkdir(), (a / "new").mkdir()
+    inside = [((a / f"busy/{n}").mkdir(), os.open(a / f"busy/{n}", os.O_RDONLY))[1] for n in range(200)]
+    [os.rename(b / f"busy/{n}", b / f"new/{n}") for n in range(200)]
+    said, mount = multiprocessing.SimpleQueue(), cluster.mounts[a].pid
+
+    def churn(n):
+        while True:
+            (a / f"busy/other{n}").mkdir(), (a / f"busy/other{n}").rmdir()
+
+    churners = [start(churn, n) for n in range(8)]
+    time.sleep(0.5), os.kill(mount, signal.SIGSTOP)
+    jobs = [start(lambda n: said.put(error_of(os.listdir, a / f"new/{n}")), n) for n in range(200)]
+    for _ in range(12):
+        os.kill(mount, signal.SIGSTOP), time.sleep(1.2), os.kill(mount, signal.SIGCONT), time.sleep(0.03)
+    errors = collections.Counter(said.get() for _ in jobs)
+    end(*churners), [os.close(dir) for dir in inside]
+    return errors == {None: 200}, f"the listings gave {dict(errors)}"
+
+
 @case("C82")
 @expected_to_fail
 def confined_mount_is_refused_a_removed_directory_after_a_takeover(cluster, a, b):

@@ -77,8 +77,10 @@ impl Call {
         if stack.as_ref().is_some_and(Stack::makes_the_name) {
             return Node::Private;
         }
-        let may_try =
-            stack.is_some_and(|stack| !stack.is_locked_for_rename()) && kernel.has_a_second_walk(self.pid);
+        // After a failure this may be the second walk, however long that has taken.
+        let may_try = doubtful.is_none()
+            && stack.is_some_and(|stack| !stack.is_locked_for_rename())
+            && kernel.has_a_second_walk(self.pid);
         if may_try || self.must_keep_its_id(id).await {
             kernel.note_attempt(self.pid);
             return Node::Moved(id);

@@ -1,0 +1,13 @@
+# C83. A failed move is tried again in a slow second walk, and gives ESTALE
+
+State: mended
+
+**How it showed.** In seed 156020 of [journal 156](156-an-outside-check-after-the-second-mends.md), an `opendir` of a directory that another node had just moved waited 2 s for a takeover, and then gave ESTALE.
+
+**Cause.** If the kernel cannot move its entry ([C15](bug-C15-rename-sees-an-old-ancestor.md)), it walks the path once more. The mount remembers that of a thread for only a second, so after a longer wait it tried the move again, with no walk left.
+
+**Mend.** A look-up that finds that the last move of this directory has failed tries no other (`mount/src/ops/moves.rs`). The pairs of [C81](bug-C81-two-reasons-to-walk-again.md) still go by that second. No failure of theirs in a slow walk has been seen, or looked for.
+
+**Test.** The case `a_slow_second_walk_gives_estale`. Without the mend 115 of its 200 listings failed.
+
+**Cost.** The directory then gets a second entry in the kernel, as it did in a quick second walk.
