@@ -3,7 +3,7 @@
 The check of [journal 154](154-an-outside-check-after-the-first-mends.md) again, against the same 61 promises, by someone who had written none of the system. That person then mended what the runs found.
 **O** is the recorder from outside this repository. **X** is [`rankfs chaos`](../docs/chaos.md), with `--job-scale 25` unless a row says otherwise.
 
-O finished 22 runs with 471 faults and 1,286,643 calls. X finished 22, with 647 faults and 2,377,729 calls, not counting those on file contents.
+O finished 23 runs with 489 faults and 1,345,344 calls. X finished 23, with 667 faults and 2,464,433 calls, not counting those on file contents.
 **32 promises are broken, at least in a corner, 19 held in these runs, 5 held only in the project's tests, and 5 were not checked.**
 No run lost data, showed a wrong byte or name, hung, or crashed a daemon. They found seven kinds of wrong error, six of them brought by mends. Five are mended, and two are open.
 
@@ -36,6 +36,7 @@ The three seeds that begin with 154 had failed by A70, B40 and C50, and none of 
 | O | 156019 | `68041e6` | `--seconds 70` | 28 | 93,624 | **Six calls on a removed directory gave EACCES** (C82) |
 | O | 156020 | `018bbb2+` | `--seconds 60 --store rados` | 19 | 63,714 | **One call gave ESTALE** (C83) |
 | O | 156021 | `d45cde2` | `--seconds 50` | 20 | 63,904 | Kept |
+| O | 156022 | `a1b8df3` | `--seconds 45 --faults harmless` | 18 | 58,701 | Kept |
 | X | 154112 | `f63831b` | `--seconds 60` | 31 | 97,754 | Kept, but for 2 slow calls of bystanders, of up to 0.35 s |
 | X | 156101 | `f63831b` | `--seconds 30 --overlap 0` | 0 | 42,663 | Kept, but for 15 slow calls of bystanders, of up to 0.40 s |
 | X | 156102 | `f63831b` | `--seconds 70 --store rados --faults KNOWN` | 24 | 81,450 | **30 reads gave EIO on a full store** (B60) |
@@ -58,6 +59,7 @@ The three seeds that begin with 154 had failed by A70, B40 and C50, and none of 
 | X | 156117 | `68041e6` | `--seconds 60` | 40 | 181,870 | Kept |
 | X | 156118 | `018bbb2+` | `--seconds 60` | 36 | 176,424 | Kept |
 | X | 156119 | `d45cde2` | `--seconds 50` | 35 | 319,722 | Kept |
+| X | 156120 | `a1b8df3` | `--seconds 40 --clients 3 --mounts 3` | 20 | 86,704 | Kept |
 
 The suite's `a_short_run_of_jobs_keeps_every_promise_about_contents` was also run with seeds 156201 to 156230, every second one on two cores. Two of the first 11 failed by C80. The other 19 came after its mend, and passed.
 
@@ -74,12 +76,12 @@ The suite's `a_short_run_of_jobs_keeps_every_promise_about_contents` was also ru
 
 **156103.** The judge gave up on one cell: [I15](bug-I15-chaos-cannot-judge-many-dead-clients.md), open.
 
-**Bystanders, in X.** Most runs on the local store had some calls of over 250 ms, with no fault too, and most were an `open`. They were not traced. The machine was overloaded, and the last three such runs, when it was less so, had none: [I11](bug-I11-bystanders-wait-in-chaos.md), whose review says why the runs on RADOS prove little about this.
+**Bystanders, in X.** Most runs on the local store had some calls of over 250 ms, with no fault too, and most were an `open`. They were not traced. The machine was overloaded, and the last four such runs, when it was less so, had none: [I11](bug-I11-bystanders-wait-in-chaos.md), whose review says why the runs on RADOS prove little about this.
 The longer of the two in 156104 was the judge's error, since that call's holder was killed while it waited for the store.
 
 ## Verdicts
 "Held" means only that these runs did not break it. "By tests only" means that the runs do not try it, and that the named tests of the project passed at `de962b7`. One of the 48 that were run failed, `appends_that_a_full_store_refused_are_not_read_as_zeros`, since it allowed no read to fail as the mend of B40 has it. `96604d0` changes that test.
-The last column names the defects whose entries were not marked as mended at `a1b8df3`. Each breaks its promise as that was first listed, whatever the runs saw, and most need an unusual call, an old kernel or a hostile client.
+The last column names the defects whose entries were not marked as mended at `ad66d8a`. Each breaks its promise as that was first listed, whatever the runs saw, and most need an unusual call, an old kernel or a hostile client.
 
 | # | Promise | Verdict | In these runs | Open defects |
 |---|---|---|---|---|
