@@ -321,6 +321,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C80 | [`mkdir` of a directory that another node has moved gives ESTALE](bug-C80-mkdir-of-a-moved-directory-gives-estale.md) | mended |
 | C81 | [A path gives ESTALE if its last directory moves and one above gets a new mode or owner](bug-C81-two-reasons-to-walk-again.md) | mended |
 | C82 | [A confined mount is refused a removed directory that it has open](bug-C82-confined-mount-loses-a-removed-directory.md) | **open** |
+| C83 | [A failed move is tried again in a slow second walk, and gives ESTALE](bug-C83-a-slow-second-walk-gives-estale.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
