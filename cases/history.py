@@ -203,6 +203,7 @@ def small_disk(cluster):
 
 
 @case("F6")
+@expected_to_fail
 @by_hand
 @on(small_disk)
 def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):

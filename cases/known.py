@@ -202,11 +202,11 @@ def refused_append_reads_as_zeros(cluster, a, b):
 @case("B36")
 @expected_to_fail
 @on(small_data_pool)
-def a_refused_append_fails_readers_after_room_is_back(cluster, a, b):
-    """A full store refuses a logger's append, and the logger then idles. Room comes back, and another node appends. The logger's node should be able to read that."""
+def a_refused_write_fails_readers_after_room_is_back(cluster, a, b):
+    """A full store refuses a buffered write at the end of a log, and the writer then idles. Room comes back, and another node appends. The writer's node should be able to read that."""
     (a / "log").write_bytes(b"a" * 70_000), sync(a / "log")
     subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
-    os.write(os.open(a / "log", os.O_WRONLY | os.O_APPEND), b"r" * 100_000)
+    os.pwrite(os.open(a / "log", os.O_WRONLY), b"r" * 100_000, 70_000), time.sleep(8)
     fails((a / "log").read_bytes), os.unlink(f"{cluster.pool}/filler"), time.sleep(5)
     with open(b / "log", "ab") as log:
         log.write(b"b" * 200_000)

@@ -47,6 +47,8 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 
 The warm starts also made 2,125 requests of the ranks, where they had made 4. That is the price of B6: a client keeps a file's extents only while it is open, and the kernel's pages no longer serve a second reading. 100 openings and readings of one unchanged file made 100 requests, and 100 `stat`s or bare openings made none.
 
+The later mends, from `324734a` to `511461a`, took the whole run from 36.8 s (35.9 to 38.3) to 39.8 s (38.1 to 40.9), measured in the same way but at another time.
+
 ## Formats
 There is no upgrade from the earlier ones. An old store, peer or certificate gets an error that says so, and nothing of it is changed.
 

@@ -146,3 +146,13 @@ The last column names the defects whose entries were not marked as mended at `ad
 | 59 | A hostile client takes only its share | **Broken** | Only by the tests in `access/` | A53, H5, H22, H28 (it can hold others up) |
 | 60 | The C library keeps promises 1 to 24 | Held | Held in O and X |  |
 | 61 | The library's syncs report losses | **Broken** | Held in X | A56 (an exit handler on RADOS) |
+
+## On a quieter machine
+Two more runs of X were made at `511461a`, by one of those who had worked on its judge, with `--seconds 60 --job-scale 50` and the stores on a tmpfs. Both kept every promise.
+
+| Seed | Store | Faults | Calls | A bystander's longest wait |
+|---|---|---|---|---|
+| 157101 | Local | 31 | 280,788 | 186 ms |
+| 157102 | RADOS | 38 | 188,242 | 431 ms, or 188 ms without the store's own stalls |
+
+The case of D1 and `two_mounts_both_win_one_rename`, which had missed their time limits, passed then. That of F6 did not.

@@ -387,7 +387,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F3 | [Two backups at once both succeed, and leave none](bug-F3-two-backups-at-once.md) | mended |
 | F4 | [A damaged ledger is backed up over the good backup](bug-F4-damaged-ledger-is-backed-up.md) | mended |
 | F5 | [On the local store, `restore` hangs after it has erased most of the pool](bug-F5-restore-hangs.md) | mended |
-| F6 | [Beside one backup, compaction fills a store that was two thirds full](bug-F6-compaction-beside-a-snapshot.md) | mended |
+| F6 | [Beside one backup, compaction fills a store that was two thirds full](bug-F6-compaction-beside-a-snapshot.md) | **partly mended** |
 | F7 | [A mounted snapshot that expires lists directories as empty](bug-F7-expired-snapshot-looks-empty.md) | mended |
 | F8 | [A mount that outlives a restore keeps showing a tree that was undone](bug-F8-mount-outlives-a-restore.md) | mended |
 | F9 | [A snapshot keeps giving EIO after its table is put back](bug-F9-snapshot-keeps-mended-damage.md) | mended |

@@ -10,6 +10,6 @@ sound bytes in that place. The logger's node could not read them.
 **Mend.** None has been tried. Ending the error at another client's change would bring B40 back for every shared file, and that gave wrong answers where this gives errors. A mend needs to know which bytes
 have been written again. Meanwhile have the writer write, sync or close, or read on another node.
 
-**Test.** The case of B36, which is expected to fail.
+**Test.** The case of B36, which is expected to fail. Since the mend of A45 an append gets its error at once, so the case now writes at an offset.
 
 **Cost.** None.

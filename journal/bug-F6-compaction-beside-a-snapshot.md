@@ -1,6 +1,6 @@
 # F6. Beside one backup, compaction fills a store that was two thirds full
 
-State: mended
+State: partly mended
 
 **How it showed.** After a backup, one file in five was deleted. The store went from 60% to full, and then `snapshot remove` hung
 too.
@@ -26,3 +26,5 @@ It missed that limit again on a machine with three times as many runnable thread
 With the job's limit raised to 150 s in a copy of the case, it missed that both beside the snapshot and after its removal. The case needs 333 rounds a second. On an empty
 cluster, on a machine with twice as many runnable threads as cores, the program from before any of these mends made 167, the one after the first mends 70, and a lightly optimised later
 one 50, in one run of 4 s each. So the store is not what holds the job up. Why each call has become slower has not been found.
+
+**What is left.** The case still misses that limit with an optimised program and cores to spare, so it is expected to fail. On an empty cluster that program made 96 rounds a second, and the one from before the mends 307, in one run of 5 s each.

@@ -17,3 +17,5 @@ Only `--starved` is meant to excuse a busy machine.
 And a fault that comes while a call is still waiting for the store now counts as having come in time to explain it.
 The check is still much blunter on a slow store. In two runs on RADOS on an overloaded machine, stalls covered about 80% of the time, and a hang of 1 s at a random moment would have passed in 65% and 87% of tries. A probe that waits for a core is also taken for a stall: on a tmpfs that came to 0.3 s in 124 s.
 So only a run on the local store, or on a quiet Ceph, says much about bystanders.
+
+Somebody else read that limit of four: it only narrows what is excused.
