@@ -19,11 +19,11 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, join_all},
+    future::{self, BoxFuture, OptionFuture, join_all},
 };
 use parking_lot::Mutex;
 use rankfs_proto::{
-    Caller, Errno,
+    Caller, Errno, Ino,
     lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED, POLLED_WITHIN, STARVED_AFTER, WaitMark},
     ops::Query,
 };
@@ -68,6 +68,12 @@ impl Files {
             }
         }
     }
+
+    /// Returns once this file has no lock that was granted to a caller who had already stopped waiting.
+    pub async fn finish_withdrawal(&self, file: Ino) {
+        let inode = self.0.open.lock().get(&file).and_then(Weak::upgrade);
+        OptionFuture::from(inode.and_then(|inode| inode.locks.table.lock().withdrawal.clone())).await;
+    }
 }
 
 type Turn = tokio::sync::Mutex<()>;
@@ -91,6 +97,8 @@ struct Table {
     held: LockSet<u64>,
     /// The lock that the rank is being asked for, and its opening, for as long as its caller waits.
     asked: Option<(FileLock, u64)>,
+    /// The last request whose caller did not wait. It ends when what it was granted has been given back.
+    withdrawal: Option<future::Shared<BoxFuture<'static, ()>>>,
     /// These keep each owner's requests in order. It keeps its turn while its job passes on, which may take long and
     /// must hold up no other owner.
     owners_turns: FxHashMap<Owner, Weak<Turn>>,
@@ -536,8 +544,11 @@ impl<T: Send> Future for RunToCompletion<T> {
 impl<T: Send> Drop for RunToCompletion<T> {
     fn drop(&mut self) {
         if let (Some(rest), Ok(runtime)) = (self.work.take(), tokio::runtime::Handle::try_current()) {
-            self.withdraws_from.iter().for_each(|inode| inode.locks.table.lock().asked = None);
-            runtime.spawn(rest);
+            let table = self.withdraws_from.as_ref().map(|inode| inode.locks.table.lock());
+            let rest = runtime.spawn(rest);
+            if let Some(mut table) = table {
+                (table.asked, table.withdrawal) = (None, Some(rest.map(drop).boxed().shared()));
+            }
         }
     }
 }

@@ -91,6 +91,7 @@ impl Shared {
                 LockNews::Awaited { owner, mark, hops } => mount.lock_waits.on_mark(owner, mark, hops),
                 LockNews::Wanted(inquiry) => drop(tokio::spawn(async move {
                     mount.finish_closes(inquiry.file).await;
+                    mount.files.finish_withdrawal(inquiry.file).await;
                     mount.client.confirm_locks(inquiry);
                 })),
             }

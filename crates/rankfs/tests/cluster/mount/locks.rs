@@ -101,6 +101,33 @@ fn a_signal_ends_the_wait_for_a_lock_and_leaves_none() {
     mounts.sh("flock -n a/f true");
 }
 
+/// The requests of both mounts wait for the rank, so those of whichever comes first are granted after their callers left.
+#[test]
+fn a_wait_that_was_given_up_gets_nobody_refused() {
+    let mounts = Mounts::start();
+    let script = r#"
+        job() {
+            exec 8< $2/one/$1 9< $3/one/$1; touch opened.$1
+            until [ -e down ]; do sleep .1; done
+            [ "$(flock -w 0.3 -E 42 8; echo $?)" = 42 ]
+            touch gave_up.$1; flock -n 9
+        }
+        touch a/one/{1..8}; sync a/one
+        for n in 1 3 5 7; do
+            job $n a b & jobs+=($!)
+            job $((n + 1)) b a & jobs+=($!)
+        done
+        for job in ${jobs[@]}; do wait $job; done"#;
+    let mut jobs = mounts.shell(script).spawn().unwrap();
+    let all_have = |word| (1..=8).all(|n| mounts.cluster.scratch().join(format!("{word}.{n}")).exists());
+    eventually("all have opened their files", || all_have("opened"));
+    mounts.take_down(1);
+    mounts.sh("touch down");
+    eventually("all have given up", || all_have("gave_up"));
+    mounts.start_missing();
+    assert!(jobs.wait().unwrap().success());
+}
+
 /// The kernel gives a new opening the owner's name of one that has just ended, often before it has told the mount.
 #[test]
 fn a_counter_whose_file_is_opened_anew_for_each_lock_loses_no_increment() {
