@@ -2,8 +2,11 @@
 //!
 //! Silence is measured on a clock that runs only while beacons, from anyone, keep arriving. So a
 //! monitor that is paused, starved, swamped or cut off accuses nobody, and needs no test for which.
+//!
+//! On an overloaded machine, beacons do keep arriving, but everybody's come late. A standby would do no better than a
+//! holder there, so while most servers are late, each may be silent for longer.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant,
@@ -17,6 +20,13 @@ use crate::{Out, record::Record, send};
 
 /// Five missed beacons and a half.
 const SILENCE: Duration = Duration::from_millis(1100);
+/// A gap between two beacons shows that the second was late if it is this long.
+const LATE: Duration = Duration::from_millis(350);
+/// A server counts as late for this long afterwards.
+const LATE_FOR: Duration = Duration::from_secs(30);
+/// The allowed silence is this many times the gap that most servers have had. Starved holders were seen to have over twice it.
+const SILENCE_PER_GAP: u32 = 4;
+const LONGEST_SILENCE: Duration = Duration::from_secs(4);
 /// After this much silence a server is given no new work.
 const DOUBT: Duration = Duration::from_millis(800);
 /// A live server whose connection was reset dials again within this.
@@ -62,6 +72,8 @@ struct Watched {
     heard_at: Instant,
     /// The same moment on the listening clock.
     heard_after: Duration,
+    /// Its longest gap of late, and when that ended, both on the listening clock.
+    worst_gap: (Duration, Duration),
     connections: usize,
     /// When the last connection closed, unless the monitor has had an outage since.
     closed_at: Option<Instant>,
@@ -123,6 +135,10 @@ impl Watch {
         }
         self.advance(now);
         let watched = self.servers.entry(beacon.server.clone()).or_default();
+        // A gap that spans an outage says nothing about this server.
+        if watched.connections > 0 && watched.heard_after + GRACE > self.grace_until {
+            watched.note_gap(self.listened);
+        }
         let mut news = watched.connections == 0 || now - watched.heard_at >= DOUBT;
         self.links.entry(conn).or_insert_with(|| {
             watched.connections += 1;
@@ -216,15 +232,25 @@ impl Watch {
     }
 
     pub fn sightings(&self, now: Instant) -> Vec<Sighting> {
+        let silence = self.allowed_silence(now);
         let sight = |(server, watched): (&ServerId, &Watched)| Sighting {
             server: server.clone(),
-            health: self.health(now, server, watched),
+            health: self.health(now, server, watched, silence),
             beacon: watched.beacon.clone(),
         };
         self.servers.iter().map(sight).collect()
     }
 
-    fn health(&self, now: Instant, server: &ServerId, watched: &Watched) -> Health {
+    /// It goes by the gap that half of the servers have had, and at least two, so that no one server's trouble counts.
+    fn allowed_silence(&self, now: Instant) -> Duration {
+        let connected = self.servers.values().filter(|watched| watched.connections > 0);
+        let mut gaps: Vec<_> = connected.map(|watched| watched.gap_of_late(self.clock(now))).collect();
+        gaps.sort_unstable_by_key(|gap| Reverse(*gap));
+        let common = gaps.get(gaps.len().div_ceil(2).max(2) - 1).copied().unwrap_or_default();
+        (common * SILENCE_PER_GAP).clamp(SILENCE, LONGEST_SILENCE)
+    }
+
+    fn health(&self, now: Instant, server: &ServerId, watched: &Watched, silence: Duration) -> Health {
         let clock = self.clock(now);
         if watched.is_alive(now) {
             let confirmed = |since| clock >= self.grace_until && clock - since >= CONFIRM;
@@ -237,7 +263,7 @@ impl Watch {
             }
         } else if watched.closed_at.is_some_and(|at| now - at >= REDIAL) || self.restarted(now, server) {
             Health::Exited
-        } else if clock >= self.grace_until && clock - watched.heard_after >= SILENCE {
+        } else if clock >= self.grace_until && clock - watched.heard_after >= silence {
             Health::Silent
         } else {
             Health::Doubtful
@@ -255,6 +281,19 @@ impl Watch {
 impl Watched {
     fn is_alive(&self, now: Instant) -> bool {
         self.connections > 0 && now - self.heard_at < DOUBT
+    }
+
+    /// A gap that would have cost a holder its rank is a failure, and must not slow the takeovers that follow.
+    fn note_gap(&mut self, clock: Duration) {
+        let gap = clock - self.heard_after;
+        if (LATE..SILENCE).contains(&gap) && gap >= self.gap_of_late(clock) {
+            self.worst_gap = (gap, clock);
+        }
+    }
+
+    fn gap_of_late(&self, clock: Duration) -> Duration {
+        let (gap, ended) = self.worst_gap;
+        if clock - ended < LATE_FOR { gap } else { Duration::ZERO }
     }
 }
 

@@ -55,6 +55,21 @@ fn starved_monitors() {
     });
 }
 
+/// As measured on an overloaded machine. Monitors do so little that they are hardly late themselves.
+#[test]
+fn servers_that_are_all_starved_and_the_holders_worst() {
+    moves_no_rank(|world| {
+        for longest in [0, 1300, 1800] {
+            for (server, nap) in [(3, 550), (2, 550), (0, longest), (1, longest)] {
+                world.paused.insert(Server(server));
+                world.run(nap);
+                world.paused.clear();
+                world.run(300);
+            }
+        }
+    });
+}
+
 #[test]
 fn monitors_that_restart_and_hear_the_holders_last() {
     moves_no_rank(|world| {
@@ -161,23 +176,30 @@ fn a_holder_that_pauses_just_before_the_store_stalls_and_is_back_long_before_it(
     });
 }
 
+fn is_deposed_late(stall_begins: u64) -> bool {
+    let mut world = World::new(1, 2);
+    world.paused.insert(Server(0));
+    world.run(stall_begins);
+    let before = world.epochs();
+    world.stalled.extend(MONITORS);
+    world.run(2500);
+    world.paused.clear();
+    world.run(2500);
+    world.stalled.clear();
+    world.run(1000);
+    world.epochs() != before
+}
+
 /// The gap that no order of writes can close: see journal 08.
 #[test]
 fn a_stall_makes_a_deposal_late_only_if_it_begins_between_the_look_and_the_swap() {
-    let is_late = |&stall_begins: &u64| {
-        let mut world = World::new(1, 2);
-        world.paused.insert(Server(0));
-        world.run(stall_begins);
-        let before = world.epochs();
-        world.stalled.extend(MONITORS);
-        world.run(2500);
-        world.paused.clear();
-        world.run(2500);
-        world.stalled.clear();
-        world.run(1000);
-        world.epochs() != before
-    };
-    assert_eq!((800..1200).filter(is_late).count(), 1, "each job takes one millisecond");
+    assert_eq!((800..1200).filter(|&at| is_deposed_late(at)).count(), 1, "each job takes one millisecond");
+}
+
+#[test]
+#[should_panic(expected = "G27 is open")]
+fn a_stall_never_makes_a_deposal_late() {
+    assert!(!(800..1200).rev().any(is_deposed_late), "G27 is open");
 }
 
 #[test]

@@ -66,6 +66,25 @@ fn a_silent_holder_is_replaced_in_about_a_second_and_returns_as_a_standby() {
 }
 
 #[test]
+fn only_a_lateness_that_is_common_and_recent_slows_a_takeover_and_only_to_four_seconds() {
+    for (late, nap, ago, limits) in [
+        (&[3][..], 850, 0, 900..1250),
+        (&[2, 3], 3000, 0, 900..1250),
+        (&[2, 3], 850, 31_000, 900..1250),
+        (&[2, 3], 850, 0, 3000..4150),
+    ] {
+        let mut world = World::new(2, 4);
+        world.paused.extend(late.iter().copied().map(Server));
+        world.run(nap);
+        world.paused.clear();
+        world.run(500 + ago);
+        world.paused.insert(Server(world.holder(0)));
+        let took = world.await_holder(0, 2);
+        assert!(limits.contains(&took), "{took} ms after {late:?} were late by {nap} ms");
+    }
+}
+
+#[test]
 fn any_monitor_may_die_pause_or_be_cut_off_together_with_a_holder() {
     for monitor in MONITORS {
         for (fault, limit) in [("killed", 50), ("paused", 1000), ("cut off", 1000), ("no store", 1700)] {
