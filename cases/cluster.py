@@ -275,7 +275,7 @@ def removed_tree_stays_for_ever(cluster, a, b):
 @case("D10")
 @by_hand
 def removed_tree_stays_for_a_file_last_found_outside_it(cluster, a, b):
-    """The same, but the file has a link outside the tree, by which the mount has found it since. It needs Linux 6.18."""
+    """The same, but the file has a link outside the tree, by which the mount has found it since."""
     (a / "tree/bin").mkdir(parents=True), (a / "tree/bin/tool").write_bytes(b"x"), os.link(a / "tree/bin/tool", a / "cached")
     tool = os.open(a / "tree/bin/tool", os.O_RDONLY)
     (a / "cached").stat()
@@ -283,6 +283,52 @@ def removed_tree_stays_for_a_file_last_found_outside_it(cluster, a, b):
     time.sleep(15), os.close(tool)
     took = seconds_until(lambda: not fails(os.chmod, b / "cached", 0o600), 90)
     return took is not None, f"freed in {took} s" if took is not None else "still EPERM after 90 s"
+
+
+OLDER_KERNEL = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <linux/fuse.h>
+#include <unistd.h>
+/* Makes the kernel's greeting name the last version of FUSE before that of Linux 6.18. */
+ssize_t read(int file, void *buffer, size_t room) {
+    ssize_t got = ((ssize_t (*)(int, void *, size_t))dlsym(RTLD_NEXT, "read"))(file, buffer, room);
+    struct fuse_in_header *head = buffer;
+    struct fuse_init_in *init = (void *)(head + 1);
+    if (got >= (ssize_t)sizeof *head + 8 && head->len == got && head->opcode == FUSE_INIT && init->minor > 44) init->minor = 44;
+    return got;
+}
+"""
+
+
+def mount_on_an_older_kernel(cluster):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim := cluster.folder / "older.so"], input=OLDER_KERNEL, text=True, check=True)
+    os.environ["LD_PRELOAD"] = str(shim)
+    mount = cluster.mount("older")
+    del os.environ["LD_PRELOAD"]
+    return mount
+
+
+@case("D10")
+@by_hand
+def removed_tree_stays_on_an_older_kernel(cluster, a, b):
+    """The same, on a mount that takes its kernel for one that cannot be asked to forget a file."""
+    return removed_tree_stays_for_a_file_last_found_outside_it(cluster, mount_on_an_older_kernel(cluster), b)
+
+
+@case("D19")
+@by_hand
+def deleted_file_stays_on_an_older_kernel(cluster, a, b):
+    """Such a mount has looked at a file that another then removes. Its room should come back."""
+    def stored():
+        return int(subprocess.run(["du", "-sm", cluster.folder / "cluster/store/data"], capture_output=True).stdout.split()[0])
+
+    (b / "file").write_bytes(os.urandom(16 << 20)), sync(b / "file")
+    (mount_on_an_older_kernel(cluster) / "file").stat()
+    before = stored()
+    (b / "file").unlink()
+    took = seconds_until(lambda: stored() < before - 8, 90)
+    return took is not None, f"freed in {took} s" if took is not None else "not freed after 90 s"
 
 
 @case("D18")

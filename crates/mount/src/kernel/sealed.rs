@@ -17,7 +17,7 @@ use rankfs_client::Held;
 use rankfs_proto::{Attr, Errno, Handle, Ino, Kind, Name, token::OpenToken};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Found, Kernel, Node, inodes::Known};
+use super::{Found, Kernel, Node, inodes::Known, unlinked::ask_to_forget};
 
 /// Beyond this, a removed tree may stay until the machine is short of memory or the mount ends.
 const MAX_LOOSE_NAMES: usize = 16 << 10;
@@ -65,6 +65,12 @@ impl Tree {
     pub fn check_not_lost(&self) -> Result<(), Errno> {
         if self.is_lost.load(Relaxed) { Err(Errno::Stale) } else { Ok(()) }
     }
+}
+
+/// Before Linux 6.18 a file can be dropped only by its names. These files may have some in these directories of a tree.
+pub struct UnknownNames {
+    pub files: FxHashSet<Ino>,
+    pub dirs: Vec<(INodeNo, Handle)>,
 }
 
 pub struct SealedNode {
@@ -150,8 +156,8 @@ impl Kernel {
 
     /// Takes a tree's names out of the kernel's cache, so that it forgets each node as soon as nobody uses it.
     /// This waits for look-ups in the tree, so it must not run on a thread that answers them.
-    pub fn drop_names_of(&self, tree: &Arc<Tree>) {
-        let Some(notifier) = self.waiting_notifier() else { return };
+    pub fn drop_names_of(&self, tree: &Arc<Tree>) -> Option<UnknownNames> {
+        let notifier = self.waiting_notifier()?;
         self.adopt_directories(tree);
         let loose = mem::take(&mut *tree.loose_names.lock());
         let is_own = |known: &Known| known.tree.as_ref().is_some_and(|it| Arc::ptr_eq(it, tree));
@@ -171,9 +177,19 @@ impl Kernel {
             known.has_other_places && known.tree.is_none() && known.attr.core.kind != Kind::Directory
         };
         let doubtful: Vec<_> = self.inodes.last_found(is_doubtful).into_iter().map(|(id, _)| id).collect();
-        if !doubtful.is_empty() {
-            _ = notifier.prune(&doubtful);
+        if doubtful.is_empty() || ask_to_forget(&notifier, &doubtful) {
+            return None;
         }
+        Some(UnknownNames {
+            files: doubtful.into_iter().filter_map(|id| Some(self.handle(id).ok()?.ino)).collect(),
+            dirs: inside.into_iter().filter_map(|id| Some((id, self.directory(id)?.handle))).collect(),
+        })
+    }
+
+    /// This too waits for look-ups.
+    pub fn drop_names(&self, dir: INodeNo, names: &[Name]) {
+        let Some(notifier) = self.waiting_notifier() else { return };
+        names.iter().for_each(|name| _ = notifier.inval_entry(dir, OsStr::from_bytes(name)));
     }
 
     /// The kernel may have directories of the tree from before the seal, which no path has led through since. Once

@@ -15,7 +15,7 @@ use std::{
     },
 };
 
-use fuser::INodeNo;
+use fuser::{INodeNo, Notifier};
 use rand::seq::IndexedRandom;
 use rankfs_proto::{Counts, Ino, Kind};
 
@@ -27,6 +27,14 @@ const LOOK_UPS_FOR_A_CENSUS: usize = 256;
 /// Before Linux 6.18 the kernel cannot be asked, and would keep deleted files for as long as it had memory to spare.
 #[derive(Default)]
 pub(super) struct CannotForget(Arc<AtomicBool>);
+
+/// Asks the kernel to forget those that it is not using, and says whether it can be asked. `fuser` refuses by itself to
+/// ask an older one.
+pub(super) fn ask_to_forget(notifier: &Notifier, ids: &[INodeNo]) -> bool {
+    !notifier
+        .prune(ids)
+        .is_err_and(|error| matches!(error.raw_os_error(), Some(libc::ENOTSUP | libc::EINVAL)))
+}
 
 impl Kernel {
     /// Those of these unlinked inodes that must stay for now. Nothing can be done with a removed directory, so none need.
@@ -52,9 +60,7 @@ impl Kernel {
             .for_each(|&&id| drop(self.helper.look_up(id, 0)));
         if !ids.is_empty() {
             crate::readers::spawn_blocking(move || {
-                let is_refused =
-                    notifier.prune(&ids).is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL));
-                cannot_forget.fetch_or(is_refused, Relaxed);
+                cannot_forget.fetch_or(!ask_to_forget(&notifier, &ids), Relaxed);
             });
         }
         known
