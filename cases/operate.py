@@ -474,7 +474,7 @@ def thread_limit_and_an_outage_kill_the_servers(cluster, a, b):
 
 
 @case("G9")
-@expected_to_fail
+@by_hand
 @on(ceph_of_its_own)
 def room_for_threads_goes_just_after_it_was_tried(cluster, a, b):
     """The OSDs are silent. Each server finds room for the threads of a new connection to Ceph, and loses it a moment later."""

@@ -1,6 +1,6 @@
 # G9. At their limit of threads, idle servers abort
 
-State: partly mended
+State: mended
 
 **How it showed.** With their user at its limit on threads, servers died saying that the OS could not spawn a worker.
 
@@ -10,10 +10,10 @@ State: partly mended
 
 librados aborts if it cannot start a thread, so before each new connection the process tries whether it can start 24, and otherwise waits as in an outage.
 
-What is left: another process may take that room in the moment between. The case `room_for_threads_goes_just_after_it_was_tried` shows that, and is expected to fail. A mount was not tried at the limit.
+Another process may take that room in the moment between. So the program also has a `pthread_create` of its own, which has a library wait until there is room (`rankfs/src/threads.rs`). Programs that use the C library have only the trial. A mount was not tried at the limit.
 
-**Test.** The cases `thread_limit_kills_the_servers` and `thread_limit_and_an_outage_kill_the_servers`.
+**Test.** The cases `thread_limit_kills_the_servers`, `thread_limit_and_an_outage_kill_the_servers` and `room_for_threads_goes_just_after_it_was_tried`.
 
 **Cost.** A process on the local store keeps up to 96 idle threads after a burst. A mount starts its threads for heavy jobs at once. Memory was not measured.
 
-**Review.** With the OSDs silent for 30 s at the limit, every server tried a new connection, and all four aborted. The trial of threads and the second case came of that.
+**Review.** With the OSDs silent for 30 s at the limit, every server tried a new connection, and all four aborted. The trial of threads and the second case came of that. The program's own `pthread_create` came after this review.

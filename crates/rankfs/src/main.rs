@@ -1,6 +1,8 @@
 //! The `rankfs` command. `commands` has a module for each subcommand, and `web` serves the status page and metrics.
+//! `threads` keeps librados from aborting it.
 
 mod commands;
+mod threads;
 mod web;
 
 use std::io::Write;
