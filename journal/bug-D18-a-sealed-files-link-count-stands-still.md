@@ -6,7 +6,14 @@ State: open
 
 **Cause.** A tree shows the count and the ctime that each file had when it was marked. That is what lets every client and kernel keep its attributes for good, with no capability and no lease.
 
-**Mend.** None was tried. To show the present count, each link to a sealed file would have to revoke it on every node that has read the tree, or each `stat` would have to ask the rank. Seals exist to avoid both.
-Showing it only in pages that are fetched later would make nodes disagree, and refusing the link would break package managers that link from a sealed cache.
+**Mend.** None. A link outside can leave the tree as it was, or show inside it, or be refused, and each breaks something that is promised.
+Refusing it, as Linux does for an immutable file, would stop package managers and workflow engines that link from a sealed tree, and the cleaning of a cache that a tree was linked from. Showing it only in pages that are fetched later would make nodes disagree.
+
+**Tried and failed.** A mount was changed to let the kernel keep no attributes of a sealed file, and to ask for them as for any other. Both names then showed two links. It was taken out again, since it did more harm:
+- With the tree's rank stopped, `cat` of a file that the node had read before hung, where it had worked. The kernel asks for the attributes to check each `open`. So every job that runs from that tree would stop with that rank, whatever subtree it works in.
+- The tree no longer showed the same for good, which promise S1 and `the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows` demand of link counts and ctimes too.
+- A thousand warm calls of `stat` took 192 to 284 ms, and not 6 to 14. That is three runs of a lightly optimised build, on a very busy machine.
+
+No cleverer cache avoids the first. A node that hears nothing from the rank cannot know whether the file has been linked, so it must either wait or risk an old count.
 
 **Test.** The case `sealed_files_link_count_stands_still`, which is expected to fail.

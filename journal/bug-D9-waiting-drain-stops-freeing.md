@@ -14,5 +14,8 @@ State: partly mended
 
 **What is left.** A deleted file that was once on the drained rank stays until the drain ends. `an_heir_purges_a_file_of_the_drained_rank_while_the_drain_waits_for_a_lock` shows that, and is expected to fail.
 
+**Tried and failed.** A closed rank was made to take the order to expire a stub, and to drop it after a census of its own. The expected failure then passed, but an open file was lost: its client came to the heir after the heir's census, and left the drained rank before that one's.
+The change was taken out, and `a_client_that_goes_to_the_heir_while_the_drain_waits_keeps_its_deleted_file` guards against it. A sound mend would keep the stub, mark it as released, and have the heir take one more census.
+
 **Review.** A client was cut off during a drain, at five moments of the purge of the heir's own stub. Its file stayed, but it also did without the rule that keeps such stubs, since a stub that is passed on does not expire. So that rule still has no test, and may not be needed.
 Since locks follow a drain, the case's lock no longer held its drain up. It now keeps a session that does not leave, and checks that the drain is still waiting. It fails on the program from before this mend.

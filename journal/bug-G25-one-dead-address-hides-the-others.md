@@ -11,3 +11,5 @@ State: mended
 **Test.** `an_address_that_drops_packets_does_not_hold_up_the_next` in `net`. It was not staged with real monitors.
 
 **Cost.** A slow first address may cost a connection to the second that is never used.
+
+**Review.** The test fails if each address is given its whole time before the next. By reading, a server gives up its dial to a monitor after 2 s, so a name with eight dead addresses before a live one still fails. So does one whose first address takes the connection and then says nothing.

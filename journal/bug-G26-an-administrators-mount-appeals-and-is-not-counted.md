@@ -11,3 +11,5 @@ State: mended
 **Test.** `whoever_may_appeal_counts_as_reaching_a_server_once_it_has_connected` in `crates/rank/tests/server`. The takeover itself was not staged.
 
 **Cost.** None known.
+
+**Review.** In the simulator six administrators' clients kept asking a rank that was being drained, beside a silent client. It retired, and no holder was replaced. That was not run without the mend. By reading, a newcomer is counted as soon as it has connected, so the same holds for one that is turned away for lack of room.

@@ -15,3 +15,9 @@ What is left: a client that does have such replies is waited for, as in [H22](bu
 **Cost.** A field in appeals, and a byte or so for each client that is vouched for.
 
 **Tried and failed.** Evicting such a client once somebody had waited 45 s for it was written, and taken out again. It turns a wait into lost changes of a live client, which is G1 itself, and the simulator's judge allows no eviction for a fault of the server's.
+
+**Review.** `nobody_waits_for_the_replays_of_a_client_that_appeals_and_has_none` fails without the mend. `a_client_that_appeals_is_waited_for_only_where_it_has_replays_and_returns_to_no_stale_cache` cuts a client off that owes replays to one rank and none to another, and kills both holders and then one again. Others waited only where it owed replays, and the client lost nothing and saw nothing stale.
+A drain also waits for a client that appeals against the drained rank, and `status` names it.
+
+Two ways to end the wait were thought through, and neither was built. Moving the rank to a standby that the client reaches would let one client's broken link depose a sound holder, and is no help if it reaches only monitors.
+Carrying its replays through a monitor would put up to a window of changes on the connection whose orders and beacons decide the holder's fate.

@@ -11,3 +11,5 @@ State: mended
 **Test.** In the simulator's `bounds`: `an_early_reply_is_not_lost_for_a_later_change_in_which_two_holders_stuck`, and the end of `requests_in_which_two_holders_stuck_fail_and_no_others_do`. Both failed before.
 
 **Cost.** A fatal request that another user repeats costs two more holders.
+
+**Review.** It was read for a way in which a replay, or another user's request, could still share a name with a fatal one, and none was found. One user's queries that are about no inode do share one. A planted overflow of the stack on real processes still left another job's `fsync` working.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `server_ignores_the_signal_to_abort`, which failed before.
 
 **Cost.** It now waits for up to 4 s and not 2, since a report was lost if the store took over a second. So a server that has crashed in a task is restarted that much later. Its rank moves no later.
+
+**Review.** Under load, four holders in turn were sent the signal, two as a process and two to one thread, which is how `abort` sends it. Each ended within 0.05 s, no task was accused, and no answer was wrong.

@@ -76,7 +76,7 @@ impl<'a> Draft<'a> {
     }
 
     /// How long ago it lost a rank for its clients' sake, for each time that is on record, the first one first.
-    fn ousted(&self, standby: &Beacon) -> impl Iterator<Item = Duration> {
+    pub(super) fn ousted(&self, standby: &Beacon) -> impl Iterator<Item = Duration> {
         let is_it = |past: &&Takeover| {
             past.cause == Cause::Unreachable && past.from.as_ref() == Some(&standby.server.name)
         };

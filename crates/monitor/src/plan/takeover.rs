@@ -112,6 +112,7 @@ impl<'a> Draft<'a> {
                 self.holders_cut_from(beacon),
                 self.is_shunned(beacon),
                 !is_warm(beacon, rank),
+                self.ousted(beacon).count(),
                 follows != Some(rank),
                 same_host,
                 needed_elsewhere,

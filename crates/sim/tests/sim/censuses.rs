@@ -117,6 +117,30 @@ fn an_heir_purges_a_file_of_the_drained_rank_while_the_drain_waits_for_a_lock() 
     assert!(is_purged(&mut scene, file), "D9 is open");
 }
 
+/// `C` has the file open at the drained rank. It comes to the heir after the heir's census, and leaves before one there could begin.
+#[test]
+fn a_client_that_goes_to_the_heir_while_the_drain_waits_keeps_its_deleted_file() {
+    for away in (1..16).step_by(2) {
+        let mut scene = Scene::new(3, 0);
+        let dir = scene.dirs[1];
+        let [locked, file] = ["lock", "f"].map(|name| scene.by(A).make(dir, name, Kind::File));
+        let mode = LockMode::Exclusive;
+        let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first: 0, last: 9 };
+        scene.by(A).open(locked);
+        scene.by(A).change(Change::Lock { file: locked, lock });
+        let file = scene.by(C).open(file);
+        let cut = scene.cut_off(C);
+        scene.order(Action::Drain { rank: 1, heir: 2 });
+        scene.run_for(seconds(10));
+        scene.by(B).change(unlink(dir, "f"));
+        scene.run_for(seconds(away));
+        scene.lift(cut);
+        scene.run_for(seconds(40));
+        assert!(scene.live_ranks().contains(&1));
+        assert!(scene.by(C).read(Read::GetAttr { node: file }).is_ok(), "after {away} s");
+    }
+}
+
 #[test]
 fn a_drain_ends_although_readers_keep_coming() {
     let mut scene = Scene::new(2, 0);

@@ -434,3 +434,24 @@ fn nothing_is_hung_on_a_shadow_that_has_gone_although_its_directory_still_lists_
     scene.finish(call);
     scene.end();
 }
+
+#[test]
+fn an_rmdir_across_ranks_ends_soon_after_the_last_of_many_kills() {
+    for apart in [1, 3, 10, 30, 100, 300, 1000].map(millis) {
+        let mut scene = Scene::new(3, 2);
+        let parent = scene.dirs[1];
+        let dir = scene.by(A).mkdir_on(parent, "dir", 2);
+        scene.exists(B, dir, "absent");
+        let removal = scene.begin(A, Change::rmdir(parent, Name::new("dir")));
+        for rank in [1, 2, 0].into_iter().cycle().take(12) {
+            scene.run_for(apart);
+            if let Some(holder) = scene.holder(rank) {
+                let down = scene.inflict(Fault::Kill(holder));
+                scene.lift(down);
+            }
+        }
+        scene.expect("the answer", seconds(10), |cluster| cluster.history.records[removal].is_finished());
+        assert!(!scene.exists(B, parent, "dir"));
+        scene.end();
+    }
+}

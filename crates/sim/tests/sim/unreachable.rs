@@ -3,7 +3,7 @@
 use rankfs_client::machine::Read;
 use rankfs_proto::{
     Handle, Identity, Role,
-    control::{Cause, Phase},
+    control::{Action, Cause, Phase},
 };
 use rankfs_sim::{
     check::history::ClientId,
@@ -198,6 +198,35 @@ fn a_standby_that_nobody_reaches_is_reported_and_passed_over() {
     scene.end();
 }
 
+#[test]
+fn a_server_that_clients_turned_out_long_ago_is_passed_over_for_one_that_is_as_warm() {
+    let mut scene = settled(1, 2);
+    let (dir, node, from) = (scene.dirs[0], scene.server(0), scene.clients.clone());
+    scene.inflict(Fault::Shut { node, from, barrier: Barrier::Drops });
+    scene.run_for(seconds(700));
+    scene.kill(0);
+    scene.promptly(A, create(dir, "f"), seconds(3));
+    scene.end();
+}
+
+#[test]
+fn a_drain_ends_although_no_client_reaches_its_holder_or_its_heirs() {
+    for sick in [0, 1] {
+        let stage = || {
+            let scene = settled(2, 2);
+            let (holder, from) = (scene.server(sick), scene.clients.clone());
+            (scene, holder, from)
+        };
+        in_every_way(stage, |scene| {
+            scene.order(Action::Drain { rank: 1, heir: 0 });
+            scene.expect("the rank retires", seconds(70), |cluster| !cluster.live_ranks().contains(&1));
+            let dir = scene.dirs[1];
+            scene.promptly(A, create(dir, "f"), seconds(30));
+            assert_eq!(evictions(scene), 0);
+        });
+    }
+}
+
 /// Until a standby has heard of a new holder, neither calls on the other, so neither has a complaint.
 #[test]
 fn a_sound_holder_stays_when_its_peer_is_succeeded_by_one_of_two_standbys_that_nobody_reaches() {
@@ -332,6 +361,35 @@ fn the_early_replies_of_a_client_that_appeals_are_hidden_from_nobody() {
     scene.answer(look).unwrap();
     assert!(scene.exists(C, own, "f"));
     scene.end();
+}
+
+#[test]
+fn a_client_that_appeals_is_waited_for_only_where_it_has_replays_and_returns_to_no_stale_cache() {
+    for dies_again in [0, 1] {
+        let mut scene = settled(2, 3);
+        let [settled, owing] = [0, 1].map(|rank| scene.own_dir(A, rank));
+        let file = scene.by(A).make(settled, "f", rankfs_proto::Kind::File);
+        scene.run_for(seconds(1));
+        assert!(scene.exists(A, settled, "f") && !scene.exists(A, settled, "g"));
+        scene.by(A).open(file);
+        scene.stall_journal(1);
+        scene.early(A, create(owing, "e"));
+        let cut = scene.cut_from_servers(&[A]);
+        for rank in [0, 1] {
+            let holder = scene.server(rank);
+            scene.inflict(Fault::PowerCut(holder));
+            scene.await_successor(rank, holder);
+        }
+        scene.promptly(B, rename((settled, "f"), (settled, "g")), seconds(15));
+        let look = scene.begin_lookup(C, owing, "e");
+        scene.stays_blocked(look, seconds(60));
+        scene.fail_over(dies_again);
+        scene.stays_blocked(look, seconds(60));
+        scene.lift(cut);
+        scene.answer(look).unwrap();
+        assert!(!scene.exists(A, settled, "f") && scene.exists(A, settled, "g"));
+        scene.end();
+    }
 }
 
 #[test]

@@ -260,6 +260,18 @@ fn a_witness_that_has_restarted_says_so_and_only_what_the_client_may_have_writte
     lose_a_holder_and_its_witness();
 }
 
+#[test]
+#[should_panic(expected = "G28 is open")]
+fn nobody_waits_for_a_client_that_died_with_the_holder_and_its_witness() {
+    let (mut scene, own) = witnessed(2, 1);
+    lose_the_witness_too(&mut scene, own);
+    let node = scene.clients[A];
+    scene.inflict(Fault::Death(node));
+    let look = scene.begin_lookup(B, own, "f");
+    scene.run_for(seconds(30));
+    assert!(scene.is_answered(look), "G28 is open");
+}
+
 pub fn adopt_a_tail_after_one_was_abandoned() {
     let (mut scene, own) = witnessed(2, 1);
     lose_the_witness_too(&mut scene, own);
