@@ -568,7 +568,7 @@ def closes_and_refusals_wait_for_each_other(cluster, a, b):
 
 
 @case("C56")
-@expected_to_fail
+@by_hand
 @on(lambda _: ["--standbys", 0])
 def a_dead_ranks_lock_stops_a_job_that_never_used_it(cluster, a, b):
     """A script starts two jobs in the background, and exits. One keeps a lock on rank 1, which then stays down. The other only ever uses rank 0."""

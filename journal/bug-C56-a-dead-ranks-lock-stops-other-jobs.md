@@ -1,14 +1,19 @@
 # C56. A lock on a dead rank stops jobs that never used that rank
 
-State: open
+State: mended
 
 **How it showed.** A script started two jobs in the background, and exited. One kept a lock on rank 1, which stayed down. After 30 s the other could change nothing on rank 0. A process outside their process group went on.
 
-**Cause.** The mend of [A9](bug-A9-job-never-hears-that-its-lock-was-lost.md) holds up a job's changes while its exclusive lock is in doubt, and refuses them once it is lost. It cannot tell the holder's orphans from other orphans in its process group, nor a scheduler's helpers from its tasks.
-While such a change waits, the kernel keeps its directory locked for everybody on that mount.
+**Cause.** The mend of [A9](bug-A9-job-never-hears-that-its-lock-was-lost.md) holds up a job's changes while its exclusive lock is in doubt, and a client could not tell a rank that is down from one that it is cut off from.
+Nor can it tell the holder's orphans from other orphans in its process group.
 
-**Mend.** None has been tried. Leaving those processes out would let a holder's workers undo the next holder's updates, which is worse. A client that had fresh word from the monitors that the rank has no holder could know that nobody evicts it, and need not doubt.
+**Mend.** A rank that is down evicts nobody, so its locks need no doubt. A holder's beacons say whether it is counting its clients' silence, and it counts only while most monitors answer them. A client whose locks' rank has been silent for 10 s asks each monitor
+for how long it has heard no such beacon. A time on which a majority agree does not count towards the 30 s (`client/src/machine/lulls.rs`). That covers a holder that is dead, hung, replaying or without its journal. Not even the lock's own job stops.
 
-**Test.** The case `a_dead_ranks_lock_stops_a_job_that_never_used_it`, which is expected to fail.
+A node that is itself cut off, from a rank that serves or from most monitors, or that another rank has evicted, still doubts. There the lock may really have gone, so that is part of A9's cost.
 
-**Cost.** None.
+**Test.** `a_lock_is_not_doubted_while_its_rank_is_dead_hung_or_without_its_journal` and the three scenes after it in the simulator, and the case `a_dead_ranks_lock_stops_a_job_that_never_used_it`.
+
+**Cost.** While most monitors are down, no client is evicted for silence. Before, one monitor was enough. Such a client connects to every monitor, and asks each every 2 s. There are two new messages and a field in the beacon, so the wire version is 5.
+
+**Tried and failed.** On paper: the rank map cannot say it, since a dead holder stays there until it has a successor. Nor can the monitors' verdict alone, since a holder that one monitor still hears could go on evicting.

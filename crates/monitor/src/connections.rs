@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rankfs_proto::{
     Identity, Instant, Message, Role,
-    control::{Action, AdminRequest, AdminResponse, Control, RankMap},
+    control::{Action, AdminRequest, AdminResponse, Control, Lull, RankMap},
     machine::{Conn, Effect},
     mark,
 };
@@ -64,6 +64,11 @@ impl Monitor {
                 if self.accepted.get(&conn).is_some_and(|peer| self.appeals.admit(now, conn, peer)) {
                     self.appeals.hear(now, conn, &seats, secret, &settled);
                 }
+            }
+            (Role::Client | Role::Admin, Control::AskForLull { rank, asked_at }) => {
+                let (length, monitor, majority) =
+                    (self.watch.lull(now, rank), self.config.index, self.quorum.majority());
+                send(out, conn, Control::Lull(Lull { rank, asked_at, length, monitor, majority }));
             }
             (Role::Monitor, Control::Gossip(bytes)) => {
                 let Ok(record) = self.quorum.hear(conn, &bytes) else { return false };

@@ -9,8 +9,10 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
-    Instant,
-    control::{AppealCount, Beacon, Control, MAX_PROBED, Orders, Probed, REPEAT_ORDERS_EVERY, ServerId},
+    Instant, RankId,
+    control::{
+        AppealCount, Beacon, Control, Duty, MAX_PROBED, Orders, Probed, REPEAT_ORDERS_EVERY, ServerId,
+    },
     machine::Conn,
     mark,
 };
@@ -43,6 +45,8 @@ const CONFIRM: Duration = Duration::from_secs(1);
 /// A server's first beacon on a connection is sent before it can have heard anything.
 const DEAF_AFTER: Duration = Duration::from_millis(500);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// Longer than a holder goes on counting its clients' silence after the last orders that it has had.
+const LULL_BEGINS_AFTER: Duration = Duration::from_secs(3);
 /// So many of the largest beacons fit in one message, with a record.
 const MAX_SERVERS: usize = 1400;
 
@@ -109,6 +113,8 @@ pub struct Watch {
     grace_until: Duration,
     /// Until it has read the map, this monitor says nothing that a server could fail to hear.
     has_spoken: bool,
+    /// When a holder of each rank last said that it counts its clients' silence, or else when the rank was first known.
+    counting_at: BTreeMap<RankId, Instant>,
 }
 
 impl Watch {
@@ -134,6 +140,9 @@ impl Watch {
             return None;
         }
         self.advance(now);
+        if let (Duty::Holding { rank, .. }, true) = (&beacon.standing.duty, beacon.counts_silence) {
+            self.counting_at.insert(*rank, now);
+        }
         let watched = self.servers.entry(beacon.server.clone()).or_default();
         // A gap that spans an outage says nothing about this server.
         if watched.connections > 0 && watched.heard_after + GRACE > self.grace_until {
@@ -154,6 +163,12 @@ impl Watch {
             watched.beacon = Some(beacon);
         }
         Some(news)
+    }
+
+    /// See [`Lull`](rankfs_proto::control::Lull). A monitor that was paused has answered no beacons either, so this goes
+    /// by the real clock.
+    pub fn lull(&self, now: Instant, rank: RankId) -> Duration {
+        self.counting_at.get(&rank).map_or(Duration::ZERO, |&at| now - (at + LULL_BEGINS_AFTER))
     }
 
     /// Orders are repeated only in answer to beacons, so none pile up behind a paused server.
@@ -195,6 +210,7 @@ impl Watch {
 
     pub fn publish(&mut self, now: Instant, record: &Record, out: &mut Out) {
         self.has_spoken = true;
+        record.map.living().for_each(|rank| _ = self.counting_at.entry(rank).or_insert(now));
         let news = self.news(now, &[]);
         for (conn, link) in &mut self.links {
             link.give_orders(now, *conn, record, &news, out);

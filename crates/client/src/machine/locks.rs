@@ -18,7 +18,7 @@ use rankfs_proto::{
     session::ToRank,
 };
 
-use super::{ClientMachine, Out, SessionId, window::Order};
+use super::{ClientMachine, Out, SessionId, lulls::Silence, window::Order};
 use crate::{Error, lock_set::LockSet};
 
 /// Well before a rank may evict a silent session, so that what was buffered by then has been committed.
@@ -181,8 +181,9 @@ impl ClientMachine {
         for (&file, lost) in &self.locks.lost {
             troubles.lost.extend(lost.believed_held.iter().map(|(lock, _)| (file, lock)));
         }
-        let unsure_since = self.locks.evicted_at.max(now.minus(DOUBTED_AFTER));
-        for session in self.sessions.values().filter(|session| session.confirmed_at < unsure_since) {
+        let is_unsure =
+            |it: &Silence| it.confirmed_at() < self.locks.evicted_at || it.at_most(now) > DOUBTED_AFTER;
+        for session in self.sessions.values().filter(|session| is_unsure(&session.silence)) {
             for (&file, held) in &self.locks.held {
                 let through_it = held.iter().filter(|(_, by)| by.session == session.id);
                 troubles.doubted.extend(through_it.map(|(lock, _)| (file, lock)));
@@ -192,6 +193,15 @@ impl ClientMachine {
             locks.retain(|(_, lock)| lock.mode == LockMode::Exclusive);
         }
         troubles
+    }
+
+    /// Asks the monitors about each rank that has some of our locks, and has long been silent.
+    pub(super) fn ask_after_locks(&mut self) {
+        for session in self.sessions.values_mut() {
+            if session.silence.is_long(self.env.now) && self.locks.any_through(session.id) {
+                session.silence.ask_for_lulls(session.host, &mut self.monitors, &mut self.env);
+            }
+        }
     }
 
     /// Whether the inode's rank has taken our session in, on a connection that still stands.

@@ -16,6 +16,7 @@
 //! | `versions` | keeps a change from naming a version of a file that an eviction has taken back |
 //! | `censuses` | tells the ranks what is open |
 //! | `appeals` | tells the standbys of a holder that cannot be reached |
+//! | `lulls` | learns from the monitors that a silent rank is down, and so takes no locks away |
 //! | `waits` | tells the monitors of a call that has waited long |
 //! | `endings`, `goodbyes`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
@@ -32,6 +33,7 @@ mod hits;
 mod link;
 mod locks;
 mod losses;
+mod lulls;
 mod monitors;
 mod reads;
 mod recent;
@@ -330,6 +332,10 @@ impl ClientMachine {
                     self.on_map(map);
                     self.review_unmapped();
                 }
+                Control::Lull(lull) => {
+                    let there = self.sessions.values_mut().filter(|session| session.host == lull.rank);
+                    there.for_each(|session| session.silence.on_lull(lull, self.env.now));
+                }
                 Control::Revoked => self.shut_out(Error::Refused(REVOKED.to_owned())),
                 _ => {}
             },
@@ -390,7 +396,7 @@ impl ClientMachine {
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: Some(lease) } => {
                 session.link.on_lease();
-                session.confirmed_at = session.confirmed_at.max(sent.min(env.now));
+                session.silence.confirm(sent.min(env.now));
                 let had_lapsed = !session.cache.has_lease(env.now);
                 session.cache.renew(sent.min(env.now) + lease);
                 if had_lapsed {
@@ -418,7 +424,7 @@ impl ClientMachine {
     fn on_welcome(&mut self, rank: RankId) {
         let (session, _) = self.session(rank);
         session.cache.renew(session.link.dialed_at + CACHE_LEASE);
-        session.confirmed_at = session.confirmed_at.max(session.link.dialed_at);
+        session.silence.confirm(session.link.dialed_at);
         self.answer_from_cache(rank);
         let session = self.sessions.get_mut(&rank).expect("it was just there");
         session.forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));
@@ -453,6 +459,7 @@ impl ClientMachine {
         }
         if self.shut_out.is_none() {
             self.review_waits();
+            self.ask_after_locks();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
             let sessions = self.sessions.values().map(Box::as_ref);
             self.appeals.tick(sessions, &self.routes.map, &mut self.monitors, &mut self.env);

@@ -20,6 +20,7 @@ use super::{
     deferrals::Deferrals,
     env::Env,
     link::Link,
+    lulls::Silence,
     shadows::Patience,
     shares::{Placed, Shares},
     window::{Order, Sent, Window},
@@ -76,8 +77,7 @@ pub(super) struct Session {
     busy_since: Instant,
     /// When the rank last showed that it serves.
     pub served_at: Instant,
-    /// A holder with a lease has heard something that was sent at this time.
-    pub confirmed_at: Instant,
+    pub silence: Silence,
     pub patience: Patience,
 }
 
@@ -100,7 +100,7 @@ impl Session {
             deferrals: Deferrals::default(),
             busy_since: env.now,
             served_at: env.now,
-            confirmed_at: env.now,
+            silence: Silence::new(env.now),
             patience: Patience::default(),
         }
     }

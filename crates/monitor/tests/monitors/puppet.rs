@@ -101,6 +101,7 @@ impl Puppet {
             progress: String::new(),
             trouble: None,
             reached: None,
+            counts_silence: false,
         })
     }
 }

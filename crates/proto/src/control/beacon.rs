@@ -38,6 +38,8 @@ pub struct Beacon {
     pub trouble: Option<String>,
     /// For the rank that it last held or followed.
     pub reached: Option<(RankId, Reached)>,
+    /// From a holder: it has lately held its clients' silence against them. See [`Lull`](super::Lull).
+    pub counts_silence: bool,
 }
 
 /// A server has seen a rank's journal durable as far as the record `seq`, and no later epoch had written to it.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::{admin::*, beacon::*, map::*, paths::*, rank::*, status::*};
-use crate::{Epoch, RankId};
+use crate::{Epoch, Instant, RankId};
 
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
 
@@ -69,4 +69,25 @@ pub enum Control {
     },
     /// From a monitor or a standby to a holder, every [`VOUCH_EVERY`]: these clients live, and cannot connect to it.
     Vouch(Vec<Vouched>),
+    /// From a client that has locks at a rank which does not answer, to the monitors.
+    AskForLull {
+        rank: RankId,
+        asked_at: Instant,
+    },
+    Lull(Lull),
+}
+
+/// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.
+///
+/// A holder counts that only while most monitors answer its beacons. So a time that is in the lulls of a majority has
+/// brought no client nearer to its eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lull {
+    pub rank: RankId,
+    /// As in the question.
+    pub asked_at: Instant,
+    pub length: Duration,
+    /// Its place among the monitors, and how many of them are a majority. A client may have been given only some.
+    pub monitor: usize,
+    pub majority: usize,
 }

@@ -190,9 +190,13 @@ impl Rank {
         self.cx.map = map;
     }
 
-    /// It hears no monitor that could tell it which clients live and cannot connect to it.
+    /// It does not hear most monitors. Those may be telling its clients that it evicts nobody.
     pub fn set_may_be_out_of_reach(&mut self, may: bool) {
         self.may_be_out_of_reach = may;
+    }
+
+    pub fn counts_silence(&self) -> bool {
+        self.sessions.has_lately_counted_silence(self.cx.now.instant)
     }
 
     /// With repeats.

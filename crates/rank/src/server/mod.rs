@@ -165,6 +165,7 @@ impl Server {
             progress: self.post.progress(),
             trouble: trouble.or_else(|| self.unanswered.clone()),
             reached: self.post.reached(),
+            counts_silence: self.rank().is_some_and(Rank::counts_silence),
         };
         beacon.fit();
         beacon
@@ -403,7 +404,7 @@ impl Machine for Server {
         if self.rank().is_some() {
             self.backlog.feed(|event| self.post.deliver(now, event, out));
         }
-        let may_be_out_of_reach = !self.monitors.any_heard(self.now.awake);
+        let may_be_out_of_reach = !self.monitors.most_heard(self.now.awake);
         let wake = self.post.poll(now, may_be_out_of_reach, &mut self.witness, out);
         self.backlog.set_seat(self.post.seat(), out);
         self.send_beacons(now.instant, out);

@@ -26,6 +26,7 @@ struct Link {
     /// To replace `current`, if it is answered.
     trial: Option<Conn>,
     next_trial: Instant,
+    heard_at: Option<Instant>,
 }
 
 pub struct Monitors {
@@ -48,6 +49,11 @@ impl Monitors {
         self.last_heard.is_some_and(|at| now - at < QUIET)
     }
 
+    pub fn most_heard(&self, now: Instant) -> bool {
+        let heard = self.links.iter().filter(|link| link.heard_at.is_some_and(|at| now - at < QUIET));
+        2 * heard.count() > self.links.len()
+    }
+
     pub fn any_connected(&self) -> bool {
         self.links.iter().any(|link| link.answered)
     }
@@ -62,7 +68,7 @@ impl Monitors {
         if link.trial.take_if(|trial| *trial == conn).is_some() {
             out.extend(link.current.replace(conn).map(|conn| Effect::Close { conn }));
         }
-        link.answered = true;
+        (link.answered, link.heard_at) = (true, Some(now));
         link.next_trial = now + QUIET;
     }
 

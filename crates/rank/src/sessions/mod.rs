@@ -41,6 +41,7 @@ pub struct Sessions {
     sessions: HashMap<SessionNo, Session>,
     /// When a client was last heard that may have been kept waiting.
     last_straggler: Instant,
+    counted_silence_at: Option<Instant>,
     pub waiters: waiters::Waiters,
     /// How often this holder has written or deleted a session's own row.
     rows_written: u64,
@@ -121,6 +122,7 @@ impl Sessions {
         Sessions {
             sessions: sessions.collect(),
             last_straggler: now,
+            counted_silence_at: None,
             waiters: Default::default(),
             rows_written: 0,
         }

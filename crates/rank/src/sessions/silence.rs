@@ -10,7 +10,7 @@ use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Identity, Instant,
     access::Node,
-    control::VOUCH_EVERY,
+    control::{BEACON_EVERY, VOUCH_EVERY},
     mark,
     probe::Breach,
     time::{EVICT_AFTER, RENEW_EVERY},
@@ -96,11 +96,17 @@ impl Sessions {
     pub fn excuse_isolation(&mut self, cx: &mut Context, time: Duration, may_be_out_of_reach: bool) {
         let now = cx.now.instant;
         if !may_be_out_of_reach && !cx.outbox.lease().is_stalled(now) {
+            self.counted_silence_at = Some(now);
             return;
         }
         for session in self.sessions.values_mut() {
             session.excuse(time, now);
         }
+    }
+
+    /// Lately enough that no moment of it falls between two beacons.
+    pub fn has_lately_counted_silence(&self, now: Instant) -> bool {
+        self.counted_silence_at.is_some_and(|at| now - at < 5 * BEACON_EVERY)
     }
 
     /// Its client lives, so its silence starts afresh, for this holder and for the next.

@@ -273,6 +273,7 @@ fn beacon() -> Control {
     let duty = Duty::Standby { following: Some(0), warm: true };
     Control::Beacon(Box::new(Beacon {
         reached: None,
+        counts_silence: false,
         paths: Default::default(),
         server: ServerId { name: "impostor".into(), incarnation: 1, address: "127.0.0.1:1".into() },
         pid: 1,
