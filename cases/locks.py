@@ -474,17 +474,13 @@ def killed_jobs_appends_land_after_its_reruns(cluster, a, b):
     return left == ["first", "rerun"], f"the log has {left}"
 
 
-@case("A45")
-@expected_to_fail
-@on(own_network)
-def killed_jobs_unfinished_append_lands_after_its_reruns(cluster, a, b):
-    """The same, but the job is killed within an append that it began just after the cut."""
+def kill_within_an_append(cluster, b, prelude):
     node, is_ready, is_cut = mount_in_group(cluster, "node", 7000), multiprocessing.Event(), multiprocessing.Event()
     (b / "log").touch()
 
     def first():
         log = os.open(node / "log", os.O_WRONLY | os.O_APPEND)
-        os.write(log, b"first "), os.fsync(log), os.fstat(log), is_ready.set(), is_cut.wait(), os.write(log, b"unfinished "), time.sleep(60)
+        prelude(log), os.write(log, b"first "), os.fsync(log), os.fstat(log), is_ready.set(), is_cut.wait(), os.write(log, b"unfinished "), time.sleep(60)
 
     job = start(first)
     assert is_ready.wait(60)
@@ -492,8 +488,30 @@ def killed_jobs_unfinished_append_lands_after_its_reruns(cluster, a, b):
     with open(b / "log", "a") as log:
         log.write("rerun "), log.flush(), os.fsync(log.fileno())
     firewall(), time.sleep(15)
-    left = (b / "log").read_text().split()
-    return left[-1] == "rerun", f"the log has {left}"
+    left = (b / "log").read_text().split()[-3:]
+    return left[-1] == "rerun", f"the log ends in {left}"
+
+
+@case("A45")
+@by_hand
+@on(own_network)
+def killed_jobs_unfinished_append_lands_after_its_reruns(cluster, a, b):
+    """The same, but the job is killed within an append that it began just after the cut."""
+    return kill_within_an_append(cluster, b, lambda _: None)
+
+
+@case("A45")
+@expected_to_fail
+@on(own_network)
+def killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns(cluster, a, b):
+    """The same, but a moment before, the job was appending in a race with another node."""
+
+    def race(log):
+        rival = os.open(b / "log", os.O_WRONLY | os.O_APPEND)
+        threads = [threading.Thread(target=lambda file=file: [os.write(file, b"- ") for _ in range(20)]) for file in (log, rival)]
+        [thread.start() for thread in threads], [thread.join() for thread in threads], os.close(rival)
+
+    return kill_within_an_append(cluster, b, race)
 
 
 def opened(*directories):

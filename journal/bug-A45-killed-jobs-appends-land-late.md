@@ -13,5 +13,11 @@ State: partly mended
 **Cost.** A trip to the rank for every append, and an upload for every large one. In a lightly optimised build on an overloaded machine, the median for 80 bytes went from 0.04 ms to 1.9 ms, and for 128 KiB from 0.4 ms to 6 ms. A `chmod` took about 1 ms there.
 An append now waits at once for a rank that is down or a store that is slow. Writes without `O_APPEND` are buffered as before.
 
-**What is left.** The one append that a job was killed in, which was never acknowledged, can still land after the rerun's if it had been sent. The case `killed_jobs_unfinished_append_lands_after_its_reruns` shows that, and is expected to fail.
-The rank could refuse every append that has not seen the file's latest version, but then an appender far from the rank could lose to the others for ever. That was not tried.
+**The append that a job was killed in.** That one was never acknowledged, but could land after the rerun's if it had been sent. Now an append names the version that it must follow, and the rank refuses it if the file has changed since.
+If its caller lives, it is sent again. If not, it is withdrawn (`client/src/contents/commits.rs`). The tests are `an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone` and the case `killed_jobs_unfinished_append_lands_after_its_reruns`.
+An append that loses such a race costs two more trips. That was not measured.
+
+**What is left.** For a second after a refusal, that node's appends to that file name no version. So the unacknowledged append can still come last in a log that another node was appending to just then.
+The case `killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns` shows that, and is expected to fail.
+
+**Tried and failed.** On paper: to name a version always would let only one node's append through in each round of refusals, so a log that hundreds of nodes share would crawl.

@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::Range,
+    ops::{Range, RangeBounds},
 };
 
 use bytes::Bytes;
@@ -60,7 +60,7 @@ pub struct Piece {
     /// The memory that it is charged for.
     pub cost: usize,
     /// Its writer has gone, and this is the last that was known of the file by then. If this is not itself `late`, the piece
-    /// is a rewrite's, and is withdrawn if it is overtaken.
+    /// was never acknowledged, and is withdrawn if it is overtaken.
     late: Option<Seen>,
 }
 
@@ -325,10 +325,10 @@ impl Backlog {
         own.for_each(|piece| _ = piece.late.get_or_insert(seen));
     }
 
-    /// The pieces after this one must not go over anything that `seen` does not include.
-    pub fn make_conditional(&mut self, after: u64, seen: Seen) {
-        let newer = self.pieces.iter_mut().filter(|piece| piece.serial > after);
-        newer.for_each(|piece| piece.late = Some(Seen { late: false, ..seen }));
+    /// These pieces must not go over anything that `seen` does not include, nor be appended after it.
+    pub fn make_conditional(&mut self, serials: impl RangeBounds<u64>, seen: Seen) {
+        let meant = self.pieces.iter_mut().filter(|piece| serials.contains(&piece.serial));
+        meant.for_each(|piece| piece.late = Some(Seen { late: false, ..seen }));
     }
 
     /// Where the commit's placed bytes are replaced by late pieces after it, and the versions that those saw.

@@ -5,6 +5,11 @@
 //! yet to return, so it may go on top: the commit is sent again with the newer version. If the writer has gone,
 //! the other change may be its rerun's, and the commit is *late*: the rank lays it beneath. Deciding only after
 //! a refusal is what covers a commit that was already on its way when the job was killed.
+//!
+//! An append cannot go beneath anything. So any change overtakes it, and if its writer has gone before it was
+//! acknowledged, it is withdrawn.
+
+use std::time::Duration;
 
 use rankfs_proto::{
     Caller, Errno, Ino,
@@ -23,6 +28,9 @@ use super::{
     outbox::{Purpose, new_attr},
 };
 use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
+
+/// For so long after a refusal, appends are not checked. Or one node could lose to the others for ever.
+const SHARED_FOR: Duration = Duration::from_secs(1);
 
 impl Contents {
     pub(super) fn make_late(&mut self, ino: Ino, writer: Writer) {
@@ -70,14 +78,17 @@ impl Contents {
             rider.is_sent = true;
             Box::new(rider.times)
         });
+        let seen = commit.late.unwrap_or(file.seen());
+        let must_be_next = commit.appends()
+            && commit.late.map_or(self.now.instant >= file.is_shared_until, |seen| !seen.late);
         let write = Write {
             // A killed job's times must not land on what its rerun has written, at whatever offset.
-            if_version: then_times.is_some().then(|| file.seen().version),
+            if_version: (then_times.is_some() || must_be_next).then_some(seen.version),
             then_times,
             extents,
             kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
             mtime: Some(SetTime::To(time)),
-            seen: Some(commit.late.unwrap_or(file.seen())),
+            seen: Some(seen),
             superseded: file.backlog.superseded(&commit),
             is_awaited: file.waiting.iter().any(|op| self.ops.get(op).is_some_and(Running::syncs)),
             is_bulky: commit.is_bulky,
@@ -130,6 +141,7 @@ impl Contents {
 
                 file.backlog.cancel_commit();
                 file.committer = Committer::Asking;
+                file.is_shared_until = now + SHARED_FOR;
                 let (caller, node) = (file.writer.clone(), file.handle);
                 return self.outbox.read(Purpose::Overtaken(ino), &caller, Read::Core { node });
             }

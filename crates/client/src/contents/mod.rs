@@ -220,6 +220,9 @@ impl Contents {
             let file = self.woken(ino);
             file.waiting.remove(&id);
             file.rider.take_if(|rider| rider.op == id && !rider.is_sent);
+            if let Some(serial) = running.unplaced_append() {
+                file.backlog.make_conditional(serial..=serial, file.seen());
+            }
             if let Some(writer) = running.flushes() {
                 self.make_late(ino, writer);
             }

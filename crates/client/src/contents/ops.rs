@@ -68,7 +68,7 @@ enum Progress {
     /// A write has had its turn for room in the buffers.
     Admitted,
     Buffered,
-    /// A rewrite is in the pieces after this one.
+    /// A rewrite is in the pieces after this one, or an append in the next.
     Offered(u64),
     /// A change has been refused for lack of room in a chunk.
     Compacting,
@@ -88,6 +88,7 @@ impl Running {
     ) -> Option<Running> {
         let target = match &op {
             Op::Write { opening, .. }
+            | Op::Append { opening, .. }
             | Op::Rewrite { opening, .. }
             | Op::Read { opening, .. }
             | Op::Flush { opening }
@@ -131,9 +132,20 @@ impl Running {
             Op::Write { opening, ref caller, .. } if self.progress == Progress::Buffered => {
                 (opening, caller.process)
             }
+            Op::Append { opening, ref caller, .. } if self.unplaced_append().is_some() => {
+                (opening, caller.process)
+            }
             _ => return None,
         };
         Some(Writer::by(opening, process))
+    }
+
+    /// The piece of an append that has not been acknowledged.
+    pub fn unplaced_append(&self) -> Option<u64> {
+        match (&self.op, self.progress) {
+            (Op::Append { .. }, Progress::Offered(before)) => Some(before + 1),
+            _ => None,
+        }
     }
 
     pub fn syncs(&self) -> bool {
@@ -142,7 +154,14 @@ impl Running {
 
     /// Whether it changes the file, and has not been acknowledged.
     pub fn is_change(&self) -> bool {
-        matches!(self.op, Op::SetAttr { .. } | Op::Allocate { .. } | Op::Write { .. } | Op::Rewrite { .. })
+        matches!(
+            self.op,
+            Op::SetAttr { .. }
+                | Op::Allocate { .. }
+                | Op::Write { .. }
+                | Op::Append { .. }
+                | Op::Rewrite { .. }
+        )
     }
 
     /// For just before the change is buffered or sent.
@@ -150,7 +169,9 @@ impl Running {
         match self.op {
             _ if self.is_unguarded => Err(Errno::Io),
             Op::SetAttr { set: SetAttr { size: None, .. }, .. } => Ok(()),
-            Op::Write { ref caller, .. } => lost_locks::check_change(client, self.file().ino, [caller.uid]),
+            Op::Write { ref caller, .. } | Op::Append { ref caller, .. } => {
+                lost_locks::check_change(client, self.file().ino, [caller.uid])
+            }
             _ => lost_locks::check_change(client, self.file().ino, [self.caller().uid]),
         }
     }
@@ -182,6 +203,9 @@ impl Contents {
         let result = match run.op.clone() {
             Op::Write { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
+            }
+            Op::Append { opening, caller, data } => {
+                self.append(client, run, (opening, &caller), &data).map(nothing)
             }
             Op::Rewrite { opening, seen, offset, data } => {
                 self.rewrite(client, run, opening, seen, offset, &data).map(nothing)
@@ -258,6 +282,26 @@ impl Contents {
         self.flush(client, run, opening)
     }
 
+    fn append(
+        &mut self,
+        client: &mut ClientMachine,
+        run: &mut Running,
+        (opening, caller): (OpeningId, &Caller),
+        data: &Bytes,
+    ) -> Step<()> {
+        if run.unplaced_append().is_none() {
+            self.prepare_write(client, run, (opening, caller), None, data)?;
+            if data.is_empty() {
+                return Ok(());
+            }
+            // It must have a piece to itself.
+            let ino = run.file().ino;
+            (run.progress, run.barriers) = (Progress::Offered(self.hurry(ino)), None);
+            self.buffer(ino, (opening, caller), None, data, client.loss_count());
+        }
+        self.flush(client, run, opening)
+    }
+
     fn rewrite(
         &mut self,
         client: &mut ClientMachine,
@@ -273,7 +317,7 @@ impl Contents {
             let before = self.hurry(ino);
             self.buffer(ino, (opening, caller), Some(offset), data, client.loss_count());
             self.hurry(ino);
-            self.woken(ino).backlog.make_conditional(before, seen);
+            self.woken(ino).backlog.make_conditional(before + 1.., seen);
             (run.progress, run.barriers) = (Progress::Offered(before), None);
             return self.rewrite(client, run, opening, seen, offset, data);
         };

@@ -80,11 +80,12 @@ impl File {
     /// now, if that is known, since set-id bits are cleared unless root writes.
     pub async fn write_as(&self, writer: Option<&Caller>, offset: Option<u64>, data: Bytes) -> Result<()> {
         let caller = writer.unwrap_or(&self.caller).clone();
-        let (opening, process, appends) =
-            (self.opening, caller.process, offset.is_none() && !data.is_empty());
-        self.run(Op::Write { opening, caller, offset, data }).await?;
-        // An append that had no place yet could not be laid beneath what a killed job's rerun has appended.
-        if appends { self.commit_for(process).await } else { Ok(()) }
+        let opening = self.opening;
+        match offset {
+            Some(_) => self.run(Op::Write { opening, caller, offset, data }).await,
+            // An append that had no place yet could not be laid beneath what a killed job's rerun has appended.
+            None => self.run(Op::Append { opening, caller, data }).await,
+        }
     }
 
     /// Writes and flushes bytes that were made from what the file held at `basis` or later. It fails with `Again`, having

@@ -218,3 +218,40 @@ fn a_lock_is_in_doubt_before_its_silent_rank_could_evict_and_from_any_other_evic
     stage.pass(15_000);
     assert_eq!(doubts(&stage), 1);
 }
+
+/// Refuses a commit, shows the file at a new version, and returns the next commit.
+fn overtake(node: &mut Node, id: u64, log: &mut Attr) -> Option<(u64, Option<u64>)> {
+    log.core.version += 1;
+    node.stage.reply(0, id, Outcome::Error(Errno::Again));
+    node.settle();
+    node.show(*log);
+    next_commit(node)
+}
+
+/// Its id, and the version that it names.
+fn next_commit(node: &mut Node) -> Option<(u64, Option<u64>)> {
+    let request = node.stage.requests(0).pop()?;
+    let Change::Write { write, .. } = request.change else { panic!("{request:?}") };
+    Some((request.id, write.if_version))
+}
+
+#[test]
+fn an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone() {
+    for is_killed in [false, true] {
+        let (mut node, mut log) = (Node::new(), file(5, 0));
+        let opening = node.open(7, log);
+        node.submit(Op::Append { opening, caller: user(7), data: "x".into() });
+        node.show(log);
+        let (id, if_version) = next_commit(&mut node).unwrap();
+        assert_eq!(if_version, Some(0));
+        if is_killed {
+            node.contents.abandon(&mut node.stage.machine, node.last_op);
+        }
+        let (id, if_version) = overtake(&mut node, id, &mut log).unwrap();
+        assert_eq!(if_version, is_killed.then_some(0));
+        node.stage.reply(0, id, if is_killed { Outcome::Error(Errno::Again) } else { Outcome::Node(log) });
+        node.settle();
+        assert!(!node.contents.has_any_backlog() && node.contents.losses() == 0);
+        assert_eq!(node.results, if is_killed { vec![] } else { vec![Ok(())] });
+    }
+}
