@@ -15,11 +15,19 @@ A process stays in the job when its parent exits. If the parent had the lock's d
 **Test.** `a_job_that_has_lost_its_lock_changes_nothing_and_is_told_when_it_unlocks`, `a_daemon_that_has_inherited_a_lock_changes_nothing_once_that_is_lost`, `an_orphan_in_a_holders_process_group_changes_nothing_once_the_lock_is_lost`,
 `a_program_that_has_lost_its_lock_changes_nothing`, `a_lock_is_in_doubt_before_its_silent_rank_could_evict…`, and the cases `job_never_hears_that_its_lock_was_lost` and `job_changes_another_rank_while_its_lock_is_out_of_reach`.
 
-**Cost.** Such a job cannot write its log either, if that is on the same mount. A job with an exclusive lock on a rank that has been down for 30 s can change nothing on the other ranks. A `close` of a locked opening reads its caller's children from `/proc`. Speed was not measured.
+**Cost.** Such a job cannot write its log either, if that is on the same mount. A job whose node has been cut off from its exclusive lock's rank for 30 s can change nothing on the other ranks, and nor can other orphans in its process group. A `close` of a locked opening reads its caller's children from `/proc`. Speed was not measured.
 
-**What is left.** Only the locked file itself is guarded by its rank. So a change to another rank's file still lands if it was accepted before the doubt began and is then held up for 15 s, or if an administrator evicts a client that is cut off from the lock's rank and the other rank does not evict it.
-Guarding those would make each such change a transaction with the lock's rank. And a process that has left the holder's process group, whose parent has exited and never had the descriptor, is a stranger: nothing in `/proc` ties it to the job.
+**A change that was held up.** One that had been accepted before the doubt began was still sent, or sent again, after the lock had gone. A buffered write undid the next holder's synced one, and its `fsync` succeeded.
+Now the client looks at the lock whenever such a change could leave (`client/src/machine/locks.rs`). If the lock is in doubt or lost, a change that may have been sent before goes only to learn what became of it. If its rank does not have it, it waits for the doubt to pass, or fails.
+That holds for the holder and its descendants in its process group, on a mount. The tests are `a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_or_once_that_is_lost` and the case `held_up_write_lands_beside_a_lost_lock`.
+
+**What is left.** Only the locked file itself is guarded by its rank. So a change to another rank's file still lands if it was accepted before the doubt began and is then held up for 15 s inside that rank, or comes from the C library or from another process group.
+It also lands if an administrator evicts a client that is cut off from the lock's rank and the other rank does not evict it.
+Guarding all those would make each such change a transaction with the lock's rank. And a process that has left the holder's process group, whose parent has exited and never had the descriptor, is a stranger: nothing in `/proc` ties it to the job.
 The case `detached_worker_changes_files_beside_a_lost_lock` shows that, and is expected to fail.
+
+**Tried and failed.** On paper, for that worker: `/proc` shows the same parent, session and process group for it as for a daemon that somebody else started at that moment. To refuse both would fail the rerun of an evicted job, for as long as the old one hangs.
+The kernel's feed of forks would tell them apart, but it is not given to a mount in a container.
 
 **Review.** Stores through a mapping were not refused: [A42](bug-A42-stores-under-a-lost-lock-land.md). Nor were the changes of a daemon, of an orphan, of the C library, or of a job that was cut off from one rank. Each of those was staged, and is mended as above.
 A second review found that the rule for orphans and the doubt reach jobs that have nothing to do with the lock: [C56](bug-C56-a-dead-ranks-lock-stops-other-jobs.md).

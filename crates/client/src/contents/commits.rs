@@ -141,7 +141,6 @@ impl Contents {
 
                 file.backlog.cancel_commit();
                 file.committer = Committer::Asking;
-                file.is_shared_until = now + SHARED_FOR;
                 let (caller, node) = (file.writer.clone(), file.handle);
                 return self.outbox.read(Purpose::Overtaken(ino), &caller, Read::Core { node });
             }
@@ -194,8 +193,9 @@ impl Contents {
     }
 
     pub(super) fn on_overtaken_answer(&mut self, ino: Ino, answer: Result<Value, Error>) {
+        let is_shared_until = self.now.instant + SHARED_FOR;
         let file = self.woken(ino);
-        file.committer = Committer::Idle;
+        (file.committer, file.is_shared_until) = (Committer::Idle, is_shared_until);
         // After an error, the commit will meet the same one.
         if let Ok(Value::Core(core)) = answer {
             file.see(core);

@@ -312,9 +312,9 @@ impl Inode {
         let next = || client.machine(|machine| machine.locks_to_move(self.handle.ino).next());
         loop {
             let _turns = (self.locks.turn.lock().await, self.locks.unlock_turn.lock().await);
-            let Some((lock, uid)) = next() else { return };
-            _ = client.lock(&Caller { uid, ..Caller::root() }, self.handle, lock).await;
-            if next() == Some((lock, uid)) {
+            let Some((lock, opener)) = next() else { return };
+            _ = client.lock(&opener, self.handle, lock).await;
+            if next() == Some((lock, opener)) {
                 return;
             }
         }

@@ -12,10 +12,13 @@ use rankfs_proto::{
 
 use super::{
     ClientMachine, Notice, SessionId, TICK, Ticket, Value,
+    locks::Standing,
     routes::{self, Routes},
     window::{Early, Order, Sent},
 };
 use crate::{Error, Lost};
+
+const LOOK_AT_DOUBTS_EVERY: Duration = Duration::from_millis(50);
 
 impl ClientMachine {
     /// Gives a change that is open at no rank to the right session.
@@ -28,6 +31,12 @@ impl ClientMachine {
         }
         if order.lock_losses != self.locks.losses_under(&order.change) {
             return self.env.finish(order.ticket, Err(Error::SessionEnded));
+        }
+        self.renew_standing(&mut order);
+        match order.standing {
+            Standing::Sure => {}
+            Standing::Doubted => return self.rest(order, LOOK_AT_DOUBTS_EVERY),
+            Standing::Lost => return self.env.finish(order.ticket, Err(Error::SessionEnded)),
         }
         if order.detours == 0 && self.routes.is_diverted(file_of(&order.change)) {
             order.given = Some(Box::new(order.change.clone()));
@@ -162,7 +171,7 @@ impl ClientMachine {
     pub(super) fn settle(&mut self, session: SessionId, sent: Sent, fate: Result<Outcome, Lost>) {
         let ticket = sent.order.ticket;
         if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate) {
-            self.locks.granted(file.ino, lock, session, sent.order.caller.uid);
+            self.locks.granted(file.ino, lock, session, &sent.order.caller);
         }
         if let Some(result) = sent.told().map(|told| fate_of_early(told, fate)) {
             if let (Err(lost), Some(early)) = (result, sent.early) {
@@ -178,6 +187,9 @@ impl ClientMachine {
         match fate {
             Ok(Outcome::Moved(to)) => self.send_on(sent.order, to),
             Ok(Outcome::Error(Errno::LockLost)) => self.on_lock_missing(session, sent.order),
+            Ok(Outcome::Error(Errno::Again)) if sent.order.standing != Standing::Sure => {
+                self.place(sent.order)
+            }
             Ok(outcome) => self.env.finish(ticket, Ok(Value::Changed { outcome, early: false, session })),
             Err(lost) => self.env.finish(ticket, Err(lost.into())),
         }

@@ -46,6 +46,7 @@ impl ClientMachine {
         let lockers = if why == Ending::Evicted { self.locks.exclusive_users() } else { <_>::default() };
         self.fail_unguarded(&mut unsent, &lockers);
         self.locks.session_ended(id, |file| self.held.contains_key(&file));
+        self.review_standings();
         let failure = match &why {
             Ending::Refused(reason) => Some(Error::Refused(reason.clone())),
             Ending::Closed => Some(Error::Closed),

@@ -3,6 +3,9 @@
 //! A change to a locked file's contents must not land once the lock has gone. If it goes through the lock's own
 //! session, it ends with that. Otherwise the file has moved, and the request names the lock, for the rank to check.
 //! One that has not been sent when the loss is learnt fails with [`Error::SessionEnded`](crate::Error::SessionEnded).
+//!
+//! A lock also guards other files, whose ranks know nothing of it. Its job's calls are checked before they are accepted,
+//! but one may then be held up for any time. So its [`Standing`] is looked at again whenever it could be sent.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,8 +13,9 @@ use std::{
 };
 
 use rankfs_proto::{
-    Handle, Ino, Instant,
-    lock::{FileLock, LockMode, MAX_LOCKS_NAMED, WaitMark},
+    Caller, Handle, Ino, Instant,
+    access::Job,
+    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_NAMED, WaitMark},
     machine::Conn,
     mark,
     ops::{Change, SetAttr, WriteKind},
@@ -30,6 +34,16 @@ pub struct LockTroubles {
     pub lost: Vec<(Ino, FileLock)>,
     /// Their rank may have evicted this client, and be unable to say so.
     pub doubted: Vec<(Ino, FileLock)>,
+}
+
+/// How things are with the exclusive locks of a change's job.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    Sure,
+    /// It waits, unless its rank has it already.
+    Doubted,
+    /// It fails, unless its rank has it already.
+    Lost,
 }
 
 /// What a rank says of a lock that this client holds.
@@ -61,14 +75,58 @@ pub(super) struct Locks {
 #[derive(Clone, Copy, PartialEq)]
 struct Grant {
     session: SessionId,
+    opener: Opener,
+}
+
+/// Who opened the file that was locked.
+#[derive(Clone, Copy, PartialEq)]
+struct Opener {
     uid: u32,
+    process_group: Option<u32>,
+    process: Option<u32>,
+}
+
+impl Opener {
+    fn of(caller: &Caller) -> Opener {
+        let process = caller.lineage.as_ref().and_then(|lineage| lineage.first().copied());
+        Opener { uid: caller.uid, process_group: caller.process_group, process }
+    }
+
+    fn caller(self) -> Caller {
+        let Opener { uid, process_group, process } = self;
+        Caller { uid, process_group, lineage: process.map(|id| [id].into()), ..Caller::root() }
+    }
+
+    /// Whether the change is by the lock's holder, or by a descendant in its process group. A commit of several
+    /// processes' writes has no lineage, and may be.
+    fn guards(self, lock: FileLock, order: &Order) -> bool {
+        let job = self.process_group.map(|process_group| Job { uid: self.uid, process_group });
+        let is_holder =
+            |&id: &u32| id == lock.pid || (lock.family == LockFamily::Flock && Some(id) == self.process);
+        order.alters_files()
+            && order.jobs().any(|its| Some(its) == job)
+            && order.caller.lineage.as_ref().is_none_or(|lineage| lineage.iter().any(is_holder))
+    }
+}
+
+/// An exclusive lock that is not sure.
+struct Trouble {
+    file: Ino,
+    lock: FileLock,
+    opener: Opener,
+    standing: Standing,
+}
+
+fn standing_of(order: &Order, troubles: &[Trouble]) -> Standing {
+    let its = troubles.iter().filter(|it| it.opener.guards(it.lock, order));
+    its.map(|it| it.standing).fold(order.standing, Standing::max)
 }
 
 /// The locks that one open file has lost.
 #[derive(Default)]
 pub struct LostLocks {
     /// With their users, until their owners let go of them too.
-    believed_held: LockSet<u32>,
+    believed_held: LockSet<Opener>,
     /// How often the file has lost any.
     pub losses: u64,
     /// How many unlocks have found that they came too late.
@@ -77,7 +135,7 @@ pub struct LostLocks {
 
 impl LostLocks {
     pub fn any_of(&self, uid: u32) -> bool {
-        self.believed_held.iter().any(|(_, user)| user == uid)
+        self.believed_held.iter().any(|(_, opener)| opener.uid == uid)
     }
 
     /// Those that the owner of `range` had in it.
@@ -88,8 +146,8 @@ impl LostLocks {
 
 impl Locks {
     /// A rank has granted this lock or unlock, which replaces whatever its owner had in the range.
-    pub fn granted(&mut self, file: Ino, lock: &FileLock, session: SessionId, uid: u32) {
-        let held = self.held.entry(file).or_default();
+    pub fn granted(&mut self, file: Ino, lock: &FileLock, session: SessionId, caller: &Caller) {
+        let (held, opener) = (self.held.entry(file).or_default(), Opener::of(caller));
         // The rank joins it to its neighbours.
         let around =
             FileLock { first: lock.first.saturating_sub(1), last: lock.last.saturating_add(1), ..*lock };
@@ -99,13 +157,13 @@ impl Locks {
             last: new.last.max(old.last),
             ..new
         });
-        held.apply(&joined, Grant { session, uid });
+        held.apply(&joined, Grant { session, opener });
         if held.is_empty() {
             self.held.remove(&file);
         }
         if let Some(lost) = self.lost.get_mut(&file).filter(|_| lock.mode == LockMode::Unlock) {
             lost.late_unlocks += u64::from(lost.within(*lock).count() > 0);
-            lost.believed_held.apply(lock, uid);
+            lost.believed_held.apply(lock, opener);
         }
     }
 
@@ -115,9 +173,9 @@ impl Locks {
 
     /// The users who believe that they have some exclusive lock.
     pub fn exclusive_users(&self) -> BTreeSet<u32> {
-        let held = self.held.values().flat_map(LockSet::iter).map(|(lock, by)| (lock, by.uid));
+        let held = self.held.values().flat_map(LockSet::iter).map(|(lock, by)| (lock, by.opener));
         let all = held.chain(self.lost.values().flat_map(|lost| lost.believed_held.iter()));
-        all.filter(|(lock, _)| lock.mode == LockMode::Exclusive).map(|(_, uid)| uid).collect()
+        all.filter(|(lock, _)| lock.mode == LockMode::Exclusive).map(|(_, opener)| opener.uid).collect()
     }
 
     /// How often the file whose contents this changes has lost a lock.
@@ -154,7 +212,7 @@ impl Locks {
         if is_open && !gone.is_empty() {
             let lost = self.lost.entry(file).or_default();
             lost.losses += 1;
-            gone.iter().for_each(|(lock, by)| lost.believed_held.apply(lock, by.uid));
+            gone.iter().for_each(|(lock, by)| lost.believed_held.apply(lock, by.opener));
         }
     }
 
@@ -178,21 +236,54 @@ impl ClientMachine {
     /// or wait.
     pub fn lock_troubles(&self, now: Instant) -> LockTroubles {
         let mut troubles = LockTroubles::default();
+        for Trouble { file, lock, standing, .. } in self.troubles(now) {
+            if standing == Standing::Lost { &mut troubles.lost } else { &mut troubles.doubted }
+                .push((file, lock));
+        }
+        troubles
+    }
+
+    fn troubles(&self, now: Instant) -> Vec<Trouble> {
+        let mut troubles = Vec::new();
         for (&file, lost) in &self.locks.lost {
-            troubles.lost.extend(lost.believed_held.iter().map(|(lock, _)| (file, lock)));
+            let trouble = |(lock, opener)| Trouble { file, lock, opener, standing: Standing::Lost };
+            troubles.extend(lost.believed_held.iter().map(trouble));
         }
         let is_unsure =
             |it: &Silence| it.confirmed_at() < self.locks.evicted_at || it.at_most(now) > DOUBTED_AFTER;
         for session in self.sessions.values().filter(|session| is_unsure(&session.silence)) {
             for (&file, held) in &self.locks.held {
                 let through_it = held.iter().filter(|(_, by)| by.session == session.id);
-                troubles.doubted.extend(through_it.map(|(lock, _)| (file, lock)));
+                let trouble = |(lock, by): (_, Grant)| Trouble {
+                    file,
+                    lock,
+                    opener: by.opener,
+                    standing: Standing::Doubted,
+                };
+                troubles.extend(through_it.map(trouble));
             }
         }
-        for locks in [&mut troubles.lost, &mut troubles.doubted] {
-            locks.retain(|(_, lock)| lock.mode == LockMode::Exclusive);
-        }
+        troubles.retain(|it| it.lock.mode == LockMode::Exclusive);
         troubles
+    }
+
+    /// For a change that is open at no rank. A doubt may have passed, but a loss is for good.
+    pub(super) fn renew_standing(&self, order: &mut Order) {
+        if order.standing != Standing::Lost {
+            order.standing = Standing::Sure;
+            order.standing = standing_of(order, &self.troubles(self.env.now));
+        }
+    }
+
+    /// For all others that have no answer. It must come before any is sent again, and before a lost lock can be let go.
+    pub(super) fn review_standings(&mut self) {
+        let troubles = self.troubles(self.env.now);
+        if troubles.is_empty() {
+            return;
+        }
+        let review = |order: &mut Order| order.standing = standing_of(order, &troubles);
+        self.sessions.values_mut().for_each(|session| session.window.change_unanswered(review));
+        self.resting.iter_mut().for_each(|(_, order)| review(order));
     }
 
     /// Asks the monitors about each rank that has some of our locks, and has long been silent.
@@ -250,11 +341,11 @@ impl ClientMachine {
     }
 
     /// Those locks, each with its user.
-    pub fn locks_to_move(&self, file: Ino) -> impl Iterator<Item = (FileLock, u32)> {
+    pub fn locks_to_move(&self, file: Ino) -> impl Iterator<Item = (FileLock, Caller)> {
         let is_leaving =
             |id: SessionId| self.sessions.get(&id.rank).is_some_and(|it| it.id == id && it.leaving);
         let held = self.locks.held.get(&file).into_iter().flat_map(LockSet::iter);
-        held.filter(move |(_, by)| is_leaving(by.session)).map(|(lock, by)| (lock, by.uid))
+        held.filter(move |(_, by)| is_leaving(by.session)).map(|(lock, by)| (lock, by.opener.caller()))
     }
 
     /// The rank of `session` lacks a lock that the order named.
@@ -269,6 +360,7 @@ impl ClientMachine {
         if !is_changing && self.locks.grounds(&order.change, session) == order.grounds {
             mark!("client: a rank refused a change under a lost lock");
             self.locks.lose(file, self.held.contains_key(&file), |through| through != session);
+            self.review_standings();
         }
         match order.change {
             Change::Lock { .. } => self.rest(order, super::TICK),
@@ -306,15 +398,15 @@ fn a_lost_lock_counts_until_all_of_it_is_let_go_even_if_it_is_taken_again() {
     let range = |mode, first, last| FileLock { family, mode, owner: 1, pid: 0, first, last };
     let (mut locks, file) = (Locks::default(), Ino(7));
     let any_lost = |locks: &Locks| locks.lost.get(&file).is_some_and(|lost| lost.any_of(0));
-    locks.granted(file, &range(LockMode::Shared, 0, 9), first, 0);
-    locks.granted(file, &range(LockMode::Exclusive, 0, 9), second, 0);
+    locks.granted(file, &range(LockMode::Shared, 0, 9), first, &Caller::root());
+    locks.granted(file, &range(LockMode::Exclusive, 0, 9), second, &Caller::root());
     locks.session_ended(first, |_| true);
     assert!(!any_lost(&locks));
     locks.session_ended(second, |_| true);
     for (mode, from, to) in [(LockMode::Exclusive, 0, 9), (LockMode::Unlock, 0, 4), (LockMode::Unlock, 5, 9)]
     {
         assert!(any_lost(&locks));
-        locks.granted(file, &range(mode, from, to), third, 0);
+        locks.granted(file, &range(mode, from, to), third, &Caller::root());
     }
     assert!(!any_lost(&locks));
 }

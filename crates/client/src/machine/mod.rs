@@ -77,7 +77,7 @@ use self::{
     endings::{Life, REVOKED},
     env::{Env, Peer},
     goodbyes::Goodbyes,
-    locks::Locks,
+    locks::{Locks, Standing},
     losses::Losses,
     monitors::Monitors,
     reads::OpenRead,
@@ -203,6 +203,7 @@ impl ClientMachine {
                     detours: 0,
                     given: None,
                     is_abandoned: false,
+                    standing: Standing::Sure,
                 });
             }
             Call::Sync { caller, of } => self.start_sync(ticket, &caller, of),
@@ -426,6 +427,7 @@ impl ClientMachine {
         session.cache.renew(session.link.dialed_at + CACHE_LEASE);
         session.silence.confirm(session.link.dialed_at);
         self.answer_from_cache(rank);
+        self.review_standings();
         let session = self.sessions.get_mut(&rank).expect("it was just there");
         session.forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));
         session.on_welcome(&mut self.env);
@@ -447,6 +449,7 @@ impl ClientMachine {
     /// Fires every timer that is due. Each part says when it next wants to be woken.
     fn tick(&mut self) {
         self.env.wake = Instant::NEVER;
+        self.review_standings();
         let mut worried = !self.unmapped.is_empty() || self.goodbyes.is_overdue(&mut self.env);
         for session in self.sessions.values_mut() {
             session

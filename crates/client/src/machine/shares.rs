@@ -99,6 +99,10 @@ impl<T: Placed> Shares<T> {
         has_dropped
     }
 
+    pub fn waiting_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.users.values_mut().flat_map(|user| &mut user.waiting)
+    }
+
     pub fn take_waiting(&mut self) -> Vec<T> {
         self.users.values_mut().flat_map(|user| user.waiting.drain(..)).collect()
     }

@@ -14,6 +14,7 @@ use rankfs_proto::{
 use super::{
     SessionId, Ticket,
     cache::{Stamp, Touched},
+    locks::Standing,
     shares::{Placed, Shares},
 };
 
@@ -43,6 +44,8 @@ pub(super) struct Order {
     pub given: Option<Box<Change>>,
     /// Its caller has gone, so it is to happen only if the rank has it already.
     pub is_abandoned: bool,
+    /// The worst since it was last placed.
+    pub standing: Standing,
     /// How often its file had lost a lock when it was asked for.
     pub lock_losses: u64,
     /// The locks that its rank must find.
@@ -145,7 +148,7 @@ impl Sent {
         let Order { caller, change, .. } = &self.order;
         let proviso = match &self.order.grounds {
             _ if self.early.is_some() => Proviso::None,
-            _ if self.order.is_abandoned => Proviso::Abandoned,
+            _ if self.order.is_abandoned || self.order.standing != Standing::Sure => Proviso::Abandoned,
             locks if locks.is_empty() => Proviso::None,
             locks => Proviso::Holds(locks.clone()),
         };
@@ -212,6 +215,12 @@ impl Window {
     pub fn abandon(&mut self, ticket: Ticket) -> bool {
         self.unanswered().for_each(|(_, sent)| sent.order.is_abandoned |= sent.order.can_abandon(ticket));
         self.unsent.retain(|order| !order.can_abandon(ticket))
+    }
+
+    /// Whether they have been sent or not.
+    pub fn change_unanswered(&mut self, change: impl Fn(&mut Order)) {
+        self.unanswered().for_each(|(_, sent)| change(&mut sent.order));
+        self.unsent.waiting_mut().for_each(change);
     }
 
     pub fn take_unsent(&mut self) -> Vec<Order> {

@@ -255,3 +255,41 @@ fn an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone() {
         assert_eq!(node.results, if is_killed { vec![] } else { vec![Ok(())] });
     }
 }
+
+#[test]
+fn a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_or_once_that_is_lost() {
+    for is_lost in [false, true] {
+        let mut stage = Stage::new(2).joined(&[0, 1]);
+        let process = |lineage: &[u32]| Caller { lineage: Some(lineage.into()), ..job(7, 10) };
+        let submit = |stage: &mut Stage, lineage, change| {
+            stage.call(Call::Change { caller: process(lineage), change, session: None })
+        };
+        let (family, mode, file) = (LockFamily::Flock, LockMode::Exclusive, handle(5, 1));
+        stage.machine.hold(file.ino);
+        let lock = FileLock { family, mode, owner: 1, pid: 12, first: 0, last: u64::MAX };
+        submit(&mut stage, &[11, 10], Change::Lock { file, lock });
+        let id = stage.request(1).id;
+        stage.reply(1, id, Outcome::Done);
+
+        let own = submit(&mut stage, &[13, 11, 10], create(ROOT, "own"));
+        submit(&mut stage, &[14, 10], create(ROOT, "another task's"));
+        stage.renewing = vec![0];
+        stage.pass(40_000);
+        stage.take_over(0);
+        stage.welcome(0);
+        let [probe, other] = stage.requests(0).try_into().unwrap();
+        assert_eq!((probe.proviso, other.proviso), (Proviso::Abandoned, Proviso::None));
+        stage.reply(0, probe.id, Outcome::Error(Errno::Again));
+        stage.pass(1000);
+        assert!(stage.result(own).is_none() && stage.requests(0).is_empty());
+
+        stage.take_over(1);
+        stage.tell(1, if is_lost { EVICTED } else { ToClient::Welcome });
+        stage.pass(1000);
+        if is_lost {
+            assert_eq!(stage.result(own), Some(Err(Error::SessionEnded)));
+        } else {
+            assert_eq!(stage.request(0).proviso, Proviso::None);
+        }
+    }
+}
