@@ -10,4 +10,6 @@ State: mended
 
 **Test.** The case `down_is_silent_about_a_mount_that_has_ended`. The error beside a busy mount was found by reading, and has no test.
 
-**Cost.** A line in a node's log when it is started again.
+**Cost.** A line in a mount's log when its name is used again.
+
+**Review.** A loss was still not told if an `up` had come between the unmount and the `down`: [A120](bug-A120-up-hides-a-loss-from-down.md).

@@ -36,6 +36,9 @@ impl LocalCluster {
             ensure!(ours, "another file system is mounted on {}", path.display());
             detach(&path)?;
         }
+        if !ours {
+            node.forget_errors();
+        }
         node.start(
             &self.launch,
             &["mount", "--foreground", path.to_str().context("the path is not UTF-8")?],

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::Launch;
 
-/// Parts one process's lines of a log from the next one's.
+/// Parts one mount's lines of a log from those of the next with its name.
 const STARTING: &str = "starting again";
 const LOG_LINES_SHOWN: usize = 5;
 
@@ -36,11 +36,7 @@ impl Node<'_> {
         let mut words: Vec<OsString> = launch.place(self.name).prefix.into_iter().map(Into::into).collect();
         words.extend([launch.binary.clone().into(), "--cluster".into(), self.dir.into()]);
         words.extend(arguments.iter().chain(launch.tied.then_some(&"--exit-with-stdin")).map(Into::into));
-        let mut log = fs::File::options().create(true).append(true).open(self.log())?;
-        if log.metadata()?.len() > 0 {
-            // A full disk must not keep it from starting.
-            _ = std::io::Write::write_all(&mut log, format!("{STARTING}\n").as_bytes());
-        }
+        let log = fs::File::options().create(true).append(true).open(self.log())?;
         let mut child = Command::new(&words[0])
             .args(&words[1..])
             .envs(launch.environment.iter().cloned())
@@ -79,7 +75,15 @@ impl Node<'_> {
         }
     }
 
-    /// The error with which its latest process has exited. Only that one's parent gets its status.
+    /// For when its name is given to another mount, which the errors so far do not concern.
+    pub fn forget_errors(&self) {
+        // A full disk must not keep it from starting.
+        if let Ok(mut log) = fs::File::options().append(true).open(self.log()) {
+            _ = std::io::Write::write_all(&mut log, format!("{STARTING}\n").as_bytes());
+        }
+    }
+
+    /// The last error with which any of its processes has exited since. Only that one's parent gets its status.
     pub fn last_error(&self) -> Option<String> {
         let log = fs::read(self.log()).ok()?;
         let log = String::from_utf8_lossy(&log);
