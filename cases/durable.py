@@ -222,6 +222,20 @@ def ends_beside_a_stalled_rank(script, cluster, node, within=20):
     return ends, f"the script {'ended' if ends else 'waited for rank 1'}"
 
 
+@case("A45")
+def synchronous_append_returns_before_it_is_safe(cluster, a, b):
+    """The journal stalls, so a plain append gets only an early reply. One with `O_SYNC`, `O_DSYNC` or `RWF_DSYNC` must wait for the journal."""
+    ways = {"plain": (0, 0), "O_SYNC": (os.O_SYNC, 0), "O_DSYNC": (os.O_DSYNC, 0), "RWF_DSYNC": (0, os.RWF_DSYNC)}
+    logs, returned = {name: os.open(a / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND | flags) for name, (flags, _) in ways.items()}, []
+    threads = [threading.Thread(target=lambda name=name: (os.pwritev(logs[name], [b"record"], 0, ways[name][1]), returned.append(name))) for name in ways]
+    earn_early_replies(a)
+    mend = jam(cluster, 0)
+    [thread.start() for thread in threads], time.sleep(2)
+    early = set(returned)
+    mend(), [thread.join(120) for thread in threads]
+    return early <= {"plain"} and len(returned) == len(ways), f"before the journal was back, these returned: {early}"
+
+
 @case("A60")
 def task_waits_for_the_dead_rank_of_another(cluster, a, b):
     """One job runs two tasks side by side, as `xargs -P` does. The first has an unsafe change at rank 1. The second uses only rank 0, and must go on."""
@@ -690,6 +704,13 @@ def down_is_silent_about_a_loss(cluster, a, b):
 def down_is_silent_about_a_mount_that_has_ended(cluster, a, b):
     """The same, if the mount has ended before, as it does when an earlier `down` has stopped waiting for it."""
     return down_tells_of_a_loss(cluster, b, lambda node: (subprocess.run(["umount", node], check=True), time.sleep(3)))
+
+
+@case("A120")
+@by_hand
+def down_is_silent_about_a_mount_that_was_started_again(cluster, a, b):
+    """The same, if an `up` has mounted it again since."""
+    return down_tells_of_a_loss(cluster, b, lambda node: (subprocess.run(["umount", node], check=True), time.sleep(3), start_again(cluster)))
 
 
 def neighbour_goes_on_beside(script, cluster, a):

@@ -1,5 +1,6 @@
 """File locks, and what their next holders see. One needs a network namespace of its own and `nft`."""
-import ctypes, fcntl, mmap, signal, sqlite3, struct, threading
+import ctypes, fcntl, mmap, signal, sqlite3, struct, sys, threading
+from multiprocessing.pool import ThreadPool
 
 from rig import *
 
@@ -403,6 +404,31 @@ def job_changes_another_rank_while_its_lock_is_out_of_reach(cluster, a, b):
 
 
 @case("A9")
+@by_hand
+@on(lambda _: ["--standbys", 0])
+def held_up_write_lands_beside_a_lost_lock(cluster, a, b):
+    """A job locks a file on rank 1, and writes one on rank 0. Its node is then cut off. Rank 0 hangs for a while, so only rank 1 has evicted the node when
+    it comes back. Meanwhile another node has had the lock, and has written and synced."""
+    node = mount_in_group(cluster, "node", 7000)
+    (b / "locks").mkdir(), (b / "table").write_text("none"), cluster.run("pin", "/locks", 1).check_returncode()
+    here, there = multiprocessing.Pipe()
+
+    def job():
+        fcntl.flock(create(node / "locks/table"), fcntl.LOCK_EX)
+        os.pwrite(table := create(node / "table"), b"late", 0)
+        there.send(None), there.recv(), there.send(outcome(os.fsync, table))
+
+    first, holder = start(job), cluster.status()["ranks"][0]["pid"]
+    here.recv(), firewall("meta skgid 7000 meta l4proto tcp reject with tcp reset")
+    os.kill(holder, signal.SIGSTOP), time.sleep(25), os.kill(holder, signal.SIGCONT)
+    fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), os.pwrite(table := create(b / "table"), b"mine", 0), os.fsync(table)
+    firewall(), here.send(None)
+    said, left = here.recv() if here.poll(60) else "waits", (a / "table").read_text()
+    end(first)
+    return left == "mine" and said not in ("ok", "waits"), f"the first job's fsync: {said}, and the file holds {left}"
+
+
+@case("A9")
 @expected_to_fail
 def detached_worker_changes_files_beside_a_lost_lock(cluster, a, b):
     """A job takes a lock, and starts a worker through a shell that exits at once, with a session of its own and no descriptor of the lock. The mount is
@@ -566,11 +592,8 @@ def stranger_waits_for_a_directorys_lock(cluster, a, b):
     return is_done, f"the other job's mkdir returned: {is_done}"
 
 
-@case("C55")
-def closes_and_refusals_wait_for_each_other(cluster, a, b):
-    """Four processes on each of two nodes try to lock a record without waiting, and close the file. Nobody has a reason to wait, though a busy machine may
-    hold up a few turns."""
-    (a / "db").touch()
+def try_and_close(nodes, start_four):
+    (nodes[0] / "db").touch()
     slow, turns, until = multiprocessing.Value("i", 0), multiprocessing.Value("i", 0), time.monotonic() + 15
 
     def work(node, record):
@@ -580,9 +603,53 @@ def closes_and_refusals_wait_for_each_other(cluster, a, b):
             with turns.get_lock():
                 turns.value, slow.value = turns.value + 1, slow.value + (time.monotonic() - began > 2.9)
 
-    jobs = [start(work, node, record) for node in (a, b) for record in range(4)]
+    jobs = [job for node in nodes for job in start_four(lambda record, node=node: work(node, record))]
     [job.join(60) for job in jobs], end(*jobs)
-    return 5 * slow.value < turns.value, f"{slow.value} of {turns.value} turns took 3 s or more"
+    return slow.value / turns.value, f"{slow.value} of {turns.value} turns took 3 s or more"
+
+
+@case("C55")
+def closes_and_refusals_wait_for_each_other(cluster, a, b):
+    """Four processes on each of two nodes try to lock a record without waiting, and close the file. Nobody has a reason to wait, though a busy machine may
+    hold up a few turns."""
+    share, seen = try_and_close((a, b), lambda work: [start(work, record) for record in range(4)])
+    return share < 1 / 5, seen
+
+
+@case("C85")
+@by_hand
+def closes_and_refusals_of_threads_wait_for_each_other(cluster, a, b):
+    """The same with four threads of one process on each node."""
+    share, seen = try_and_close((a, b), lambda work: [start(lambda: ThreadPool(4).map(work, range(4)))])
+    return share == 0, seen
+
+
+@case("C84")
+@by_hand
+def unlock_writes_back_a_strangers_stores(cluster, a, b):
+    """A job has stored to a mapping. Another, whose many mappings take a moment to read, unlocks a file. That must not wait to write those stores back."""
+    (a / "table").write_bytes(bytes(4096))
+    has_stored, unlocker = multiprocessing.Event(), """if 1:
+        import fcntl, mmap, os, sys
+        pages = [mmap.mmap(-1, 1) for _ in range(10_000)]
+        reading, writing = os.pipe()
+        for _ in range(20):
+            if not os.fork():
+                os.close(writing), os.read(reading, 1), os._exit(0)
+        lock = open(sys.argv[1], "w")
+        fcntl.flock(lock, fcntl.LOCK_EX), fcntl.flock(lock, fcntl.LOCK_UN)"""
+
+    def stranger():
+        page = mmap.mmap(create(a / "table"), 4096)
+        page[0] = 1
+        has_stored.set(), time.sleep(600)
+
+    job = start(stranger)
+    assert has_stored.wait(60)
+    subprocess.run([sys.executable, "-c", unlocker, a / "lock"], check=True)
+    is_written_back = (b / "table").read_bytes()[0] == 1
+    end(job)
+    return not is_written_back, f"the other job's store was written back: {is_written_back}"
 
 
 @case("C56")

@@ -186,19 +186,21 @@ def an_unreachable_holder_evicts_living_clients(cluster, a, b):
 @by_hand
 @on(small_data_pool)
 def later_appends_land_after_a_lost_one(cluster, a, b):
-    """A job appends a large record, which the full store refuses, and then small ones, while its log is read. What is kept must be a prefix of what it wrote."""
+    """A job adds a large record to its log, which the full store refuses, and then small ones, while those are being committed. What is kept must be a prefix
+    of what it wrote. With `O_APPEND` the first write itself would fail, so the job goes to the end by `lseek`."""
     logs = [a / f"log{n}" for n in range(200)]
     [log.write_bytes(b"1" * 100) for log in logs], sync(logs[-1])
     subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
-    gaps = 0
+    gaps, staged = 0, 0
     for log in logs:
-        file = os.open(log, os.O_WRONLY | os.O_APPEND)
-        reader = threading.Thread(target=fails, args=[log.read_bytes])
+        file = os.open(log, os.O_WRONLY)
+        os.lseek(file, 0, os.SEEK_END)
+        committer = threading.Thread(target=fails, args=[fcntl.flock, file, fcntl.LOCK_SH])
         accepted = not fails(os.write, file, b"2" * 100_000)
-        reader.start()
-        while reader.is_alive() and not fails(os.write, file, b"3" * 10):
-            pass
-        reader.join(), fails(os.close, file)
+        committer.start()
+        while committer.is_alive() and not fails(os.write, file, b"3" * 10):
+            staged += accepted
+        committer.join(), fails(os.close, file)
         kept = (b / log.name).read_bytes()
         gaps += accepted and b"3" in kept and kept.count(b"2") < 100_000
-    return not gaps, f"{gaps} of 200 logs have the later records, and lack the one before them"
+    return staged and not gaps, f"{gaps} of 200 logs have the later records, and lack the one before them; {staged} such records were accepted"

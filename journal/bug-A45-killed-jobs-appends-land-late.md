@@ -21,3 +21,7 @@ An append that loses such a race costs two more trips. That was not measured.
 The case `killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns` shows that, and is expected to fail.
 
 **Tried and failed.** On paper: to name a version always would let only one node's append through in each round of refusals, so a log that hundreds of nodes share would crawl.
+
+**Review.** This is of the first mend alone. It had left two checks unable to fail, since they counted on appends being buffered. The case of [A30](bug-A30-later-appends-land-after-a-lost-one.md) now writes at the end by `lseek`, and fails again on the program from before that mend.
+`a_synchronous_write_or_append_outlives_its_mount` also makes plain writes, and the case `synchronous_append_returns_before_it_is_safe` shows that `O_SYNC` waits for the journal where a plain append does not.
+Four appenders on two nodes, with records of up to 100 kB and a takeover, kept all 600 records once each and in their order.

@@ -12,3 +12,6 @@ A program that was given the error can clean up as before.
 **Test.** The case `script_removes_its_input_after_a_full_store_lost_the_output`.
 
 **Cost.** That job's own `rm` fails for up to a minute, or until it has synced. Any other job can make room. A mount that cannot see its caller's system call takes it for `close`.
+
+**Review.** With a full data pool, the input was kept behind these programs: one under `timeout`, the end of a pipe, a subshell, a group whose first `close` was a child's, a thread's write, an `exec`, a `close_range` and Perl.
+It was removed behind `setsid -w program > output`. That program is another job than its script, since a job is a process group, so no loss of its own stops the script.

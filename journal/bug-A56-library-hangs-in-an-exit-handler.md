@@ -15,3 +15,5 @@ State: partly mended
 **Cost.** None.
 
 **Tried and failed.** Rejected on paper only: to keep librados's handlers from running, the library would have to replace `__cxa_atexit` for the whole program, or load librados with a second C library.
+
+**Review.** On RADOS, an exit handler read a large file, saved two files in turn, and wrote and then disconnected. Each of those gave -EIO, and each program ended within about a second. A handler that was the first to use the data pool stored its file. Nothing new was found.

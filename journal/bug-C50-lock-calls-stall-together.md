@@ -14,3 +14,5 @@ and it kept finding the pages that the other job had just stored to. All grants 
 
 **Cost.** While a stranger of the same user has such a file, each grant reads the descriptors and mappings of its job's processes from `/proc`. Not measured.
 A process outside the job, which reads on the holder's behalf through a mapping, may see old bytes unless it takes a lock itself.
+
+**Review.** Beside a job that stored to 8 MiB without end, 224 grants took 63 ms at most on an overloaded machine. But one unlock took 21 s, by the same write-back: [C84](bug-C84-unlock-writes-back-a-strangers-stores.md).

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_record_lock_on_a_sealed_file_ends_with_the_close_of_a_copy`.
 
 **Cost.** On an ordinary mount, one more trip out of the kernel for each `close` of a sealed file. Not measured.
+
+**Review.** These held, as seen from another node: the `close` of another opening, a lock taken through a descriptor from before the seal, the `close` of such a descriptor, and a holder that was killed. A child's exit rightly left its parent's lock. Nothing was found.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `directories_locked_in_one_order_wait_for_each_other`.
 
 **Cost.** Such jobs lose those seconds. An unlock that the mount never saw is part of what is left of C14.
+
+**Review.** Five jobs on three mounts each took two or three of three directories in one order, six times. They opened them in any order, and made calls between some of the locks. One directory was on another rank. All ended within 21 s, and none of 75 updates was lost.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `stranger_waits_for_a_directorys_lock`.
 
 **Cost.** While another has the lock, each call of such a process reads its descriptors from `/proc`. Not measured. A true orphan without the descriptor no longer waits for the lock.
+
+**Review.** While one job waited for the lock, the other made a directory in the locked one, listed that, opened it without locking it, and went on. The waiting job's own change waited until the lock was free. Nothing was found.

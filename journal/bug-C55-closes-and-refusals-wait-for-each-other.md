@@ -10,4 +10,6 @@ State: mended
 
 **Test.** The case `closes_and_refusals_wait_for_each_other`. It now made 2,681 turns, and none was that slow.
 
-**Cost.** None. By reading, a circle of 3 s can still form if on both nodes one owner closes the file and asks for another lock on it at the same moment, from two threads. That was not staged.
+**Cost.** None.
+
+**Review.** The same load with `flock` and with locks of open file descriptions made over 2,000 turns each, and none took 3 s. The circle between threads was staged, and is mended: [C85](bug-C85-threads-locks-take-three-seconds.md).

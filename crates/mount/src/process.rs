@@ -25,7 +25,7 @@ use rustix::{
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    family::{Descriptor, children, descriptors_of, files_in_use, flock_in, uses_of},
+    family::{Descriptor, children, descriptors_of, files_in_use, flock_in, mappings_of_program, uses_of},
     reading::{Reading, Readings, memory_sizes},
     transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},
 };

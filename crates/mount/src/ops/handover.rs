@@ -35,7 +35,7 @@ use crate::{
 
 /// How long a grant waits for all files, before it finds out which of them its job uses.
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
-/// A process's mappings cannot be read while it is in `execve`, which may be waiting for this very unlock.
+/// For where a guess costs only a short wait.
 const PROC_PATIENCE: Duration = Duration::from_millis(100);
 /// For where a guess would hold up a job for strangers' files, or lose their stores.
 const LONG_PROC_PATIENCE: Duration = Duration::from_secs(2);
@@ -85,6 +85,24 @@ pub(super) struct Leaving {
 pub(super) struct Tenures {
     pub open: Arc<OpenFile>,
     pub tenures: Vec<Tenure>,
+    /// Some call that ends them has yet to return, so nobody can count on their end.
+    pub is_awaited: AtomicBool,
+}
+
+/// For as long as a `close` waits for the end of these.
+pub(super) struct Awaiting<'a>(&'a Tenures);
+
+impl Tenures {
+    pub fn await_end(&self) -> Awaiting<'_> {
+        self.is_awaited.store(true, Relaxed);
+        Awaiting(self)
+    }
+}
+
+impl Drop for Awaiting<'_> {
+    fn drop(&mut self) {
+        self.0.is_awaited.store(false, Relaxed);
+    }
 }
 
 /// Those that a `close` has ended, for as long as their jobs are passing on.
@@ -131,11 +149,7 @@ impl Job for Leaving {
         let caller = Some(self.call.process()).filter(|caller| caller.id().is_some());
         let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).chain(caller.clone()).collect();
         // Stores through a mapping are in the kernel alone, which writes a page back before it drops it.
-        let drops = mount
-            .mapped_by(&holders, PROC_PATIENCE)
-            .await
-            .into_iter()
-            .map(|id| mount.kernel.drop_all_pages(id));
+        let drops = mount.mapped_by(&holders).await.into_iter().map(|id| mount.kernel.drop_all_pages(id));
         let written_back: Result<()> = join_all(drops).await.into_iter().collect();
 
         let since = tenures.iter().map(|tenure| tenure.since).min();
@@ -311,7 +325,8 @@ impl Shared {
             self.jobs.change_tenures(file, is_it, |it| _ = it.closed_at.take_if(|at| *at < began));
         }
         let mut closings = self.closings.all();
-        closings.retain(|it| it.open.file.handle().ino == file);
+        // A `close` that is still under way may be waiting for its owner's request, and that for the asker's answer.
+        closings.retain(|it| it.open.file.handle().ino == file && !it.is_awaited.load(Relaxed));
         let closings: Vec<_> = closings.into_iter().map(|it| Arc::downgrade(&it)).collect();
         while began.elapsed() < HOLDERS_TIME && closings.iter().any(|it| it.strong_count() > 0) {
             sleep(LOOK_AT_CLOSES_EVERY).await;
@@ -343,7 +358,7 @@ impl Shared {
         });
         let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).collect();
         let is_mapping = async || {
-            let mappings = look_at_job(&holders, LONG_PROC_PATIENCE, process::read_shared_mappings).await;
+            let mappings = look_at_job(&holders, Duration::MAX, process::read_shared_mappings).await;
             mappings.into_iter().flatten().any(|mapping| mapping.device == self.kernel.device())
         };
         while !holders.is_empty() && is_mapping().await {
@@ -369,19 +384,19 @@ impl Shared {
             return false;
         }
         let mut tenures = self.tenures_of(locks.to_vec());
-        for Tenures { open, tenures: ended } in self.closings.all().iter().map(Arc::as_ref) {
+        for Tenures { open, tenures: ended, .. } in self.closings.all().iter().map(Arc::as_ref) {
             let of_file = locks.iter().filter(|(file, _)| *file == open.file.handle().ino);
             let is_among =
                 |it: &&Tenure| of_file.clone().any(|&(_, lock)| open.file.has_same_owner(it.lock, lock));
             tenures.extend(ended.iter().filter(is_among).cloned());
         }
         let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).collect();
-        !holders.is_empty() && self.mapped_by(&holders, LONG_PROC_PATIENCE).await.contains(&open.id)
+        !holders.is_empty() && self.mapped_by(&holders).await.contains(&open.id)
     }
 
     /// The files that these holders' job may have stored to: those that it opened, and those that any of its processes is
     /// seen to have mapped.
-    async fn mapped_by(&self, holders: &[Process], patience: Duration) -> FxHashSet<INodeNo> {
+    async fn mapped_by(&self, holders: &[Process]) -> FxHashSet<INodeNo> {
         let mut files = self.open_files.filter(|open| open.locking.mapper.is_some());
         files.retain(|open| self.kernel.may_have_pages(open.id));
         let own = files.iter().filter(|open| open.locking.was_opened_to_store_by(holders));
@@ -390,7 +405,7 @@ impl Shared {
         if files.is_empty() {
             return found;
         }
-        match look_at_job(holders, patience, process::read_shared_mappings).await {
+        match look_at_job(holders, LONG_PROC_PATIENCE, process::mappings_of_program).await {
             Some(mappings) => {
                 let here = mappings.iter().filter(|mapping| mapping.device == self.kernel.device());
                 let mapped = here.map(|mapping| mapping.ino).collect();

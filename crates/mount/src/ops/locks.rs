@@ -206,6 +206,7 @@ impl Call {
     pub(super) async fn unlock_owner(&self, open: &Arc<OpenFile>, owner: u64) -> Result<()> {
         open.locking.closers.lock().note(owner);
         let job = self.ending(open, |it| (it.lock.family, it.lock.owner) == (LockFamily::Fcntl, owner));
+        let _awaiting = job.locks.await_end();
         open.file.unlock_owner_for(&job, owner).await
     }
 
@@ -254,7 +255,10 @@ impl Call {
 
     fn leaving(&self, open: &Arc<OpenFile>, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {
         let tenures = self.mount.jobs.tenures(open.file.handle().ino, is_meant);
-        Leaving { call: self.clone(), locks: Arc::new(Tenures { open: open.clone(), tenures }) }
+        Leaving {
+            call: self.clone(),
+            locks: Arc::new(Tenures { open: open.clone(), tenures, is_awaited: false.into() }),
+        }
     }
 
     fn ending(&self, open: &Arc<OpenFile>, is_meant: impl Fn(&Tenure) -> bool) -> Leaving {

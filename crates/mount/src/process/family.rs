@@ -4,7 +4,7 @@ use std::{fs, io::ErrorKind};
 
 use rankfs_proto::lock::LockMode;
 
-use super::{field, read, read_shared_mappings};
+use super::{Mapping, field, read, read_shared_mappings};
 
 /// Those of all its threads.
 pub fn children(pid: u32) -> Vec<u32> {
@@ -63,6 +63,13 @@ pub fn files_in_use(pid: u32) -> Option<Vec<u64>> {
     let maps = read(pid, "maps");
     files.extend(maps.lines().filter_map(|line| line.split_whitespace().nth(4)?.parse::<u64>().ok()));
     Some(files)
+}
+
+/// Its shared ones. They cannot be read while `execve` closes its descriptors, which may be waiting for us. But by then
+/// it has none, and no code either.
+pub fn mappings_of_program(pid: u32) -> Option<Vec<Mapping>> {
+    let has_no_code = read(pid, "statm").split_whitespace().nth(3) == Some("0");
+    if has_no_code { Some(Vec::new()) } else { read_shared_mappings(pid) }
 }
 
 /// How many descriptors of a file it has, or 1 if it only has that mapped. None if we may not see them.

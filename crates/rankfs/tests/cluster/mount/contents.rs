@@ -235,21 +235,24 @@ fn those_who_follow_a_shared_log_read_no_zeros() {
     });
 }
 
+/// Every append is committed before it returns, so only the other writes depend on their flags here. The case
+/// `synchronous_append_returns_before_it_is_safe` shows what those add to an append.
 #[test]
-fn a_synchronous_append_outlives_its_mount() {
+fn a_synchronous_write_or_append_outlives_its_mount() {
     let mounts = Mounts::start();
-    let log = |name: &str, flags: OFlags| {
-        let mut options = File::options();
-        options.append(true).create(true).custom_flags(flags.bits() as i32).open(mounts.a.join(name)).unwrap()
+    let (none, once) = (ReadWriteFlags::empty(), ReadWriteFlags::DSYNC);
+    let ways = [(OFlags::SYNC, none), (OFlags::DSYNC, none), (OFlags::empty(), once)];
+    let ways = ways.into_iter().flat_map(|(flags, call)| [(flags, call), (flags | OFlags::APPEND, call)]);
+    let write = |(number, (flags, call)): (usize, (OFlags, _))| {
+        let (mut options, name) = (File::options(), number.to_string());
+        options.write(true).create(true).custom_flags(flags.bits() as i32);
+        let log = options.open(mounts.a.join(&name)).unwrap();
+        pwritev2(&log, &[IoSlice::new(b"record")], 0, call).unwrap();
+        (name, log)
     };
-    let logs = [log("sync", OFlags::SYNC), log("dsync", OFlags::DSYNC), log("one call", OFlags::empty())];
-    for (log, flags) in
-        logs.iter().zip([ReadWriteFlags::empty(), ReadWriteFlags::empty(), ReadWriteFlags::DSYNC])
-    {
-        pwritev2(log, &[IoSlice::new(b"record")], 0, flags).unwrap();
-    }
+    let logs: Vec<_> = ways.enumerate().map(write).collect();
     mounts.runtime.block_on(mounts.cluster.kill("mount0"));
-    for name in ["sync", "dsync", "one call"] {
+    for (name, _) in &logs {
         assert_eq!(fs::read_to_string(mounts.b.join(name)).unwrap(), "record", "{name}");
     }
 }

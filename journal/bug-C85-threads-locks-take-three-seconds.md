@@ -1,0 +1,13 @@
+# C85. Locks that must not wait take 3 s each, when threads on two nodes share a file
+
+State: mended
+
+**How it showed.** With no fault. Four threads of one process on each of two nodes tried for a record lock without waiting, and closed the file. 20 of 58 turns took 3 s or more.
+
+**Cause.** The circle that the mend of [C55](bug-C55-closes-and-refusals-wait-for-each-other.md) had left. A thread's `close` waits for its process's open request. The rank keeps that until the other mount has finished its closes, which wait in the same way.
+
+**Mend.** A mount answers the rank without waiting for a `close` that has not returned yet, since nobody can count on that one (`mount/src/ops/handover.rs`). It still waits for the end of an opening, and for a `close` whose caller was killed.
+
+**Test.** The case `closes_and_refusals_of_threads_wait_for_each_other`.
+
+**Cost.** None.
