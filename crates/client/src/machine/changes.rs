@@ -36,7 +36,8 @@ impl ClientMachine {
         match order.standing {
             Standing::Sure => {}
             Standing::Doubted => return self.rest(order, LOOK_AT_DOUBTS_EVERY),
-            Standing::Lost => return self.env.finish(order.ticket, Err(Error::SessionEnded)),
+            // After `SessionEnded`, a commit would be made again.
+            Standing::Lost => return self.env.finish(order.ticket, Err(Lost::Discarded.into())),
         }
         if order.detours == 0 && self.routes.is_diverted(file_of(&order.change)) {
             order.given = Some(Box::new(order.change.clone()));

@@ -1,7 +1,7 @@
 //! What becomes of changes whose file lock, or whose caller, has gone.
 
 use rankfs_client::{
-    Error,
+    Error, Lost,
     contents::{Contents, Op, OpeningId, Output, Settings},
     machine::Call,
 };
@@ -288,6 +288,8 @@ fn a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_o
         stage.pass(1000);
         if is_lost {
             assert_eq!(stage.result(own), Some(Err(Error::SessionEnded)));
+            let again = submit(&mut stage, &[13, 11, 10], create(ROOT, "own"));
+            assert_eq!(stage.result(again), Some(Err(Lost::Discarded.into())));
         } else {
             assert_eq!(stage.request(0).proviso, Proviso::None);
         }
