@@ -630,6 +630,34 @@ def changes_of_an_alias_miss_its_directory(cluster, a, b):
     return seen == dict(rmdir=[], rename=["done"], replace=["job", "job/other"]), f"another node then saw {seen}"
 
 
+@case("C150")
+def rename_of_a_pipe_to_its_own_name_gives_ebusy(cluster, a, b):
+    """It should do nothing, also for a user who may not open the pipe."""
+    unchecked = mount_with(cluster, "unchecked", "nodefault_permissions")
+    b.chmod(0o777), os.mkfifo(b / "pipe", 0o600)
+    (user := as_user(os.rename, unchecked / "pipe", unchecked / "pipe")).join()
+    links = (unchecked / "pipe").stat().st_nlink
+    return (user.exitcode, links) == (0, 1), f"the rename {'failed' if user.exitcode else 'worked'}, and the pipe has {links} links"
+
+
+@case("C150")
+@by_hand
+def rename_of_a_changing_name_to_itself_gives_ebusy(cluster, a, b):
+    """The same for a file, and then a directory, that another node keeps replacing. Each rename has a chance of meeting that."""
+    def replace(make, name):
+        while True:
+            make(b / f"new-{name}"), os.rename(b / f"new-{name}", b / name)
+
+    errors = collections.Counter()
+    for name, make in dict(file=Path.touch, directory=Path.mkdir).items():
+        make(b / name)
+        replacer = start(replace, make, name)
+        errors.update((name, error) for _ in range(3000) if (error := error_of(os.rename, a / name, a / name)))
+        end(replacer)
+    (a / "directory/usable").touch()
+    return not errors, f"the errors were {dict(errors)}"
+
+
 @case("C40")
 def an_alias_that_was_seen_moves_its_directory(cluster, a, b):
     """A user who has seen an alias gives that name to another directory, and has the helper walk there."""

@@ -50,8 +50,8 @@ impl Call {
         self.mount.kernel.note_no_rename_into(to.0);
         let [from_name, to_name] =
             [&from, &to].map(|(dir, name)| self.mount.kernel.behind_alias((*dir, name)));
-        // The kernel has the directory twice, and would take one of them for dead.
-        if (from.0, &from_name) == (to.0, &to_name) {
+        // The kernel has the directory under its alias too, and would take one of the two for dead.
+        if (from.0, &from_name) == (to.0, &to_name) && from.1 != to.1 {
             return Err(Errno::Busy);
         }
         let (source, target) = ((self.handle(from.0)?, &*from_name), (self.handle(to.0)?, &*to_name));
@@ -131,7 +131,13 @@ impl Call {
         }
         // A directory has no contents, so its version never rises.
         let expected = removal.directory.map_or(Expected::Anything, |ino| Expected::Node(ino, 0));
-        match removal.run(self.change_names(change(expected))).await {
+        let change = change(expected);
+        // The kernel would take the directory for dead, though it stays.
+        if removal.directory.is_some() && renames_to_the_same_name(&change) {
+            removal.repeat_with_stand_in();
+            return Ok(Unlinked::NotYet);
+        }
+        match removal.run(self.change_names(change)).await {
             Err(Errno::Again) => {
                 removal.repeat_with_stand_in();
                 Ok(Unlinked::NotYet)
@@ -147,4 +153,10 @@ impl Call {
         client.may(&self.caller, WRITE, &dir)?;
         self.caller.check_sticky(&dir, &client.core(&self.caller, self.handle(file)?).await?)
     }
+}
+
+/// The kernel sends such a rename only if its two look-ups of the name found different nodes.
+fn renames_to_the_same_name(change: &Change) -> bool {
+    matches!(change, Change::Rename { from_dir, from_name, to_dir, to_name, .. }
+        if (from_dir.ino, from_name) == (to_dir.ino, to_name))
 }
