@@ -12,10 +12,13 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use rustix::fs::{FileType, OFlags, Stat, fstat};
+use rustix::{
+    fs::{FileType, OFlags, Stat, fstat},
+    io::Errno,
+};
 
 use crate::{
-    call::{Answer, Call, Outcome, Place, Side, Slot, Step},
+    call::{Answer, Call, Outcome, Place, Side, Slot, Step, Target},
     compare::{Comparer, describe},
     tolerated::{self, Case, Difference},
     users::ROOT,
@@ -47,6 +50,8 @@ pub struct Open {
     has_unflushed_writes: bool,
     /// Another mount has changed the contents since it was opened or locked.
     is_behind: bool,
+    /// Another mount has changed the owner or the group since it was opened or given to `fstat`.
+    has_an_old_owner: bool,
     /// The mount through which it was removed, if it is a directory.
     removed_by: Option<usize>,
 }
@@ -135,6 +140,15 @@ impl Pair {
         let disk = Side { top: self.local_top.as_fd(), slots: &self.local_slots };
         let mount = Side { top: self.mount_tops[step.mount].as_fd(), slots: &self.mounted_slots };
         let mounted = step.user.acts(|| mount.make(&step.call));
+        if let Some(slot) = tolerated::is_judged_by_the_known_owner(&step)
+            && matches!(mounted, Err(Errno::PERM))
+            && self.open(slot).is_some_and(|open| open.has_an_old_owner)
+        {
+            // After an `fstat` the call must agree, and the `fstat` shows that the refusal had no effect.
+            self.make(Step { user: ROOT, call: Call::Stat(Target::Open(slot)), ..step })?;
+            self.tally.note_tolerated(tolerated::OLD_OWNER);
+            return self.make(step);
+        }
         let starts_in_a_removed_directory = (step.call.targets().iter()).any(|target| {
             target.slot().and_then(|slot| self.open(slot)?.removed_by).is_some_and(|by| by != step.mount)
         });
@@ -164,6 +178,13 @@ impl Pair {
         self.tally.note_outcome(&step.call, &local);
         if let (None, Some(new)) = (before[0], after[0]) {
             self.comparer.note_new(new.st_ino);
+        }
+        if let (Some(old), Some(new)) = (before[0], after[0])
+            && (old.st_uid, old.st_gid) != (new.st_uid, new.st_gid)
+        {
+            for open in self.open.iter_mut().flatten() {
+                open.has_an_old_owner |= open.ino == old.st_ino && open.mount != step.mount;
+            }
         }
         self.note_effects(step, local, mounted)
     }
@@ -195,6 +216,7 @@ impl Pair {
                         ino,
                         has_unflushed_writes: false,
                         is_behind: false,
+                        has_an_old_owner: false,
                         removed_by: None,
                     });
                     (self.local_slots[slot], self.mounted_slots[slot]) = (Some(local), Some(mounted));
@@ -214,6 +236,7 @@ impl Pair {
                 self.note_change(ino, step.mount);
             }
             (Call::Flush(slot) | Call::Fsync(slot), ..) => self.open_mut(slot).has_unflushed_writes = false,
+            (Call::Stat(Target::Open(slot)), ..) => self.open_mut(slot).has_an_old_owner = false,
             (Call::Lock(slot), ..) => {
                 let open = self.open_mut(slot);
                 (open.has_unflushed_writes, open.is_behind) = (false, false);

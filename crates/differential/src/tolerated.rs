@@ -14,13 +14,15 @@ use rustix::{
 };
 
 use crate::{
-    call::{Call, Outcome, Place, Side, Step, Target},
+    call::{Call, Outcome, Place, Side, Slot, Step, Target},
     cluster::kernel_checks_permissions,
 };
 
 /// Names a difference that was tolerated.
 pub type Difference = &'static str;
 const TWO_FAULTS: Difference = "a call that is both forbidden and wrong may fail for either reason";
+pub const OLD_OWNER: Difference =
+    "a descriptor whose owner another client has changed gets an fstat if it is refused";
 const OLD_TREE: Difference =
     "a rename through a directory that another client has moved is judged by the old tree";
 
@@ -34,15 +36,21 @@ pub struct Case<'a> {
     pub starts_in_a_removed_directory: bool,
 }
 
-/// The kernel decides a few things by the attributes that it last heard of, which no look-up renews for a descriptor.
-/// So an `fstat` of this has to come first.
+/// The descriptor of a call that the kernel judges by the owner that it last heard of.
+pub fn is_judged_by_the_known_owner(step: &Step) -> Option<Slot> {
+    match step.call {
+        Call::Chmod(Target::Open(slot), _)
+        | Call::Chown(Target::Open(slot), ..)
+        | Call::SetTimes(Target::Open(slot), ..) => kernel_checks_permissions(step.mount).then_some(slot),
+        _ => None,
+    }
+}
+
+/// The kernel strips a new file's set-gid bit by the attributes that it last heard of, which no look-up renews for a
+/// descriptor. So an `fstat` of this has to come first.
 pub fn needs_fresh_attributes(step: &Step) -> Option<Target> {
     const SET_GID_PROGRAM: u32 = 0o2010;
     match &step.call {
-        Call::Chmod(target, _) | Call::Chown(target, ..) | Call::SetTimes(target, ..) => {
-            (kernel_checks_permissions(step.mount) && matches!(target, Target::Open(_)))
-                .then(|| target.clone())
-        }
         Call::Mknod(place, _, mode) | Call::Open(_, place, _, mode)
             if mode.0 & SET_GID_PROGRAM == SET_GID_PROGRAM && !kernel_checks_permissions(step.mount) =>
         {

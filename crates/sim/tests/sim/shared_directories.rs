@@ -307,3 +307,16 @@ fn a_file_that_many_link_is_not_locked_by_a_dead_one() {
     scene.promptly(B, link(file, dirs[1].1, "after"), seconds(2));
     scene.end();
 }
+
+/// No other client can tell that A was never told of a `b.4` of its own.
+#[test]
+#[should_panic(expected = "G28 is open")]
+fn without_a_witness_a_dead_sharers_neighbour_goes_on_making_its_own_names() {
+    let (mut scene, dir, _) = share();
+    let node = scene.clients[A];
+    scene.inflict(Fault::Death(node));
+    scene.fail_over(0);
+    let make = scene.begin(B, create(dir, "b.4"));
+    scene.run_for(seconds(3));
+    assert!(scene.is_answered(make), "G28 is open");
+}
