@@ -519,10 +519,9 @@ def chaos_finds_bystanders_waiting(cluster, a, b):
 
 
 @case("I15")
-@expected_to_fail
 @by_hand
 def chaos_cannot_judge_many_dead_clients(cluster, a, b):
-    """All the clients are killed a dozen times, and chaos must still come to a verdict. It fails only if enough of their last changes were of one name."""
+    """All the clients are killed a dozen times, and chaos must still come to a verdict. It takes minutes."""
     words = "chaos --seed 156103 --seconds 50 --job-scale 25 --starved --faults lose-changes,evict-by-hand,kill-client,kill-holder --keep".split()
     run = subprocess.run([cluster.binary, *words, cluster.folder / "chaos"], capture_output=True, text=True, timeout=400)
     return run.returncode == 0, "; ".join(line for line in run.stdout.splitlines() if line.startswith(("Checked", "Broken:")))

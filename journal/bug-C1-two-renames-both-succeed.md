@@ -17,3 +17,5 @@ Callers that the mount cannot see needed another mend: [C35](bug-C35-unseen-call
 **Review.** Someone who did not write it raced files and directories, with and without `RENAME_NOREPLACE` ([C34](bug-C34-loser-of-a-rename-gets-eexist.md)), and from another PID namespace (C35). Side by side on an overloaded machine, making and claiming 500 files took 25 s against the old program's 11, and 500 directories 22 s against 17; nobody won twice, against 113 and 96. `two_mounts_both_win_one_rename` allows 45 s for 3,000 claims, and ran out of time there.
 
 It did so again, for directories, with twice as much work as cores. The time goes on the kernel's checks ([H7](bug-H7-kernel-checks-nothing.md)): against the program from before them, 500 contested claims took twice the trips and about three times the mount's processor time, with a fifth more requests. In a directory that keeps changing, each check also reads the caller's stack. That has not been made cheaper.
+
+**Review.** The cause is now a planted breach, `KernelAnswersRenames`, and in every run of `rankfs chaos` the mounts make the same rename at the same moment, 20 times a second. With the breach and four mounts, 8 of 8 runs of 5 s noticed it, and 2 of 6 on a machine so starved that each made under 10 claims. The test `two_winners_of_one_rename_are_noticed` then runs for longer.

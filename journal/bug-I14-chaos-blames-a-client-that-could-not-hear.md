@@ -14,3 +14,5 @@ State: mended
 
 **Review.** By reading only. A break between two faults does end the excuse. If a client hears of the order just before the second fault begins, its errors are excused until that ends too, which is wider than it need be.
 The same change lets a fault excuse a bystander if it begins before the 250 ms are used up without the store's stalls. That agrees with how the wait is judged, and changes nothing on a store that does not stall.
+
+**Review.** With the mend taken out, its test fails with `NoErrors`.

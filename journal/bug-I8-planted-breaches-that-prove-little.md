@@ -1,6 +1,6 @@
 # I8. Three tests of faults prove little, or depend on luck
 
-State: partly mended
+State: mended
 
 **How it showed.** `a_missing_fence_is_noticed` passed on any cluster that had stopped, for whatever reason. `writes_that_an_eviction_loses_are_reported` failed beside other tests.
 `an_undurable_intent_is_noticed` missed its breach once on a busy machine. And CI ran none of the ignored tests.
@@ -9,7 +9,8 @@ State: partly mended
 
 **Mend.** The first now accepts a missing audit only if a server has stopped for a spoilt journal. The second's writer is a process of its own, and it is no longer ignored. CI also runs every case in `cases/` that does not depend on luck.
 
-**What is left.** The third still needs luck, so it is run by hand. The simulator notices the same breach, `UndurableIntents`, by a script, in every run of the suite.
+The third seldom met its breach at all: 1 finding in two runs of 40 s. The directories in which a client was to earn a new intent lay inside the run's root, for the whole of which it already had one. And each visit removed what it had made, so its loss could not be seen.
+They now lie beside the root, and a visit either makes or removes. Three runs then had 3, 24 and 19 findings. The test is still slow, and run by hand. For how long it runs, see [I21](bug-I21-short-runs-may-do-too-little.md).
 
 **Test.** Those.
 

@@ -37,6 +37,8 @@ pub enum Cell {
     Deep(u8),
     /// In a directory of its own, to which one client comes now and then, and has to earn an intent anew.
     Island(Seat, u8),
+    /// In the first shared directory. Every mount makes the same rename at the same moment, as workers claim a task.
+    Claimed,
 }
 
 /// What a cell's names are used for, and so what their values are.
@@ -58,7 +60,7 @@ impl Cell {
     pub fn usage(self) -> Use {
         let index = match self {
             Cell::Shared(index) | Cell::Private(_, index) => index,
-            Cell::Probe(_) | Cell::Deep(_) | Cell::Island(..) => return Use::Files,
+            Cell::Probe(_) | Cell::Deep(_) | Cell::Island(..) | Cell::Claimed => return Use::Files,
             Cell::Resized => return Use::Lengths,
         };
         match index % 6 {
@@ -75,6 +77,7 @@ impl Cell {
             Cell::Private(seat, index) => format!("c{seat}.n{index}.{slot}"),
             Cell::Probe(_) | Cell::Deep(_) | Cell::Island(..) => format!("n.{slot}"),
             Cell::Resized => "resized".into(),
+            Cell::Claimed => format!("task.{slot}"),
         }
     }
 }
@@ -92,6 +95,7 @@ impl fmt::Display for Cell {
             Cell::Private(seat, index) => write!(f, "private*/c{seat}.n{index}.*"),
             Cell::Probe(rank) => write!(f, "probe{rank}/n.*"),
             Cell::Resized => write!(f, "shared*/resized"),
+            Cell::Claimed => write!(f, "shared0/task.*"),
             Cell::Deep(index) => write!(f, "tree/branch*/leaf{index}/n.*"),
             Cell::Island(seat, index) => write!(f, "islands/c{seat}.{index}/n.*"),
         }
@@ -100,7 +104,7 @@ impl fmt::Display for Cell {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
-    /// A directory in the file system's root, which holds all the others.
+    /// A directory in the file system's root, which holds all the others but the islands.
     pub root: String,
     pub ranks: RankId,
     pub seats: Seat,
@@ -143,18 +147,20 @@ impl Layout {
 
     pub fn cells(&self) -> Vec<Cell> {
         let private = (0..self.seats).flat_map(Layout::private_cells);
-        let others = (0..self.ranks).map(Cell::Probe).chain([Cell::Resized]);
+        let others = (0..self.ranks).map(Cell::Probe).chain([Cell::Resized, Cell::Claimed]);
         Layout::shared_cells().into_iter().chain(private).chain(others).chain(self.outlying_cells()).collect()
     }
 
     pub fn directory(&self, cell: Cell, slot: Slot) -> String {
         match cell {
             Cell::Shared(_) | Cell::Resized => format!("{}/shared{slot}", self.root),
+            Cell::Claimed => self.directory(Cell::Shared(0), 0),
             Cell::Private(..) if self.together => format!("{}/private", self.root),
             Cell::Private(seat, _) => format!("{}/private{seat}", self.root),
             Cell::Probe(rank) => format!("{}/probe{rank}", self.root),
             Cell::Deep(index) => format!("{}/tree/branch{}/leaf{index}", self.root, index % BRANCHES),
-            Cell::Island(seat, index) => format!("{}/islands/c{seat}.{index}", self.root),
+            // Beside the root, since a client that works all over that earns an intent for the whole of it.
+            Cell::Island(seat, index) => format!("{}-islands/c{seat}.{index}", self.root),
         }
     }
 

@@ -128,6 +128,7 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
             .await?;
     let (kinds, store_probe) = (possible(wanted, &testbed), StoreProbe::open(&testbed.cluster).await?);
     let (clients, recorder) = load.start(folder, &history, folder, testbed.prefixes.clone()).await?;
+    let probing = store_probe.start(Recorder::create(&history, "store")?);
 
     let stage =
         Stage::new(&testbed, &clients, &load.layout, &recorder, load::connect(folder, "admin").await?);
@@ -143,8 +144,8 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
     tokio::select! {
         result = work => result?,
         never = stage.watch() => match never {},
-        never = store_probe.run(&recorder) => match never {},
     }
+    drop(probing);
     stage.close().await;
 
     eprintln!("Killing every node, so that the audit sees only what the store has");

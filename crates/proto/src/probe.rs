@@ -131,6 +131,8 @@ pub enum Breach {
     ReservationsFail,
     /// A mount's readers go through the kernel's cache.
     CachedReads,
+    /// A mount lets the kernel find one inode at both names of a rename, which then succeeds by itself.
+    KernelAnswersRenames,
     /// Lost writes are reported to one flush only.
     ErrorOnce,
     /// A killed job's writes go on top of later ones.

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     Evidence, Finding, Promise,
     model::{Model, Step, Value, chain},
-    search::{Certainty, Failure, linearize},
+    search::{Certainty, Failure, linearize, whole_search},
 };
 use crate::{
     history::{Answer, Clock, Event, Fate, Op},
@@ -84,7 +84,7 @@ fn explain(model: &Model, steps: &[Step<'_>], culprit: usize, certain: &Certaint
         for read in part.clone().into_iter().filter(|&index| index != culprit && !steps[index].is_change()) {
             let rest: Vec<_> =
                 part.iter().filter(|&&index| index != read).map(|&index| steps[index]).collect();
-            if let Err(Failure::Impossible { culprit, .. }) = linearize(model, certain.state, &rest)
+            if let Err(Failure::Impossible { culprit, .. }) = whole_search(model, certain.state, &rest)
                 && rest[culprit].deadline <= end
             {
                 part.retain(|&index| index != read);

@@ -72,6 +72,11 @@ impl<'a> Step<'a> {
         })
     }
 
+    /// Its client never learnt whether it happened.
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self.call.answer, None | Some(Answer::Failed(_)))
+    }
+
     pub fn is_change(&self) -> bool {
         matches!(self.claim, Claim::Changed(..))
     }

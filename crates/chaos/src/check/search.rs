@@ -2,7 +2,10 @@
 //! the history once and keeps every way in which it could have gone so far, putting a step in its place
 //! only when a reply forces that (Lowe's just-in-time linearization).
 
-use std::{cell::Cell, collections::VecDeque};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+};
 
 use rustc_hash::FxHashMap;
 
@@ -16,6 +19,8 @@ const MAX_WORK: u64 = 3_000_000_000;
 /// What trying a way costs, in such comparisons.
 const WORK_PER_WAY: u64 = 50;
 const MAX_WAYS: usize = 2_000_000;
+/// The narrow searches: within how many later steps an unanswered change must happen, and how many ways each reply tries.
+const NARROW: [(usize, usize); 2] = [(256, 1_000), (4096, 30_000)];
 
 pub enum Failure {
     /// No order allows the step with this index.
@@ -52,12 +57,44 @@ struct Search<'a> {
     reads: Mask,
     /// Those that are never worse for not having happened yet.
     optional: Mask,
+    /// Those of them that have no reply.
+    unanswered: Mask,
+    /// Once a reply has tried this many ways and kept one, it drops those that need more unanswered changes.
+    width: usize,
     ways: Vec<Way>,
     work: Cell<u64>,
 }
 
 /// The steps must be in the order of sending.
+///
+/// A change that was never answered may happen at any later time, so each one doubles the search for good. But few of
+/// them happen, and those do so soon. An order of that kind is an order all the same, so it is looked for first. Only
+/// the whole search can say that there is none.
 pub fn linearize(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), Failure> {
+    let finds_one = |(reach, width)| search(model, state, &cut_short(steps, reach), width).is_ok();
+    if steps.iter().any(Step::is_unanswered) && NARROW.into_iter().any(finds_one) {
+        return Ok(());
+    }
+    whole_search(model, state, steps)
+}
+
+pub fn whole_search(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), Failure> {
+    search(model, state, steps, usize::MAX)
+}
+
+/// Each unanswered change must happen, if at all, before `reach` more steps have begun.
+fn cut_short<'a>(steps: &[Step<'a>], reach: usize) -> Vec<Step<'a>> {
+    let mut steps = steps.to_vec();
+    for index in reach..steps.len() {
+        let (time, step) = (steps[index].call.sent, &mut steps[index - reach]);
+        if step.is_unanswered() {
+            step.deadline = time;
+        }
+    }
+    steps
+}
+
+fn search(model: &Model, state: State, steps: &[Step<'_>], width: usize) -> Result<(), Failure> {
     let mut endings: Vec<_> = (0..steps.len()).filter(|&index| steps[index].deadline != NEVER).collect();
     endings.sort_by_key(|&index| steps[index].deadline);
     let ways = vec![Way { state, happened: 0, broken: false }];
@@ -68,6 +105,8 @@ pub fn linearize(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), 
         open: 0,
         reads: 0,
         optional: 0,
+        unanswered: 0,
+        width,
         work: Cell::new(0),
         ways,
     };
@@ -100,6 +139,7 @@ impl Search<'_> {
         self.open |= 1 << bit;
         self.reads |= Mask::from(!step.is_change()) << bit;
         self.optional |= Mask::from(step.optional && !step.leads) << bit;
+        self.unanswered |= Mask::from(step.is_unanswered()) << bit;
         Some(())
     }
 
@@ -107,8 +147,12 @@ impl Search<'_> {
     fn end(&mut self, index: usize) -> Option<()> {
         let ending: Mask = 1 << bits(self.open).find(|&bit| self.indexes[bit] == index)?;
         let (mut seen, mut kept) = (BestWays::default(), BestWays::default());
-        let mut queue = VecDeque::from(std::mem::take(&mut self.ways));
-        while let Some(way) = queue.pop_front() {
+        let mut queue = Queue { unanswered: self.unanswered, ..Queue::default() };
+        self.ways.drain(..).for_each(|way| queue.push(way));
+        while let Some(way) = queue.pop() {
+            if queue.tried > self.width && way.happened & self.unanswered != 0 && !kept.0.is_empty() {
+                break;
+            }
             let way = self.with_reads(way);
             if !seen.offer(self, way) {
                 continue;
@@ -119,13 +163,15 @@ impl Search<'_> {
                 kept.offer(self, Way { happened: way.happened & !ending, broken, ..way });
             }
             if way.happened & ending == 0 {
-                queue.extend(bits(self.open & !way.happened).filter_map(|bit| self.take(way, bit)));
+                bits(self.open & !way.happened)
+                    .filter_map(|bit| self.take(way, bit))
+                    .for_each(|way| queue.push(way));
             }
-            if queue.len() + seen.0.len() > MAX_WAYS || self.work.get() > MAX_WORK {
+            if queue.waiting + seen.0.len() > MAX_WAYS || self.work.get() > MAX_WORK {
                 return None;
             }
         }
-        for mask in [&mut self.open, &mut self.reads, &mut self.optional] {
+        for mask in [&mut self.open, &mut self.reads, &mut self.optional, &mut self.unanswered] {
             *mask &= !ending;
         }
         self.ways = kept.into_ways();
@@ -145,6 +191,28 @@ impl Search<'_> {
     fn with_reads(&self, way: Way) -> Way {
         bits(self.reads & !way.happened)
             .fold(way, |way, bit| self.take(way, bit).filter(|next| next.state == way.state).unwrap_or(way))
+    }
+}
+
+/// The ways that are still to be tried. Those that need the fewest unanswered changes come first.
+#[derive(Default)]
+struct Queue {
+    unanswered: Mask,
+    by_need: BTreeMap<u32, VecDeque<Way>>,
+    waiting: usize,
+    tried: usize,
+}
+
+impl Queue {
+    fn push(&mut self, way: Way) {
+        self.by_need.entry((way.happened & self.unanswered).count_ones()).or_default().push_back(way);
+        self.waiting += 1;
+    }
+
+    fn pop(&mut self) -> Option<Way> {
+        let way = self.by_need.values_mut().find_map(VecDeque::pop_front)?;
+        (self.waiting, self.tried) = (self.waiting - 1, self.tried + 1);
+        Some(way)
     }
 }
 

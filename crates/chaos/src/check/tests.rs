@@ -108,6 +108,37 @@ fn an_unanswered_make_explains_one_new_inode() {
 }
 
 #[test]
+fn any_number_of_unanswered_changes_gets_a_verdict_and_each_may_happen_however_late() {
+    let reads = |story: Story, times: std::ops::Range<Time>| {
+        times.step_by(2).fold(story, |story, time| story.read(1, time, 0, Some(7)))
+    };
+    let deaths = (10..3010).step_by(10);
+    let story =
+        deaths.fold(Story::new(), |story, time| reads(story.send(0, time, Remove(0)), time + 1..time + 9));
+    story.read(1, 4000, 0, None).breaks(&[]);
+
+    let story = || reads(Story::new().send(0, 10, Remove(0)), 20..5000).read(1, 6000, 0, None);
+    story().breaks(&[]);
+    story().read(1, 6010, 0, Some(7)).breaks(&[Linearizable]);
+}
+
+/// As when every client is killed again and again while the cell's directories are locked.
+#[test]
+fn dozens_of_unanswered_changes_in_a_row_get_a_verdict() {
+    let pairs = (0..4).flat_map(|from| (1..4).map(move |by| (from, (from + by) % 4)));
+    let renames = pairs.flat_map(|(from, to)| [Rename(from, to, Replace), Rename(from, to, Exchange)]);
+    let changes = (0..4).flat_map(|slot| [Make(slot), Make(slot), Remove(slot), Remove(slot)]).chain(renames);
+    let story = (10..).zip(changes).fold(Story::new(), |story, (time, op)| story.send(0, time, op));
+    let story = story.call(1, 100..101, Remove(3), SAFE).read(1, 102, 1, Some(7));
+    (110..150)
+        .step_by(2)
+        .fold(story, |story, time| {
+            story.call(1, time..time + 1, [Make(2), Remove(2)][time as usize / 2 % 2], SAFE)
+        })
+        .breaks(&[]);
+}
+
+#[test]
 fn an_early_reply_is_lost_only_with_an_eviction_and_unseen_by_others() {
     let story =
         || Story::new().call(0, 10..11, Make(1), EARLY).event(0, 70, Event::Settled(10, Fate::Discarded));

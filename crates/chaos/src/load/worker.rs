@@ -22,13 +22,15 @@ use super::{
     session::{Interface, Session, connect},
 };
 use crate::{
-    history::{Event, History, Op, Recorder},
+    history::{Event, History, Op, Recorder, SECOND, Time, now},
     layout::{Cell, Layout, SLOTS, Seat, Slot, Use},
 };
 
 const WATCH_PATIENCE: Duration = Duration::from_millis(100);
 /// Time for the file to be resized between its opening and its lock.
 const DESCRIPTOR_AGE: Duration = Duration::from_millis(30);
+/// All the clients have one clock, so they claim at its multiples of this.
+const CLAIM_EVERY: Time = SECOND / 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,10 +63,13 @@ enum Job {
     Measure,
     /// Writes, unlinks and locks those files on the same mount.
     Disturb(Seat),
+    /// Races the other mounts for one rename.
+    Claim,
     Probe(Cell),
     /// Changes the deep cells, and reads nothing, since a read would wait for a jammed journal.
     Wander,
-    /// Makes all of an island's names at once, so that some follow the change that earns the intent.
+    /// Makes all of an island's names at once, so that some follow the change that earns the intent. It removes them on
+    /// its next visit, since nobody could notice the loss of a visit that left the island as it was.
     Visit(Seat),
 }
 
@@ -77,7 +82,7 @@ impl Job {
             Job::Wander => 40,
             Job::Visit(_) => 200,
             Job::Count(_) | Job::Inspect(_) | Job::Measure | Job::Disturb(_) => 10,
-            Job::Recount => 20,
+            Job::Recount | Job::Claim => 20,
             Job::Probe(_) | Job::Lock | Job::Watch => 50,
             Job::Resize => 100,
             Job::Peek => 400,
@@ -97,7 +102,11 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
             &[Job::WorkAlone(seat), Job::Peek, Job::Watch, Job::Sync(seat), Job::Lock, Job::Count(seat)],
             &[Job::Recount, Job::Chown(seat)],
             &(0..layout.seats).filter(|&other| other != seat).map(Job::Inspect).collect::<Vec<_>>(),
-            &if mount.is_some() { [Job::Measure, Job::Disturb(seat)].repeat(2) } else { vec![Job::Resize] },
+            &if mount.is_some() {
+                [[Job::Measure, Job::Disturb(seat)].repeat(2), vec![Job::Claim]].concat()
+            } else {
+                vec![Job::Resize]
+            },
             &if layout.islands(seat).is_empty() {
                 vec![]
             } else {
@@ -118,9 +127,13 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
         (job, Worker { session: &session, random: StdRng::from_rng(&mut seeds), map_version: 0, visits: 0 })
     });
     join_all(workers.map(async |(job, mut worker)| {
-        while !input.is_finished() {
+        // On a busy machine a short run may be over before its clients have started.
+        loop {
             worker.take_turn(job).await;
             sleep(job.rest().mul_f64(worker.random.random())).await;
+            if input.is_finished() {
+                break;
+            }
         }
     }))
     .await;
@@ -183,6 +196,11 @@ impl Worker<'_> {
                     .disturb(slot, seat, *ways.choose(&mut self.random).expect("there are ways"))
                     .await;
             }
+            Job::Claim => {
+                self.session.call(Cell::Claimed, Op::Make(0)).await;
+                sleep(Duration::from_micros(CLAIM_EVERY - now() % CLAIM_EVERY)).await;
+                self.session.call(Cell::Claimed, Op::Rename(0, 1, RenameMode::Replace)).await;
+            }
             Job::Sync(seat) => self.session.sync(seat).await,
             Job::Lock => {
                 self.session
@@ -194,9 +212,8 @@ impl Worker<'_> {
                 let islands = self.session.layout.islands(seat);
                 self.visits += 1;
                 let island = islands[self.visits % islands.len()];
-                for op in [Op::Make, Op::Remove] {
-                    join_all((0..SLOTS).map(|slot| self.session.call(island, op(slot)))).await;
-                }
+                let op = [Op::Make, Op::Remove][self.visits / islands.len() % 2];
+                join_all((0..SLOTS).map(|slot| self.session.call(island, op(slot)))).await;
             }
             Job::Probe(cell) => {
                 for op in [Op::Make(slot), Op::Read(slot), Op::Remove(slot)] {

@@ -1,13 +1,14 @@
 //! Times the store by itself, so that the judge can tell its stalls from those of rankfs.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, thread, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::join_all;
+use rankfs_admin::runtime::block_on;
 use rankfs_store::SharedStore;
 use rankfs_testbed::LocalCluster;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{sync::oneshot, task::spawn_blocking, time::sleep};
 
 use crate::history::{Event, Recorder, SECOND, Time, now};
 
@@ -25,7 +26,22 @@ impl StoreProbe {
         spawn_blocking(move || Ok(StoreProbe([pools.open_metadata()?, pools.open_data()?]))).await?
     }
 
-    pub async fn run(&self, recorder: &Recorder) -> Infallible {
+    /// It runs on a thread of its own, until the result is dropped. The conductor's thread blocks while it starts a node
+    /// or cuts a path, which would pass for a stall of the store.
+    pub fn start(self, recorder: Recorder) -> oneshot::Sender<Infallible> {
+        let (lifeline, ended) = oneshot::channel();
+        thread::spawn(move || {
+            block_on(async {
+                tokio::select! {
+                    never = self.run(&recorder) => match never {},
+                    _ = ended => Ok(()),
+                }
+            })
+        });
+        lifeline
+    }
+
+    async fn run(&self, recorder: &Recorder) -> Infallible {
         let time = async |(store, name): (&SharedStore, String)| -> Infallible {
             loop {
                 let began = now();

@@ -10,6 +10,7 @@ use rankfs_proto::{
     access::{READ, WRITE},
     attr::SET_GID,
     ops::NewNode,
+    probe::Breach,
 };
 
 use super::OpenFile;
@@ -111,6 +112,9 @@ impl Call {
     /// The directory in which the kernel has just found this inode, if that may have been for the same rename.
     async fn moved_from(&self, place: Place<'_>, found: Entry, asked_at: Instant) -> Option<INodeNo> {
         let kernel = &self.mount.kernel;
+        if Breach::KernelAnswersRenames.planted() {
+            return None;
+        }
         if self.pid == UNSEEN {
             return kernel.may_end_a_rename(place, found, asked_at).await.then_some(place.0);
         }

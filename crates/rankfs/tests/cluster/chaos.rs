@@ -35,24 +35,55 @@ fn chaos_with_logs(breach: &str, words: &str, is_right: impl FnOnce(bool, &Value
     folder.disable_cleanup(false);
 }
 
+/// How much a run of some seconds gets done depends on its draws and on the machine. So while a report `lacks` something,
+/// another run follows that is twice as long. Every one of them must be right.
+fn until_enough(
+    breach: &str,
+    (seconds, words): (u32, &str),
+    lacks: impl Fn(&Value) -> bool,
+    is_right: impl Fn(bool, &Value) -> bool,
+) {
+    for factor in [1, 2, 4, 8, 16] {
+        let mut is_enough = false;
+        chaos(breach, &format!("--seconds {} {words}", seconds * factor), |kept, report| {
+            is_enough = !lacks(report);
+            is_right(kept, report) && (is_enough || factor < 16)
+        });
+        if is_enough {
+            return;
+        }
+    }
+}
+
+/// No promise may be broken, and each of these totals of the report must come to more than zero.
+fn keeps_every_promise(run: (u32, &str), totals: &[&str]) {
+    let lacks = |report: &Value| totals.iter().any(|total| report.pointer(total).unwrap() == 0);
+    until_enough("", run, lacks, |kept, _| kept);
+}
+
+/// A run may miss the breach only if that total of its report is below `enough`.
+#[cfg(debug_assertions)]
+fn notices(breach: &str, promise: &str, run: (u32, &str), (total, enough): (&str, u64)) {
+    let has_missed = |report: &Value| report["broken"].get(promise).is_none();
+    until_enough(breach, run, has_missed, |_, report| {
+        !has_missed(report) || report[total].as_u64().unwrap() < enough
+    });
+}
+
 #[test]
 fn a_short_run_on_rados_keeps_every_promise() {
     // Without those that take half a minute or more.
     let faults = "kill-holder,kill-successor,kill-migrating,kill-two-holders,kill-monitor,restart-holder,pause-holder,\
                   partition,one-way-partition,zombie,jump-clock,upset-witness,kill-witnessed";
-    let words = format!("--store rados --seconds 15 --clients 3 --mounts 1 --no-jobs --faults {faults}");
-    chaos("", &words, |kept, report| kept && report["faults"].as_u64() > Some(0));
+    let words = format!("--store rados --clients 3 --mounts 1 --no-jobs --faults {faults}");
+    keeps_every_promise((15, &words), &["/faults"]);
 }
 
 #[test]
 fn a_short_run_of_jobs_keeps_every_promise_about_contents() {
     let faults = "kill-holder,kill-migrating,restart-holder,pause-holder,partition";
-    let words = format!("--seconds 8 --clients 1 --job-scale 5 --overlap 1 --faults {faults}");
-    chaos("", &words, |kept, report| {
-        let some = |total: &Value| total.as_u64() > Some(0);
-        kept && some(&report["faults"])
-            && ["writes", "reads", "locks"].iter().all(|of| some(&report["contents"][of]))
-    });
+    let words = format!("--clients 1 --job-scale 5 --overlap 1 --faults {faults}");
+    keeps_every_promise((8, &words), &["/faults", "/contents/writes", "/contents/reads", "/contents/locks"]);
 }
 
 /// The jobs on sealed trees, with little else.
@@ -63,10 +94,39 @@ fn a_short_run_keeps_every_promise_about_sealed_trees() {
     if !rustix::process::geteuid().is_root() {
         return eprintln!("Skipped: chaos has mounts only as root");
     }
-    let words = format!("{TREES} --seconds 15 --job-scale 5 --overlap 1 --faults kill-holder,kill-migrating");
-    chaos("", &words, |kept, report| {
-        kept && ["sealed", "looks", "changes_made"].iter().all(|of| report["trees"][of].as_u64() > Some(0))
-    });
+    let words = format!("{TREES} --job-scale 5 --overlap 1 --faults kill-holder,kill-migrating");
+    keeps_every_promise((15, &words), &["/trees/sealed", "/trees/looks", "/trees/changes_made"]);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_stale_cache_is_noticed() {
+    notices("NoRevoke", "Linearizable", (3, "--overlap 0 --mounts 0 --no-jobs"), ("calls", 3000));
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_shared_lock_is_noticed() {
+    notices("NoLocks", "Locks", (3, "--overlap 0 --mounts 0 --no-jobs"), ("locks", 20));
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn two_winners_of_one_rename_are_noticed() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("Skipped: chaos has mounts only as root");
+    }
+    let words = "--overlap 0 --mounts 4 --clients 1 --no-jobs";
+    notices("KernelAnswersRenames", "Linearizable", (5, words), ("calls", 30_000));
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[ignore = "slow"]
+fn an_undurable_intent_is_noticed() {
+    let words =
+        "--no-jobs --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
+    notices("UndurableIntents", "Linearizable", (40, words), ("faults", 15));
 }
 
 #[test]
@@ -109,10 +169,8 @@ macro_rules! is_noticed {
     )+};
 }
 
-// The slow ones need a fault to land in a narrow window, or wait out a long timer.
+// These need a fault to land in a narrow window, or wait out a long timer.
 is_noticed! {
-    a_stale_cache_is_noticed: NoRevoke => Linearizable, "--seconds 3 --overlap 0 --mounts 0";
-    a_shared_lock_is_noticed: NoLocks => Locks, "--seconds 3 --overlap 0 --mounts 0";
     #[ignore = "slow"] an_eager_sync_is_noticed: EagerSync => Fsync, "--seconds 20 --faults kill-holder";
     #[ignore = "slow"] a_false_safe_reply_is_noticed: EagerSafe => Linearizable, "--seconds 40 --faults kill-holder";
     #[ignore = "slow"] a_lost_early_reply_is_noticed: NoReplay => Linearizable, "--seconds 40 --faults kill-holder --witnesses 0";
@@ -128,7 +186,6 @@ is_noticed! {
     #[ignore = "slow"] a_witness_with_no_memory_is_noticed: RestartedWitnessAnswers => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses";
     #[ignore = "slow"] a_forgotten_debt_is_noticed: NothingOwed => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses";
     #[ignore = "slow"] a_change_behind_an_early_refusal_is_noticed: NoReadConflicts => Linearizable, "--seconds 60 --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
-    #[ignore = "slow"] an_undurable_intent_is_noticed: UndurableIntents => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
     #[ignore = "slow"] a_shallow_intent_is_noticed: ShallowIntents => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
     #[ignore = "slow"] a_zombies_commit_is_noticed: IgnoredFence => Linearizable, "--seconds 40 --faults zombie";
     #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 100 --store rados --overlap 1 --faults zombie";

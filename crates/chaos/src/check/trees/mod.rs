@@ -3,7 +3,10 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use serde::Serialize;
 
@@ -131,19 +134,20 @@ fn require(holds: bool, promise: Promise, what: &str) -> Result<(), Breach> {
     if holds { Ok(()) } else { Err((promise, what.to_owned())) }
 }
 
-/// Only an eviction or a full store may fail a call.
+/// Only an eviction may fail a call, or a full store that says so.
 fn may_fail(evidence: &Evidence<'_>, call: &Call<'_>) -> bool {
+    let no_room = io::Error::from_raw_os_error(libc::ENOSPC).to_string();
+    let had_no_room = matches!(call.reply, Some(TreeReply::Failed(error)) if error.ends_with(&no_room));
     evidence.timeline.may_be_evicted(call.client, call.held_since.unwrap_or(call.sent), call.returned)
-        || is_full(&evidence.timeline, call.sent, call.returned)
+        || (had_no_room && is_full(&evidence.timeline, call.sent, call.returned))
 }
 
 /// A link must name the last tree that was published through it, or a later one.
 fn check_resolve(evidence: &Evidence<'_>, calls: &[Call<'_>], resolve: &Call<'_>) -> Result<(), Breach> {
     let TreeCall::Resolve(seat) = resolve.call else { return Ok(()) };
     let swaps = || calls.iter().filter(|it| it.call == TreeCall::Publish(seat));
-    let is_owed =
-        |swap: &&Call<'_>| swap.is_done() && swap.returned < resolve.sent && !may_fail(evidence, swap);
-    let last_owed = swaps().rfind(is_owed);
+    // A swap ends with a sync, so no fault may take it back.
+    let last_owed = swaps().rfind(|swap| swap.is_done() && swap.returned < resolve.sent);
     let is_right = match resolve.reply {
         None => true,
         Some(TreeReply::Missing) => last_owed.is_none(),
@@ -224,14 +228,14 @@ impl<'a> Tree<'a> {
         }
     }
 
-    /// A look shows every change that was safe before it began, and none that was refused.
+    /// A look shows every change that was safe before it began, and none that was refused. Each that leaves a token
+    /// ends with a sync.
     fn check_tokens(&self, look: &Call<'_>, shown: &BTreeSet<u64>) -> Result<(), Breach> {
         for change in &self.calls {
             let TreeCall::Change { token: Some(token), .. } = change.call else { continue };
             let is_owed = change.is_done()
                 && (change.returned < look.sent || self.sealed.1 < look.sent)
-                && !self.may_have_gone(change)
-                && !may_fail(self.evidence, change);
+                && !self.may_have_gone(change);
             let is_barred = change.reply == Some(&TreeReply::Refused) || look.returned < change.sent;
             let (promise, what) = match shown.contains(&token) {
                 false if is_owed && self.sealed.0 > look.returned => (Promise::Linearizable, "it lacked"),
