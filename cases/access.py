@@ -650,7 +650,6 @@ def a_credential_destroys_a_sealed_file_that_it_wrote(cluster, a, b):
 
 
 @case("H26")
-@expected_to_fail
 def a_certificate_never_expires(cluster, a, b):
     """A new credential should end by itself within a hundred years."""
     issue(cluster, "lab")

@@ -1,11 +1,18 @@
 # H26. Certificates never expire
 
-State: open
+State: mended
 
-**How it showed.** A new credential is valid until the year 4096.
+**How it showed.** A new credential was valid until the year 4096.
 
-**Cause.** Nothing can renew a certificate, or rotate the authority.
+**Cause.** It was given no end, since a wrong wall clock could then have stopped the cluster.
 
-**Mend.** None was tried. It lets no credential past its limits, and `rankfs credential revoke` ends one. An end without a way to renew would one day stop the cluster, and so would a wrong clock.
+**Mend.** `credential issue` ends a client's certificate after ten years, or after `--days`. Servers and monitors refuse it from then on, and close the connections that it has.
+A daemon judges by the earlier of its wall clock, and what that showed at its start plus the time that has really passed (`net/src/credential/calendar.rs`). So no jump cuts anybody off.
+`credential list` shows each end, and a client warns when it starts with less than 90 days left. To renew, issue another credential and mount again.
 
-**Test.** The case `a_certificate_never_expires`, which is expected to fail.
+Other roles get no end, and nor do the credentials that lie beside the authority's key. Their folders have a key to both pools, so an end would keep nobody out, and could only stop the cluster.
+
+**Test.** `a_credential_that_has_ended_is_refused_and_told_so`, `a_connection_ends_with_its_credential_and_no_sooner` and `a_jump_of_the_wall_clock_brings_no_end_nearer` among the tests of `net`. The case `a_certificate_never_expires`.
+
+**Cost.** A mount that outlives its credential is cut off: its jobs wait, and its log says why. A daemon that starts with its clock beyond a client's end refuses that client until the clock is set.
+One that starts with its clock behind is late by that much until it is restarted. The end does not remove the client's Ceph user, as `revoke` does.

@@ -4,6 +4,7 @@ use std::{
     fs,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,17 +23,23 @@ pub type CephUser = (String, PathBuf);
 
 /// Issues the credential, and writes its kit to the new folder `out`. A client gets a new Ceph user, unless
 /// `data_user` is one that was made for it. It blocks the thread.
-pub fn issue(dir: &Path, identity: &Identity, out: &Path, data_user: Option<CephUser>) -> Result<()> {
+pub fn issue(
+    dir: &Path,
+    identity: &Identity,
+    end: Option<SystemTime>,
+    out: &Path,
+    data_user: Option<CephUser>,
+) -> Result<()> {
     let (mut config, authority) = (ClusterConfig::load(dir)?, Authority::open(dir)?);
     // Before Ceph is asked, or a revoked credential's user would be made again.
-    let taken = authority.issued()?.iter().any(|issued| issued.name == identity.name);
+    let taken = authority.issued()?.iter().any(|issued| issued.identity.name == identity.name);
     ensure!(!taken, CredentialError::Exists(identity.name.clone().into()));
     let files = carry_store(&mut config.store, identity, data_user)?;
     fs::DirBuilder::new()
         .mode(0o700)
         .create(out)
         .with_context(|| format!("cannot make the new folder {}", out.display()))?;
-    authority.issue(identity).inspect_err(|_| _ = fs::remove_dir(out))?;
+    authority.issue_until(identity, end).inspect_err(|_| _ = fs::remove_dir(out))?;
     authority.export(&identity.name, out, identity.role.name())?;
     files.into_iter().try_for_each(|(name, text)| fs::write(out.join(name), text))?;
     Ok(config.save(out)?)

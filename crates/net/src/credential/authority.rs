@@ -5,6 +5,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use rankfs_proto::Identity;
@@ -14,14 +15,20 @@ use rcgen::{
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use super::{
-    CLUSTER_SCHEME, Cause, CredentialError, HOST_NAME, SCHEME, authority_paths, credential_path, identity_in,
-    read, unusable,
+    CLUSTER_SCHEME, Cause, CredentialError, HOST_NAME, SCHEME, authority_paths, credential_path, end_of,
+    identity_in, read, unusable,
 };
 
 use crate::ClusterConfig;
 
 /// Signatures are most of a handshake's cost, and P-384, the library's default, takes ten times as long.
 const SIGNATURES: &SignatureAlgorithm = &rcgen::PKCS_ED25519;
+
+pub struct Issued {
+    pub identity: Identity,
+    /// In seconds since 1970.
+    pub end: Option<u64>,
+}
 
 /// Signs a cluster's credentials. Only the machine that issues them needs its key.
 pub struct Authority {
@@ -58,10 +65,18 @@ impl Authority {
         Ok(Authority { dir: dir.to_owned(), cluster, issuer })
     }
 
-    /// Writes a new key and its certificate to one file, and returns its path.
+    /// Writes a new key and its certificate to one file, and returns its path. It has no end.
     pub fn issue(&self, identity: &Identity) -> Result<PathBuf, CredentialError> {
+        self.issue_until(identity, None)
+    }
+
+    pub fn issue_until(
+        &self,
+        identity: &Identity,
+        end: Option<SystemTime>,
+    ) -> Result<PathBuf, CredentialError> {
         let path = credential_path(&self.dir, &identity.name)?;
-        write_new(&path, &self.sign(identity).map_err(unusable(&path))?, 0o600)?;
+        write_new(&path, &self.sign(identity, end).map_err(unusable(&path))?, 0o600)?;
         Ok(path)
     }
 
@@ -78,19 +93,23 @@ impl Authority {
     }
 
     /// Every credential in the authority's folder, by name.
-    pub fn issued(&self) -> Result<Vec<Identity>, CredentialError> {
+    pub fn issued(&self) -> Result<Vec<Issued>, CredentialError> {
         let folder = self.dir.join("credentials");
-        let mut identities = Vec::new();
+        let mut issued = Vec::new();
         for entry in fs::read_dir(&folder).map_err(unusable(&folder))? {
             let certificate = CertificateDer::from_pem_file(entry.map_err(unusable(&folder))?.path());
-            identities.extend(certificate.ok().and_then(|certificate| identity_in(&certificate)));
+            issued.extend(certificate.ok().and_then(|certificate| {
+                let end = end_of(&certificate).map(|end| end.as_secs());
+                Some(Issued { identity: identity_in(&certificate)?, end })
+            }));
         }
-        identities.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(identities)
+        issued.sort_by(|a, b| a.identity.name.cmp(&b.identity.name));
+        Ok(issued)
     }
 
-    fn sign(&self, identity: &Identity) -> Result<String, Cause> {
+    fn sign(&self, identity: &Identity, end: Option<SystemTime>) -> Result<String, Cause> {
         let mut params = CertificateParams::new([HOST_NAME.to_owned()])?;
+        params.not_after = end.map_or(params.not_after, Into::into);
         params.distinguished_name.push(DnType::CommonName, &identity.name);
         let uri = format!("{SCHEME}{}", serde_urlencoded::to_string(identity)?);
         for uri in [uri, format!("{CLUSTER_SCHEME}{}", self.cluster)] {

@@ -3,6 +3,7 @@
 //! since an authority may outlive the file system that it was made for.
 
 mod authority;
+mod calendar;
 
 use std::{
     fs, io,
@@ -18,12 +19,12 @@ use rustls::{
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, WebPkiClientVerifier},
-    time_provider::TimeProvider,
     version::TLS13,
 };
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
-pub use self::authority::Authority;
+pub use self::authority::{Authority, Issued};
+use self::calendar::Calendar;
 use crate::ClusterConfig;
 
 /// Every certificate has this host name. Nodes are told apart by role, not by address.
@@ -31,6 +32,11 @@ pub(crate) const HOST_NAME: &str = "rankfs";
 const SCHEME: &str = "rankfs:";
 const CLUSTER_SCHEME: &str = "rankfs-cluster:";
 const AUTHORITY: &str = "authority";
+pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// A credential with less time left than this is warned of.
+const NOTICE: Duration = DAY.saturating_mul(90);
+/// In seconds since 1970. A certificate that lasts until 4096 has no end.
+const NEVER: u64 = 67_090_118_400;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -59,6 +65,7 @@ pub enum CredentialError {
 pub struct Credential {
     identity: Identity,
     pub(crate) cluster: String,
+    pub(crate) calendar: Calendar,
     pub(crate) dialing: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
 }
@@ -89,6 +96,14 @@ impl Credential {
         let identity = identity_in(&certificate)
             .ok_or("its certificate carries no identity that this version of rankfs understands")?;
         let cluster = cluster_in(&certificate).ok_or("its certificate names no cluster: issue a new one")?;
+        let calendar = Calendar::open();
+        if let Some(left) = end_of(&certificate).map(|end| calendar.time_until(end)).filter(|&it| it < NOTICE)
+        {
+            let (name, days) = (&identity.name, left.as_secs() / DAY.as_secs());
+            tracing::warn!(
+                "the credential {name} has {days} days left: get another from `rankfs credential issue`"
+            );
+        }
         #[allow(
             deprecated,
             reason = "ring has no post-quantum key exchange, which would slow a reconnect storm"
@@ -101,33 +116,27 @@ impl Credential {
         });
 
         // No resumption: after a takeover the server is a different one, and could not resume.
-        let mut dialing = ClientConfig::builder_with_details(provider.clone(), Arc::new(PlausibleTime))
+        let mut dialing = ClientConfig::builder_with_details(provider.clone(), Arc::new(calendar))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         dialing.resumption = Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        let mut accepting = ServerConfig::builder_with_details(provider, Arc::new(PlausibleTime))
+        let mut accepting = ServerConfig::builder_with_details(provider, Arc::new(calendar))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], key)?;
         accepting.send_tls13_tickets = 0;
         accepting.session_storage = Arc::new(NoServerSessionStorage {});
 
-        Ok(Credential { identity, cluster, dialing: Arc::new(dialing), accepting: Arc::new(accepting) })
-    }
-}
-
-/// Certificates are valid from 1975 to 4096. A wall clock may jump anywhere, and must not cut its machine off.
-#[derive(Debug)]
-struct PlausibleTime;
-
-impl TimeProvider for PlausibleTime {
-    fn current_time(&self) -> Option<UnixTime> {
-        const YEAR: i64 = 365 * 24 * 60 * 60;
-        let seconds = crate::clock::now().wall.seconds.clamp(10 * YEAR, 2000 * YEAR);
-        Some(UnixTime::since_unix_epoch(Duration::from_secs(seconds as u64)))
+        Ok(Credential {
+            identity,
+            cluster,
+            calendar,
+            dialing: Arc::new(dialing),
+            accepting: Arc::new(accepting),
+        })
     }
 }
 
@@ -143,6 +152,11 @@ pub(crate) fn identity_in(certificate: &CertificateDer) -> Option<Identity> {
 
 pub(crate) fn cluster_in(certificate: &CertificateDer) -> Option<String> {
     uri_in(certificate, CLUSTER_SCHEME)
+}
+
+pub(crate) fn end_of(certificate: &CertificateDer) -> Option<UnixTime> {
+    let seconds = parse_x509_certificate(certificate).ok()?.1.validity().not_after.timestamp().max(0) as u64;
+    (seconds < NEVER).then(|| UnixTime::since_unix_epoch(Duration::from_secs(seconds)))
 }
 
 fn uri_in(certificate: &CertificateDer, scheme: &str) -> Option<String> {

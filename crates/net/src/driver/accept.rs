@@ -8,6 +8,7 @@ use rankfs_proto::{
     Identity, Role,
     machine::{Conn, Machine},
 };
+use rustls::pki_types::UnixTime;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
@@ -123,21 +124,40 @@ impl<M: Machine + Send + 'static> Acceptor<M> {
         let (conn, peer) = (Conn::Accepted(arrival), Identity { host, ..secured.peer.clone() });
         let link =
             Link::new(self.shared.is_urgent(peer.role), peer.role == Role::Client, self.intakes.of(&peer));
-        let wire = Wire::new(secured);
+        let (end, wire) = (secured.end, Wire::new(secured));
         let home =
             if link.urgent { threads::urgent() } else { self.shared.threads.first_with_room() }.clone();
         home.clone().spawn(async move {
             link.open(wire);
             self.shared.submit(Arrival::Accepted(conn, link.clone(), peer), link.urgent);
-            self.serve_on(&home, conn, link, from);
+            self.serve_on(&home, conn, link, from, end);
         });
     }
 
-    fn serve_on(self: Arc<Self>, home: &Handle, conn: Conn, link: Arc<Link>, from: SocketAddr) {
+    fn serve_on(
+        self: Arc<Self>,
+        home: &Handle,
+        conn: Conn,
+        link: Arc<Link>,
+        from: SocketAddr,
+        end: Option<UnixTime>,
+    ) {
         home.spawn(async move {
-            match connection::serve(&self.shared, conn, &link).await {
+            // A connection must not outlast the credential that it was opened with.
+            let ended = async {
+                match end {
+                    Some(end) => Box::pin(self.shared.credential.calendar.wait_until(end)).await,
+                    None => std::future::pending().await,
+                }
+            };
+            let exit = select! {
+                biased;
+                () = ended => Err(Refusal::Ended.into()),
+                exit = connection::serve(&self.shared, conn, &link) => exit,
+            };
+            match exit {
                 Ok(Exit::Closed) => {}
-                Ok(Exit::MoveTo(home)) => self.serve_on(&home, conn, link, from),
+                Ok(Exit::MoveTo(home)) => self.serve_on(&home, conn, link, from, end),
                 Err(error) => {
                     self.report(from, &error);
                     self.shared.submit(Arrival::Lost(conn), link.urgent);

@@ -4,7 +4,7 @@
 use std::{io, time::Duration};
 
 use rankfs_proto::{Identity, Role, message::WIRE_VERSION};
-use rustls::{ClientConnection, Connection, ServerConnection};
+use rustls::{ClientConnection, Connection, ServerConnection, pki_types::UnixTime};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -14,7 +14,7 @@ use tokio::{
 use super::{Refusal, socket};
 use crate::{
     Credential,
-    credential::{HOST_NAME, cluster_in, identity_in},
+    credential::{HOST_NAME, cluster_in, end_of, identity_in},
 };
 
 /// A client that gave up would go to the back of the same queue, and what was done for it would be wasted.
@@ -29,6 +29,8 @@ pub struct Secured {
     pub socket: TcpStream,
     pub tls: Box<Connection>,
     pub peer: Identity,
+    /// Of the peer's certificate.
+    pub end: Option<UnixTime>,
 }
 
 pub fn is_daemon(role: Role) -> bool {
@@ -124,7 +126,8 @@ async fn secure(
     if cluster_in(certificate).as_ref() != Some(&credential.cluster) {
         return Err(Refusal::OtherCluster.into());
     }
-    Ok(Secured { socket, peer, tls })
+    let end = end_of(certificate);
+    Ok(Secured { socket, peer, end, tls })
 }
 
 async fn send_flight(socket: &mut TcpStream, tls: &mut Connection, mut bytes: Vec<u8>) -> io::Result<()> {

@@ -28,6 +28,10 @@ pub enum Refusal {
     OtherCluster,
     #[error("it does not accept this credential: use one that this cluster's authority issued")]
     Unwelcome,
+    #[error("its credential has come to its end, unless this machine's clock is wrong")]
+    Ended,
+    #[error("by its clock this credential has come to its end: get another from `rankfs credential issue`")]
+    Outdated,
     #[error("it has the role {found:?}, where a {wanted:?} was expected: check the address")]
     Role { wanted: Role, found: Role },
     #[error("TLS failed: {0}")]
@@ -40,8 +44,11 @@ pub enum Refusal {
 
 impl From<rustls::Error> for Refusal {
     fn from(error: rustls::Error) -> Refusal {
-        use rustls::AlertDescription::{BadCertificate, DecryptError, UnknownCA};
+        use rustls::AlertDescription::{BadCertificate, CertificateExpired, DecryptError, UnknownCA};
+        use rustls::CertificateError::{Expired, ExpiredContext};
         match error {
+            rustls::Error::InvalidCertificate(Expired | ExpiredContext { .. }) => Refusal::Ended,
+            rustls::Error::AlertReceived(CertificateExpired) => Refusal::Outdated,
             rustls::Error::InvalidCertificate(_) | rustls::Error::NoCertificatesPresented => {
                 Refusal::Stranger
             }

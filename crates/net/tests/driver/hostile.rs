@@ -1,6 +1,12 @@
 //! Peers that are wrong, broken or greedy.
 
-use std::{fs, io::Write, net::TcpStream, sync::Arc, time::Duration};
+use std::{
+    fs,
+    io::Write,
+    net::TcpStream,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use rankfs_net::{Credential, Refusal, frame};
 use rankfs_proto::{
@@ -84,6 +90,33 @@ async fn a_strangers_certificate_is_refused_and_told_so() {
     let mut stranger = Node::start(Credential::load(&ours.dir, "stranger").unwrap());
     assert_eq!(refusal(&mut stranger, &server.address).await, Refusal::Unwelcome);
     assert_serves(&mut server, &client).await;
+}
+
+fn client_until(cluster: &Cluster, end: SystemTime) -> Node {
+    cluster.authority.issue_until(&Identity::unrestricted(Role::Client, "guest"), Some(end)).unwrap();
+    Node::start(Credential::load(&cluster.dir, "guest").unwrap())
+}
+
+#[tokio::test]
+async fn a_credential_that_has_ended_is_refused_and_told_so() {
+    let cluster = Cluster::new();
+    let (mut server, client) = cluster.server_and_client();
+    let mut guest = client_until(&cluster, SystemTime::now() - Duration::from_secs(60));
+    assert_eq!(refusal(&mut guest, &server.address).await, Refusal::Outdated);
+    assert_serves(&mut server, &client).await;
+}
+
+/// If the machine is so slow that the end comes first, the handshake is refused, which will do as well.
+#[tokio::test]
+async fn a_connection_ends_with_its_credential_and_no_sooner() {
+    let cluster = Cluster::new();
+    let server = cluster.node(Role::Server, "server");
+    let end = SystemTime::now() + Duration::from_secs(4);
+    let mut guest = client_until(&cluster, end);
+    let conn = guest.dial(1, &server.address);
+    assert_eq!(guest.next().await, Seen::Closed(conn));
+    // A certificate has only whole seconds.
+    assert!(SystemTime::now() + Duration::from_secs(1) >= end);
 }
 
 #[tokio::test]

@@ -1,6 +1,9 @@
 //! `rankfs credential`: issues, lists and revokes credentials.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -11,12 +14,14 @@ use rankfs_admin::{
     output::{say, table},
     revocations,
 };
-use rankfs_net::{Authority, ClusterConfig};
+use rankfs_net::{Authority, ClusterConfig, DAY, Issued};
 use rankfs_proto::{Identity, Role, control::Action};
 use rankfs_store::StoreConfig;
 
 use super::Format;
 
+/// Only a client's credential ends. Any other comes with a key to both pools, which no end would take away.
+const DEFAULT_DAYS: u32 = 3650;
 const DATA_POOL_PATIENCE: std::time::Duration = std::time::Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
@@ -47,6 +52,9 @@ pub struct Issue {
     /// Treat a client's root as the user nobody
     #[arg(long)]
     root_squash: bool,
+    /// End a client's credential after this many days [default: 3650]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=36_500))]
+    days: Option<u32>,
     /// A Ceph user that was made for this client, if Ceph's admin key is not here to make one with
     #[arg(long, value_name = "NAME", requires = "data_keyring")]
     data_user: Option<String>,
@@ -75,12 +83,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 }
 
 fn issue(dir: &Path, args: Issue) -> Result<()> {
-    let Issue { name, role, out, path, read_only, root_squash, data_user, data_keyring } = args;
-    let limited = path.is_some() || read_only || root_squash || data_user.is_some();
+    let Issue { name, role, out, path, read_only, root_squash, days, data_user, data_keyring } = args;
+    let limited = path.is_some() || read_only || root_squash || days.is_some() || data_user.is_some();
     ensure!(role == Role::Client || !limited, "only a client's credential can be limited");
     let out = out.unwrap_or_else(|| name.clone().into());
     let identity = Identity { role, name, path, read_only, root_squash, host: None };
-    kit::issue(dir, &identity, &out, data_user.zip(data_keyring))?;
+    let end = (role == Role::Client).then(|| SystemTime::now() + DAY * days.unwrap_or(DEFAULT_DAYS));
+    kit::issue(dir, &identity, end, &out, data_user.zip(data_keyring))?;
     say(format_args!("copy {} to the machine, and name it there with --cluster", out.display()))
 }
 
@@ -90,9 +99,15 @@ async fn list(dir: &Path, Format { json }: Format) -> Result<()> {
     let status = status.inspect_err(|error| eprintln!("rankfs: revocations are unknown: {error}"));
     let revoked = status.ok().map(|status| status.revoked);
     if json {
-        return say(format_args!("{:#}", serde_json::json!({ "issued": issued, "revoked": revoked })));
+        let ends = issued.iter().filter_map(|it| Some((it.identity.name.clone(), day_of(it.end?).into())));
+        let ends: serde_json::Map<_, _> = ends.collect();
+        let issued: Vec<_> = issued.iter().map(|it| &it.identity).collect();
+        return say(format_args!(
+            "{:#}",
+            serde_json::json!({ "issued": issued, "ends": ends, "revoked": revoked })
+        ));
     }
-    let rows = issued.into_iter().map(|identity| {
+    let rows = issued.into_iter().map(|Issued { identity, end }| {
         let is_revoked = revoked.iter().flatten().any(|name| *name == identity.name);
         let flags = [
             (identity.read_only, "read-only"),
@@ -100,9 +115,19 @@ async fn list(dir: &Path, Format { json }: Format) -> Result<()> {
             (is_revoked, "REVOKED"),
         ];
         let flags: Vec<_> = flags.into_iter().filter_map(|(set, word)| set.then_some(word)).collect();
-        [identity.name, identity.role.name().into(), identity.path.unwrap_or_default(), flags.join(", ")]
+        [
+            identity.name,
+            identity.role.name().into(),
+            end.map_or("never".into(), day_of),
+            identity.path.unwrap_or_default(),
+            flags.join(", "),
+        ]
     });
-    say(table(["NAME", "ROLE", "PATH", "LIMITS"], rows))
+    say(table(["NAME", "ROLE", "ENDS", "PATH", "LIMITS"], rows))
+}
+
+fn day_of(seconds: u64) -> String {
+    jiff::Timestamp::from_second(seconds as i64).unwrap_or(jiff::Timestamp::MAX).strftime("%F").to_string()
 }
 
 /// Removes a client's Ceph user, and says what is left to do. `role` is known only in the issuer's folder.
@@ -137,8 +162,7 @@ async fn revoke(dir: &Path, name: String) -> Result<()> {
     // Only the issuer's folder can catch a misspelt name, which would leave the real one working.
     let mut role = None;
     if let Ok(authority) = Authority::open(dir) {
-        role =
-            authority.issued()?.iter().find(|identity| identity.name == name).map(|identity| identity.role);
+        role = authority.issued()?.iter().find(|it| it.identity.name == name).map(|it| it.identity.role);
         ensure!(role.is_some(), "no credential is called {name}: see `rankfs credential list`");
     }
     Admin::open(dir)?.act(Action::Revoke { credential: name.clone() }).await?;
