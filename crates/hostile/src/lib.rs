@@ -9,6 +9,7 @@
 //! | `session` | one session, which keeps to the protocol only as far as the mood says |
 //! | `invent` | makes up requests, from what it has learnt and from nothing |
 //! | `aim` | the shapes that are cheap to send and dear to handle |
+//! | `squatter` | a connection that only tries to fill a server's memory |
 //! | `judge` | notices an answer that shows or changes something outside |
 
 mod aim;
@@ -16,6 +17,7 @@ mod invent;
 mod judge;
 mod mood;
 mod session;
+mod squatter;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -26,7 +28,7 @@ use rankfs_proto::{
     machine::{Conn, Effect, Event, Machine},
 };
 
-use self::{invent::Inventor, judge::Judge, mood::Mood, session::Session};
+use self::{invent::Inventor, judge::Judge, mood::Mood, session::Session, squatter::Squatter};
 
 /// Whoever sets the scene gives everything outside the path to this user, which the client never claims to be.
 pub const OUTSIDER: u32 = 0x5ec2_e7a1;
@@ -53,6 +55,8 @@ pub struct Scale {
     /// The least time between one session's bursts.
     pub pause: Duration,
     pub mood_lasts: Duration,
+    /// Whether it also goes for a server's memory, which only a real process can show.
+    pub squats: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,6 +102,12 @@ impl Env {
         self.out.push(Effect::Dial { conn, address, role });
         conn
     }
+
+    fn send(&mut self, conn: Conn, message: Message) {
+        self.tally.messages += 1;
+        self.tally.bytes += postcard::experimental::serialized_size(&message).unwrap_or_default() as u64;
+        self.out.push(Effect::Send { conn, message });
+    }
 }
 
 pub struct Hostile {
@@ -113,6 +123,7 @@ pub struct Hostile {
     next: usize,
     sessions: Vec<Session>,
     by_conn: BTreeMap<Conn, usize>,
+    squatter: Squatter,
 }
 
 impl Hostile {
@@ -143,6 +154,7 @@ impl Hostile {
             next,
             sessions,
             by_conn,
+            squatter: Squatter::default(),
         }
     }
 
@@ -180,6 +192,7 @@ impl Machine for Hostile {
         env.now = now.instant;
         match event {
             Event::Message { conn, message: Message::ToClient(message) } => {
+                self.squatter.hear(conn, &message, env.now);
                 self.by_conn
                     .get(&conn)
                     .into_iter()
@@ -191,6 +204,7 @@ impl Machine for Hostile {
                 }
             }
             Event::Closed { conn } => {
+                self.squatter.lose(conn, env.now);
                 self.by_conn.remove(&conn).into_iter().for_each(|at| self.sessions[at].lose(conn, env))
             }
             _ => {}
@@ -218,10 +232,11 @@ impl Machine for Hostile {
             self.by_conn.extend(session.conn().map(|conn| (conn, at)));
             self.next = at + 1;
         }
+        let squatter_due = if self.scale.squats { self.squatter.act(env) } else { Instant::NEVER };
         out.append(&mut env.out);
         self.sessions[..active]
             .iter()
             .map(Session::due)
-            .fold(self.mood_ends.min(self.resubscribe_at), Instant::min)
+            .fold(self.mood_ends.min(self.resubscribe_at).min(squatter_due), Instant::min)
     }
 }

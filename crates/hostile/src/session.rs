@@ -322,10 +322,9 @@ impl Session {
     }
 
     fn send(&self, message: impl Into<Message>, env: &mut Env) {
-        let (Some(conn), message) = (self.conn, message.into()) else { return };
-        env.tally.messages += 1;
-        env.tally.bytes += postcard::experimental::serialized_size(&message).unwrap_or_default() as u64;
-        env.out.push(Effect::Send { conn, message });
+        if let Some(conn) = self.conn {
+            env.send(conn, message.into());
+        }
     }
 }
 

@@ -36,6 +36,7 @@ const SCALE: Scale = Scale {
     bytes: 2 << 20,
     pause: Duration::from_millis(1),
     mood_lasts: Duration::from_secs(2),
+    squats: true,
 };
 /// One thread cannot make up messages as fast as a rank reads them.
 const MACHINES: usize = 4;
@@ -90,8 +91,10 @@ async fn attack(args: &Args, folder: &Path) -> Result<()> {
 
     let seed = args.seed.unwrap_or_else(rand::random);
     eprintln!("Attacking for {} s, with --seed {seed}", args.seconds);
-    let (scale, monitors) =
-        (Scale { sessions: args.sessions.div_ceil(MACHINES), ..SCALE }, cluster.config()?.monitors);
+    let (scale, monitors) = (
+        Scale { sessions: args.sessions.div_ceil(MACHINES), squats: args.sessions > 0, ..SCALE },
+        cluster.config()?.monitors,
+    );
     let hostile =
         |machine| Hostile::new(seed, machine as u64, monitors.clone(), scene.targets.clone(), scale);
     let attacker = Attacker::start((0..MACHINES).map(hostile), &Credential::load(cluster.dir(), ATTACKER)?)?;

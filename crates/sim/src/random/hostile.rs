@@ -43,6 +43,7 @@ pub fn run(mut plan: Plan, mut dice: Dice, trace: Trace) -> Cluster {
     cluster.expect("the outside is read", seconds(30), |cluster| cluster.history.unfinished().is_empty());
 
     let scale = Scale {
+        squats: false,
         sessions: dice.one_of(&[1, 4, 16]),
         burst: dice.one_of(&[2, 12]),
         bytes: dice.one_of(&[64, 2048]),
