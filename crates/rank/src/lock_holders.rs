@@ -10,6 +10,7 @@ use rankfs_proto::{Ino, Instant, lock::HOLDERS_TIME, machine::Conn, mark, sessio
 
 use crate::context::Context;
 
+/// To the holders of one credential, so that one which never answers leaves room to ask the others.
 const MAX_INQUIRIES: usize = 4096;
 const SILENCE_KEPT_FOR: Duration = Duration::from_secs(60);
 /// For each holder, so that no reader of a file can flood one.
@@ -18,12 +19,14 @@ const MARKS_PER_SECOND: u32 = 256;
 #[derive(Default)]
 pub struct LockHolders {
     inquiries: BTreeMap<(Ino, SessionNo), Inquiry>,
+    by_credential: BTreeMap<String, usize>,
     last_number: u64,
     marks_sent: BTreeMap<SessionNo, u32>,
     marks_counted_from: Instant,
 }
 
 struct Inquiry {
+    credential: String,
     number: u64,
     conn: Option<Conn>,
     asked_at: Instant,
@@ -36,20 +39,24 @@ pub type Holder = (SessionNo, Option<Conn>);
 impl LockHolders {
     /// Whether a request that first met this holder's lock at `since` may be refused now.
     pub fn confirms(&mut self, cx: &mut Context, file: Ino, (no, conn): Holder, since: Instant) -> bool {
-        let now = cx.now.instant;
+        let Some(record) = cx.db.ledger().sessions.get(&no) else { return true };
+        let (now, open) =
+            (cx.now.instant, self.by_credential.get(&record.credential).map_or(0, |open| *open));
         match self.inquiries.get(&(file, no)) {
             _ if now >= since + HOLDERS_TIME => return true,
             Some(last) if last.is_answered && last.asked_at >= since => return true,
             Some(last) if !last.is_answered && last.conn == conn => {
                 return now >= last.asked_at + HOLDERS_TIME;
             }
-            None if self.inquiries.len() >= MAX_INQUIRIES => return true,
+            None if open >= MAX_INQUIRIES => return true,
+            None => _ = self.by_credential.insert(record.credential.clone(), open + 1),
             _ => {}
         }
         mark!("rank: asks a lock's holder before it refuses another");
         self.last_number += 1;
-        let number = self.last_number;
-        self.inquiries.insert((file, no), Inquiry { number, conn, asked_at: now, is_answered: false });
+        let (number, credential) = (self.last_number, record.credential.clone());
+        self.inquiries
+            .insert((file, no), Inquiry { credential, number, conn, asked_at: now, is_answered: false });
         conn.inspect(|&conn| cx.send_without_lease(conn, ToClient::LockWanted { file, number }));
         false
     }
@@ -71,7 +78,13 @@ impl LockHolders {
 
     pub fn sweep(&mut self, now: Instant) {
         let kept_for = |it: &Inquiry| if it.is_answered { HOLDERS_TIME } else { SILENCE_KEPT_FOR };
-        self.inquiries.retain(|_, inquiry| now < inquiry.asked_at + kept_for(inquiry));
+        self.inquiries.retain(|_, inquiry| {
+            let stays = now < inquiry.asked_at + kept_for(inquiry);
+            if !stays && let Some(open) = self.by_credential.get_mut(&inquiry.credential) {
+                *open -= 1;
+            }
+            stays
+        });
         if now >= self.marks_counted_from + Duration::from_secs(1) {
             (self.marks_sent, self.marks_counted_from) = (BTreeMap::new(), now);
         }

@@ -21,6 +21,8 @@ const COUNTS_AFTER: Duration = Duration::from_secs(5);
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 const MAX_APPELLANTS: usize = 64 << 10;
+/// A credential has at most this many for each place that is still free. One that it shut out would be evicted.
+const APPELLANTS_PER_FREE_PLACE: usize = 3;
 /// How many ranks a beacon may report appeals for.
 const MAX_COUNTED: usize = 64;
 
@@ -90,6 +92,8 @@ pub struct Vouched {
 #[derive(Default)]
 pub struct Appeals {
     appellants: BTreeMap<Conn, Appellant>,
+    /// How many of those each credential has.
+    by_credential: BTreeMap<String, usize>,
     counts: Vec<AppealCount>,
     next_count: Instant,
     next_vouching: Instant,
@@ -112,15 +116,23 @@ impl Appeals {
 
     /// Says whether there was room for it.
     pub fn admit(&mut self, now: Instant, conn: Conn, peer: &Identity) -> bool {
-        if self.appellants.len() < MAX_APPELLANTS {
-            self.appellants.entry(conn).or_insert_with(|| Appellant {
-                node: peer.node(),
-                peer: peer.clone(),
-                secret: 0,
-                settled: Vec::new(),
-                heard: now,
-                seats: Vec::new(),
-            });
+        let (own, free) = (
+            self.by_credential.get(&peer.name).map_or(0, |own| *own),
+            MAX_APPELLANTS - self.appellants.len(),
+        );
+        if own < APPELLANTS_PER_FREE_PLACE * free && !self.has(conn) {
+            self.by_credential.insert(peer.name.clone(), own + 1);
+            self.appellants.insert(
+                conn,
+                Appellant {
+                    node: peer.node(),
+                    peer: peer.clone(),
+                    secret: 0,
+                    settled: Vec::new(),
+                    heard: now,
+                    seats: Vec::new(),
+                },
+            );
         }
         self.has(conn)
     }
@@ -139,7 +151,11 @@ impl Appeals {
     }
 
     pub fn forget(&mut self, conn: Conn) {
-        self.appellants.remove(&conn);
+        if let Some(own) =
+            self.appellants.remove(&conn).and_then(|it| self.by_credential.get_mut(&it.peer.name))
+        {
+            *own -= 1;
+        }
     }
 
     /// Counts afresh, if it is time to. Returns the connections that have stopped appealing, or whose credential is revoked.
@@ -232,6 +248,18 @@ mod tests {
         assert_eq!(count(&[limited(1), limited(2)], 7, 9), Some((2, false)));
         assert_eq!(count(&vec![trusted.clone(); 100], 7, 9), Some((1, false)));
         assert_eq!(count(&[trusted], 7, 9), Some((1, true)));
+    }
+
+    #[test]
+    fn one_credential_does_not_take_every_appellants_place() {
+        let [greedy, honest] = ["greedy", "honest"].map(|name| Identity::unrestricted(Role::Client, name));
+        let (mut appeals, conns) = (Appeals::default(), (0..MAX_APPELLANTS as u64).map(Conn::Accepted));
+        for _ in 0..2 {
+            let admitted = conns.clone().filter(|&conn| appeals.admit(Instant(0), conn, &greedy)).count();
+            assert!(appeals.admit(Instant(0), Conn::Accepted(u64::MAX), &honest));
+            assert!(admitted >= MAX_APPELLANTS / 2);
+            conns.clone().for_each(|conn| appeals.forget(conn));
+        }
     }
 
     #[test]

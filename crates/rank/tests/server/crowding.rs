@@ -1,10 +1,13 @@
 //! One credential cannot take what the others need.
 
+use std::collections::BTreeMap;
+
 use rankfs_proto::{
-    Caller, Identity, Resource, Role,
+    Caller, Errno, Handle, Identity, Kind, Name, Resource, Role,
+    lock::{FileLock, LockFamily, LockMode},
     machine::Conn,
-    ops::Query,
-    session::{MAX_RESOURCES, ToClient, ToRank},
+    ops::{Change, NewNode, Outcome, Query},
+    session::{Acked, MAX_RESOURCES, Request, ToClient, ToRank},
 };
 use rankfs_store::MemoryStore;
 
@@ -80,4 +83,63 @@ fn a_credential_that_lets_its_sessions_die_does_not_make_a_rank_forget_anothers_
     let back = rig.rejoin(victim);
     rig.run(100);
     assert_eq!(rig.told[&back], [ToClient::Evicted { committed: Some(Vec::new()) }]);
+}
+
+/// Root's. Meanwhile each of the `living` renews, and answers nothing.
+fn change_all(rig: &mut Rig, conn: Conn, living: &[Conn], changes: &[Change]) -> Vec<Outcome> {
+    let outcomes = |rig: &Rig| -> BTreeMap<_, _> {
+        let outcome = |told: &ToClient| match *told {
+            ToClient::Reply { id, outcome, .. } => Some((id, outcome)),
+            _ => None,
+        };
+        rig.told[&conn].iter().filter_map(outcome).collect()
+    };
+    let first = outcomes(rig).len();
+    for batch in changes.chunks(512) {
+        let below = outcomes(rig).len() as u64;
+        for (id, change) in (below..).zip(batch.iter().cloned()) {
+            let (acked, caller) = (Acked { below, except: vec![] }, Caller::root());
+            let (released, kept, proviso) = Default::default();
+            rig.say(conn, ToRank::Change(Request { id, acked, caller, change, released, kept, proviso }));
+        }
+        while outcomes(rig).len() < below as usize + batch.len() {
+            let renewal = ToRank::Renew { sent: rig.now.instant, acked: <_>::default() };
+            living.iter().for_each(|&conn| rig.say(conn, renewal.clone()));
+            rig.run(250);
+        }
+    }
+    outcomes(rig).into_values().skip(first).collect()
+}
+
+#[test]
+fn a_credential_that_never_says_whether_it_keeps_its_locks_leaves_room_to_ask_others() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let all @ [mute, accomplice, holder, rival] =
+        ["mute", "mute", "node", "node"].map(|name| rig.join_as(Identity::unrestricted(Role::Client, name)));
+    rig.run(100);
+    let node = NewNode { kind: Kind::File, mode: 0o644, rdev: 0, target: Default::default() };
+    let make =
+        |n: u32| Change::Make { dir: Handle::ROOT, name: Name::new(n.to_string()), node: node.clone() };
+    let made = change_all(&mut rig, mute, &all, &Vec::from_iter((0..4200).map(make)));
+    let lock = FileLock {
+        family: LockFamily::Flock,
+        mode: LockMode::Exclusive,
+        owner: 1,
+        pid: 1,
+        first: 0,
+        last: u64::MAX,
+    };
+    let locks = Vec::from_iter(made.iter().map(|outcome| match outcome {
+        Outcome::Node(attr) => Change::Lock { file: attr.handle, lock },
+        other => panic!("{other:?}"),
+    }));
+    let (honest, hoarded) = locks.split_at(1);
+    for (holder, rival, locks, expected) in [(mute, accomplice, hoarded, 4096), (holder, rival, honest, 1)] {
+        assert!(change_all(&mut rig, holder, &all, locks).iter().all(|it| *it == Outcome::Done));
+        assert!(
+            change_all(&mut rig, rival, &all, locks).iter().all(|it| *it == Outcome::Error(Errno::Again))
+        );
+        let asked = rig.told[&holder].iter().filter(|it| matches!(it, ToClient::LockWanted { .. }));
+        assert_eq!(asked.count(), expected);
+    }
 }

@@ -1,0 +1,13 @@
+# H32. One credential can shut out every other's appeals
+
+State: mended
+
+**How it showed.** By reading, and then in a test of the table. One credential took all 65,536 places for appellants. It was not staged with real connections.
+
+**Cause.** The places went to whoever came first. An appeal is what keeps a client that cannot reach its holder from being evicted, so the others would have lost their sessions and locks.
+
+**Mend.** A credential has at most three places for each that is still free, as with [sessions](bug-H18-one-credential-takes-every-session.md).
+
+**Test.** `one_credential_does_not_take_every_appellants_place` in `proto`.
+
+**Cost.** None known.
