@@ -342,8 +342,41 @@ def an_exchange_of_busy_directories_gives_estale(cluster, a, b):
     return set(errors) == {None}, f"the exchanges gave {dict(errors)}"
 
 
-@case("H28")
+def median_stat(path, count):
+    times = []
+    for _ in range(count):
+        began = time.monotonic()
+        os.stat(path)
+        times.append(time.monotonic() - began)
+    return sorted(times)[count // 2]
+
+
+@case("H31")
+@by_hand
+def anothers_open_directories_slow_every_call(cluster, a, b):
+    """A `stat` should take no longer because other jobs have a directory open 8,000 times."""
+    (a / "many").mkdir(), (a / "own").touch()
+    before, script = median_stat(a / "own", 501), "exec " + " ".join(f"{fd}<many" for fd in range(3, 11)) + "; echo; read"
+    hoarders = [subprocess.Popen(["bash", "-c", script], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0) for _ in range(1000)]
+    assert all(it.stdout.readline() for it in hoarders)
+    after = median_stat(a / "own", 501)
+    [it.kill() for it in hoarders]
+    return after < 2 * before, f"it took {before * 1000:.2f} ms, and then {after * 1000:.2f}"
+
+
+@case("H34")
 @expected_to_fail
+def a_jobs_open_directories_slow_its_calls(cluster, a, b):
+    """A `stat` should take no longer because its own process has 200 directories open, which it has not listed."""
+    (a / "own").touch(), [(a / str(n)).mkdir() for n in range(200)]
+    before = median_stat(a / "own", 101)
+    [os.open(a / str(n), os.O_RDONLY | os.O_DIRECTORY) for n in range(200)]
+    after = median_stat(a / "own", 101)
+    return after < 3 * before, f"it took {before * 1000:.2f} ms, and then {after * 1000:.2f}"
+
+
+@case("H28")
+@by_hand
 def anothers_open_files_slow_every_lock(cluster, a, b):
     """A lock and its unlock should take no longer because another job has 100,000 descriptors."""
     def median_turn():

@@ -1,16 +1,14 @@
 # H28. One user's open files slow the whole mount
 
-State: partly mended
+State: mended
 
-**How it showed.** In the case of [H4](bug-H4-many-open-files-cut-a-mount-off.md), with some 100,000 files open, over a quarter of the mount's processor time went on one task.
+**How it showed.** In the case of [H4](bug-H4-many-open-files-cut-a-mount-off.md), with some 100,000 files open, over a quarter of the mount's processor time went on one task. A lock and its unlock took 60 ms beside 100,000 descriptors, and 2.3 ms without.
 
-**Cause.** Every second, the search for asynchronous readers copied and sorted all the openings, on the thread that runs every other task.
+**Cause.** The search for asynchronous readers passed all the mount's openings every second. So did each lock and each unlock, and each removal passed all that could write.
 
-**Mend.** It makes one pass, and sorts nothing (`mount/src/ops/refresh.rs`).
+**Mend.** The mount also keeps its openings by group (`mount/src/ops/open_files.rs`), and knows of which files the kernel has pages. The search looks at each opening thread once, and an unlock only at the files with pages.
+A grant looks at each file that its own user or root has open, since it must renew those.
 
-**Test.** None of its own, and the gain was not measured. The case of H4 needs it.
+**Test.** The case `anothers_open_files_slow_every_lock`. It compares times, so it is run by hand. On a busy machine a turn took 6.5 ms without the descriptors, and 2.5 ms beside them.
 
-**Cost.** None.
-
-**What is left.** That pass, and one at each lock and unlock, still take longer the more files are open on the mount. They give no wrong answer.
-The case `anothers_open_files_slow_every_lock` shows that, and is expected to fail: on a busy machine a lock and its unlock took 2.3 ms, and 60 ms beside 100,000 descriptors.
+**Cost.** Up to four entries in a tree for each opening. Not measured.

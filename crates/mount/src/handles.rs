@@ -22,23 +22,14 @@ impl<T> Handles<T> {
         Handles { next: AtomicU64::new(1), open: RwLock::default() }
     }
 
-    pub fn insert(&self, value: T) -> FileHandle {
+    pub fn insert(&self, value: impl Into<Arc<T>>) -> FileHandle {
         let handle = FileHandle(self.next.fetch_add(1, Ordering::Relaxed));
-        self.open.write().insert(handle, Arc::new(value));
+        self.open.write().insert(handle, value.into());
         handle
     }
 
     pub fn get(&self, handle: FileHandle) -> Result<Arc<T>> {
         self.open.read().get(&handle).cloned().ok_or(Errno::Io)
-    }
-
-    pub fn filter(&self, is_wanted: impl Fn(&T) -> bool) -> Vec<Arc<T>> {
-        self.open.read().values().filter(|value| is_wanted(value)).cloned().collect()
-    }
-
-    /// `visit` must not open or release anything.
-    pub fn for_each(&self, visit: impl FnMut(&Arc<T>)) {
-        self.open.read().values().for_each(visit)
     }
 
     pub fn remove(&self, handle: FileHandle) -> Result<Arc<T>> {

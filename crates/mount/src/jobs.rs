@@ -42,7 +42,25 @@ struct Generation {
     group: u32,
 }
 
+/// What ties a process to the jobs of others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tie {
+    Process(u32),
+    Group(u32),
+}
+
 impl Process {
+    /// Whoever is in its job has one of these among its [`ties_above`](Self::ties_above).
+    pub fn own_ties(&self) -> impl Iterator<Item = Tie> {
+        self.lineage.first().into_iter().flat_map(|own| [Tie::Process(own.id), Tie::Group(own.group)])
+    }
+
+    pub fn ties_above(&self) -> impl Iterator<Item = Tie> {
+        let adopted =
+            self.lineage.windows(2).filter(|pair| ![pair[0].id, pair[1].group].contains(&pair[0].group));
+        self.lineage.iter().map(|it| Tie::Process(it.id)).chain(adopted.map(|pair| Tie::Group(pair[0].group)))
+    }
+
     pub fn id(&self) -> Option<u32> {
         self.lineage.first().map(|own| own.id)
     }

@@ -40,6 +40,8 @@ pub(super) struct Originals {
     last_serial: u64,
     /// What those in `by_age` take.
     bytes: usize,
+    /// How many there are in all the files.
+    count: usize,
 }
 
 /// A file that is open for reading and writing.
@@ -109,7 +111,7 @@ impl Kernel {
     }
 
     pub fn may_have_any_stores(&self) -> bool {
-        self.originals.lock().files.values().any(|file| !file.pages.is_empty())
+        self.originals.lock().count > 0
     }
 
     pub fn may_have_stores(&self, id: INodeNo) -> bool {
@@ -164,7 +166,7 @@ fn drop_and_forget(
 impl Originals {
     pub fn new(page_bytes: usize) -> Originals {
         let (files, by_age) = Default::default();
-        Originals { page_bytes: page_bytes as u64, files, by_age, last_serial: 0, bytes: 0 }
+        Originals { page_bytes: page_bytes as u64, files, by_age, last_serial: 0, bytes: 0, count: 0 }
     }
 
     fn release(&mut self, id: INodeNo) {
@@ -172,6 +174,7 @@ impl Originals {
         file.openings -= 1;
         if file.openings == 0 {
             let pages = self.files.remove(&id).unwrap_or_default().pages;
+            self.count -= pages.len();
             pages.values().for_each(|original| self.stop_counting(original));
         }
     }
@@ -192,7 +195,10 @@ impl Originals {
             Original { serial: self.last_serial, bytes: without_last_zeros(page), may_be_zeroed: Vec::new() };
         self.by_age.insert(original.serial, (id, offset));
         self.bytes += original.cost();
-        file.pages.insert(offset, original).inspect(|older| self.stop_counting(older));
+        match file.pages.insert(offset, original) {
+            Some(older) => self.stop_counting(&older),
+            None => self.count += 1,
+        }
     }
 
     fn amend(&mut self, id: INodeNo, offset: u64, bytes: &[u8]) {
@@ -255,6 +261,7 @@ impl Originals {
         for (offset, serial) in pages {
             if file.pages.get(offset).is_some_and(|original| original.serial == *serial) {
                 file.pages.remove(offset);
+                self.count -= 1;
             }
         }
     }
@@ -317,7 +324,7 @@ mod tests {
         originals.amend(FILE, 0, b"AbcDE\0\0h");
         assert_eq!(originals.differences(FILE, 0, b"abcDE\0\0\0", u64::MAX), [0..1, 7..8]);
         originals.release(FILE);
-        assert_eq!((originals.bytes, originals.by_age.len()), (0, 0));
+        assert_eq!((originals.bytes, originals.by_age.len(), originals.count), (0, 0, 0));
     }
 
     #[test]
@@ -329,6 +336,6 @@ mod tests {
         originals.serve(FILE, 4..8, b"ijkl");
         originals.forget(FILE, &dropped);
         assert_eq!(originals.differences(FILE, 0, b"abcdijKl", u64::MAX), [0..4, 6..7]);
-        assert_eq!(originals.bytes, 4 + OVERHEAD);
+        assert_eq!((originals.bytes, originals.count), (4 + OVERHEAD, 1));
     }
 }

@@ -7,6 +7,8 @@
 //! Looking is dear, so it leaves out the openings that are there to be listed.
 
 use std::{
+    collections::BTreeMap,
+    ptr,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -22,7 +24,7 @@ use tokio::time::sleep;
 
 use super::OpenFile;
 use crate::{
-    jobs::{self, Process, Tenure},
+    jobs::{self, Process, Tenure, Tie},
     process::{self, Descriptor, UNSEEN},
     readers::spawn_blocking,
     serve::{Call, Result},
@@ -36,9 +38,22 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct DirectoryLocks {
-    watched: Mutex<Vec<Weak<Watched>>>,
-    may_have_any: AtomicBool,
+    watchlist: Arc<Watchlist>,
     copies: Mutex<FxHashMap<Ino, Weak<RankLock>>>,
+}
+
+/// Every request looks here, and must not have to pass other jobs' openings.
+#[derive(Default)]
+struct Watchlist {
+    /// Each opening is there under all its headings, with its address.
+    entries: Mutex<BTreeMap<(Heading, usize), Weak<Watched>>>,
+    has_any: AtomicBool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Heading {
+    Directory(Ino),
+    Opener(Tie),
 }
 
 /// An opening of a directory, which its opener's job may lock.
@@ -48,6 +63,7 @@ pub struct Watched {
     /// Where it was last found.
     descriptors: Mutex<Vec<Descriptor>>,
     was_locked: AtomicBool,
+    list: Arc<Watchlist>,
 }
 
 /// The rank's lock on one directory. The kernel keeps this mount's jobs apart, so they share it.
@@ -78,14 +94,21 @@ impl Held {
 
 impl DirectoryLocks {
     pub fn may_have_any(&self) -> bool {
-        self.may_have_any.load(SeqCst)
+        self.watchlist.has_any.load(SeqCst)
     }
 
-    fn watched(&self) -> Vec<Arc<Watched>> {
-        let mut watched = self.watched.lock();
-        watched.retain(|it| it.strong_count() > 0);
-        self.may_have_any.store(!watched.is_empty(), SeqCst);
-        watched.iter().filter_map(Weak::upgrade).collect()
+    fn watched(&self, heading: Heading) -> Vec<Arc<Watched>> {
+        let entries = self.watchlist.entries.lock();
+        entries.range((heading, 0)..(heading, usize::MAX)).filter_map(|(_, it)| it.upgrade()).collect()
+    }
+
+    fn watched_for(&self, caller: &Process) -> Vec<Arc<Watched>> {
+        let mut watched: Vec<_> =
+            caller.ties_above().flat_map(|tie| self.watched(Heading::Opener(tie))).collect();
+        watched.retain(|it| caller.is_in_job_of(&it.opener));
+        watched.sort_unstable_by_key(Arc::as_ptr);
+        watched.dedup_by_key(|it| Arc::as_ptr(it));
+        watched
     }
 
     fn copy_of(&self, dir: Ino) -> Arc<RankLock> {
@@ -109,7 +132,20 @@ impl DirectoryLocks {
     }
 }
 
+impl Drop for Watched {
+    fn drop(&mut self) {
+        let mut entries = self.list.entries.lock();
+        self.keys().for_each(|key| _ = entries.remove(&key));
+        self.list.has_any.store(!entries.is_empty(), SeqCst);
+    }
+}
+
 impl Watched {
+    fn keys(&self) -> impl Iterator<Item = (Heading, usize)> {
+        let headings = self.opener.own_ties().map(Heading::Opener).chain([Heading::Directory(self.dir.ino)]);
+        headings.map(|heading| (heading, ptr::from_ref(self).addr()))
+    }
+
     pub fn was_locked(&self) -> bool {
         self.was_locked.load(SeqCst)
     }
@@ -138,11 +174,12 @@ impl Call {
             return None;
         }
         let (descriptors, was_locked) = Default::default();
-        let watched = Arc::new(Watched { dir, opener: self.process(), descriptors, was_locked });
-        let locks = &self.mount.directory_locks;
-        let mut all = locks.watched.lock();
-        all.push(Arc::downgrade(&watched));
-        locks.may_have_any.store(true, SeqCst);
+        let list = &self.mount.directory_locks.watchlist;
+        let watched =
+            Arc::new(Watched { dir, opener: self.process(), descriptors, was_locked, list: list.clone() });
+        let mut entries = list.entries.lock();
+        entries.extend(watched.keys().map(|key| (key, Arc::downgrade(&watched))));
+        list.has_any.store(true, SeqCst);
         Some(watched)
     }
 
@@ -157,13 +194,12 @@ impl Call {
     }
 
     async fn copy_jobs_locks(&self) -> Result<()> {
-        let mut watched = self.mount.directory_locks.watched();
         let caller = self.process();
         // A grant waits for the helper, and whoever started the mount may hold a lock.
         let Some(id) = caller.id().filter(|_| !caller.has_in_lineage(std::process::id())) else {
             return Ok(());
         };
-        watched.retain(|it| caller.is_in_job_of(&it.opener));
+        let watched = self.mount.directory_locks.watched_for(&caller);
         let mut refused = None;
         loop {
             let mut locks = self.find_locks(watched.clone(), id).await?;
@@ -257,7 +293,7 @@ impl Call {
                 continue;
             }
             let (call, is_open) =
-                (self.clone(), self.mount.directory_locks.watched().iter().any(|it| it.dir.ino == dir.ino));
+                (self.clone(), !self.mount.directory_locks.watched(Heading::Directory(dir.ino)).is_empty());
             let look = move || is_open.then(|| call.find_heirs(dir.ino, opening)).flatten();
             let Ok(Some(heirs)) = spawn_blocking(look).await else {
                 return self.end_copy(guard.take()).await;

@@ -25,7 +25,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{OpenFile, locks::Closers};
+use super::{OpenFile, locks::Closers, open_files::Group};
 use crate::{
     jobs::{self, Process, Tenure, Writing},
     process,
@@ -50,7 +50,7 @@ pub(super) struct Locking {
     pub opener_thread: u32,
     pub opener_uid: u32,
     pub closers: Mutex<Closers>,
-    is_readable: bool,
+    pub is_readable: bool,
     is_writable: bool,
     /// Who opened it, if it can have a mapping that writes.
     mapper: Option<Process>,
@@ -125,14 +125,14 @@ impl Closings {
 
 /// For one file, after a grant.
 struct Renewal {
-    openings: Vec<Arc<OpenFile>>,
+    open: Arc<OpenFile>,
     work: MaybeDone<BoxFuture<'static, ()>>,
 }
 
 impl Renewal {
     /// Lets it go on with nobody waiting, unless another of that file does so already.
     fn set_aside(self) {
-        let open = self.openings[0].clone();
+        let open = self.open;
         if !open.locking.is_renewed_aside.swap(true, Relaxed) {
             tokio::spawn(async move {
                 self.work.await;
@@ -229,19 +229,19 @@ impl Call {
     /// user's other processes, or from root's. Most are fresh already, so it is asked what it uses only if some are not.
     pub(super) async fn refresh_others(&self, locked: INodeNo, holders: &[Process]) {
         let mount = &self.mount;
-        let mut files = mount.open_files.filter(|open| {
-            open.locking.is_readable
-                && !open.is_sealed
-                && open.id != locked
-                && [0, self.caller.uid].contains(&open.locking.opener_uid)
-        });
+        let read_by =
+            |uid| mount.open_files.one_of_each(Group::Readers(uid, 0)..=Group::Readers(uid, u64::MAX));
+        let mut files: Vec<_> = self.lenders().flat_map(read_by).filter(|open| open.id != locked).collect();
         files.sort_unstable_by_key(|open| open.id);
-        let mut renewals: Vec<_> =
-            files.chunk_by(|one, next| one.id == next.id).map(|openings| self.renewal(openings)).collect();
+        files.dedup_by_key(|open| open.id);
+        let mut renewals: Vec<_> = files.into_iter().map(|open| self.renewal(open)).collect();
         // The kernel writes dirty pages back one by one to drop them, for as long as their job goes on storing.
         let has_strangers_stores = |it: &Renewal| {
-            mount.kernel.may_have_stores(it.openings[0].id)
-                && !it.openings.iter().any(|open| open.locking.was_opened_to_store_by(holders))
+            mount.kernel.may_have_stores(it.open.id)
+                && !self
+                    .readers_of(it.open.id)
+                    .iter()
+                    .any(|open| open.locking.was_opened_to_store_by(holders))
         };
         let mut untried: Vec<_> = renewals.extract_if(.., |it| has_strangers_stores(it)).collect();
         _ = timeout(RENEWAL_PATIENCE, join_all(renewals.iter_mut().map(|it| &mut it.work))).await;
@@ -251,27 +251,36 @@ impl Call {
         }
         let used = look_at_job(holders, LONG_PROC_PATIENCE, process::files_in_use).await;
         let used: Option<FxHashSet<_>> = used.map(|files| files.into_iter().collect());
-        let is_used = |it: &Renewal| used.as_ref().is_none_or(|used| it.openings[0].is_among(used));
+        let is_used = |it: &Renewal| used.as_ref().is_none_or(|used| it.open.is_among(used));
         renewals.extract_if(.., |it| !is_used(it)).for_each(Renewal::set_aside);
         untried.retain(is_used);
         join_all(renewals.into_iter().chain(untried).map(|it| self.finish_renewal(it))).await;
     }
 
-    fn renewal(&self, openings: &[Arc<OpenFile>]) -> Renewal {
-        let (call, open) = (self.clone(), openings[0].clone());
+    /// The users whose openings the caller's job may have.
+    fn lenders(&self) -> impl Iterator<Item = u32> {
+        [0].into_iter().chain(Some(self.caller.uid).filter(|&uid| uid != 0))
+    }
+
+    fn readers_of(&self, id: INodeNo) -> Vec<Arc<OpenFile>> {
+        self.lenders().flat_map(|uid| self.mount.open_files.all_in(Group::Readers(uid, id.0))).collect()
+    }
+
+    fn renewal(&self, renewed: Arc<OpenFile>) -> Renewal {
+        let (call, open) = (self.clone(), renewed.clone());
         let work = async move {
             if call.refresh(&open).await.is_err() {
                 _ = call.mount.kernel.drop_all_pages(open.id).await;
             }
         };
-        Renewal { openings: openings.to_vec(), work: maybe_done(work.boxed()) }
+        Renewal { open: renewed, work: maybe_done(work.boxed()) }
     }
 
     /// A job that merely has the file open need not wait for a rank that is down, since each of its reads would.
     async fn finish_renewal(&self, mut renewal: Renewal) {
-        let (mount, open) = (&self.mount, renewal.openings[0].clone());
+        let (mount, open) = (&self.mount, renewal.open.clone());
         let reads_unasked = mount.kernel.may_have_pages(open.id)
-            || renewal.openings.iter().any(|open| !open.is_direct || open.following.is_needed());
+            || self.readers_of(open.id).iter().any(|open| !open.is_direct || open.following.is_needed());
         while reads_unasked || mount.client.is_connected_for(open.file.handle()) {
             if timeout(RENEWAL_PATIENCE, &mut renewal.work).await.is_ok() {
                 return;
@@ -342,7 +351,7 @@ impl Shared {
         let is_jobs = |it: &OpenFile| {
             tenure.speaks_for(&self.jobs.process(it.locking.opener_thread, it.locking.opener_uid))
         };
-        let openings = self.open_files.filter(|it| it.file.handle().ino == open.file.handle().ino);
+        let openings = self.open_files.all_in(Group::File(open.file.handle().ino));
         let others = openings.iter().filter(|it| !Arc::ptr_eq(it, &open) && is_jobs(it)).count();
         let (device, shown) = (self.kernel.device().to_owned(), self.kernel.id(open.file.handle().ino).0);
         let count = move |pid| Some(vec![process::uses_of(pid, &device, shown)?]);
@@ -397,8 +406,9 @@ impl Shared {
     /// The files that these holders' job may have stored to: those that it opened, and those that any of its processes is
     /// seen to have mapped.
     async fn mapped_by(&self, holders: &[Process]) -> FxHashSet<INodeNo> {
-        let mut files = self.open_files.filter(|open| open.locking.mapper.is_some());
-        files.retain(|open| self.kernel.may_have_pages(open.id));
+        let with_pages = self.kernel.files_with_pages().into_iter();
+        let mut files: Vec<_> =
+            with_pages.flat_map(|id| self.open_files.all_in(Group::Mappers(id.0))).collect();
         let own = files.iter().filter(|open| open.locking.was_opened_to_store_by(holders));
         let mut found: FxHashSet<_> = own.map(|open| open.id).collect();
         files.retain(|open| !found.contains(&open.id));
@@ -438,8 +448,8 @@ impl Shared {
                 && let Some(mount) = mount.upgrade()
             {
                 let lost: FxHashSet<_> = mount.files.with_lost_locks().into_iter().collect();
-                let files = mount.open_files.filter(|open| lost.contains(&open.file.handle().ino));
-                files.into_iter().for_each(|open| drop(mount.drop_pages_aside(open)));
+                let files = lost.iter().flat_map(|&file| mount.open_files.all_in(Group::File(file)));
+                files.for_each(|open| drop(mount.drop_pages_aside(open)));
             }
         });
     }

@@ -209,7 +209,7 @@ impl Call {
     /// Like a store through a mapping, which never makes the file longer.
     async fn store(&self, id: INodeNo, offset: u64, mut bytes: Bytes) -> Result<()> {
         let kernel = &self.mount.kernel;
-        let Some(open) = self.mount.open_files.filter(|open| open.id == id && open.may_store()).pop() else {
+        let Some(open) = self.mount.open_files.mapper_of(id) else {
             return Ok(());
         };
         bytes.truncate(

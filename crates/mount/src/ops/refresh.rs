@@ -10,9 +10,9 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_proto::{Caller, Core, Handle};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
-use super::OpenFile;
+use super::{OpenFile, open_files::Group};
 use crate::{
     kernel::Version,
     process::{Reading, UNSEEN},
@@ -46,29 +46,32 @@ impl Shared {
         loop {
             tokio::time::sleep(FOLLOW_SIZES_EVERY).await;
             let Some(mount) = mount.upgrade() else { return };
-            // One user may have half a million files open, and nothing else runs on this thread meanwhile.
-            let (mut followed, mut by_opener) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
-            mount.open_files.for_each(|open| match open.following.is_needed() {
-                _ if !open.reads_directly() => {}
-                true => followed.push(open.clone()),
-                false => by_opener.entry(open.locking.opener_thread).or_default().push(Arc::downgrade(open)),
-            });
+            let followed = mount.open_files.all_in(Group::Followed);
             for open in followed.into_iter().filter(|open| !open.following.is_asking.swap(true, Relaxed)) {
                 tokio::spawn(mount.clone().follow_size(open));
             }
-            for (pid, openings) in by_opener {
+            for open in mount.open_files.one_of_each(Group::Unfollowed(0)..=Group::Unfollowed(u32::MAX)) {
+                let pid = open.locking.opener_thread;
                 if looked_at.lock().insert(pid) {
                     let (mount, looked_at) = (mount.clone(), looked_at.clone());
                     tokio::spawn(async move {
                         if mount.reading(pid).await == Reading::Asynchronous {
-                            let still_open = openings.iter().filter_map(Weak::upgrade);
-                            still_open.for_each(|open| open.following.is_needed.store(true, Relaxed));
+                            mount
+                                .open_files
+                                .all_in(Group::Unfollowed(pid))
+                                .iter()
+                                .for_each(|open| mount.begin_following(open));
                         }
                         looked_at.lock().remove(&pid);
                     });
                 }
             }
         }
+    }
+
+    fn begin_following(&self, open: &OpenFile) {
+        open.following.is_needed.store(true, Relaxed);
+        self.open_files.move_to_followed(open);
     }
 
     async fn follow_size(self: Arc<Self>, open: Arc<OpenFile>) {
@@ -84,7 +87,7 @@ impl Call {
     /// The reader may be another than the opener, and may have its ring only while it reads.
     pub(super) async fn note_read_to_the_end(&self, open: &OpenFile) {
         if self.mount.reading(self.pid).await == Reading::Asynchronous {
-            open.following.is_needed.store(true, Relaxed);
+            self.mount.begin_following(open);
         }
     }
 

@@ -1,0 +1,95 @@
+//! The mount's open files, also by group. One user may have half a million, and nobody else's call should have to pass them.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, ptr, sync::Arc};
+
+use fuser::{FileHandle, INodeNo};
+use parking_lot::RwLock;
+use rankfs_proto::Ino;
+
+use super::OpenFile;
+use crate::{handles::Handles, serve::Result};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Group {
+    File(Ino),
+    /// One user's openings that can read an unsealed file, by that user and the file's node id.
+    Readers(u32, u64),
+    /// Those that can have a mapping that writes, by the file's node id.
+    Mappers(u64),
+    /// Those that read round the cache and whose size is not followed, by the thread that opened them.
+    Unfollowed(u32),
+    Followed,
+}
+
+pub struct OpenFiles {
+    by_handle: Handles<OpenFile>,
+    /// Within a group an opening is known by its address.
+    by_group: RwLock<BTreeMap<(Group, usize), Arc<OpenFile>>>,
+}
+
+impl OpenFiles {
+    pub fn new() -> OpenFiles {
+        OpenFiles { by_handle: Handles::new(), by_group: RwLock::default() }
+    }
+
+    pub fn insert(&self, open: OpenFile) -> FileHandle {
+        let open = Arc::new(open);
+        self.by_group.write().extend(first_groups(&open).map(|group| (key(group, &open), open.clone())));
+        self.by_handle.insert(open)
+    }
+
+    pub fn get(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
+        self.by_handle.get(handle)
+    }
+
+    pub fn remove(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
+        let open = self.by_handle.remove(handle)?;
+        let mut by_group = self.by_group.write();
+        first_groups(&open)
+            .chain([Group::Followed])
+            .for_each(|group| _ = by_group.remove(&key(group, &open)));
+        Ok(open)
+    }
+
+    pub(super) fn all_in(&self, group: Group) -> Vec<Arc<OpenFile>> {
+        self.by_group.read().range((group, 0)..=(group, usize::MAX)).map(|(_, open)| open.clone()).collect()
+    }
+
+    /// One opening from each of these groups.
+    pub(super) fn one_of_each(&self, groups: RangeInclusive<Group>) -> Vec<Arc<OpenFile>> {
+        let (by_group, mut found) = (self.by_group.read(), Vec::new());
+        let (mut from, to) = ((*groups.start(), 0), (*groups.end(), usize::MAX));
+        while let Some((&(group, _), open)) = by_group.range(from..to).next() {
+            found.push(open.clone());
+            from = (group, usize::MAX);
+        }
+        found
+    }
+
+    pub(super) fn mapper_of(&self, id: INodeNo) -> Option<Arc<OpenFile>> {
+        self.one_of_each(Group::Mappers(id.0)..=Group::Mappers(id.0)).pop()
+    }
+
+    pub(super) fn move_to_followed(&self, open: &OpenFile) {
+        let mut by_group = self.by_group.write();
+        if let Some(open) = by_group.remove(&key(Group::Unfollowed(open.locking.opener_thread), open)) {
+            by_group.insert(key(Group::Followed, &open), open);
+        }
+    }
+}
+
+fn key(group: Group, open: &OpenFile) -> (Group, usize) {
+    (group, ptr::from_ref(open).addr())
+}
+
+/// Those that it is put in when it is opened.
+fn first_groups(open: &OpenFile) -> impl Iterator<Item = Group> {
+    let OpenFile { file, id, locking, is_sealed, .. } = open;
+    let groups = [
+        Some(Group::File(file.handle().ino)),
+        (locking.is_readable && !is_sealed).then_some(Group::Readers(locking.opener_uid, id.0)),
+        open.may_store().then_some(Group::Mappers(id.0)),
+        open.reads_directly().then_some(Group::Unfollowed(locking.opener_thread)),
+    ];
+    groups.into_iter().flatten()
+}
