@@ -18,3 +18,6 @@ A round takes a million candidates at most.
 **What is left.** If a file is made, removed by another node and purged before its maker has read the reply, the `create` fails with ESTALE.
 
 **Review.** Somebody else read it for opens from the cache, under a directory's lease, through a stub, during the purge's own transaction, by a new session and after a takeover, and found no way past it. Both cases passed. The test of the route was added, and seen to fail without its mend.
+
+Another reader tried it on three ranks, with a plain, a confined, a squashed and a read-only mount. Each held files by a descriptor, by `O_PATH` and by a mapping alone. The files were removed, with their directory too, replaced, closed by `chmod`,
+and moved or linked out of the path and across ranks before their removal. Purges then ran through a pause of one mount, a takeover and a drain. None of the 96 was lost.

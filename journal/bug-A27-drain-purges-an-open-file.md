@@ -11,3 +11,5 @@ State: mended
 **Test.** `censuses::a_census_from_before_a_drain_does_not_purge_a_file_that_was_opened_at_the_drained_rank` in the simulator, and the case.
 
 **Cost.** One round of each purge is repeated when a rank retires or is added.
+
+**Review.** Somebody else drained a rank that had deleted files open on four mounts, some of them opened at another rank, and let purges run afterwards. None was lost: see [A25](bug-A25-purged-after-an-open.md).

@@ -1,15 +1,15 @@
 # A53. A hostile credential can keep deleted files from being freed
 
-State: open
+State: no mend is possible
 
 **How it showed.** A read-only credential with no path opens nothing, and says that it holds whatever a census names. Those files are never purged, and `status` does not say why.
-By reading, a confined credential can do the same outside its path to removed sealed trees, and to files that have moved between ranks or whose directory is on another.
 
-**Cause.** An open seldom reaches a rank, so a rank cannot know whether a credential did open what it could have opened. Trees have no tokens, and a stub does not say what kind of inode it stands for.
+**Cause.** An open file must stay for as long as it is open, and this credential may open every file.
 
-**Mend.** None beyond [A52](bug-A52-confined-credential-stops-all-purges.md) and [A80](bug-A80-two-confined-credentials-keep-everything.md). No data is at risk, and `rankfs credential revoke` ends it. The holder's log names a client that keeps a thousand files or more.
+**Mend.** None can keep it out. Whatever a rank might demand as proof of an open, be it a token, a message at each open or a renewal, the credential can get by opening the file. It needs no name for that: the census gives it the number, and an open by
+handle is legal until the purge. If that were refused, it would list the directories beforehand. It then sends just what an honest node sends on which a backup job has every file open.
+So a rank that purges one of its files, or evicts it beyond some number of them, does the same to that node, whose job loses a file that it has open. A process can do as much on a disk. Only an administrator knows which of the two it is.
 
-**Tried and failed.** On paper only: tokens for read-only credentials too. The credential would then ask for each candidate's attributes, which is all that an open by handle does, and get its token. If that were refused, it would list every
-directory beforehand. A credential that may open every file can keep every file, as a process can on a disk, and only a quota would stop it.
+No data is at risk. The holder's log names a client that keeps a thousand files or more, and `rankfs credential revoke` ends it. To keep a credential from doing this, give it a `--path`. What that one can keep outside its path is under [H5](bug-H5-one-session-stops-purges.md).
 
 **Test.** The case `a_reader_keeps_every_deleted_file`, which is expected to fail.

@@ -11,3 +11,6 @@ State: mended
 **Test.** `doors::no_file_gets_the_owner_or_the_group_minus_one`, in the simulator. The import's refusal has none.
 
 **Cost.** None.
+
+**Review.** Somebody else spoke the protocol by hand, with a confined and with a squashed credential. Making each kind of inode as user or group -1, also in a set-gid directory, was refused, as was each `chown` to -1.
+What else might leave a file that Linux rejects was tried too: the id -2, a mode with every bit set, a link to a zero byte, the largest device number, names with `/` or a zero byte, and the earliest and latest times. Root listed and removed all that was made.

@@ -1,12 +1,16 @@
 # H22. A client that never finishes joining keeps its directories locked
 
-State: open
+State: no mend is possible
 
 **How it showed.** In the rank's tests. A holder died with no witness. A client that had an intent said hello to the successor and renewed, but never said that it was ready. Another's look-up in that directory still waited after a quarter of an hour.
 
 **Cause.** The client may have early replies there that only it knows of, and it is not silent.
 
-**Mend.** None. It needs a takeover that finds no witness, and reaches only directories that the credential has just changed. `rankfs blocked` names the client, and `rankfs client evict` ends it.
+**Mend.** None can tell it from an honest client. Take two runs. In one, the client has early replies that died with the holder and its witness, and its path passes each hello and drops the large packets after it. In the other it has none, and sends only hellos.
+The successor gets the same bytes in both, so it must do the same in both. If it lets others into those directories, then in the first run they act on a state that lacks changes which a client was told were done, and that client's replays no longer fit. If it evicts, those changes
+are lost though the client was never silent. So it must wait. The only way round is to give no reply before it is durable, which would make every change wait for the store.
+
+It needs a takeover that finds no witness, and reaches only directories that the credential has just changed, and where it could as well remove things. A confined one gets no intent outside its path. `rankfs blocked` names the client, and `rankfs client evict` ends it.
 
 **Tried and failed.** A rank was changed so that neither a hello nor a renewal counted as contact while the session owed replays. The test below then passed. But an honest client looks just the same behind a path that passes its hello and drops the
 large packets of its replays. That one was evicted within 69 s, which loses changes that it was told were done, though it is not silent. The change was taken out, and `censuses::a_client_whose_replays_do_not_arrive_is_not_evicted` now guards against it.

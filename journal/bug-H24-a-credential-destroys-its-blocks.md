@@ -13,3 +13,6 @@ A store turns to that when its first plain write is denied. `credential issue` r
 That test used to let a credential overwrite its block. It now wants that refused, and does the damage with a daemon's key.
 
 **Cost.** Each block is copied once more, and a process sends its first blocks twice. Not measured. The OSDs must load the class, and only Ceph 16 was tried. A Ceph user that was made before keeps its old rights, so issue a new credential.
+
+**Review.** Somebody else attacked a sealed file's block with its writer's key, on a replicated pool of Ceph 16. Ceph refused to overwrite, append, truncate, zero, delete, redirect or roll it back, to change its attributes, and to make a snapshot.
+It refused `chunk_put_ref` and `refcount.put`, and the allowed method joined in one request with a deletion, a zeroing or `chunk_put_ref`. The allowed method changed no byte: without its flag to verify, with all other flags, 300 times over, or under a made-up snapshot context. The file stayed readable.

@@ -23,6 +23,7 @@ Two older tests wanted an eviction, and were replaced. Their deaf client is now 
 **Cost.** A new message, which a limited client sends with every third renewal while its rank is slow to answer: 26 bytes or so for each open file. Not measured. While a node is heard and hears nothing, its ranks free no deleted file, and unless it has limits they seal no tree.
 
 **What is left.** A confined credential that passes for a deaf node, by speaking unasked or by never renewing, stops its ranks' purges until it is revoked. `status` names its client. It can also delay each seal, by 45 s or by ten minutes, as can a squashed one.
+By reading, one that does answer can keep removed sealed trees outside its path, and files that have moved between ranks or whose directory is on another.
 To tell it from an honest node, the rank would have to remember every token that it gave. Three tests in `censuses` are expected to fail: `a_confined_credential_does_not_delay_a_seal_outside_its_path`,
 `a_confined_client_that_only_speaks_unasked_keeps_what_it_has_a_token_for_and_no_more` and `a_confined_client_that_is_at_work_and_never_renews_has_ten_minutes_for_a_question`.
 
@@ -30,6 +31,12 @@ A seal that passes over a client of which only hellos have arrived for ten minut
 
 **Tried and failed.** The first mend evicted the session after 45 s. That hit honest clients ([A50](bug-A50-slow-client-is-evicted-by-a-census.md), [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md)), and broke the promise that only silence gets a client evicted.
 The second let a purge pass over a deaf client too, which could lose its file.
+
+Three more were worked out on paper, and not built:
+- Stop serving a deaf session, and free whatever is made after that. The credential opens a new session every few minutes, and each file is older than one of them.
+- Remember each session's tokens in memory. A successor lacks them, and so does a rank once the session has listed more files than there is room for. The credential waits for the one or brings about the other. Journaling them would make each look-up a write.
+- Mark each inode that has ever changed its directory or gained a name, and let a deaf session keep only those, what lies below them, and its own path. That would be sound, and would narrow the harm. But it needs a new stored field that every kind of move must set,
+  one that is missed loses an open file, and it cannot judge a file whose directory has been purged first.
 
 **Review.** A session need not be deaf to stop purges, since it can claim everything: see [A52](bug-A52-confined-credential-stops-all-purges.md) and [A53](bug-A53-a-credential-keeps-deleted-files.md).
 
