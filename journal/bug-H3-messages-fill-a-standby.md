@@ -13,3 +13,6 @@ State: mended
 **Cost.** None that was measured.
 
 **Review.** Each test failed with its half of the mend taken out. The hostile client now sends such messages, but was not seen to find this cause by itself: with both halves taken out, a server grew by 1,187 MiB in 90 s, against 636 MiB with them, and 2,048 are allowed. One credential could still fill the room of all: see [H19](bug-H19-one-credential-shuts-out-new-connections.md).
+
+It now also keeps connections waiting at a standby, whatever its mood, and piles such messages up there (`hostile/src/squatter.rs`). With both halves taken out, two runs of `rankfs chaos hostile --starved` both failed, and a server grew by 4,214 and 4,299 MiB.
+That was on an overloaded machine, where runs of 20 s found it once in two.
