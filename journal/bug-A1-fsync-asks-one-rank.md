@@ -13,6 +13,8 @@ and a job that never used a dead rank does not wait for it.
 **Test.** `client/tests/machine/syncs.rs`, and the cases of A1. The simulator holds every successful sync to all that it covers, and `breaches::one_rank_sync` shows that it notices the old behaviour.
 A removal or a rename that names its file counts as that file's there too. The judge of contents knows at which rank each loss was, and lets only the first sync there fail for a stranger's.
 
+The simulator's runs of contents now also give files further names on other ranks, and take them away. `breaches::one_rank_sync`, `forgotten_writes` and `stale_census` put back the causes of A1, A2 and A25, and its judges still notice each.
+
 **Cost.** One `getpgid` for each request of a mount; not measured. Tasks that one user starts in one process group count as one job, so one's sync may wait for a rank that only another has used.
 The commands of an interactive shell are separate jobs.
 

@@ -73,6 +73,9 @@ fn find_files(cluster: &mut Cluster, auditor: ClientId, files: &Files) -> Vec<(F
             next = page.next;
         }
     }
+    // A file may have several names.
+    found.sort_by_key(|found| found.0);
+    found.dedup_by_key(|found| found.0);
     for (id, file) in files.all.iter().enumerate() {
         promise!(
             file.directory.is_none() || found.iter().any(|found| found.0 == id),

@@ -33,7 +33,7 @@ pub struct File {
     pub spread: u64,
     /// Its length at first, which is just short of a chunk if appends are to cross into the next.
     pub base: u64,
-    /// None once its removal has been asked for.
+    /// Of its first name. None once the removal of that has been asked for.
     pub directory: Option<Handle>,
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankfs_proto::{
-    Instant, Name,
+    Handle, Instant, Name,
     ops::{Change, Outcome, RenameMode},
 };
 
@@ -27,6 +27,9 @@ enum Kind {
     MoveDirectory,
     /// To another directory, and so perhaps another rank.
     MoveFile,
+    /// Another name. With two the file no longer moves with either, and with three it follows the directory where it was made.
+    LinkFile,
+    RemoveLink,
     RemoveFile,
     /// A client's uploads and fetches wait, while it still reaches the ranks.
     CutOffFromStore,
@@ -40,6 +43,8 @@ enum Kind {
 const KINDS: &[(Kind, u32)] = &[
     (Kind::MoveDirectory, 10),
     (Kind::MoveFile, 10),
+    (Kind::LinkFile, 10),
+    (Kind::RemoveLink, 3),
     (Kind::RemoveFile, 1),
     (Kind::CutOffFromStore, 8),
     (Kind::CutOffFromServers, 8),
@@ -61,13 +66,23 @@ pub struct Upheavals {
     left: usize,
     agenda: Agenda<Due>,
     /// One at a time, so that each file's directory is known.
-    rename: Option<(CallId, FileId, rankfs_proto::Handle)>,
+    rename: Option<(CallId, FileId, Handle)>,
+    /// The further names that have been asked for.
+    links: Vec<(Handle, Name)>,
 }
 
 impl Upheavals {
     pub fn new(administrator: ClientId, mut dice: Dice) -> Upheavals {
         let (kinds, left) = (swarm(&mut dice, KINDS), dice.below(MOST_UPHEAVALS + 1));
-        Upheavals { administrator, dice, kinds, left, agenda: Agenda::default(), rename: None }
+        Upheavals {
+            administrator,
+            dice,
+            kinds,
+            left,
+            agenda: Agenda::default(),
+            rename: None,
+            links: Vec::new(),
+        }
     }
 
     pub fn next_time(&self) -> Instant {
@@ -125,7 +140,17 @@ impl Upheavals {
                 files.all[file].directory = None;
                 cluster.submit(self.administrator, change(Change::unlink(dir, name)));
             }
-            (Kind::MoveFile | Kind::RemoveFile, None) => {}
+            (Kind::LinkFile, Some(_)) => {
+                let (file, name) = (files.all[file].handle, Name::new(format!("link{}", self.links.len())));
+                self.links.push((to_dir, name.clone()));
+                cluster.submit(self.administrator, change(Change::Link { file, dir: to_dir, name }));
+            }
+            (Kind::RemoveLink, _) if self.links.is_empty() => {}
+            (Kind::RemoveLink, _) => {
+                let (dir, name) = self.links[self.dice.below(self.links.len())].clone();
+                cluster.submit(self.administrator, change(Change::unlink(dir, name)));
+            }
+            (Kind::MoveFile | Kind::LinkFile | Kind::RemoveFile, None) => {}
             (Kind::CutOffFromStore, _) => {
                 self.inflict(cluster, Fault::Isolate { node, from: vec![STORE], ways }, lasts)
             }
