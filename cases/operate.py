@@ -368,10 +368,10 @@ int main(int count, char **words) {
 """
 
 
-def save_at_exit(cluster):
+def save_at_exit(cluster, source=WRITE_AT_EXIT, folder=None):
     """A program registers an exit handler, connects and saves a file. The handler saves another, as a static destructor that flushes a log would. Needs cc."""
-    folder, program = cluster.binary.parent, cluster.folder / "saver"
-    subprocess.run(["cc", "-w", "-xc", "-", "-o", program, f"-L{folder}", f"-Wl,-rpath,{folder}", "-lrankfs"], input=WRITE_AT_EXIT.encode(), check=True)
+    folder, program = folder or cluster.binary.parent, cluster.folder / "saver"
+    subprocess.run(["cc", "-w", "-xc", "-", "-o", program, f"-L{folder}", f"-Wl,-rpath,{folder}", "-lrankfs"], input=source.encode(), check=True)
     try:
         return subprocess.run([program, cluster.folder / "cluster"], capture_output=True, text=True, timeout=120, check=True).stdout
     except subprocess.TimeoutExpired:
@@ -382,16 +382,81 @@ def save_at_exit(cluster):
 @by_hand
 @on(ceph_of_its_own)
 def library_hangs_in_an_exit_handler(cluster, a, b):
-    said, size = save_at_exit(cluster), (b / "last").stat().st_size
+    """With a copy of the library that has no program beside it, the handler must at least get an error."""
+    (folder := cluster.folder / "alone").mkdir(), subprocess.run(["cp", cluster.binary.parent / "librankfs.so", folder], check=True)
+    said, size = save_at_exit(cluster, folder=folder), (b / "last").stat().st_size
     return (said, size) in (("0", 1 << 20), ("-5", 0)), f"rankfs_fsync gave {said} in the handler, and the file has {size} bytes"
 
 
 @case("A56")
-@expected_to_fail
+@by_hand
 @on(ceph_of_its_own)
 def library_cannot_write_from_an_exit_handler(cluster, a, b):
     said, size = save_at_exit(cluster), (b / "last").stat().st_size
-    return size == 1 << 20, f"rankfs_fsync gave {said} in the handler, and the file has {size} bytes"
+    return (said, size) == ("0", 1 << 20), f"rankfs_fsync gave {said} in the handler, and the file has {size} bytes"
+
+
+CLOSE_AT_EXIT = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+static void *fs;
+static int file;
+static char bytes[4 << 20];
+static void at_exit(void) {
+    int synced = rankfs_fsync(fs, file), input = rankfs_open(fs, "/input", O_RDONLY, 0);
+    int length = rankfs_read(fs, input, bytes, sizeof bytes, 0L);
+    printf("%d %d %c", synced, length, bytes[0]), fflush(stdout);
+}
+int main(int count, char **words) {
+    atexit(at_exit), rankfs_connect(words[1], NULL, &fs);
+    file = rankfs_open(fs, "/last", O_WRONLY | O_CREAT, 0644);
+    for (long part = 0; part < 10; part++) {
+        for (long at = 0; at < sizeof bytes; at++) bytes[at] = 'a' + part;
+        rankfs_write(fs, file, bytes, sizeof bytes, part * sizeof bytes);
+        if (part == 0) rankfs_fsync(fs, file);
+    }
+}
+"""
+
+
+@case("A106")
+@by_hand
+@on(ceph_of_its_own)
+def exit_handler_waits_for_an_upload_that_exit_has_ended(cluster, a, b):
+    """A program returns from `main` with uploads on their way. Its handler syncs that file, and reads another."""
+    save(b / "input", b"x" * MIB)
+    said, wanted = save_at_exit(cluster, CLOSE_AT_EXIT), b"".join(bytes([letter]) * 4 * MIB for letter in b"abcdefghij")
+    is_whole = (b / "last").read_bytes() == wanted
+    return is_whole and said == f"0 {MIB} x", f"the handler said {said!r}, and the file is {'whole' if is_whole else 'not whole'}"
+
+
+def exits_as_librados_starts(cluster, b, first=""):
+    """The same program makes its first large writes, and returns just after librados has been loaded."""
+    save(b / "input", b"x" * MIB)
+    said, wait = [], 'while (part == 9 && !dlopen("librados.so.2", RTLD_NOLOAD | RTLD_LAZY)) usleep(500);'
+    for pause in (0, 5000, 20_000):
+        source = CLOSE_AT_EXIT.replace("if (part == 0) rankfs_fsync(fs, file);", f"{wait} if (part == 9) usleep({pause});").replace("part = 0", "part = 8")
+        try:
+            said.append(save_at_exit(cluster, "#include <dlfcn.h>" + source.replace("for (long part", first + "for (long part")))
+        except subprocess.CalledProcessError as error:
+            said.append(error.returncode)
+    return said == [f"0 {MIB} x"] * 3, f"the handler said, or the program ended with, {said}"
+
+
+@case("A108")
+@by_hand
+@on(ceph_of_its_own)
+def program_exits_while_librados_starts(cluster, a, b):
+    return exits_as_librados_starts(cluster, b)
+
+
+@case("A108")
+@expected_to_fail
+@on(ceph_of_its_own)
+def program_exits_during_a_second_attempt_to_connect(cluster, a, b):
+    conf = cluster.ceph / "ceph.conf"
+    return exits_as_librados_starts(cluster, b, f'rename("{conf}", "{conf}.away"), rankfs_write(fs, file, bytes, 1L, 0L), rename("{conf}.away", "{conf}");')
 
 
 @case("A14")

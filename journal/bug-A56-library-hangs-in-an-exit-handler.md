@@ -1,19 +1,18 @@
 # A56. On RADOS, the library hangs when an exit handler writes
 
-State: partly mended
+State: mended
 
 **How it showed.** A program registered an exit handler, connected, and saved a file. The handler saved another of 1 MiB. The header said that this may give -EIO, but the program had not ended after 150 s.
 
 **Cause.** `exit` destroys librados's own variables before it runs such a handler, so the connection to Ceph is ended first. Every later call to the store then counted as an outage, and was tried again for ever.
 
-**Mend.** Once that connection has been ended, a transfer fails (`client/src/contents/transfer.rs`). The program gets -EIO, and ends.
+**Mend.** librados cannot be started again in that process. So once its connection has been ended, each block is stored or read by a run of `rankfs exit-helper`, which connects afresh (`store/src/rados/exit_helper.rs`).
+The program is looked for beside the library and in `../bin`, where a build and the package put it. If it is not there, or cannot reach Ceph, the call gives -EIO and does not hang.
 
-**Still open.** The bytes are not stored. Handlers run in the reverse of their order, and librados registers some of its own as it connects. Close files before `exit`, or register the handler after the first large write.
+**Test.** The cases `library_cannot_write_from_an_exit_handler`, and `library_hangs_in_an_exit_handler` for a library with no program. See also [A106](bug-A106-exit-handler-waits-for-an-ended-upload.md).
 
-**Test.** The case `library_hangs_in_an_exit_handler`. `library_cannot_write_from_an_exit_handler` is expected to fail.
+**Cost.** Half a second before the first such transfer, and a process and a connection for each, four at a time. Nothing changes before `exit`.
 
-**Cost.** None.
+**Tried and failed.** Rejected on paper only: replacing `__cxa_atexit` for the whole program, loading librados with a second C library, and sending the bytes through the rank, which takes 128 KiB of a chunk at most.
 
-**Tried and failed.** Rejected on paper only: to keep librados's handlers from running, the library would have to replace `__cxa_atexit` for the whole program, or load librados with a second C library.
-
-**Review.** On RADOS, an exit handler read a large file, saved two files in turn, and wrote and then disconnected. Each of those gave -EIO, and each program ended within about a second. A handler that was the first to use the data pool stored its file. Nothing new was found.
+**Review.** Of the first mend, which only ended the hang. On RADOS, an exit handler read a large file, saved two files in turn, and wrote and then disconnected. Each of those gave -EIO, and each program ended within about a second. A handler that was the first to use the data pool stored its file. Nothing new was found.

@@ -10,6 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use rankfs_client::{Client, ConnectError, Options, Paths, current_user, file::Files};
 use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
+use tokio::sync::OnceCell;
 
 use crate::{
     Failure, Result,
@@ -28,6 +29,15 @@ pub struct Rankfs {
     paths: Mutex<Paths>,
     /// The process that connected. A forked child has none of the threads that serve this client.
     process: u32,
+    has_tried_the_data_pool: OnceCell<()>,
+}
+
+impl Rankfs {
+    /// For a write, whose upload may begin after it has returned. If that were the first use of Ceph, the program could
+    /// exit while librados was being started, which crashes it.
+    pub async fn connect_to_data_pool(&self) {
+        self.has_tried_the_data_pool.get_or_init(async || _ = self.client.connect_to_data_pool().await).await;
+    }
 }
 
 pub type Fs<'a> = Option<&'a Rankfs>;
@@ -78,7 +88,16 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
         let caller = Caller { process_group: Some(std::process::id()), ..current_user() };
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
         let (descriptors, process) = (Descriptors::default(), std::process::id());
-        Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors, paths, process })))
+        let has_tried_the_data_pool = OnceCell::new();
+        Ok(fs.write(Box::new(Rankfs {
+            client,
+            caller,
+            files,
+            descriptors,
+            paths,
+            process,
+            has_tried_the_data_pool,
+        })))
     })
 }
 

@@ -26,7 +26,9 @@ pub use local::LocalStore;
 pub use memory::MemoryStore;
 pub use per_process::PerProcess;
 pub use pools::{Places, Pools, create_exactly};
-pub use rados::{Cluster, DataUser, Login, RadosStore, Service, has_shut_down};
+pub use rados::{
+    Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, Service, has_shut_down, run_exit_helper,
+};
 pub use settings::replace_file;
 pub use watch::{OpenOperation, Unanswered, Watch};
 
@@ -36,7 +38,7 @@ pub type Pending<T> = BoxFuture<'static, Result<T, StoreError>>;
 
 pub type SharedStore = Arc<dyn Store>;
 
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum StoreError {
     #[error("no such object")]
     Missing,

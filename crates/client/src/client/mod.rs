@@ -316,10 +316,10 @@ impl Client {
     }
 
     /// Begins to connect to the data pool, which takes tens of milliseconds, so that the first job need not wait for that.
-    /// If it fails, whoever needs the pool tries again.
-    pub fn connect_to_data_pool(&self) {
+    /// If it fails, whoever needs the pool tries again. The attempt can be awaited.
+    pub fn connect_to_data_pool(&self) -> tokio::task::JoinHandle<()> {
         let cluster = self.0.cluster.clone();
-        tokio::spawn(async move { _ = cluster.try_to_open_data().await });
+        tokio::spawn(async move { _ = cluster.try_to_open_data().await })
     }
 
     async fn call(&self, call: Call) -> Result<Finished> {

@@ -68,6 +68,9 @@ enum Command {
     /// What a mount runs to make the kernel take a file's attributes
     #[command(hide = true, name = rankfs_mount::HELPER_COMMAND)]
     MountHelper { path: PathBuf },
+    /// What the C library runs to reach Ceph from an exit handler
+    #[command(hide = true, name = rankfs_store::EXIT_HELPER_COMMAND)]
+    ExitHelper { errand: String },
     /// Work on the namespace without a mount; a change returns once it is safe
     Fs(fs::Args),
     /// Move a directory and all below it to a rank, and keep it there
@@ -135,6 +138,7 @@ impl Cli {
             Command::Status(args) => block_on(status::run(dir, args)),
             Command::Mount(args) => mount::run(dir, args),
             Command::MountHelper { path } => Ok(rankfs_mount::run_helper(&path)?),
+            Command::ExitHelper { errand } => Ok(rankfs_store::run_exit_helper(&errand)?),
             Command::Fs(args) => block_on(fs::run(dir, args)),
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),

@@ -38,7 +38,7 @@ const SETTINGS: &[(&CStr, &CStr)] = &[
 ];
 
 /// How to reach a cluster, and as whom.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Login {
     pub ceph_conf: PathBuf,
     /// The cephx user, without `client.`. By default, `admin`.

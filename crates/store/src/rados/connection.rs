@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use futures::{
     FutureExt,
     executor::block_on,
@@ -28,6 +29,7 @@ use serde_json::json;
 use super::{
     cluster::{Cluster, Login, Service},
     exit,
+    exit_helper::{Action, Errand},
     pool::Pool,
     translate,
 };
@@ -76,6 +78,31 @@ impl Connection {
             }
         };
         self.watch.around(object, Box::pin(sent))
+    }
+
+    /// Has the [helper](super::exit_helper) do the same, if the operation fails because the process is exiting.
+    pub fn or_by_helper(
+        &'static self,
+        operation: impl Future<Output = Result<Bytes, StoreError>> + Send + 'static,
+        object: &str,
+        action: Action,
+        input: Bytes,
+    ) -> Pending<Bytes> {
+        let object = object.to_owned();
+        Box::pin(async move {
+            match operation.await {
+                Err(StoreError::Unknown(_)) if exit::has_shut_down() => {
+                    let (login, pool) = (self.login.clone(), self.current.read().name.clone());
+                    Errand { login, pool, identity: self.identity(), object, action }.send(input).await
+                }
+                result => result,
+            }
+        })
+    }
+
+    pub fn identity(&self) -> (Vec<u8>, i64) {
+        let (cluster, pool) = self.current.read().identity;
+        (cluster.into(), pool)
     }
 
     fn keep_working(&self) {

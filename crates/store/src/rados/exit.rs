@@ -47,7 +47,7 @@ pub fn stay() -> io::Result<RwLockReadGuard<'static, bool>> {
         .ok_or_else(|| io::Error::other("the process is exiting"))
 }
 
-/// Whether no call to Ceph can succeed again, so that to try until one does would keep the process from ending.
+/// Whether only the [helper](super::exit_helper) can reach Ceph. If that fails too, trying again could keep the process from ending.
 pub fn has_shut_down() -> bool {
     *EXITING.read_recursive()
 }
@@ -61,5 +61,7 @@ extern "C" fn shut_down() {
         drop(exiting);
         // SAFETY: nobody is using them, and `stay` now lets nobody begin.
         CONNECTED.lock().drain(..).filter(ours).for_each(|it| unsafe { (it.api.shutdown)(it.handle) });
+        // A later exit handler may wait for one of those.
+        super::pool::end_operations();
     }
 }

@@ -7,6 +7,8 @@ mod connection;
 mod create_only;
 #[allow(unsafe_code, reason = "calls librados")]
 mod exit;
+#[allow(unsafe_code, reason = "asks the loader where this library is")]
+mod exit_helper;
 #[allow(unsafe_code, reason = "loads librados")]
 mod ffi;
 #[allow(unsafe_code, reason = "calls librados")]
@@ -29,10 +31,12 @@ use serde_json::{Value, json};
 pub use self::{
     cluster::{Cluster, Login, Service},
     exit::has_shut_down,
+    exit_helper::{EXIT_HELPER_COMMAND, run_exit_helper},
     users::DataUser,
 };
 use self::{
     connection::Connection,
+    exit_helper::Action,
     pool::{Snapshot, Step},
 };
 use crate::{Guard, Pending, Reserve, SetupError, Space, Store, StoreError, off_thread, sleep};
@@ -144,7 +148,8 @@ impl RadosStore {
 
 impl Store for RadosStore {
     fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
-        Box::pin(self.snapshot(name, offset, length, false).map_ok(|mut snapshot| take_data(&mut snapshot)))
+        let read = self.snapshot(name, offset, length, false).map_ok(|mut snapshot| take_data(&mut snapshot));
+        self.0.or_by_helper(read, name, Action::Read { offset, length }, Bytes::new())
     }
 
     fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
@@ -161,8 +166,8 @@ impl Store for RadosStore {
     }
 
     fn create(&self, name: &str, epoch: u64, data: Bytes) -> Pending<()> {
-        let (object, reserve) = (name.to_owned(), self.1);
-        self.0.run(Some(name), move |pool| async move {
+        let (object, reserve, input) = (name.to_owned(), self.1, data.clone());
+        let create = self.0.run(Some(name), move |pool| async move {
             if epoch > 0 || !pool.only_creates.load(Relaxed) {
                 let contents = Step::Replace(data.clone());
                 let steps = [Step::MustBeNew, contents, Step::Set(EPOCH, epoch), Step::Set(POSITION, 0)];
@@ -180,7 +185,9 @@ impl Store for RadosStore {
                 return Err(StoreError::Exists);
             }
             Err(translate(error))
-        })
+        });
+        let create = create.map_ok(|()| Bytes::new());
+        Box::pin(self.0.or_by_helper(create, name, Action::Create { epoch }, input).map_ok(drop))
     }
 
     fn append(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {

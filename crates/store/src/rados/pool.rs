@@ -235,6 +235,12 @@ impl Drop for Pool {
     }
 }
 
+/// Fails every operation that is open. No connection may be left that could still write to them.
+pub fn end_operations() {
+    let open = std::mem::take(&mut *IN_FLIGHT.lock());
+    drop(open);
+}
+
 /// Runs on a thread of librados's, and must not block.
 unsafe extern "C" fn complete(completion: Handle, number: *mut c_void) {
     let operation = IN_FLIGHT.lock().remove(&(number as usize));

@@ -1,0 +1,128 @@
+//! Reading and making objects once `exit` has destroyed librados.
+//!
+//! A program's own exit handlers and static destructors may run after librados's, and may still close its files. That
+//! library cannot be started again in the same process, so each transfer is then made by a run of the `rankfs` program.
+
+use std::{
+    ffi::{CStr, OsStr},
+    fs::File,
+    io::{self, Read, Seek, Write},
+    mem::MaybeUninit,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    sync::Once,
+    thread,
+    time::Duration,
+};
+
+use async_lock::Semaphore;
+use bytes::Bytes;
+use futures::executor::block_on;
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
+
+use super::{Login, RadosStore};
+use crate::{Store, StoreError, off_thread};
+
+/// The `rankfs` program must have this command, and give its one argument to [`run_exit_helper`].
+pub const EXIT_HELPER_COMMAND: &str = "exit-helper";
+
+/// Most programs have gone by then, and need no helper for the transfers that they left running.
+const FIRST_AFTER: Duration = Duration::from_millis(500);
+/// Each has a connection to Ceph of its own.
+static HELPERS: Semaphore = Semaphore::new(4);
+
+#[derive(Serialize, Deserialize)]
+pub struct Errand {
+    pub login: Login,
+    pub pool: String,
+    /// The Ceph cluster's id and the pool's. The same names may lead to another by now.
+    pub identity: (Vec<u8>, i64),
+    pub object: String,
+    pub action: Action,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Action {
+    Read { offset: u64, length: usize },
+    Create { epoch: u64 },
+}
+
+impl Errand {
+    /// `input` is the contents of a new object. It gives what was read.
+    pub async fn send(self, input: Bytes) -> Result<Bytes, StoreError> {
+        let _turn = HELPERS.acquire().await;
+        off_thread(move || {
+            static WAIT: Once = Once::new();
+            WAIT.call_once(|| thread::sleep(FIRST_AFTER));
+            self.start_helper(&input).unwrap_or_else(|error| {
+                Err(StoreError::Unknown(format!("the process is exiting, and its helper failed: {error}")))
+            })
+        })
+        .await
+    }
+
+    /// The program may ignore SIGCHLD, and may not ignore SIGPIPE. So the input is a file, and the output has the verdict.
+    fn start_helper(&self, input: &[u8]) -> io::Result<Result<Bytes, StoreError>> {
+        let mut file = File::from(memfd_create("rankfs", MemfdFlags::CLOEXEC)?);
+        file.write_all(input)?;
+        file.rewind()?;
+        let mut helper = Command::new(program()?)
+            .args([EXIT_HELPER_COMMAND, &serde_json::to_string(self)?])
+            .stdin(file)
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()?;
+        let mut output = Vec::new();
+        let read = helper.stdout.take().expect("it is piped").read_to_end(&mut output);
+        _ = helper.wait();
+        read?;
+        let mut lines = output.splitn(2, |&byte| byte == b'\n');
+        let verdict: Result<usize, StoreError> = serde_json::from_slice(lines.next().unwrap_or_default())?;
+        match (verdict, lines.next().unwrap_or_default()) {
+            (Ok(length), bytes) if length != bytes.len() => Err(io::ErrorKind::UnexpectedEof.into()),
+            (verdict, bytes) => Ok(verdict.map(|_| Bytes::copy_from_slice(bytes))),
+        }
+    }
+
+    fn run(&self, input: Bytes) -> Result<Bytes, StoreError> {
+        let store = RadosStore::connect(&self.login, &self.pool)
+            .map_err(|error| StoreError::Unknown(error.to_string()))?;
+        if store.0.identity() != self.identity {
+            return Err(StoreError::Foreign(format!("the pool {:?} is no longer the same", self.pool)));
+        }
+        match self.action {
+            Action::Read { offset, length } => block_on(store.read(&self.object, offset, length)),
+            Action::Create { epoch } => {
+                block_on(store.create(&self.object, epoch, input)).map(|()| Bytes::new())
+            }
+        }
+    }
+}
+
+/// All that the helper does.
+pub fn run_exit_helper(errand: &str) -> io::Result<()> {
+    let (errand, mut input): (Errand, _) = (serde_json::from_str(errand)?, Vec::new());
+    io::stdin().read_to_end(&mut input)?;
+    let (result, mut output) = (errand.run(input.into()), io::stdout());
+    writeln!(output, "{}", serde_json::to_string(&result.as_ref().map(Bytes::len))?)?;
+    output.write_all(&result.unwrap_or_default())?;
+    output.flush()
+}
+
+/// The one that came with this library, from a build or from a package.
+fn program() -> io::Result<PathBuf> {
+    let mut found = MaybeUninit::<libc::Dl_info>::zeroed();
+    // SAFETY: `dladdr` fills the structure in, with a name that lasts for as long as this code is loaded.
+    let library = unsafe {
+        libc::dladdr(program as *const _, found.as_mut_ptr());
+        let name = found.assume_init().dli_fname;
+        if name.is_null() { c"" } else { CStr::from_ptr(name) }
+    };
+    // A relative name may lead elsewhere by now.
+    let folder = Path::new(OsStr::from_bytes(library.to_bytes())).parent().filter(|it| it.is_absolute());
+    let places = folder.into_iter().flat_map(|folder| [folder.join("rankfs"), folder.join("../bin/rankfs")]);
+    let mut places = places.filter(|place| place.is_file());
+    places.next().ok_or_else(|| io::Error::other("the rankfs program is not installed beside the library"))
+}
