@@ -212,10 +212,10 @@ def stall_rank_one(cluster, node):
     return jam(cluster, 1)
 
 
-def ends_beside_a_stalled_rank(script, cluster, node, within=20):
+def ends_beside_a_stalled_rank(script, cluster, node, within=20, shell="sh"):
     """Whether the script, which is one job, ends before rank 1 is back. $FLAG is a path for its tasks to meet at."""
     mend = stall_rank_one(cluster, node)
-    job = subprocess.Popen(["sh", "-ec", script], cwd=node, process_group=0, env=os.environ | {"FLAG": str(cluster.folder / "flag")})
+    job = subprocess.Popen([shell, "-ec", script], cwd=node, process_group=0, env=os.environ | {"FLAG": str(cluster.folder / "flag")})
     ends = outcome(job.wait, within=within) == "ok"
     mend(), job.wait(120), fails(os.killpg, job.pid, signal.SIGKILL)
     assert job.returncode == 0
@@ -251,6 +251,23 @@ def later_stage_of_a_pipeline_still_waits(cluster, a, b):
     return not ends, seen
 
 
+@case("A103")
+def loop_that_reads_a_copiers_output_still_waits(cluster, a, b):
+    """The same, where the shell itself reads the names. Needs bash."""
+    copier = "cp zero/old one/copy; echo zero/old; until [ -e $FLAG ]; do sleep 0.1; done"
+    ends, seen = ends_beside_a_stalled_rank(f"while read name; do rm $name; touch $FLAG; done < <({copier})", cluster, a, 5, "bash")
+    return not ends, seen
+
+
+@case("A104")
+@expected_to_fail
+def task_that_is_told_by_a_file_removes_an_original_too_soon(cluster, a, b):
+    """The same, where the copier says so by a file elsewhere, and stays."""
+    first, second = "cp zero/old one/copy; touch $FLAG; sleep 120", "until [ -e $FLAG ]; do sleep 0.1; done; rm zero/old"
+    ends, seen = ends_beside_a_stalled_rank(f"({first}) & ({second}) & wait $!", cluster, a, 5)
+    return not ends, seen
+
+
 @case("A60")
 @expected_to_fail
 def thread_waits_for_the_dead_rank_of_another(cluster, a, b):
@@ -269,6 +286,26 @@ def marker_at_another_rank_outlives_a_lost_step(cluster, a, b):
     lose_early_replies(cluster, a, begin, rank=1)
     status, left = jobs[0].wait(120), [read(b / "one/out"), read(b / "done")]
     return left[0] == b"result\n" or left[1] is None, f"the script ended with {status}, and left {left} of its output and its marker"
+
+
+@case("A7")
+@by_hand
+def markers_outlive_their_steps_when_the_power_fails(cluster, a, b):
+    """A script writes outputs on rank 1, each followed by a marker on rank 0, where another job keeps syncing. No store is slow. The power fails ten times, last at rank 0."""
+    (b / "one").mkdir(), (b / "zero").mkdir(), cluster.run("pin", "/one", 1).check_returncode()
+    steps = "for n in $(seq 100000); do echo result > one/$0.$n; : > zero/$0.$n; done"
+    syncer = "import os\nwhile True: os.mkdir(f'{os.getpid()}'), os.fsync(os.open('.', 0)), os.rmdir(f'{os.getpid()}'), os.closerange(3, 9)"
+    for attempt in range(10):
+        node = cluster.mount(f"node{attempt}")
+        zero, *others = servers(cluster)
+        doomed = [*others, cluster.mounts[node].pid, zero]
+        jobs = [subprocess.Popen(words, cwd=place, process_group=0, stderr=subprocess.DEVNULL)
+                for words, place in [(["sh", "-ec", steps, f"try{attempt}"], node), ([sys.executable, "-c", syncer], node / "zero")]]
+        time.sleep(2), kill(doomed), [job.wait(60) for job in jobs]
+        start_again(cluster), evict(cluster, cluster.mounts[node].pid)
+    markers = [name for name in os.listdir(b / "zero") if name.startswith("try")]
+    false = [name for name in markers if read(b / "one" / name) != b"result\n"]
+    return bool(markers) and not false, f"{len(false)} of {len(markers)} markers have no output"
 
 
 @case("A7")
@@ -307,18 +344,42 @@ def refusals_outlast_an_eviction(cluster, a, b):
     return refused_at < 20, f"a new file was refused {refused_at:.0f} s after the eviction"
 
 
-@case("A100")
-@expected_to_fail
-@by_hand
-def a_job_that_was_told_is_refused_again_at_its_first_removal(cluster, a, b):
-    """A job has had its new files refused after an eviction, and has gone on. Twenty seconds later it removes one of its newest."""
+def told_job_removes(name, cluster, a):
+    """A job has had its new files refused after an eviction, and has gone on. Twenty seconds later it removes a file."""
     create = lambda name: os.close(os.open(a / name, os.O_CREAT | os.O_EXCL))
-    earn_early_replies(a)
+    create("old"), earn_early_replies(a)
     lose_early_replies(cluster, a, lambda: create("lost"))
     refused = [(time.sleep(1), fails(create, f"next{number}"))[1] for number in range(20)]
     assert refused[0] and not refused[-1]
-    is_refused = fails(os.unlink, a / "next19")
+    is_refused = fails(os.unlink, a / name)
     return not is_refused, f"the removal {'failed' if is_refused else 'succeeded'}"
+
+
+@case("A100")
+@by_hand
+def a_job_that_was_told_is_refused_again_at_its_first_removal(cluster, a, b):
+    return told_job_removes("next19", cluster, a)
+
+
+@case("A100")
+@expected_to_fail
+@by_hand
+def a_job_that_was_told_is_refused_the_removal_of_an_older_file(cluster, a, b):
+    return told_job_removes("old", cluster, a)
+
+
+@case("A105")
+@by_hand
+def scratch_file_takes_the_news_of_a_lost_copy(cluster, a, b):
+    """An eviction loses a script's copy. It goes on with programs that make scratch files, and ignore it if they cannot remove them. It must not then be able to remove the original."""
+    (a / "data").write_text("safe\n"), sync(a / "data"), (a / "kept").mkdir(), earn_early_replies(a / "kept")
+    scratch = "until touch scratch$n; do sleep 1; done; rm scratch$n || true; sleep 6"
+    script = f"read begun; cp data kept/copy; echo; read resumed; for n in 1 2; do {scratch}; done; rm data"
+    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    job.stdin.write(b"\n"), job.wait(120)
+    left = [read(b / "data"), read(b / "kept/copy")]
+    return b"safe\n" in left, f"the script ended with {job.returncode}, and of the original and its copy left {left}"
 
 
 @case("A14")
@@ -677,6 +738,18 @@ def syncfs_misses_mapped_stores(cluster, a, b):
     return mapped_store_is_saved_by("ctypes.CDLL(None).syncfs(file)", cluster, a, b)
 
 
+@case("A102")
+@by_hand
+def sync_of_the_machine_misses_mapped_stores(cluster, a, b):
+    """A program fills a mapping and calls `sync`, and its node dies at once. That call waits for every mount, so run this case alone."""
+    (b / "mapped").write_bytes(bytes(64 * MIB)), sync(b / "mapped")
+    fill = f"import mmap, os; file = os.open('mapped', os.O_RDWR); pages = mmap.mmap(file, 0); pages[:] = b'x' * {64 * MIB}"
+    subprocess.run([sys.executable, "-c", f"{fill}; os.sync(); os.kill({cluster.mounts[a].pid}, 9)"], cwd=a, timeout=300)
+    evict(cluster, cluster.mounts[a].pid)
+    kept = read(b / "mapped").count(b"x")
+    return kept == 64 * MIB, f"{kept} of {64 * MIB} bytes are there"
+
+
 def down_tells_of_a_loss(cluster, b, before_down=lambda node: None):
     """An eviction loses a closed file of the mount that `up` has made, and nobody syncs. `rankfs down` must stop everything, and say so."""
     start_again(cluster, "--mount", node := cluster.folder / "node")
@@ -755,18 +828,29 @@ def waiting_umount_cannot_be_killed(cluster, a, b):
     return said == "ok" and read(b / "result") == b"data", f"the killed umount {'ended' if said == 'ok' else 'stayed'}, and the file holds {read(b / 'result')}"
 
 
-@case("A37")
-@expected_to_fail
-def killed_umount_stays_while_another_waits(cluster, a, b):
-    """The same, while another mount's `umount` waits too."""
+def killed_umount_ends_beside_another(path, cluster, a, b):
+    """The same, while another mount's `umount` waits too. That one must stay."""
     (a / "one").mkdir(), (a / "other").mkdir(), earn_early_replies(a / "one", b / "other")
     mend = jam(cluster, 0)
     (a / "one/result").write_text("data"), (b / "other/result").write_text("data")
-    other, unmount = [subprocess.Popen(["umount", "--no-canonicalize", node]) for node in (b, a)]
-    time.sleep(3), unmount.kill()
-    said = outcome(unmount.wait, within=5)
+    call = lambda path: subprocess.Popen([sys.executable, "-c", f"import ctypes; ctypes.CDLL(None).umount({os.fsencode(path)})"], cwd=cluster.folder)
+    other, unmount = call(b), call(path)
+    time.sleep(5), unmount.kill()
+    said, stays = outcome(unmount.wait, within=10), other.poll() is None
     mend(), unmount.wait(60), other.wait(60)
-    return said == "ok", f"the killed umount {'ended' if said == 'ok' else 'stayed'}"
+    return said == "ok" and stays, f"the killed umount {'ended' if said == 'ok' else 'stayed'}, and the other {'stayed' if stays else 'ended'}"
+
+
+@case("A37")
+@by_hand
+def killed_umount_stays_while_another_waits(cluster, a, b):
+    return killed_umount_ends_beside_another(a, cluster, a, b)
+
+
+@case("A37")
+@expected_to_fail
+def killed_umount_by_a_relative_path_stays_while_another_waits(cluster, a, b):
+    return killed_umount_ends_beside_another(a.name, cluster, a, b)
 
 
 @case("B40")

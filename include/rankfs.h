@@ -9,11 +9,12 @@
  * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
  * wait until that can no longer happen, and give -EIO if it has. Once a change has been lost, further ones
  * fail with -EIO too, until rankfs_sync has reported the loss or they have failed for 5 s. The first change
- * that would destroy something fails however late it comes. Removals and truncations then go on failing
- * for a minute, unless a new name is made first.
+ * that would destroy something from before the loss fails however late it comes. Such removals and
+ * truncations then go on failing for a minute, unless a new name is made first.
  *
- * Close files before calling exit() or returning from main. On RADOS, exit() ends the connection to
- * Ceph, so a read or write of contents from an exit handler or a static destructor may give -EIO.
+ * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
+ * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside
+ * that, and give -EIO if it is not there or cannot reach Ceph.
  */
 #ifndef RANKFS_H
 #define RANKFS_H

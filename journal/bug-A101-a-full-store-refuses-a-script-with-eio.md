@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `a_full_store_refuses_a_script_with_eio`.
 
 **Cost.** None.
+
+**Review.** One more refusal gave EIO for a full store: [A107](bug-A107-full-store-fails-an-overwrite-with-eio.md). `syncfs` reports such lost writes as EIO too, which was left.

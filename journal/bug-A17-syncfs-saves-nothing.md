@@ -13,8 +13,11 @@ A mount with no loop device, or on a kernel before 6.18, makes each change and e
 **Still open.** On such a mount, `syncfs` does not wait for stores through a shared mapping that is still mapped. Call `msync`. The mount cannot mend that: it first hears of a store when the page is written back, and `sync_inodes_sb` in Linux's `fs/fs-writeback.c`
 only starts that and returns, for a file system with `SB_I_NO_DATA_INTEGRITY`, as FUSE is. The one way round is to refuse shared mappings that can be written, which would stop SQLite's WAL and much else.
 
+Other ways round were looked for in the kernel's source, and none was found. `FUSE_HAS_SYNCFS`, which the mount asks for, is newer than Linux 7.3 and only for servers with `CAP_SYS_ADMIN`. The only other request that `syncfs` waits for is that for a dirty inode's times, and inodes are dirty only with the kernel's write-back cache, which would break sizes across nodes.
+
 **Test.** `umount_and_syncfs_wait_for_a_rank_that_is_down`, in `mount/unmounts.rs`, and the cases of A17. `syncfs_without_a_loop_device_misses_mapped_stores` is expected to fail.
 
 **Cost.** A plain `sync` on the machine now waits while a rank that has the mount's changes is down, as it does for NFS. For the mounts that wait at each change, see A14. Those include root's on older kernels.
 
 **Review.** The original case passes. With every daemon dead, `syncfs` of an idle mount does not wait. On root's mount it also waits for a store through a mapping.
+A later reading found that `sync` could miss such stores there too: [A102](bug-A102-sync-misses-mapped-stores.md).

@@ -15,3 +15,5 @@ Meanwhile, kill the job that waits, or give jobs that use several ranks director
 **Test.** The case `waiting_sync_of_a_directory_holds_up_its_neighbours`. The other two cases of A36 are expected to fail.
 
 **Cost.** Such an `open` waits, whatever it is for, if its job has unsafe changes at another rank; not measured.
+
+**Review.** From reading only. The wait in `open` reports nothing and takes no news of a loss. A removal could be made to wait outside the lock by answering ESTALE and holding its second walk, but the kernel repeats a call only once, and removals of open files already use that. So it was not tried.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_daemon_that_closes_an_inherited_lock_passes_on_its_other_files`.
 
 **Cost.** That `close` reads `/proc` once for each of its caller's threads. It needs a kernel with `CONFIG_PROC_CHILDREN`. Not measured.
+
+**Review.** On a real cluster, a daemon that had forked twice gave up the descriptor by `close`, by `dup2` and by exiting, and its child wrote more before it closed the last copy. The next holder saw all the bytes each time.

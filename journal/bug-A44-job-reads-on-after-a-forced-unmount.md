@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `job_reads_its_mapping_after_a_forced_unmount`.
 
 **Cost.** Those locks last until the job has ended. Killing the mount's process frees them at its eviction, and then nobody is left to stop the job from reading.
+
+**Review.** A job with only a private mapping does not keep its lock after `umount -f`, as tried on a real cluster. That was left, since such a mapping need never show later changes.

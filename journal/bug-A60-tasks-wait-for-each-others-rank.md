@@ -17,3 +17,5 @@ Meanwhile, give each task a process group, a process or a client of its own, and
 **Test.** `a_removal_and_a_sync_go_on_once_no_step_is_left_but_those_of_other_tasks` in `client/tests/machine/syncs.rs`, and the cases of A60. `thread_waits_for_the_dead_rank_of_another` is expected to fail.
 
 **Cost.** A read of `/proc` once a second for each thread that calls, and for its ancestors; not measured. Tasks that run side by side and tell each other of their steps in another way, such as a pool's workers through their parent, are no longer sure to be kept in order, and one's `fsync` need not save another's other files. A loss still refuses the whole job's changes.
+
+**Review.** Two ways were found for a removal to pass a copy that it had been told of, both on a real cluster: [A103](bug-A103-loop-removes-what-a-copier-names.md), which is mended, and [A104](bug-A104-tasks-that-signal-are-not-ordered.md). A pipeline still waited, and unrelated tasks went on. The threads were left: A104 shows what letting them go on would cost.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `an_overwrite_waits_for_its_jobs_copy_whoever_else_has_written_to_its_commit` in `client/tests/machine/contents.rs`.
 
 **Cost.** The first writer's `close` waits with it.
+
+**Review.** Read for a commit that is refused and sent again, sent on to another rank, or made for several processes of one job: each keeps its jobs, and waits. The mend had let its test accept a commit that was sent twice, which it no longer does.

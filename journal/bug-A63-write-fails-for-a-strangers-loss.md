@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `write_without_a_loop_device_fails_for_a_strangers_loss`.
 
 **Cost.** One more message to the rank for each such write; not measured.
+
+**Review.** On such a mount, with a `mkdir` of the same process group waiting for a stalled rank, an append, a truncation, `fallocate`, `chmod`, a rename, a sync and a removal on the other rank all went on.

@@ -15,10 +15,15 @@ The simulator holds every job to that order, and `breaches::unordered_steps` sho
 
 **Cost.** Such a step waits for the other rank's journal and up to 5 ms more, if its job has an unsafe change there; not measured. While that rank is down it waits for the takeover, and keeps its directory locked on that mount: see [A36](bug-A36-waiting-sync-holds-its-directory.md).
 
-**Still open.** A step that destroys nothing does not wait. So after `step > out; touch done`, with the two on different ranks, an eviction can take the output and leave the marker. Run `sync out` between them, or put the marker in place with `mv`. The case `marker_at_another_rank_outlives_a_lost_step` is expected to fail.
+**Markers.** After `step > out; touch done`, with the two on different ranks, a loss could take the output and leave the marker. Through a mount, every change now waits for its job's earlier steps at another rank, unless that rank is *late*: one of its early replies has been unsafe for 100 ms.
+So a loss of power no longer parts the two while the ranks keep up. The test is `a_marker_follows_its_jobs_step_at_another_rank_unless_that_rank_is_late`. The case `markers_outlive_their_steps_when_the_power_fails` needs luck: before, one of three runs on a busy machine left markers with no output, 2 of 1,015.
+The cost is a wait for one journal write each time that a job changes ranks, and 100 ms once when such a rank stops.
 
-**Tried and failed.** New names were made to wait too. That case then passed, but `new_name_waits_for_no_other_rank` failed: a plain `touch` on a healthy rank waited for the stalled one, against the promise that other ranks keep serving. The kernel locks the directory meanwhile, so strangers would wait too.
-A wait with a limit cannot help, since a step is lost only if its rank never answers.
+**Still open.** A marker does not wait for a late rank, nor in the C library. It is then left without its step if that rank's holder and witnesses die, and the node dies or is evicted before it has replayed the step.
+Run `sync out` between them, or put the marker in place with `mv`. The case `marker_at_another_rank_outlives_a_lost_step` is expected to fail.
+
+**Tried and failed.** New names were made to wait without a limit. That case then passed, but `new_name_waits_for_no_other_rank` failed: a plain `touch` on a healthy rank waited for the stalled one, against the promise that other ranks keep serving. The kernel locks the directory meanwhile, so jobs that never used that rank would wait too.
+The two cases make the same calls in the same state, so no choice of when to wait can pass both. The step itself could wait until it is safe, which is `-o sync`. Or the marker's rank could keep a copy of the step for the other's successor, which is a new protocol between ranks, and was not tried.
 
 **Review.** The first mend's original case passes, and its tests were seen to fail with it taken out. From reading only: a failed sync of the directory does not end the refusals for its files. A failed sync of the file does, or the same user's `sync -f`.
 Three scripts on two ranks then lost their data under that mend, which brought the waiting. Someone else then attacked the waiting, and found [A60](bug-A60-tasks-wait-for-each-others-rank.md) and [A62](bug-A62-shared-commit-skips-the-order.md).

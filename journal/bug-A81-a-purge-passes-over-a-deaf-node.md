@@ -13,3 +13,5 @@ It took 51 s if it spoke unasked, and what a mount says unasked lacks the files 
 
 **Cost.** Such a node now holds up its rank's purges as one without limits does, and `status` names it after 90 s. A hostile confined credential can pass for one, so more of H5 is open again.
 Two tests that wanted such a client passed over are unchanged, but are now expected to fail.
+
+**Review.** From reading only. The census passes over only a confined session that is marked as having broken the protocol, and all inside its path is then kept. An answer counts only for the question that it names. Nothing was found.

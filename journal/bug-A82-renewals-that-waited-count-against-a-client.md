@@ -12,3 +12,5 @@ If a census began just between two slices of them, eight would mark the client a
 **Test.** `the_rank_hears_only_the_last_of_the_renewals_that_were_answered_for_it` among the rank's tests. The loss of a file was not staged.
 
 **Cost.** None known.
+
+**Review.** From reading only. Renewals are joined only if no other message lies between them. Nothing was found.

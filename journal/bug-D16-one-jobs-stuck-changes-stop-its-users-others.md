@@ -6,10 +6,10 @@ State: partly mended
 
 **Cause.** A session's places for open requests were shared among users, and no further.
 
-**Mend.** A user's places are shared among its jobs by the same rule, for queries too. A job alone gets 709, and leaves 59.
+**Mend.** A user's places are shared among its jobs by the same rule, for queries too. A job alone gets 709, and leaves 59. The last 32 are only for jobs that have none, one each.
 
-What is left: four such jobs still use up their user's places, and so does one program that uses the library, whose calls name no job. A rank keeps each open request, so some bound must remain.
+What is left: some 35 jobs still use up their user's places if the first of them have hundreds of changes stuck, and so does one program that uses the library. A rank keeps each open request, so some bound must remain.
 
-**Test.** `changes::a_job_whose_changes_are_stuck_leaves_places_for_its_users_other_jobs` in `client`. `many_jobs_whose_changes_are_stuck_leave_places_for_one_more` is expected to fail.
+**Test.** `changes::a_job_whose_changes_are_stuck_leaves_places_for_its_users_other_jobs` and `many_jobs_whose_changes_are_stuck_leave_places_for_one_more` in `client`. `any_number_of_jobs_whose_changes_are_stuck_leave_places_for_one_more` is expected to fail.
 
 **Cost.** While a job is at its limit, each attempt to send looks through its user's waiting requests. Not measured.

@@ -4,7 +4,7 @@
 //! fatal nor anything about a process that is closing its files as it dies. So the mount looks in `/proc`. It keeps
 //! time for each thread and not for each call: a dying job makes one call for every file that it had open.
 
-use std::time::Duration;
+use std::{iter::zip, path::Path, time::Duration};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -66,12 +66,16 @@ impl Kills {
 }
 
 /// Returns only if the thread that waits for this mount's end is being killed. The FUSE library does not say which that is,
-/// so it must be true of all that have been waiting for any mount's end since the first look.
-pub async fn until_unmounters_are_dying() {
+/// so it must be true of all that have been waiting for any mount's end since the first look, or of those that name this path.
+pub async fn until_unmounters_are_dying(path: &Path) {
     const FUNCTION: &str = "fuse_conn_destroy";
     let turns = Semaphore::new(1);
     sleep(LOOK_EVERY).await;
     let mut waiting = process::waiting_in(FUNCTION, None).await;
+    let names_it = join_all(waiting.iter().map(|&pid| process::unmounts(pid, path))).await;
+    if names_it.contains(&true) {
+        waiting = zip(waiting, names_it).filter_map(|(pid, names_it)| names_it.then_some(pid)).collect();
+    }
     while !waiting.is_empty() {
         let are_dying = join_all(waiting.iter().map(|&pid| process::is_dying(pid, false, &turns))).await;
         if !are_dying.contains(&false) {

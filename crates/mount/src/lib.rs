@@ -136,7 +136,7 @@ impl Mount {
     /// [tells](attach) of the unmount, that ends only afterwards, unless it is killed.
     pub async fn serve(self) -> Result<(), Error> {
         let Mount { session, shared, entry } = self;
-        let readers = shared.readers.get().cloned();
+        let (readers, path) = (shared.readers.get().cloned(), entry.path.clone());
         readers::spawn_blocking(move || {
             _ = entry.until_detached();
             readers.inspect(|readers| readers.release_all());
@@ -152,7 +152,7 @@ impl Mount {
             let kernel_waits = unmounting.await;
             shared.outwait_mappers().await;
             let letting_go = async {
-                kills::until_unmounters_are_dying().await;
+                kills::until_unmounters_are_dying(&path).await;
                 tracing::warn!("the unmount was killed: this process goes on until all changes are safe");
                 drop(kernel_waits);
                 std::future::pending().await

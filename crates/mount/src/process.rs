@@ -11,6 +11,7 @@ mod transfers;
 use std::{
     fs::{self, File},
     io::{ErrorKind, Read},
+    os::unix::ffi::OsStrExt,
     path::Path,
     str::FromStr,
     sync::LazyLock,
@@ -25,7 +26,10 @@ use rustix::{
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    family::{Descriptor, children, descriptors_of, files_in_use, flock_in, mappings_of_program, uses_of},
+    family::{
+        Descriptor, children, descriptors_of, files_in_use, flock_in, mappings_of_program,
+        reads_the_output_of, uses_of,
+    },
     reading::{Reading, Readings, memory_sizes},
     transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},
 };
@@ -261,6 +265,21 @@ pub async fn rights_asked_about(pid: u32) -> Option<u16> {
 pub async fn syncs_the_machine(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
     call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
+}
+
+/// Whether it waits in an unmount that names this path, in our own mount namespace.
+pub async fn unmounts(pid: u32, path: &Path) -> bool {
+    let (call, wanted) =
+        (waiting_call(pid).await.unwrap_or_default(), [path.as_os_str().as_bytes(), b"\0"].concat());
+    let look = move || {
+        let mut words = call.split_whitespace();
+        words.next().filter(|number| number.parse() == Ok(libc::SYS_umount2))?;
+        let address = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
+        let is_here =
+            fs::read_link(format!("/proc/{pid}/ns/mnt")).ok()? == fs::read_link("/proc/self/ns/mnt").ok()?;
+        Some(is_here && transfers::memory(pid, address, wanted.len() as u64)? == wanted)
+    };
+    matches!(spawn_blocking(look).await, Ok(Some(true)))
 }
 
 /// Whether it waits in a call that sets a file's size.

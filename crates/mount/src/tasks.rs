@@ -124,11 +124,15 @@ fn fork_of(own: &[u32], other: &[u32]) -> Option<Fork> {
 }
 
 impl Fork {
-    /// A pipe may carry word of a step, as in `cp -v ... | xargs rm`.
+    /// A pipe may carry word of a step, as in `cp -v ... | xargs rm`. In `while read ...; done < <(cp -v ...)` the
+    /// ancestor reads it, and the task has only inherited it.
     fn runs_side_by_side(self) -> bool {
         let is_fed = |task| process::may_read_a_pipe_of_its_own(task, self.ancestor);
         // The last comes last: a task that has ended has no input left to show.
-        !is_fed(self.own_task) && !is_fed(self.other_task) && process::runs_a_program(self.other_task)
+        !is_fed(self.own_task)
+            && !is_fed(self.other_task)
+            && !process::reads_the_output_of(self.own_task, self.other_task)
+            && process::runs_a_program(self.other_task)
     }
 }
 

@@ -96,12 +96,12 @@ impl Contents {
             ..Write::default()
         };
         // Its job may have counted on a copy of those bytes, which has been lost since.
-        let has_lost =
-            |writer: Writer| writer.job.is_some_and(|job| client.has_lost_since(job, writer.losses));
-        if write.overwrites() && file.backlog.committers().any(has_lost) {
+        let loss_of = |writer: Writer| client.loss_of_job_since(writer.job?, writer.losses);
+        let loss = file.backlog.committers().find_map(loss_of);
+        if let Some(loss) = loss.filter(|_| write.overwrites()) {
             file.rider.iter_mut().for_each(|rider| rider.is_sent = false);
             file.backlog.cancel_commit();
-            return self.lose_from(ino, 0, Errno::Io);
+            return self.lose_from(ino, 0, loss.errno());
         }
         client.note_writers(ino, file.backlog.committers().filter_map(|writer| writer.job).collect());
         let change = Change::Write { file: file.handle, write };

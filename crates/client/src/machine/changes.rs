@@ -114,7 +114,7 @@ impl ClientMachine {
                 }
                 session.window.answered_early(
                     id,
-                    Early { outcome, receipt, serial: env.next_serial() },
+                    Early { outcome, receipt, serial: env.next_serial(), at: env.now },
                     hurried,
                 );
             }
@@ -137,6 +137,9 @@ impl ClientMachine {
                 (change, outcome)
             {
                 self.losses.on_emptied(node.ino, sent.order.losses_before);
+            }
+            if let (Change::Make { .. }, Outcome::Node(made)) = (change, outcome) {
+                self.losses.on_made(made.handle.ino);
             }
             session.served_at = now;
             session.deferrals.note_progress();

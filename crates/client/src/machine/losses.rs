@@ -15,10 +15,10 @@ use std::{
 use rankfs_proto::{
     Caller, Errno, Ino, Instant, RankId,
     access::Job,
-    ops::{Change, Outcome, RenameMode, Write, WriteKind},
+    ops::{Change, Expected, Outcome, RenameMode, Write, WriteKind},
 };
 
-use super::window::Order;
+use super::{recent::Recent, window::Order};
 use crate::{Error, Lost};
 
 /// One answer may not reach all whom it concerns, since a job can be several programs. So refusals go on for this long
@@ -30,6 +30,8 @@ const REPEAT_FOR: Duration = Duration::from_secs(60);
 /// Beyond this many records, inodes share theirs.
 const MAX_RECORDS: usize = 1 << 18;
 const SHARED_RECORDS: u64 = 1 << 12;
+/// At least this many of the inodes that were made since the latest loss are remembered.
+const NEW_INODES: usize = 1 << 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Audience {
@@ -127,6 +129,8 @@ pub(super) struct Losses {
     /// The latest loss of each inode that was open at the time and still is, with its number.
     of_open: BTreeMap<Ino, (u64, Error)>,
     count: u64,
+    /// The inodes that were made since the latest loss. None of them can be the original of a lost copy.
+    made_since: Option<Recent<()>>,
 }
 
 impl Losses {
@@ -167,6 +171,7 @@ impl Losses {
     fn put(&mut self, key: Key, error: &Error) {
         let (error, fails_syncs_until, refusals) = (error.clone(), Instant::NEVER, Refusals::Due);
         self.count += 1;
+        self.made_since = None;
         self.records.insert(
             key,
             Record { number: self.count, error, fails_syncs_until, refusals, grave_refusals: refusals },
@@ -188,6 +193,32 @@ impl Losses {
 
     pub fn on_closed(&mut self, ino: Ino) {
         self.of_open.remove(&ino);
+    }
+
+    pub fn on_made(&mut self, ino: Ino) {
+        if !self.records.is_empty() {
+            self.made_since.get_or_insert_with(|| Recent::new(NEW_INODES)).insert(ino, ());
+        }
+    }
+
+    fn is_new(&self, ino: Ino) -> bool {
+        self.made_since.as_ref().is_some_and(|made| made.get(ino).is_some())
+    }
+
+    /// Whether all that it could take away has been made since the latest loss.
+    fn takes_only_what_is_new(&self, change: &Change) -> bool {
+        let is_new_or_nothing = |expected: &Expected| match *expected {
+            Expected::Node(ino, _) => self.is_new(ino),
+            Expected::Nothing => true,
+            Expected::Anything => false,
+        };
+        match change {
+            Change::Unlink { expected, .. } | Change::Rmdir { expected, .. } => is_new_or_nothing(expected),
+            Change::Rename { expected, .. } => expected.iter().all(is_new_or_nothing),
+            Change::SetAttr { node, .. } | Change::SetXattr { node, .. } => self.is_new(node.ino),
+            Change::Write { file, .. } => self.is_new(file.ino),
+            _ => false,
+        }
     }
 
     /// The writes that the file had lost by that count would have gone by now anyway.
@@ -251,19 +282,18 @@ impl Losses {
         let published = match order.change {
             _ if self.records.is_empty() => return Ok(()),
             // A new name destroys nothing, so others may go on making them in a directory that they share.
-            Change::Make { dir, .. } => {
-                let own = order.caller.job().map(Audience::Job);
-                let keys =
-                    own.into_iter().flat_map(|own| [(Scope::Anywhere, own), (Scope::Inode(dir.ino), own)]);
-                return self.refuse(keys, Effect::Makes, now);
-            }
-            Change::Link { file, .. } => [Some(file.ino), None],
-            Change::Rename { mode, .. } => [source, target.filter(|_| mode == RenameMode::Exchange)],
+            Change::Make { .. } => return self.check_own(order, Effect::Makes, now),
             // A commit's bytes were checked when they were written. Its error may reach nobody, so it tells the job nothing.
             Change::Write { write: Write { kind: WriteKind::Place | WriteKind::Append, .. }, .. } => {
                 let mut jobs = order.jobs().filter(|_| order.destroys());
                 return jobs.find_map(|job| self.of_job_since(job, order.losses_before)).map_or(Ok(()), Err);
             }
+            // Nor does the removal of a scratch file. Its refusal is easily ignored, and must not use up that of an original's.
+            _ if order.destroys() && self.takes_only_what_is_new(&order.change) => {
+                return self.check_own(order, Effect::Alters, now);
+            }
+            Change::Link { file, .. } => [Some(file.ino), None],
+            Change::Rename { mode, .. } => [source, target.filter(|_| mode == RenameMode::Exchange)],
             _ if order.alters_files() => [None; 2],
             _ => return Ok(()),
         };
@@ -278,7 +308,15 @@ impl Losses {
     }
 
     pub fn check_overwrite(&mut self, caller: &Caller, file: Ino, now: Instant) -> Result<(), Error> {
-        self.check(caller, [Scope::Inode(file)].into_iter(), Effect::Overwrites, now)
+        let effect = if self.is_new(file) { Effect::Alters } else { Effect::Overwrites };
+        self.check(caller, [Scope::Inode(file)].into_iter(), effect, now)
+    }
+
+    /// Looks only at what the change's own job has lost.
+    fn check_own(&mut self, order: &Order, effect: Effect, now: Instant) -> Result<(), Error> {
+        let Some(own) = order.caller.job().map(Audience::Job) else { return Ok(()) };
+        let scopes = order.touched(None).map(Scope::Inode).chain([Scope::Anywhere]);
+        self.refuse(scopes.map(|scope| (scope, own)), effect, now)
     }
 
     /// A caller with no job is a program that can ask each reply what became of it, and so is never refused.

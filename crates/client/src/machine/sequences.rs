@@ -4,10 +4,14 @@
 //! that [destroys](Order::destroys) something leaves only when all that its job was told before by other ranks is
 //! safe. If any of that is lost instead, the [loss](super::losses) refuses the change.
 //!
+//! Any other change may be a marker, which says that a step is done. It waits in the same way while that rank keeps up, so
+//! that a loss of power cannot take the step and leave the marker. It does not wait for a rank that is late, since calls that
+//! need only other ranks must go on.
+//!
 //! A job may also run tasks side by side, and one's dead rank must not stop another. Only the driver can tell which
 //! those are, so it is shown each [`Holdup`] and may end it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_proto::{
     Caller, Handle, RankId,
@@ -17,6 +21,9 @@ use rankfs_proto::{
 };
 
 use super::{ClientMachine, Ticket, window::Order};
+
+/// A rank is late once one of its early replies has been unsafe for this long.
+const LATE_AFTER: Duration = Duration::from_millis(100);
 
 /// A change or a sync that waits for a step which another process of its job has made.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,10 +69,18 @@ impl ClientMachine {
     }
 
     fn steps_before(&self, order: &Order, own: RankId) -> impl Iterator<Item = (RankId, &Order)> {
-        let waits = order.destroys() && !Breach::UnorderedSteps.planted();
-        let jobs = order.jobs().filter(move |_| waits);
+        // Without a lineage, a job may be a thousand threads, all of whose changes would wait for each other's.
+        let may_be_a_marker = order.alters_files() && order.caller.lineage.is_some();
+        let destroys = order.destroys();
+        let jobs =
+            order.jobs().filter(move |_| (destroys || may_be_a_marker) && !Breach::UnorderedSteps.planted());
         let steps = jobs.flat_map(move |job| self.unsafe_steps(own, job, order.serial));
-        steps.filter(|(_, step)| !step.is_by_any(&order.beside))
+        steps.filter(move |&(rank, step)| !step.is_by_any(&order.beside) && (destroys || !self.is_late(rank)))
+    }
+
+    fn is_late(&self, rank: RankId) -> bool {
+        let oldest = self.sessions[&rank].window.early().next();
+        oldest.is_some_and(|(_, _, early)| self.env.now >= early.at + LATE_AFTER)
     }
 
     /// Those that other ranks answered before this serial.

@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 /// and however many of its calls are stuck, there are places left for others.
 /// Likewise a job, for each that its user has left.
 const PLACES_FOR_EACH_FREE: usize = 3;
+/// By that rule alone, four jobs could use up their user's places. So this part of all is only for jobs that have none.
+const KEPT_ONE_IN: usize = 32;
 
 /// Most things take one place.
 pub(super) trait Placed {
@@ -64,7 +66,8 @@ impl<T: Placed> Shares<T> {
         let free = self.all.saturating_sub(self.taken);
         let later = self.users.range(self.last..).skip_while(|(uid, _)| **uid == self.last);
         let mut in_turn = later.chain(self.users.range(..=self.last));
-        let (uid, position) = in_turn.find_map(|(&uid, user)| Some((uid, user.next(free)?)))?;
+        let (uid, position) =
+            in_turn.find_map(|(&uid, user)| Some((uid, user.next(free, self.all / KEPT_ONE_IN)?)))?;
         self.last = uid;
         let user = self.user(uid);
         let item = user.waiting.remove(position)?;
@@ -118,10 +121,13 @@ impl<T: Placed> Shares<T> {
 
 impl<T: Placed> User<T> {
     /// The position of the first that waits and can have a place.
-    fn next(&self, free: usize) -> Option<usize> {
+    fn next(&self, free: usize, kept: usize) -> Option<usize> {
         let left = (PLACES_FOR_EACH_FREE * free).checked_sub(self.places).filter(|left| *left > 0)?;
         let places_of = |item: &T| item.process_group().and_then(|job| self.jobs.get(&job).copied());
-        self.waiting.iter().position(|item| places_of(item).unwrap_or(0) < PLACES_FOR_EACH_FREE * left)
+        // Each place that the user takes is one more of its own and one fewer that is free.
+        let has_plenty = left > (PLACES_FOR_EACH_FREE + 1) * kept;
+        let may_have = |places| has_plenty && places < PLACES_FOR_EACH_FREE * left;
+        self.waiting.iter().position(|item| places_of(item).is_none_or(may_have))
     }
 
     fn is_idle(&self) -> bool {

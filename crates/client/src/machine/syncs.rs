@@ -181,9 +181,9 @@ impl ClientMachine {
         self.losses.check_overwrite(caller, file, self.env.now)
     }
 
-    /// Whether the job has lost a change since the [count](Self::loss_count) was this, and no sync has told it so.
-    pub fn has_lost_since(&self, job: Job, count: u64) -> bool {
-        self.losses.of_job_since(job, count).is_some()
+    /// A loss of the job's since the [count](Self::loss_count) was this, of which no sync has told it.
+    pub fn loss_of_job_since(&self, job: Job, count: u64) -> Option<Error> {
+        self.losses.of_job_since(job, count)
     }
 
     /// A descriptor keeps this from when it is opened, or last hears of a loss, to ask [`loss_since`](Self::loss_since).

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
-    Caller, Ino,
+    Caller, Ino, Instant,
     access::{Job, Lineage},
     lock::FileLock,
     ops::{Change, Outcome, SetAttr, Write, WriteKind},
@@ -135,6 +135,7 @@ pub(super) struct Early {
     pub receipt: Receipt,
     /// Orders it among all of the client's early replies, for syncs.
     pub serial: u64,
+    pub at: Instant,
 }
 
 impl Sent {

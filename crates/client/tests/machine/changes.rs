@@ -75,7 +75,9 @@ fn is_a_change_sent_beside(stuck_jobs: u32) -> bool {
         Call::Change { caller, change: unlink(name), session: None }
     };
     for job in 1..=stuck_jobs {
-        (0..WINDOW).for_each(|n| _ = stage.call(by(job, &format!("{job}.{n}"))));
+        // By the fifth, a job can have no more than a few places anyway.
+        let changes = if job <= 4 { WINDOW } else { 8 };
+        (0..changes).for_each(|n| _ = stage.call(by(job, &format!("{job}.{n}"))));
     }
     stage.requests(0);
     stage.call(by(99, "another job's"));
@@ -88,9 +90,14 @@ fn a_job_whose_changes_are_stuck_leaves_places_for_its_users_other_jobs() {
 }
 
 #[test]
-#[should_panic(expected = "D16 is open")]
 fn many_jobs_whose_changes_are_stuck_leave_places_for_one_more() {
-    assert!(is_a_change_sent_beside(4), "D16 is open");
+    assert!(is_a_change_sent_beside(4) && is_a_change_sent_beside(30));
+}
+
+#[test]
+#[should_panic(expected = "D16 is open")]
+fn any_number_of_jobs_whose_changes_are_stuck_leave_places_for_one_more() {
+    assert!(is_a_change_sent_beside(40), "D16 is open");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rankfs_proto::{
     Attr, BlockId, Caller, Errno, Now,
     block::Place,
     ops::{Change, Outcome, SetAttr},
-    session::{ToClient, ToRank, WINDOW},
+    session::{ToClient, WINDOW},
 };
 
 use crate::stage::*;
@@ -108,11 +108,9 @@ impl Jobs {
                 Output::Call { ticket, call: Call::Read { .. } } => (ticket, Ok(Value::Core(self.attr.core))),
                 Output::Call { ticket, call } => {
                     let commit = self.stage.call(call);
-                    let sent = self.stage.sent(1).into_iter();
-                    let id = sent
-                        .filter_map(|it| if let ToRank::Change(it) = it { Some(it.id) } else { None })
-                        .last()?;
-                    self.stage.reply_early(1, id, Outcome::Node(self.attr));
+                    let mut sent = self.stage.requests(1);
+                    assert!(sent.len() <= 1, "one commit was sent as {sent:?}");
+                    self.stage.reply_early(1, sent.pop()?.id, Outcome::Node(self.attr));
                     (ticket, self.stage.result(commit).unwrap())
                 }
                 Output::Transfer(_) => unreachable!("so few bytes go with their commit"),
@@ -152,6 +150,14 @@ fn a_buffered_write_replaces_no_bytes_once_its_job_has_lost_a_change() {
         jobs.stage.tell(0, ToClient::Evicted { committed: Some(Vec::new()) });
         assert_eq!(jobs.run(Op::Flush { opening }), Some(expected));
     }
+}
+
+#[test]
+fn a_buffered_overwrite_that_is_given_up_for_a_full_store_says_so() {
+    let (mut jobs, caller) = (Jobs::new(), job(1, 1));
+    let opening = jobs.write(&caller, 0);
+    jobs.stage.machine.note_unheard_writes(caller.job().unwrap(), Errno::NoSpace);
+    assert_eq!(jobs.run(Op::Flush { opening }), Some(Err(Errno::NoSpace)));
 }
 
 /// If it did not, and its job were killed just then, it could land on what a rerun has written.

@@ -4,7 +4,7 @@ use rankfs_client::{Value, machine::Call};
 use rankfs_proto::{
     Caller, Errno, Handle, Ino, Name,
     control::Service,
-    ops::{Change, Outcome, RenameMode, SetAttr},
+    ops::{Change, Expected, Outcome, RenameMode, SetAttr},
     session::{ToClient, ToRank},
 };
 
@@ -235,4 +235,80 @@ fn a_removal_and_a_sync_go_on_once_no_step_is_left_but_those_of_other_tasks() {
         stage.pass(20);
         assert_eq!((stage.has_sent_a_change(0), stage.result(sync).is_some()), (is_last, is_last));
     }
+}
+
+#[test]
+fn a_marker_follows_its_jobs_step_at_another_rank_unless_that_rank_is_late() {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Step {
+        Safe,
+        Lost,
+        Late,
+    }
+    for step in [Step::Safe, Step::Lost, Step::Late] {
+        let (mut stage, own) =
+            (Stage::new(2).joined(&[0, 1]), Caller { lineage: Some([2, 1].into()), ..job(1, 1) });
+        stage.answered_early(1, &own, create(handle(5, 1), "output"));
+        stage.answered_early(
+            0,
+            &Caller { process_group: Some(2), ..own.clone() },
+            create(ROOT, "a stranger's"),
+        );
+        let marker =
+            stage.call(Call::Change { caller: own.clone(), change: create(ROOT, "done"), session: None });
+        stage.pass(50);
+        assert!(!stage.has_sent_a_change(0));
+
+        match step {
+            Step::Safe => stage.tell(1, ToClient::Safe { through: 0 }),
+            Step::Lost => stage.evict(1),
+            Step::Late => stage.pass(50),
+        }
+        stage.pass(20);
+        assert_eq!(stage.has_sent_a_change(0), step != Step::Lost, "{step:?}");
+        assert_eq!(stage.result(marker).is_some(), step == Step::Lost, "{step:?}");
+        if step == Step::Late {
+            // The job waits for that rank only once, however many more steps it answers.
+            stage.answered_early(1, &own, create(handle(5, 1), "more"));
+            stage.answered_early(0, &own, create(ROOT, "done again"));
+        }
+    }
+}
+
+#[test]
+fn what_was_made_since_a_loss_can_be_removed_and_leaves_the_originals_guarded() {
+    let (mut stage, [own, stranger]) = (Stage::new(1).joined(&[0]), [job(1, 1), job(2, 2)]);
+    let removal =
+        |ino| Change::Unlink { dir: ROOT, name: Name::new("a"), expected: Expected::Node(Ino(ino), 0) };
+    let move_over = |target| Change::Rename {
+        from_dir: ROOT,
+        from_name: Name::new("a"),
+        to_dir: ROOT,
+        to_name: Name::new("b"),
+        mode: RenameMode::Replace,
+        expected: [Expected::Node(Ino(6), 0), target],
+    };
+    stage.answered_early(0, &own, create(ROOT, "copy"));
+    stage.evict(0);
+    assert!(stage.refuses(&own, create(ROOT, "scratch")));
+    stage.pass(6000);
+    stage.sent(0);
+    assert!(!stage.refuses(&own, create(ROOT, "scratch")));
+    let id = stage.request(0).id;
+    stage.reply(0, id, Outcome::Node(file(6, 0)));
+
+    for caller in [&own, &stranger] {
+        for change in [removal(6), truncation(handle(6, 0)), move_over(Expected::Nothing)] {
+            assert!(!stage.refuses(caller, change.clone()), "{change:?}");
+        }
+        assert!(stage.machine.check_overwrite(caller, Ino(6)).is_ok());
+    }
+    stage.pass(61_000);
+    assert!(stage.refuses(&own, removal(5)) && stage.refuses(&own, move_over(Expected::Node(Ino(5), 0))));
+
+    // By the next loss it is as old as any other.
+    stage.machine.note_unheard_writes(own.job().unwrap(), Errno::Io);
+    assert!(stage.refuses(&own, create(ROOT, "next")));
+    stage.pass(6000);
+    assert!(stage.refuses(&own, removal(6)));
 }

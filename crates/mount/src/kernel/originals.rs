@@ -123,6 +123,17 @@ impl Kernel {
         if self.may_have_stores(id) { self.drop_all_pages(id).await } else { Ok(()) }
     }
 
+    /// The same for every file, for a sync of the whole mount. The pages stay, unless the helper cannot reach them.
+    pub async fn write_all_back(&self) {
+        let files: Vec<_> = self.originals.lock().files.keys().copied().collect();
+        for id in files.into_iter().filter(|&id| self.may_have_stores(id)) {
+            if self.helper.write_back(id).await.is_err() {
+                // Writes that are lost go on record, for the sync to report.
+                _ = self.write_back(id).await;
+            }
+        }
+    }
+
     /// Before a drop, for which the kernel would write dirty pages back one commit at a time. The drop then finds them
     /// clean or on their way, and takes any that the helper has not reached.
     pub(super) async fn start_writing_back(&self, id: INodeNo) {

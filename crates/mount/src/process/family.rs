@@ -1,6 +1,6 @@
 //! A process's children, and the files that it uses. All of this may block, or take long.
 
-use std::{fs, io::ErrorKind};
+use std::{fs, io::ErrorKind, os::unix::fs::MetadataExt};
 
 use rankfs_proto::lock::LockMode;
 
@@ -44,6 +44,19 @@ pub fn flock_in(line: &str, name: &str) -> Option<LockMode> {
 
 pub fn descriptors_of(pid: u32, ino: u64) -> Vec<Descriptor> {
     descriptors(pid).into_iter().flatten().filter(|it| it.leads_to(ino)).collect()
+}
+
+/// Whether the writer's standard output is a pipe, whose other end the reader has under any number.
+pub fn reads_the_output_of(reader: u32, writer: u32) -> bool {
+    let Ok(output) = fs::read_link(format!("/proc/{writer}/fd/1")) else { return false };
+    let is_its_other_end = |Descriptor { pid, number }| {
+        let link = format!("/proc/{pid}/fd/{number}");
+        // The link's own mode says what it was opened for.
+        fs::read_link(&link).is_ok_and(|it| it == output)
+            && fs::symlink_metadata(&link).is_ok_and(|it| it.mode() & libc::S_IRUSR != 0)
+    };
+    output.to_string_lossy().starts_with("pipe:")
+        && descriptors(reader).into_iter().flatten().any(is_its_other_end)
 }
 
 /// None if we may not see them.

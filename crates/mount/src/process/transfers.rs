@@ -258,7 +258,7 @@ fn words_at(pid: u32, at: u64, count: u64) -> Option<Vec<u64>> {
     Some(memory(pid, at, 8 * count)?.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect())
 }
 
-fn memory(pid: u32, at: u64, length: u64) -> Option<Vec<u8>> {
+pub(super) fn memory(pid: u32, at: u64, length: u64) -> Option<Vec<u8>> {
     let mut bytes = vec![0; length as usize];
     File::open(format!("/proc/{pid}/mem")).ok()?.read_exact_at(&mut bytes, at).ok()?;
     Some(bytes)

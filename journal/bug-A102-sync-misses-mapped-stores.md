@@ -1,0 +1,13 @@
+# A102. `sync` can miss stores through a mapping, on root's mount too
+
+State: mended
+
+**How it showed.** By reading Linux's source.
+
+**Cause.** `syncfs` waits until the kernel has sent a FUSE mount its dirty pages, and then sends SYNCFS. `sync` only wakes the thread that sends them, since FUSE has `SB_I_NO_DATA_INTEGRITY`. So its SYNCFS can come first, and the mount knew nothing of the pages that had yet to come.
+
+**Mend.** At SYNCFS the mount has every file that may have stores written back, and then syncs (`write_all_back` in `mount/src/kernel/originals.rs`).
+
+**Test.** The case `sync_of_the_machine_misses_mapped_stores`, which must run alone. It has been run only with `syncfs` in the place of `sync`, so it has not been seen to fail without the mend.
+
+**Cost.** A call of the helper for each file that is mapped for writing, at each sync of the whole mount. Not measured.
