@@ -11,3 +11,5 @@ State: mended
 **Test.** `sealing::a_writer_is_found_although_it_changes_ranks_between_their_censuses` in the simulator.
 
 **Cost.** Such a seal takes about a second longer.
+
+**Review.** The test's scene was run again with the sealer cut from the monitors before the drain was ordered, so that its map might be old, at two timings. The writer was found both times.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `sealing::the_owner_of_a_top_cannot_remove_what_root_has_sealed` in the simulator, and the case.
 
 **Cost.** What root has sealed only root can remove, even if one user owns all of it.
+
+**Review.** It was read for a way to pass for the sealer. Every step names the caller as its sealer, a mark matches only the whole of a seal's name, and another user's attempt begins afresh. So nobody can finish root's attempt and then remove the tree. That was not staged.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `censuses::a_drain_ends_although_readers_keep_coming` in the simulator, and the two cases.
 
 **Cost.** At the end of a drain a new reader waits for the retirement, or for 2 s. That doubles at each further try, up to 16 s.
+
+**Review.** Beside sixteen readers that kept coming, the holder of the drained rank or of its heir was killed, at ten moments each. The drain ended within 15 s each time. It also does if no client reaches one of those holders: `unreachable::a_drain_ends_although_no_client_reaches_its_holder_or_its_heirs`.

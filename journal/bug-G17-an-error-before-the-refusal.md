@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** The check comes first.
 
-**Test.** None of its own. `seeds::sixty_seeds_with_a_hostile_client_pass` showed it, and later changes may move that seed.
+**Test.** `sealing::a_confined_client_is_refused_the_writers_of_a_tree_outside_its_path_before_any_other_error` in the simulator.
 
 **Cost.** None.

@@ -12,3 +12,5 @@ any other standby is preferred, even a cold one. If such a standby is promoted a
 **Test.** `unreachable::a_standby_that_nobody_reaches_is_reported_and_passed_over`, and the case `standby_that_nobody_reaches`.
 
 **Cost.** As for G1. Only the first 64 standbys are called on.
+
+**Review.** A rank's follower was cut from the clients and the other servers in five ways, and the holder killed 1, 6 or 15 s later. A change was safe within 30 s each time, and within 5 s after the longest wait. Nobody was evicted, and the other rank stayed.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `unreachable::limited_credentials_cannot_keep_a_rank_moving`.
 
 **Cost.** A field in beacons. If all clients have limits, and lose their paths to every server in turn, they may wait up to ten minutes for the first to be tried again. They are not evicted meanwhile, and `rankfs rank fail` moves the rank at once.
+
+**Review.** Six credentials, some read-only and some squashed, shut themselves off from each holder in turn, ten times. The rank moved twice, once for each standby.

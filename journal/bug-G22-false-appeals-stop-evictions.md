@@ -11,3 +11,5 @@ State: mended
 **Test.** `unreachable::limited_credentials_cannot_keep_a_dead_clients_session_alive`, which now allows 60 s.
 
 **Cost.** A field in appeals, and a message of about 10 bytes a client from each monitor and standby every 4 s. A client that dies while it appeals is evicted up to 9 s later than another.
+
+**Review.** While six limited credentials appealed against each holder in turn, a client that had died was still evicted, and nobody else was.

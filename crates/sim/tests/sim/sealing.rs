@@ -10,7 +10,7 @@ use rankfs_proto::{
     control::{Action, RankCounters},
     lock::{FileLock, LockFamily, LockMode},
     ops::{Answer, Change, Outcome, Query, SetAttr, Write, WriteKind, XattrMode},
-    seal::{MAX_WRITERS, Seal, SealId, SealStep},
+    seal::{MAX_WRITERS, Seal, SealId, SealStep, WriterSearch},
 };
 use rankfs_rank::{Limits, server::Server};
 use rankfs_sim::{
@@ -601,6 +601,20 @@ fn a_credential_reaches_its_path_inside_a_sealed_tree_and_nothing_else() {
     assert!(sealed_lookup(&mut scene, tenant, tree.lib, "file").is_ok());
     for client in [tenant, of_a_file] {
         assert_eq!(sealed_lookup(&mut scene, client, tree.top, "shared"), Err(Errno::Denied));
+    }
+}
+
+/// No census has the number 0, so to ask for its files is an error.
+#[test]
+fn a_confined_client_is_refused_the_writers_of_a_tree_outside_its_path_before_any_other_error() {
+    let (mut scene, tree) = scene_with_tree();
+    let seal = begin(&mut scene, tree.top);
+    let lab = Identity { path: Some("/d1".to_owned()), ..Identity::unrestricted(Role::Client, "lab") };
+    let stranger = scene.add_client_as(lab, 0);
+    for (client, errno) in [(A, Errno::TooBig), (stranger, Errno::Denied)] {
+        let search = Some(WriterSearch { rank: 0, census: 0, from: Ino(0) });
+        let answer = scene.by(client).read(Read::Raw { rank: 0, query: Query::Writers { seal, search } });
+        assert_eq!(answer, Ok(Value::Raw(Answer::Error(errno))));
     }
 }
 
