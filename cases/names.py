@@ -658,6 +658,16 @@ def rename_of_a_changing_name_to_itself_gives_ebusy(cluster, a, b):
     return not errors, f"the errors were {dict(errors)}"
 
 
+@case("C151")
+def rename_between_links_is_refused_to_a_member(cluster, a, b):
+    """A file has two names, and the first is in a directory that only a group may enter. A member's rename of one to the other should do nothing."""
+    (b / "lab").mkdir(0o750), os.chown(b / "lab", 0, 2000), (b / "lab/one").touch(), os.link(b / "lab/one", b / "other")
+    member = start(lambda: (become(1234, [2000]), os.rename(a / "lab/one", a / "other")))
+    member.join()
+    links = (b / "other").stat().st_nlink
+    return (member.exitcode, links) == (0, 2), f"the rename {'failed' if member.exitcode else 'worked'}, and the file has {links} links"
+
+
 @case("C40")
 def an_alias_that_was_seen_moves_its_directory(cluster, a, b):
     """A user who has seen an alias gives that name to another directory, and has the helper walk there."""

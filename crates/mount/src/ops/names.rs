@@ -15,6 +15,7 @@ use rankfs_proto::{
 
 use super::OpenFile;
 use crate::{
+    groups::Groups,
     kernel::{Found, HelperLookup, Node, Place},
     process::{self, UNSEEN},
     serve::{Call, Result, Shared},
@@ -125,7 +126,11 @@ impl Call {
     /// Whether one file has both names at once. A rename between the two looks would have changed its ctime.
     async fn are_links(&self, [one, other]: [Place<'_>; 2]) -> bool {
         let look = async |(dir, name): Place<'_>| {
-            let attr = self.mount.client.lookup(&self.caller, self.handle(dir).ok()?, name).await.ok()?;
+            // The other name's directory may be open to the caller only through one of its groups.
+            let lookup = |call: Call| async move {
+                Ok(call.mount.client.lookup(&call.caller, call.handle(dir)?, name).await?)
+            };
+            let attr = self.clone().with_groups(Groups::OnceRefused, lookup).await.ok()?;
             (attr.core.kind != Kind::Directory && attr.counts.links > 1)
                 .then_some((attr.handle.ino, attr.counts.ctime))
         };
