@@ -13,4 +13,4 @@ State: mended
 **Cost.** A job can get EIO in two spells, the second long after its eviction. What a job does once it has ignored the refusal of a destroying change is still A70's cost.
 Chaos excuses errors for only 10 s after an eviction, so it may report such a spell. One of two runs with `evict-by-hand` had one error that no fault explained, and its record was not kept.
 
-**Review.** A refused removal of a scratch file could still use up the guard: [A105](bug-A105-scratch-file-uses-up-the-guard.md). The chaos error did not come back in two runs with `evict-by-hand` and 146 evictions, so it is still untraced. The judge excuses errors for only 10 s, while a first failed sync or removal comes however late, which would explain it.
+**Review.** A refused removal of a scratch file could still use up the guard: [A105](bug-A105-scratch-file-uses-up-the-guard.md). The chaos error did not come back in three runs with `evict-by-hand` and 203 evictions, so it is still untraced. The judge excuses errors for only 10 s, while a first failed sync or removal comes however late, which would explain it.
