@@ -687,3 +687,32 @@ def job_that_would_back_off_waits_for_ever(cluster, a, b):
     statuses = [it.exitcode for it in jobs]
     end(*jobs)
     return statuses == [0, 0], f"the jobs exited with {statuses}"
+
+
+@case("C14")
+@expected_to_fail
+def job_that_lets_go_to_keep_the_order_waits_for_ever(cluster, a, b):
+    """Jobs on two nodes lock two directories in one order. One has the second already, so it lets go of that, and takes both."""
+    (a / "one").mkdir(), (a / "two").mkdir()
+    both = multiprocessing.Barrier(2)
+
+    def job(node, own):
+        one, two = opened(node / "one", node / "two")
+        fcntl.flock((one, two)[own], fcntl.LOCK_EX), (node / f"{own}.begun").touch(), both.wait()
+        fcntl.flock(two, fcntl.LOCK_UN), fcntl.flock(one, fcntl.LOCK_EX), fcntl.flock(two, fcntl.LOCK_EX), (node / f"{own}.done").touch()
+
+    jobs = [start(job, a, 0), start(job, b, 1)]
+    [it.join(5) for it in jobs]
+    statuses = [it.exitcode for it in jobs]
+    end(*jobs)
+    return statuses == [0, 0], f"the jobs exited with {statuses}"
+
+
+@case("C14")
+@expected_to_fail
+def lock_on_a_directory_that_was_opened_for_listing_is_not_noticed(cluster, a, b):
+    """A job locks a directory that it has opened as `opendir` does, and works in it. A job on another node must wait."""
+    (a / "locked").mkdir()
+    fcntl.flock(os.open(a / "locked", os.O_DIRECTORY | os.O_NONBLOCK), fcntl.LOCK_EX), (a / "locked/own").touch()
+    said = within(5, lambda: (fcntl.flock(*opened(b / "locked"), fcntl.LOCK_EX), outcome((b / "locked/other").touch))[1])
+    return said == "waits", f"the other job's change: {said}"

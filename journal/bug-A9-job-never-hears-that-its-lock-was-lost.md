@@ -19,9 +19,9 @@ A process stays in the job when its parent exits. If the parent had the lock's d
 
 **A change that was held up.** One that had been accepted before the doubt began was still sent, or sent again, after the lock had gone. A buffered write undid the next holder's synced one, and its `fsync` succeeded.
 Now the client looks at the lock whenever such a change could leave (`client/src/machine/locks.rs`). If the lock is in doubt or lost, a change that may have been sent before goes only to learn what became of it. If its rank does not have it, it waits for the doubt to pass, or fails.
-That holds for the holder and its descendants in its process group, on a mount. The tests are `a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_or_once_that_is_lost` and the case `held_up_write_lands_beside_a_lost_lock`.
+That holds for the holder and its descendants in its process group, and for all of a connection of the C library. The tests are `a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_or_once_that_is_lost` and the case `held_up_write_lands_beside_a_lost_lock`.
 
-**What is left.** Only the locked file itself is guarded by its rank. So a change to another rank's file still lands if it was accepted before the doubt began and is then held up for 15 s inside that rank, or comes from the C library or from another process group.
+**What is left.** Only the locked file itself is guarded by its rank. So a change to another rank's file still lands if it was accepted before the doubt began and is then held up for 15 s inside that rank, or anywhere if it comes from another process group.
 It also lands if an administrator evicts a client that is cut off from the lock's rank and the other rank does not evict it.
 Guarding all those would make each such change a transaction with the lock's rank. And a process that has left the holder's process group, whose parent has exited and never had the descriptor, is a stranger: nothing in `/proc` ties it to the job.
 The case `detached_worker_changes_files_beside_a_lost_lock` shows that, and is expected to fail.

@@ -18,10 +18,13 @@ The kernel must move its entry for a locked directory. So the first path through
 
 **What is left.** The call itself succeeds, for the reason above. So with `LOCK_NB` a job is not refused: it waits at its next call on the mount, as do its other threads, and only a fatal signal ends that.
 What it does elsewhere or through a mapping before then is not guarded. Nor is a lock noticed on a descriptor from `opendir`, on one that was listed before it was first locked, on a sealed directory, or by a process that the mount cannot see or that has left its opener's job.
-Watching every listing would cost each `stat` of a `find` a read of `/proc` for each level.
+`lock_on_a_directory_that_was_opened_for_listing_is_not_noticed` shows the first, and is expected to fail. Watching every listing would cost each `stat` of a `find` a read of `/proc` for each level.
+With five watched directories open, 4,000 calls of `stat` took 3.8 s of the mount's processor time, against 0.4 to 0.6 s with five that are not watched. That was a lightly optimised build on an overloaded machine.
 
 **Tried and failed.** On paper only: the mount's helper could hold the kernel's lock on every open directory, and let go once it has the rank's. But a refused `LOCK_NB` leaves no trace, so it would always be refused, even on one node.
+It could hold that lock only while another node has the rank's. That would refuse `flock -n` in the usual case, but not in a race, and cost a trip to the rank for each such opening. It was not built.
 
 **Review.** These held: nested and shared locks, `find`, a child with another user's rights, a locked directory that was removed, moved, sealed or pinned, a `stat` of a name that had been looked up before, and a stranger in the directory while a job waited.
 Two hangs with no fault were found and mended: [C53](bug-C53-directories-locked-in-one-order-deadlock.md) and [C54](bug-C54-stranger-waits-for-a-directorys-lock.md). One is left: jobs that each have a directory and try for the other's with `LOCK_NB` wait for ever, since neither is refused.
-`job_that_would_back_off_waits_for_ever` shows that, and is expected to fail. By reading, the mount also misses an unlock if the same descriptor is locked again within 20 ms, and keeps the rank's lock through it.
+`job_that_would_back_off_waits_for_ever` shows that, and is expected to fail. The mount also misses an unlock if the same descriptor is locked again within 20 ms, and keeps the rank's lock through it.
+A later review staged that: a job that lets go of one directory to take two in the agreed order waits for ever. `/proc` shows it just as it shows a job that kept the first, which must not lose it. `job_that_lets_go_to_keep_the_order_waits_for_ever` is expected to fail.
