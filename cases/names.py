@@ -668,6 +668,25 @@ def rename_between_links_is_refused_to_a_member(cluster, a, b):
     return (member.exitcode, links) == (0, 2), f"the rename {'failed' if member.exitcode else 'worked'}, and the file has {links} links"
 
 
+@case("C152")
+@expected_to_fail
+def rename_of_what_has_just_moved_gives_enoent(cluster, a, b):
+    """A job's last call ended with the look-up of a name, and another node then renamed that. The job should be able to rename it on, or what is in it."""
+    seen = {}
+    for option in ("default_permissions", "nodefault_permissions"):
+        here, there = mount_with(cluster, option, option) / option, b / option
+        there.mkdir()
+        for kind, make, source in (("file", Path.touch, "."), ("directory", Path.mkdir, "."), ("parent", lambda path: (path / "inner").mkdir(parents=True), "inner")):
+            make(there / f"{kind}.old")
+            top = os.open(here, os.O_RDONLY)
+            assert error_of(lambda: os.mkdir(f"{kind}.old", dir_fd=top)) == "EEXIST"
+            os.rename(there / f"{kind}.old", there / f"{kind}.new")
+            if libc.renameat2(top, bytes(Path(f"{kind}.new", source)), top, f"{kind}.done".encode(), NO_REPLACE):
+                seen[option, kind] = errno.errorcode[ctypes.get_errno()]
+                assert libc.renameat2(top, bytes(Path(f"{kind}.new", source)), top, f"{kind}.done".encode(), NO_REPLACE) == 0, "it failed twice"
+    return not seen, f"these renames failed: {seen}"
+
+
 @case("C40")
 def an_alias_that_was_seen_moves_its_directory(cluster, a, b):
     """A user who has seen an alias gives that name to another directory, and has the helper walk there."""
