@@ -37,7 +37,9 @@ def exchange(one, other):
 
 def claim_all(a, b, make, tasks=1000, uid=0):
     """Two workers try to take each task in turn. Returns how many both were told that they had, and how many nobody was."""
-    start(lambda: (become(uid), (a / "queue").mkdir(), (a / "running").mkdir(), [make(a / "queue" / str(task)) for task in range(tasks)])).join()
+    maker = start(lambda: (become(uid), (a / "queue").mkdir(), (a / "running").mkdir(), [make(a / "queue" / str(task)) for task in range(tasks)]))
+    maker.join()
+    assert maker.exitcode == 0, "the tasks could not be made"
     told, together = [multiprocessing.Array("b", tasks) for _ in range(2)], multiprocessing.Barrier(2)
 
     def work(top, mine):
