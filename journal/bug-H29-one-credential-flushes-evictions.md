@@ -11,3 +11,5 @@ State: mended
 **Test.** `crowding::a_credential_that_lets_its_sessions_die_does_not_make_a_rank_forget_anothers_eviction` among the rank's tests, and one in `ledger` for the results.
 
 **Cost.** The checkpoint's format has changed. At the limit, each eviction looks through the credentials that have tombstones. Not measured.
+
+**Review.** Somebody else read it for counts that could drift, and found none, since nothing edits a tombstone. They found that its search could stop a rank: [C93](bug-C93-forgetting-tombstones-stops-a-rank.md), which is mended.

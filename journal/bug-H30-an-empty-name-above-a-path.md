@@ -11,3 +11,5 @@ State: mended
 **Test.** `an_empty_name_above_a_path_is_refused_like_any_other_read_of_a_sealed_directory` among the rank's tests.
 
 **Cost.** None.
+
+**Review.** Somebody else took the mend out, and the test then failed with EINVAL. By reading, the empty name still passes only in a look-up, which shows a directory that is on the way.

@@ -53,16 +53,22 @@ impl Shares {
         }
     }
 
-    /// The next to forget, if a limit is passed.
-    pub fn one_too_many(&self) -> Option<SessionNo> {
-        let shares = self.by_credential.values();
-        let largest = if self.tombstones > MAX_TOMBSTONES {
-            shares.max_by_key(|share| share.sessions.len())
-        } else if self.results > MAX_RESULTS {
-            shares.max_by_key(|share| share.results)
-        } else {
-            None
+    /// The next to forget, if a limit is passed. They may be very many if most have no results, so one look through the
+    /// credentials finds them all.
+    pub fn too_many(&self, results_of: impl Fn(SessionNo) -> usize) -> Vec<SessionNo> {
+        let (shares, mut excess) = (self.by_credential.values(), self.results.saturating_sub(MAX_RESULTS));
+        if self.tombstones > MAX_TOMBSTONES {
+            let largest = shares.max_by_key(|share| share.sessions.len());
+            return largest.and_then(|share| share.sessions.front().copied()).into_iter().collect();
+        } else if excess == 0 {
+            return Vec::new();
+        }
+        let oldest_first =
+            shares.max_by_key(|share| share.results).into_iter().flat_map(|share| &share.sessions);
+        let is_needed = |&session: &SessionNo| {
+            let left = excess.saturating_sub(results_of(session));
+            std::mem::replace(&mut excess, left) > 0
         };
-        largest?.sessions.front().copied()
+        oldest_first.copied().take_while(is_needed).collect()
     }
 }
