@@ -454,7 +454,6 @@ def a_slow_second_walk_gives_estale(cluster, a, b):
 
 
 @case("C82")
-@expected_to_fail
 def confined_mount_is_refused_a_removed_directory_after_a_takeover(cluster, a, b):
     """A job on a confined mount has a directory open. It is removed, and so is its parent, and then the holder dies. It should still list as empty."""
     (a / "lab/parent/job").mkdir(parents=True), issue(cluster, "lab", "--path", "/lab")
@@ -465,11 +464,37 @@ def confined_mount_is_refused_a_removed_directory_after_a_takeover(cluster, a, b
     return not any(errors), f"fstat, a listing and listxattr gave {errors}"
 
 
+def use_after_a_move_and_removals(cluster, a, *calls):
+    """The mount does not know the directory's last parent, so that is purged. Its root is squashed, so the directory itself stays."""
+    (a / "job").mkdir(), (a / "parent").mkdir(), issue(cluster, "squashed", "--root-squash")
+    job = os.open(mount_with(cluster, "theirs", "credential=squashed") / "job", os.O_RDONLY)
+    os.rename(a / "job", a / "parent/job"), os.rmdir(a / "parent/job"), os.rmdir(a / "parent"), sync(a)
+    until = time.monotonic() + 120
+    while not (status := cluster.status()) or status["ranks"][0]["status"]["counters"]["inodes"] > 2:
+        assert time.monotonic() < until, "the parent was not purged"
+        time.sleep(0.5)
+    os.kill(status["ranks"][0]["pid"], signal.SIGKILL), time.sleep(3)
+    return [error_of(call, job) for call in calls]
+
+
+@case("C82")
+def limited_mount_is_refused_a_directory_that_was_moved_and_removed(cluster, a, b):
+    errors = use_after_a_move_and_removals(cluster, a, os.fstat, lambda job: os.stat("name", dir_fd=job))
+    return errors == [None, "ENOENT"], f"fstat and a look-up gave {errors}"
+
+
+@case("C82")
+@expected_to_fail
+def directory_that_was_moved_and_removed_cannot_be_listed(cluster, a, b):
+    errors = use_after_a_move_and_removals(cluster, a, os.listdir, os.listxattr)
+    return not any(errors), f"a listing and listxattr gave {errors}"
+
+
 @case("C38")
 @expected_to_fail
 def move_to_a_very_deep_place_fails(cluster, a, b):
-    """A directory is moved to a place 4,200 levels deep."""
-    (a / "moved").mkdir()
+    """A directory with another inside is moved to a place 4,200 levels deep."""
+    (a / "moved/inside").mkdir(parents=True)
     error = error_of(lambda: os.rename(a / "moved", "moved", dst_dir_fd=descend(a, 4200)))
     return not error, f"the rename gave {error}"
 
@@ -496,7 +521,6 @@ def set_gid_bit_is_judged_by_old_attributes(cluster, a, b):
 
 
 @case("C39")
-@expected_to_fail
 def set_gid_bit_is_judged_by_old_attributes_in_openat2(cluster, a, b):
     how = (ctypes.c_uint64 * 3)(os.O_CREAT, 0o2755, 0)
     return set_gid_bits(cluster, b, lambda job, name: libc.syscall(437, job, name.encode(), how, ctypes.c_size_t(24)))
@@ -716,3 +740,61 @@ def relative_paths_go_on_while_the_ranks_above_are_down(cluster, a, b):
     longest = longest_wait(Path("."), 25)
     os.chdir("/")
     return longest < 4, f"the longest wait was {longest:.1f} s"
+
+
+@case("C39")
+def set_gid_bit_is_judged_before_the_umask(cluster, a, b):
+    """The directory's own bit must still show, after a look-up and after a change."""
+    def make(job, name):
+        os.umask(0o077), os.open(name, os.O_CREAT, 0o2755, dir_fd=job)
+
+    well, seen = set_gid_bits(cluster, b, make)
+    dir = cluster.folder / "nodefault_permissions/dir"
+    modes = [oct(path.stat().st_mode & 0o7777) for path in (dir, os.utime(dir) or dir, dir / "nodefault_permissions.0.3000")]
+    return well and modes == ["0o2777", "0o2777", "0o700"], f"{seen}, and the modes were {modes}"
+
+
+@case("C150")
+@by_hand
+def rename_onto_itself_fails_while_the_name_changes_hands(cluster, a, b):
+    """Another node keeps exchanging two files, and two directories. To rename one onto itself must succeed, and leave the directories alive."""
+    (a / "f").touch(), (a / "g").touch(), (a / "d").mkdir(), (a / "e").mkdir()
+    inside = [os.open(a / name, os.O_RDONLY) for name in "de"]
+    others = [start(lambda one, other: [exchange(b / one, b / other) for _ in iter(int, 1)], *pair) for pair in ("fg", "de")]
+    errors = collections.Counter(error_of(os.rename, a / name, a / name) for name in "fd" * 1000)
+    end(*others)
+    errors.update(error_of(lambda: os.mkdir("new", dir_fd=dir)) for dir in inside)
+    return set(errors) == {None}, f"the calls gave {dict(errors)}"
+
+
+@case("C91")
+def a_dead_alias_changes_what_has_its_old_name(cluster, a, b):
+    """A job has been told an alias, and its directory goes. Another node takes the true name. The alias must not lead changes there."""
+    alias = enter_by_alias(a, b, "removed")
+    alias.rmdir(), alias.mkdir(), (b / "removed/end/job").mkdir(), alias.rmdir()
+    alias = enter_by_alias(a, b, "moved")
+    os.rename(b / "moved/end/job", b / "moved/away"), (b / "moved/end/job").write_text("theirs")
+    (a / "new").write_text("ours"), os.rename(a / "new", alias), os.chdir("/")
+    seen = os.listdir(b / "removed/end"), (b / "moved/end/job").read_text()
+    return seen == (["job"], "theirs"), f"the other node then saw {seen}"
+
+
+@case("C92")
+@by_hand
+def an_unseen_callers_link_is_refused(cluster, a, b):
+    """A file that is being written gains a name on another node, and loses its first here. It must be possible to link to it."""
+    here = mount_apart(cluster, "c")
+    (here / "dir").mkdir()
+    ours, theirs = create(here / "dir/ours"), os.open(b / "dir/ours", os.O_RDONLY)
+    link = lambda file, path: os.link(str(file), path, src_dir_fd=descriptors)
+    descriptors, refused = os.open("/proc/self/fd", os.O_RDONLY), 0
+    writer = start(lambda: [os.pwrite(ours, b"x", 0) for _ in iter(int, 1)])
+    for _ in range(100):
+        assert os.fstat(ours).st_nlink == 1
+        link(theirs, b / "dir/theirs"), os.unlink(here / "dir/ours")
+        if fails(link, ours, here / "dir/ours"):
+            refused += 1
+            link(theirs, b / "dir/ours")
+        os.unlink(b / "dir/theirs")
+    end(writer)
+    return not refused, f"{refused} of 100 links were refused"

@@ -1,5 +1,5 @@
 """What is wrong with `-o default_permissions`, which closes several holes of `access.py`."""
-import signal, threading
+import shutil, signal, threading
 
 from access import STRANGER, issue, mount_with
 from rig import *
@@ -76,13 +76,33 @@ def kernels_checks_wait_for_rank_0(cluster, a, b):
 
 
 @case("C30")
-@expected_to_fail
 def access_allows_what_an_open_refuses(cluster, a, b):
-    """Nobody may write to a sealed file, so access(W_OK) should say no, as it does for an immutable file on a local disk."""
-    (a / "tree").mkdir(), (a / "tree/file").touch()
+    """Nobody may write to a sealed file or directory, so access(W_OK) should say no, as it does for an immutable one on a local disk."""
+    (a / "tree/dir").mkdir(parents=True), shutil.copy("/bin/true", a / "tree/dir/file")
+    paths = [a / "tree", a / "tree/dir", a / "tree/dir/file"]
+    [(os.chown(path, 1234, 2000), path.chmod(0o775)) for path in paths]
     cluster.run("seal", "/tree").check_returncode()
-    assert fails(os.open, a / "tree/file", os.O_WRONLY)
-    said = os.access(a / "tree/file", os.W_OK)
+    assert fails(os.open, paths[-1], os.O_WRONLY)
+    said = multiprocessing.SimpleQueue()
+
+    def ask(uid, groups):
+        become(uid, groups), subprocess.run(paths[-1], check=True)
+        said.put([(os.access(path, os.R_OK | os.X_OK), os.access(path, os.W_OK)) for path in paths])
+
+    for user in ((0, []), (1234, []), (1235, [2000]), (1236, [])):
+        (asker := multiprocessing.Process(target=ask, args=user)).start(), asker.join()
+        assert asker.exitcode == 0
+    seen = [said.get() for _ in range(4)]
+    return seen == [[(True, False)] * 3] * 4, f"whether root, the owner, a member and a stranger may read and write each: {seen}"
+
+
+@case("C30")
+@expected_to_fail
+def access_allows_writing_to_a_sealed_file_by_a_name_outside(cluster, a, b):
+    (a / "tree").mkdir(), (a / "tree/file").touch(), os.link(a / "tree/file", a / "outside")
+    cluster.run("seal", "/tree").check_returncode()
+    assert fails(os.open, a / "outside", os.O_WRONLY)
+    said = os.access(a / "outside", os.W_OK)
     return not said, f"access said {'yes' if said else 'no'}, and the open was refused"
 
 

@@ -1,5 +1,5 @@
 """Legal calls in an unusual order or size, with no fault. A local disk passes each."""
-import collections, ctypes, errno, fcntl, mmap, multiprocessing, random, resource, signal, socket, struct, tempfile
+import collections, ctypes, errno, fcntl, itertools, mmap, multiprocessing, random, resource, signal, socket, struct, tempfile
 
 from access import mount_with
 from names import EXCHANGE, end, error_of, libc, rename_with, start
@@ -222,13 +222,22 @@ def a_file_that_was_moved_is_taken_for_a_rename(cluster, a, b):
 
 
 @case("C60")
-@expected_to_fail
 def a_renames_first_look_up_is_taken_for_its_second(cluster, a, b):
     """The same, but the process goes on to rename the directory again, while another works inside it."""
+    return rename_again(cluster, os.rename)
+
+
+@case("C60")
+@expected_to_fail
+def a_renames_first_look_up_is_taken_for_its_second_after_another_nodes_rename(cluster, a, b):
+    return rename_again(cluster, lambda old, new: (os.rename(b / old, b / new), os.stat(new)))
+
+
+def rename_again(cluster, first_rename):
     os.chdir(mount := mount_with(cluster, "unchecked", "nodefault_permissions"))
     os.mkdir("one")
     worker = subprocess.Popen(["sleep", "60"], cwd="one")
-    os.rename(after_anothers_rename("one", "two", only_look_up), "three")
+    only_look_up("one"), start(first_rename, "one", "two").join(), os.rename("two", "three")
     seen = os.readlink(f"/proc/{worker.pid}/cwd")
     worker.kill()
     return seen == str(mount / "three"), f"the other's working directory is {Path(seen).name}"
@@ -261,12 +270,23 @@ def watch_for_deletion(path):
 
 
 @case("C62")
-@expected_to_fail
+@by_hand
 def a_watcher_is_not_told_at_once_that_its_file_is_deleted(cluster, a, b):
-    """inotify must give IN_DELETE_SELF for a file that this very mount removes."""
+    """inotify must give IN_DELETE_SELF for a file that this very mount removes or replaces, once it is closed and has no other name."""
+    [(a / name).touch() for name in ("removed", "replaced", "open", "linked", "new")], os.link(a / "linked", a / "other")
+    watchers, file = [watch_for_deletion(a / name) for name in ("removed", "replaced", "open", "linked")], os.open(a / "open", os.O_RDONLY)
+    told = lambda: time.sleep(1) or [not fails(os.read, watcher, 4096) for watcher in watchers]
+    [(a / name).unlink() for name in ("removed", "open", "linked")], os.rename(a / "new", a / "replaced")
+    seen = [told(), os.close(file) or told()]
+    return seen == [[True, True, False, False], [False, False, True, False]], f"who was told within a second of the removals, and of the close: {seen}"
+
+
+@case("C62")
+@expected_to_fail
+def a_watcher_is_not_told_at_once_of_another_nodes_removal(cluster, a, b):
     (a / "f").touch()
     watcher = watch_for_deletion(a / "f")
-    (a / "f").unlink(), time.sleep(1)
+    (b / "f").unlink(), time.sleep(1)
     is_told = not fails(os.read, watcher, 4096)
     return is_told, f"the watcher was {'told' if is_told else 'not told'} within a second"
 
@@ -315,13 +335,20 @@ def an_open_file_seems_deleted_after_its_own_nodes_rename(cluster, a, b):
 
 
 @case("C63")
-@expected_to_fail
+@by_hand
 def an_open_file_seems_deleted_if_its_old_name_is_being_changed(cluster, a, b):
-    return rename_an_open_file(a, os.utime)
+    changes = itertools.cycle([os.utime, lambda name: os.chmod(name, 0o644), lambda name: os.chown(name, 0, 0), lambda name: os.truncate(name, 0)])
+    return rename_an_open_file(a, lambda name: next(changes)(name))
+
+
+@case("C63")
+@expected_to_fail
+def an_open_file_seems_deleted_if_its_old_name_is_only_looked_up(cluster, a, b):
+    return rename_an_open_file(a, only_look_up)
 
 
 @case("C64")
-@expected_to_fail
+@by_hand
 def an_exchange_of_busy_directories_gives_estale(cluster, a, b):
     """Two nodes exchange directories within and across parents, while one of them uses the files inside."""
     def exchange(mount):

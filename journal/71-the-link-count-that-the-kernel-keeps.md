@@ -39,7 +39,7 @@ Nothing that shows. Operations a second through four mounts on RADOS, three runs
 - Nor is there a stand-in once a second walk has met an error, in that removal or the thread's next. Where the kernel audits system calls that may be every time, since it asks for an
   attribute that is seldom there. That was not tried either.
 
-In each the harm is the old one: ENOENT from `link`, until the file is next looked up. Nothing is lost.
+The last two have since been staged in part, and mended: [C92](bug-C92-links-are-refused-with-no-second-walk.md). In each the harm is the old one: ENOENT from `link`, until the file is next looked up. Nothing is lost.
 
 **A wrong guess.** My first stress test had three threads `stat` the file throughout, and showed no failure even without the fix: each `stat` mends the count. It did show that 6,000 contended removals
 and replacements gave no error.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The cases `rename_of_a_pipe_to_its_own_name_gives_ebusy` and, by hand, `rename_of_a_changing_name_to_itself_gives_ebusy`.
 
 **Cost.** None.
+
+**Review.** Somebody else met the same fault apart, and ran their own case, `rename_onto_itself_fails_while_the_name_changes_hands`. There the directories are exchanged and so live on, and each must still take a new name afterwards. 45 of its 2,000 renames failed before the mend, and none with it.

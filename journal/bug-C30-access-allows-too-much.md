@@ -8,10 +8,15 @@ State: partly mended
 
 **Mend.** A mount with a read-only credential is now a read-only mount, so there the kernel says no. Where root is squashed, the mount reads from `/proc` whether root's check is for `access` or `chdir`, and for which rights, and fails it if the credential lacks them (`mount/src/ops/checks.rs`).
 
-**What is left.** Sealed trees on an ordinary mount. The kernel keeps their attributes, so `fuse_permission` sends nothing. A tree's own mount, or `-o nodefault_permissions`, answers rightly.
+In a sealed tree on a writable mount, the kernel now keeps no attributes, and the mount refuses the request for them if that is for `access` with `W_OK` (`mount/src/sealed/names.rs`). It reads the caller's call only if the mode would let the caller write.
+That needs the right to read stacks, and Linux 5.7. This was once undone for its cost.
 
-**Tried and failed.** To let the kernel keep no attributes there, and read the caller's stack at each check. `access` then said no. But a `stat` of a path of three names went from no request to four, and from 5 µs to 9.6 ms on a heavily loaded machine. That breaks what a seal is for, and what [Environments](../docs/environments.md) promises, so it was undone. To show modes with no right to write would falsify `stat`, and not stop root.
+**What is left.** A sealed file's names outside its tree. Only a rank can tell there whether the seal is published, and to ask it voids one that is not. `access_allows_writing_to_a_sealed_file_by_a_name_outside` is expected to fail.
 
-**Test.** The cases `access_allows_a_squashed_root_everything` and `open_heeds_the_limits_of_the_credential`. `access_allows_what_an_open_refuses` is expected to fail.
+**Tried and failed.** To show modes with no right to write would falsify `stat`, and not stop root.
 
-**Cost.** A reading of the stack for each of root's checks and `stat`s on a mount that squashes root. Not measured.
+**Test.** The cases `access_allows_what_an_open_refuses`, `access_allows_a_squashed_root_everything` and `open_heeds_the_limits_of_the_credential`.
+
+**Cost.** A trip out of the kernel for each name of a path in a sealed tree, and for root and the owner a look at `/proc` too. On a machine that was overloaded ten times, the median `stat` of a path of three names went from 168 to 288 µs for root, and from 157 to 183 for a stranger. Unsealed it took 147 to 291.
+So a seal now saves little on such a mount, and the benchmarks' figures for it are out of date.
+A tree's own mount, a read-only mount and `-o nodefault_permissions` pay nothing. On a mount that squashes root, each of root's checks and `stat`s costs a look at `/proc`, which was not measured.

@@ -13,3 +13,5 @@ State: open
 **Test.** The case `new_owner_cannot_fchmod`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** Somebody else stopped the mount's process, and `fchmod` gave EPERM all the same. So it makes no request, and a node that cannot be reached will give the old answer whatever is built, unless the `chown` waits for its eviction.

@@ -11,3 +11,5 @@ State: no mend is possible
 **Test.** The case `confined_mount_loses_a_directory_that_leaves_its_path`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** Somebody else looked for ways round, by reading. A token for the directory, even one that expires, reaches outside the path for as long as it lasts. To refuse or delay the move while the directory is open lets a hostile node keep an administrator from ever taking it away. So the argument stands.

@@ -1,15 +1,14 @@
 # C39. Without `default_permissions`, a new program's set-gid bit is judged by old attributes
 
-State: partly mended
+State: mended
 
 **How it showed.** Another node gave a job's set-gid working directory to the job's own group. A set-gid program that the job then made there lacked the bit. With `default_permissions` it has it, since the kernel's check renews the directory first.
 
 **Cause.** `mode_strip_sgid` goes by the mode and group that the kernel last heard of, and the request carries only what is left of the mode.
 
-**Mend.** When a program is made in a directory that the kernel takes to be set-gid, the mount reads the mode from `/proc/PID/syscall` and puts the bit back. The rank then judges it (`mount/src/ops/names.rs`). A caller that forged the mode would gain only what it could have asked for.
+**Mend.** On such a mount the kernel is never left knowing that a directory is set-gid. Look-ups and changes leave the bit out, and the kernel is made to drop a `stat`'s answer once it has shown it (`mount/src/ops/attributes.rs`).
+So it takes nothing from the mode, and the rank judges. The mount applies the umask itself, since the rule goes by the mode from before that. This replaces a reading of the caller's arguments in `/proc`, which missed `openat2`, io_uring and callers that cannot be traced.
 
-**What is left.** `openat2`, io_uring, a caller that the mount may not trace, and a umask that takes the group's right to run. The error is on the safe side. `chmod` the program, or mount with `default_permissions`.
+**Test.** The cases of C39. Those for `openat2` and for the umask fail without this mend.
 
-**Test.** The case `set_gid_bit_is_judged_by_old_attributes`, which fails without the mend. Its twin for `openat2` is expected to fail.
-
-**Cost.** A look at `/proc` for each file that is made there with the group's right to run it, only without `default_permissions`. Not measured.
+**Cost.** A notice to the kernel for each `stat` of a set-gid directory there. Not measured. `statx` with `AT_STATX_DONT_SYNC`, which asks for what the kernel has, lacks the bit.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The cases `a_name_like_an_alias_moves_a_strangers_directory` and `an_alias_that_was_seen_moves_its_directory`. Both fail without the mend.
 
 **Cost.** A request for the parent when an alias is made. Not measured.
+
+**Review.** Somebody else read the mend for other ways to forge or borrow an alias, and found none. The fault that they found in aliases is [C91](bug-C91-a-dead-alias-changes-a-strangers-file.md).

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `unseen_callers_both_win_where_the_helper_cannot_go`, which fails without the mend.
 
 **Cost.** By the code, such a caller's `open` in such a directory can give ESTALE while another link to the file is looked up every second. That was not tried.
+
+**Review.** Somebody else raced two such mounts for 40 directories, and each was won once. They also opened a file there six times while its other link was looked up three times a second, and got no ESTALE.

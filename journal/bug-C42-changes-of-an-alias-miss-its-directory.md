@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `changes_of_an_alias_miss_its_directory`, which fails without the mend.
 
 **Cost.** None.
+
+**Review.** Somebody else found two faults in the mend, [C150](bug-C150-rename-to-its-own-name-gives-ebusy.md) and [C91](bug-C91-a-dead-alias-changes-a-strangers-file.md). Both are mended. The first showed when nine processes on three mounts made 16,000 random calls on a few names. Of those, one other gave an error that a disk would not: ESTALE from a `listxattr`, which was not traced and did not come again in 70,000 more.

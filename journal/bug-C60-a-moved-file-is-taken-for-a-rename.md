@@ -9,10 +9,12 @@ mode of a name, a child renamed it, and the process used the new name. Each time
 
 **Mend.** Before it gives a stand-in, it looks in `/proc` whether the thread is in a rename at all. More kinds of request end the pair, for threads that it may not trace.
 
-**What is left.** If the thread's earlier call made no request but its look-up, and its next is itself a rename of the moved name, or cannot be traced, the stand-in is
-still given. A process inside a directory that is renamed in that way loses `getcwd`. Mount with `default_permissions`.
+The pair also ends once another call has had the first name's directory locked, since a rename would have had it throughout. That covers every rename on this mount, and needs no tracing.
 
-**Test.** The cases of C60. `a_renames_first_look_up_is_taken_for_its_second` is expected to fail.
+**What is left.** The earlier call made no request but its look-up, *another node* then renamed the name, and the thread's next call is itself a rename of it, or cannot be traced. The stand-in is
+still given, and a process inside the directory can lose `getcwd`. Mount with `default_permissions`.
+
+**Test.** The cases of C60. `a_renames_first_look_up_is_taken_for_its_second_after_another_nodes_rename` is expected to fail.
 
 **Cost.** One look at `/proc` for each stand-in. Not measured.
 

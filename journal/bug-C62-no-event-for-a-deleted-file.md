@@ -11,9 +11,10 @@ So the watch kept the inode, and the mount held what the kernel had.
 **Mend.** If the kernel still has a closed file at a second census, the helper looks that up and is told that it has no links. The next census has the kernel drop that
 name (`mount/src/kernel/unlinked.rs`). This also tells the watchers of a file that another node has removed.
 
-**What is left.** The event comes three censuses late, and before Linux 6.18 not at all. To give it at once, the helper would have to look after every removal, watched or
-not, which was not tried. Watch the directory for `IN_DELETE`.
+If this mount has removed the file, it waits for no census. It does the same once the file is closed, if the kernel has not forgotten it after 0.2 s, as it does nearly every file.
 
-**Test.** The cases of C62. `a_watcher_is_not_told_at_once_that_its_file_is_deleted` is expected to fail.
+**What is left.** After another node's removal the event comes three censuses late, since nothing else tells a mount of that. Before Linux 6.18 it does not come at all. Watch the directory for `IN_DELETE`.
 
-**Cost.** One look-up at each census for a deleted file that a bind mount or an `O_PATH` descriptor still uses. Not measured.
+**Test.** The cases of C62. `a_watcher_is_not_told_at_once_of_another_nodes_removal` is expected to fail.
+
+**Cost.** A timer for each removal of a file. One look-up at each census for a deleted file that a bind mount or an `O_PATH` descriptor still uses. Not measured.

@@ -12,3 +12,5 @@ It does for most calls, but not when it looks up the name that `mkdir`, `mknod`,
 **Test.** The case `making_the_name_of_a_moved_directory_gives_estale`. Without the mend 2 of its 40 calls gave ESTALE.
 
 **Cost.** None.
+
+**Review.** Somebody else tried `bind`, `O_CREAT` with and without `O_EXCL`, `RENAME_NOREPLACE`, `unlink`, `rmdir` and `mkdir -p` on such a name, and four calls through two such directories in one path. They did so with and without `default_permissions`, while the old parents were busy. All 132 calls got a disk's answer.

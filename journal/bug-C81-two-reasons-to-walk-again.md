@@ -13,3 +13,5 @@ The check of a directory with new permissions asks for one. So does a failed mov
 **Test.** `a_thread_that_may_be_walking_again_after_a_failed_move_is_not_told_to_walk_once_more` and `a_misled_thread_that_is_on_its_second_walk_is_told_that_the_name_has_gone`.
 
 **Cost.** As after any ESTALE, a thread whose move may have failed gets no second walk for up to a second. That walk guards against the kernel's dropping an answer with new permissions.
+
+**Review.** Somebody else had two nodes move a directory to and fro, while one changed the modes of its parents and the other kept them busy. None of 233 openings, by path and by descriptor, gave ESTALE. That was not run without the mend, so it may not reach the fault.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `a_slow_second_walk_gives_estale`. Without the mend 115 of its 200 listings failed.
 
 **Cost.** The directory then gets a second entry in the kernel, as it did in a quick second walk.
+
+**Review.** Somebody else ran the trials in the reviews of [C80](bug-C80-mkdir-of-a-moved-directory-gives-estale.md) and [C81](bug-C81-two-reasons-to-walk-again.md), on a machine that was overloaded seven times. None gave ESTALE.

@@ -1,6 +1,6 @@
 //! The kernel's requests, each handed to its operation.
 
-use std::{ffi::OsStr, future::ready, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
+use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use fuser::{
@@ -9,6 +9,7 @@ use fuser::{
     ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, WriteFlags, XattrFlags,
 };
+use futures::TryFutureExt;
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
 use rankfs_proto::{Kind, Name, lock::LockFamily, ops::NewNode};
 
@@ -30,7 +31,9 @@ const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
 const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::FUSE_ASYNC_DIO);
 /// Each is asked for if the kernel has it. The kernel's write-back cache is not among them, because
 /// with it the kernel keeps its own idea of each file's size and time.
-const CAPABILITIES: [InitFlags; 10] = [
+const CAPABILITIES: [InitFlags; 11] = [
+    // The rule for a new program's set-gid bit goes by the mode from before the umask.
+    InitFlags::FUSE_DONT_MASK,
     InitFlags::FUSE_POSIX_LOCKS,
     InitFlags::FUSE_FLOCK_LOCKS,
     InitFlags::FUSE_ATOMIC_O_TRUNC,
@@ -63,9 +66,11 @@ impl Filesystem {
         self.0.pause(req.pid());
     }
 
-    fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, reply: ReplyEntry) {
+    fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, umask: Mode, reply: ReplyEntry) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, node.mode));
-        self.0.serve_change(req, reply, groups, move |call| call.make(dir, name.clone(), node.clone()));
+        self.0.serve_change(req, reply, groups, move |call| {
+            call.make(dir, name.clone(), node.clone(), umask.bits())
+        });
     }
 }
 
@@ -122,24 +127,24 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = name_of(name);
-        self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()));
+        let (name, pid) = (name_of(name), req.pid());
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()).map_ok(move |it| (pid, it)));
     }
 
-    fn mknod(&self, req: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, rdev: u32,
+    fn mknod(&self, req: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, rdev: u32,
              _: Owner, _: &[SecurityContext], reply: ReplyEntry) {
-        self.make(req, dir, name, new_node(convert::kind(kind), mode, rdev), reply);
+        self.make(req, dir, name, new_node(convert::kind(kind), mode, rdev), umask, reply);
     }
 
-    fn mkdir(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner,
+    fn mkdir(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, _: Owner,
              _: &[SecurityContext], reply: ReplyEntry) {
-        self.make(req, dir, name, new_node(Kind::Directory, mode, 0), reply);
+        self.make(req, dir, name, new_node(Kind::Directory, mode, 0), umask, reply);
     }
 
     fn symlink(&self, req: &Request, dir: INodeNo, name: &OsStr, target: &Path, _: Owner,
                _: &[SecurityContext], reply: ReplyEntry) {
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
-        self.make(req, dir, name, NewNode { kind: Kind::Symlink, mode: 0o777, rdev: 0, target }, reply);
+        self.make(req, dir, name, NewNode { kind: Kind::Symlink, mode: 0o777, rdev: 0, target }, Mode::empty(), reply);
     }
 
     fn link(&self, req: &Request, id: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -172,7 +177,7 @@ impl fuser::Filesystem for Filesystem {
         let is_within_a_walk = self.0.kernel.has_just_found(req.pid(), id);
         self.0.kernel.note_no_rename(req.pid());
         match self.0.kernel.fixed(id) {
-            Some(node) => self.0.serve(req, reply, |_| ready(Ok(node))),
+            Some(node) => self.0.serve(req, reply, |call| call.getattr_sealed(node, file.is_some())),
             None => self.0.serve(req, reply, |call| call.getattr_or_check(id, file.is_some(), is_within_a_walk)),
         }
     }
@@ -221,10 +226,10 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve_change(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), None, flags));
     }
 
-    fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
+    fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags, _: bool,
               _: Owner, _: &[SecurityContext], reply: ReplyCreate) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, mode.bits()));
-        self.0.serve_checked(req, reply, groups, move |call| call.create_or_follow(dir, name.clone(), mode.bits(), flags.0));
+        self.0.serve_checked(req, reply, groups, move |call| call.create_or_follow(dir, name.clone(), mode.bits(), umask.bits(), flags.0));
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {

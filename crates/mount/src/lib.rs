@@ -80,7 +80,12 @@ impl Mount {
         };
         // The kernel would let root read everything, which a credential that squashes root must not.
         let root_reads_all = client.may(&Caller::root(), READ, &Core::new(Kind::File, 0)).is_ok();
-        let sealed = Sealed::new(options.sealed && root_reads_all);
+        // The kernel answers `access` by itself if it checks permissions, so it must know.
+        let writing = client.may(&Caller::root(), WRITE, &Core::new(Kind::Directory, 0o777));
+        let is_read_only = options.is_read_only() || writing == Err(Errno::ReadOnly);
+        let guards_access =
+            options.kernel_checks_permissions() && !is_read_only && process::can_see_every_check();
+        let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
         let shared =
             Arc::new(Shared::new(client, root, path.to_owned(), options.kernel_checks_permissions(), sealed));
         shared.hold_what_the_kernel_has(root);
@@ -101,9 +106,7 @@ impl Mount {
                 "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o nodefault_permissions"
             );
         }
-        // The kernel answers `access` by itself if it checks permissions, so it must know.
-        let writing = shared.client.may(&Caller::root(), WRITE, &Core::new(Kind::Directory, 0o777));
-        let config = options.config(writing == Err(Errno::ReadOnly));
+        let config = options.config(is_read_only);
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
         let if_not_told = |why| {

@@ -84,12 +84,16 @@ impl Options {
         self.flags.contains(&MountOption::Async)
     }
 
-    pub(crate) fn config(&self, is_credential_read_only: bool) -> fuser::Config {
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.sealed || self.snapshot.is_some() || self.flags.contains(&MountOption::RO)
+    }
+
+    pub(crate) fn config(&self, is_read_only: bool) -> fuser::Config {
         let mut config = fuser::Config::default();
         config.mount_options =
             vec![MountOption::FSName(self.source.clone()), MountOption::Subtype("rankfs".into())];
         config.mount_options.extend(self.flags.iter().cloned());
-        if self.sealed || self.snapshot.is_some() || is_credential_read_only {
+        if is_read_only {
             config.mount_options.retain(|flag| !matches!(flag, MountOption::RW | MountOption::RO));
             config.mount_options.push(MountOption::RO);
         }

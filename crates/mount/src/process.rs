@@ -198,22 +198,6 @@ pub async fn open_flags(pid: u32) -> Option<i32> {
     flags_of_open(&waiting_call(pid).await?)
 }
 
-/// The mode that its `open`, `creat` or `mknod` asks for, likewise.
-pub async fn mode_asked_for(pid: u32) -> Option<u16> {
-    let call = waiting_call(pid).await?;
-    let mut words = call.split_whitespace();
-    let before_mode = match words.next()?.parse().ok()? {
-        libc::SYS_openat => 3,
-        libc::SYS_mknodat => 2,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open => 2,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_creat | libc::SYS_mknod => 1,
-        _ => return None,
-    };
-    Some(argument(words.nth(before_mode)?)? as u16)
-}
-
 /// The descriptor and the command of the `fcntl` in which it waits, likewise.
 pub async fn fcntl_arguments(pid: u32) -> Option<(i32, i32)> {
     let call = waiting_call(pid).await?;
@@ -246,10 +230,21 @@ pub async fn may_be_renaming(pid: u32) -> bool {
 
 /// The rights that its `access` or `chdir` needs, if it waits in the check of the path's end.
 pub async fn rights_asked_about(pid: u32) -> Option<u16> {
-    stack(pid).await.filter(|stack| {
-        stack.is_in_any(&["access", "chdir"]) && !stack.is_in_any(&["path_lookupat", "link_path_walk"])
-    })?;
-    let call = waiting_call(pid).await?;
+    // This is far cheaper to read than the stack, and rules most calls out.
+    let wanted = rights_wanted_by(&waiting_call(pid).await?)?;
+    let stack = stack(pid).await?;
+    (stack.is_in_any(&["access", "chdir"]) && !stack.is_in_any(&["path_lookupat", "link_path_walk"]))
+        .then_some(wanted)
+}
+
+/// False if a first look shows that it waits in no such call. Any thread may take that look at one that waits for attributes,
+/// if the mount [can see every check](can_see_every_check).
+pub fn may_ask_about_rights(pid: u32) -> bool {
+    let call = read(pid, "syscall");
+    call.starts_with("running") || rights_wanted_by(&call).is_some()
+}
+
+fn rights_wanted_by(call: &str) -> Option<u16> {
     let mut words = call.split_whitespace();
     let before_rights = match words.next()?.parse().ok()? {
         libc::SYS_chdir | libc::SYS_fchdir => return Some(libc::X_OK as u16),
@@ -356,6 +351,11 @@ impl Stack {
         self.is_in_any(&["link_path_walk", "vfs_statx", "chdir", "faccessat"])
     }
 
+    /// It means to change the attributes of what its look-up finds, and walks again if that gives ESTALE.
+    pub fn sets_attributes_next(&self) -> bool {
+        self.is_in_any(&["utime", "chmod", "chown", "truncate"])
+    }
+
     fn is_in_any(&self, functions: &[&str]) -> bool {
         functions.iter().any(|function| self.0.contains(function))
     }
@@ -406,6 +406,12 @@ pub fn can_see_stacks() -> bool {
         is_our_proc && capabilities & CAP_SYS_PTRACE != 0 && own("stack").contains("read")
     });
     *CAN
+}
+
+/// Before Linux 5.7, a look at a thread waits for the whole of its `execve`, and so for the checks in that.
+pub fn can_see_every_check() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+    can_see_stacks() && release.split('.').map_while(|part| part.parse::<u32>().ok()).ge([5, 7])
 }
 
 fn flags_of_open(call: &str) -> Option<i32> {

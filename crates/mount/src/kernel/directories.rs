@@ -11,7 +11,7 @@ use std::{ffi::OsStr, fs, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use fuser::INodeNo;
 use rankfs_proto::{Ino, Name};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Kernel,
@@ -140,6 +140,18 @@ impl Directories {
         }
     }
 
+    /// The directories that the kernel has above the open ones.
+    pub fn above_openings(&self) -> FxHashSet<Ino> {
+        let (mut passed, mut above) = (FxHashSet::default(), FxHashSet::default());
+        for mut at in self.openings.values().flatten().filter_map(|id| self.positions.get(id)) {
+            while let Some(parent) = self.positions.get(&at.parent).filter(|_| passed.insert(at.parent)) {
+                above.insert(parent.ino);
+                at = parent;
+            }
+        }
+        above
+    }
+
     /// The id for a file's name in a sealed tree.
     pub fn enter_sealed(&mut self, position: Position) -> INodeNo {
         let known = self.by_name.get(&(position.parent, position.name.clone())).copied();
@@ -183,11 +195,8 @@ impl Directories {
     }
 
     /// Follows a rename that the kernel made, in which its entries keep their ids.
-    pub fn rename(&mut self, from: (INodeNo, Name), to: (INodeNo, Name), exchange: bool) {
-        let back = self.by_name.get(&to).filter(|_| exchange).map(|&id| (id, from.clone()));
-        let forth = self.by_name.get(&from).map(|&id| (id, to));
-        for (id, (parent, name)) in forth.into_iter().chain(back) {
-            let ino = self.positions[&id].ino;
+    pub fn rename(&mut self, id: INodeNo, (parent, name): (INodeNo, Name)) {
+        if let Some(&Position { ino, .. }) = self.positions.get(&id) {
             self.put(id, Position { parent, name, ino });
         }
     }

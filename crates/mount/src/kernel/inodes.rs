@@ -150,8 +150,14 @@ impl Kernel {
         }
     }
 
-    pub fn note_rename(&self, from: (INodeNo, Name), to: (INodeNo, Name), exchange: bool) {
-        self.inodes.directories.lock().rename(from, to, exchange);
+    /// The kernel moves the entries that the rename's own look-ups found. Others' may have found something else since.
+    pub fn note_rename(&self, pid: u32, from: (INodeNo, Name), to: (INodeNo, Name), exchange: bool) {
+        let [forth, back] = [&from, &to]
+            .map(|place| self.last_lookups.given_at(pid, place).or_else(|| self.inodes.directory_at(place)));
+        let mut directories = self.inodes.directories.lock();
+        for (id, place) in forth.zip(Some(to)).into_iter().chain(back.filter(|_| exchange).zip(Some(from))) {
+            directories.rename(id, place);
+        }
     }
 
     pub fn forget(&self, id: INodeNo, lookups: u64) {

@@ -7,6 +7,7 @@
 //!   know that the thread has run, the kernel is made to pass such an answer on without keeping it.
 //! - The count was 1, and then another client linked the file. The look-up would mend that, but the kernel drops
 //!   its answer if another thread is busy with the file. Then the unlink gets a [stand-in](super::stand_ins).
+//!   If the kernel would not come again for one, the [helper](super::helper) looks the file up before the unlink is answered.
 
 use std::time::{Duration, Instant};
 
@@ -27,7 +28,7 @@ pub struct Removal<'a> {
     pid: u32,
     place: Place<'a>,
     /// The file whose count the kernel will lower.
-    victim: Option<INodeNo>,
+    pub victim: Option<INodeNo>,
     /// The directory that it will mark as dead.
     pub directory: Option<Ino>,
     /// When the victim's look-up came, if that is known.
@@ -55,6 +56,11 @@ impl Kernel {
         Removal { kernel: self, pid, place, victim, directory, asked_at, is_second_walk }
     }
 
+    /// For a file whose lock the kernel holds, so that no write spoils the look-up.
+    pub async fn give_spare_link(&self, id: INodeNo) {
+        _ = self.look_up_anew(id).await;
+    }
+
     /// This spares most files a stand-in for their last write.
     pub fn note_close(&self, id: INodeNo, pid: u32) {
         self.inodes.with(id, |known| known.links.note_request(pid));
@@ -79,12 +85,15 @@ impl Kernel {
 impl Removal<'_> {
     /// The victim, if its count may fall to zero wrongly and the kernel would come again for a stand-in.
     pub fn victim_in_doubt(&self) -> Option<INodeNo> {
-        self.victim.filter(|&id| {
-            !self.is_second_walk
-                && self.kernel.inodes.with(id, |known| known.links.may_be_one(self.pid, self.asked_at))
-                && !self.kernel.told_stale.has(self.pid)
-                && process::runs_a_program(self.pid)
+        self.victim_with_one_link().filter(|_| {
+            !self.is_second_walk && !self.kernel.told_stale.has(self.pid) && process::runs_a_program(self.pid)
         })
+    }
+
+    /// The victim, if the kernel may have no spare link for it.
+    pub fn victim_with_one_link(&self) -> Option<INodeNo> {
+        let Removal { kernel, pid, asked_at, .. } = *self;
+        self.victim.filter(|&id| kernel.inodes.with(id, |known| known.links.may_be_one(pid, asked_at)))
     }
 
     /// The request must now be refused with ESTALE.
@@ -114,8 +123,10 @@ impl Removal<'_> {
 /// What is known of the link count that the kernel has for one file.
 #[derive(Default)]
 pub(super) struct Links {
-    /// A census has named it, so it has [no name left](super::unlinked).
+    /// It is known to have [no name left](super::unlinked).
     pub is_unlinked: bool,
+    /// This mount has removed a name of it, and has yet to find out whether that was the last.
+    pub has_lost_a_name: bool,
     /// The kernel holds the file's lock until it has counted an unlink, so only the latest can matter.
     uncounted: Option<Uncounted>,
     /// Once the count may have been 1: the latest thread whose answer could spoil a look-up's, and when.
@@ -167,7 +178,7 @@ impl Links {
     /// Whether the count may be 1 in spite of this thread's look-up.
     fn may_be_one(&self, pid: u32, asked_at: Option<Instant>) -> bool {
         let by_another = match self.latest {
-            Some((other, at)) if other != pid => Some(at),
+            Some((other, at)) if other != pid || pid == UNSEEN => Some(at),
             _ => self.latest_of_the_others,
         };
         let is_write_late = self.last_write.is_some_and(|(writer, by)| writer != pid && Some(by) >= asked_at);

@@ -33,12 +33,17 @@ struct LastLookup {
     found: Option<Entry>,
     asked_at: Instant,
     since: Since,
+    /// The node ids that the thread was given at its last two names, the later first.
+    given: [Option<((INodeNo, Name), INodeNo)>; 2],
 }
+
+/// The old name of a rename, what it held, and when that was asked.
+type Source = ((INodeNo, Name), Entry, Instant);
 
 /// What a thread has asked since its last look-up.
 enum Since {
     /// It may be in a rename. If that was the look-up of the new name, this is the old one, and what it held.
-    Nothing(Option<((INodeNo, Name), Entry)>),
+    Nothing(Option<Source>),
     Removal,
     /// Nothing, and it was given what has [left](super::departures) that name, in this call.
     Misled(INodeNo, Option<String>),
@@ -52,10 +57,10 @@ impl LastLookup {
 
     /// The old name and its inode, if a look-up of `place` is the second half of a rename. The kernel looks a name up
     /// twice if the first answer is not what it had.
-    fn source_for(&self, place: Place) -> Option<((INodeNo, Name), Entry)> {
+    fn source_for(&self, place: Place) -> Option<Source> {
         match &self.since {
             Since::Nothing(source) if self.is_at(place) => source.clone(),
-            Since::Nothing(_) => Some((self.place.clone(), self.found?)),
+            Since::Nothing(_) => Some((self.place.clone(), self.found?, self.asked_at)),
             Since::Removal | Since::Misled(..) | Since::Other => None,
         }
     }
@@ -83,9 +88,10 @@ impl LastLookups {
             shard.by_thread.retain(|&pid, _| pid == UNSEEN || process::exists(pid));
             shard.left_by_sweep = shard.by_thread.len();
         }
-        let source = shard.by_thread.get(&pid).and_then(|last| last.source_for((place.0, place.1)));
-        let lookup =
-            LastLookup { place: (place.0, place.1.clone()), found, asked_at, since: Since::Nothing(source) };
+        let last = shard.by_thread.get_mut(&pid);
+        let since = Since::Nothing(last.as_ref().and_then(|last| last.source_for((place.0, place.1))));
+        let given = last.map(|last| mem::take(&mut last.given)).unwrap_or_default();
+        let lookup = LastLookup { place: (place.0, place.1.clone()), found, asked_at, since, given };
         let previous = shard.by_thread.insert(pid, lookup)?;
         previous.found.filter(|_| matches!(previous.since, Since::Removal))
     }
@@ -98,13 +104,33 @@ impl LastLookups {
         last.since = Since::Removal;
         Some((last.found, last.asked_at))
     }
+
+    /// The node id that the thread was last given at one of the two names of its rename.
+    pub fn given_at(&self, pid: u32, place: &(INodeNo, Name)) -> Option<INodeNo> {
+        let shard = self.shard(pid);
+        shard.by_thread.get(&pid)?.given.iter().flatten().find(|(at, _)| at == place).map(|&(_, id)| id)
+    }
 }
 
 impl Kernel {
     /// The name at which the thread has just found the same inode.
     pub fn same_inode_at(&self, pid: u32, place: Place, found: Entry) -> Option<(INodeNo, Name)> {
-        let (source, there) = self.last_lookups.shard(pid).by_thread.get(&pid)?.source_for(place)?;
-        (there.handle.ino == found.handle.ino).then_some(source)
+        let (source, there, asked_at) =
+            self.last_lookups.shard(pid).by_thread.get(&pid)?.source_for(place)?;
+        // A rename has its directories to itself. So if another call has had that one since, this is a later call.
+        let has_ended = || self.inodes.with(source.0, |dir| dir.free_of_renames_at > Some(asked_at));
+        (there.handle.ino == found.handle.ino && !has_ended()).then_some(source)
+    }
+
+    /// For the answer to a look-up, before the kernel has it.
+    pub fn note_given(&self, pid: u32, place: (INodeNo, Name), id: INodeNo) {
+        let mut shard = self.last_lookups.shard(pid);
+        if let Some(LastLookup { given, .. }) = shard.by_thread.get_mut(&pid).filter(|_| pid != UNSEEN) {
+            if given[0].as_ref().is_some_and(|(last, _)| *last != place) {
+                given.swap(0, 1);
+            }
+            given[0] = Some((place, id));
+        }
     }
 
     /// Notes the outcome of a look-up that came at `asked_at`, and says which inode the name is to lead to.

@@ -169,7 +169,7 @@ impl Kernel {
 
     /// Makes the kernel drop every answer about this inode's attributes that it has asked for and not yet taken
     /// in. The caller that asked is still shown its answer.
-    fn drop_pending_answers(&self, id: INodeNo) {
+    pub fn drop_pending_answers(&self, id: INodeNo) {
         // A negative offset leaves the pages alone, and so waits for nothing.
         _ = self.notifier.get().map(|notifier| notifier.inval_inode(id, -1, 0));
     }

@@ -59,13 +59,6 @@ impl Kernel {
         ((position.parent, &*position.name) == (dir, name) || self.is_the_helper(pid)).then_some(id)
     }
 
-    /// The name to give the rank, in a change of one that may be an alias.
-    pub fn behind_alias(&self, (dir, name): Place) -> Name {
-        let id = aliased(name)
-            .filter(|&id| self.position(id).is_some_and(|at| (at.parent, &*at.name) == (dir, name)));
-        id.and_then(|id| self.true_name(id)).unwrap_or_else(|| Name::new(name))
-    }
-
     pub fn note_true_name(&self, id: INodeNo, name: Option<Name>) {
         let mut directories = self.inodes.directories.lock();
         if directories.position(id).is_some_and(|position| aliased(&position.name) == Some(id)) {

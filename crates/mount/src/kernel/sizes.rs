@@ -278,7 +278,7 @@ impl Kernel {
     }
 
     /// Once the older answers are dropped, the kernel keeps either this look-up's or a later one.
-    async fn look_up_anew(&self, id: INodeNo) -> io::Result<u64> {
+    pub(super) async fn look_up_anew(&self, id: INodeNo) -> io::Result<u64> {
         self.drop_pending_answers(id);
         self.helper.look_up(id, 0).await
     }

@@ -6,6 +6,7 @@
 //!
 //! It also keeps an inode that inotify watches, until it drops a name of it and finds no links. It has been given a
 //! [spare one](super::links), so the [helper](super::helper) looks up those that stay, and is told that they have none.
+//! If this mount has removed the file, that does not wait for a census.
 
 use std::{
     mem,
@@ -13,16 +14,21 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use fuser::{INodeNo, Notifier};
 use rand::seq::IndexedRandom;
 use rankfs_proto::{Counts, Ino, Kind};
+use tokio::{sync::Semaphore, time::sleep};
 
 use super::{Kernel, helper, links::with_spare_link};
 
 /// Each takes a thread of the helper's.
 const LOOK_UPS_FOR_A_CENSUS: usize = 256;
+static LOOK_UPS_AFTER_REMOVALS: Semaphore = Semaphore::const_new(8);
+/// The kernel mostly says within this time that it has forgotten an inode. If it is slower, a look-up is wasted.
+const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);
 
 /// Before Linux 6.18 the kernel cannot be asked, and would keep deleted files for as long as it had memory to spare.
 #[derive(Default)]
@@ -37,8 +43,49 @@ pub(super) fn ask_to_forget(notifier: &Notifier, ids: &[INodeNo]) -> bool {
 }
 
 impl Kernel {
-    /// Those of these unlinked inodes that must stay for now. Nothing can be done with a removed directory, so none need.
+    pub fn note_lost_name(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.links.has_lost_a_name = true);
+    }
+
+    pub fn may_be_kept_for_a_watch(&self, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| known.links.has_lost_a_name && known.pages.openings == 0)
+    }
+
+    /// Has the kernel tell a file's watchers that it is deleted. Any file that nothing keeps is forgotten at its
+    /// removal or when its other entries are dropped, and so costs no request.
+    pub async fn end_watches(&self, id: INodeNo, is_deleted: impl Future<Output = bool>) {
+        let stays = async || {
+            sleep(FORGOTTEN_WITHIN).await;
+            self.may_be_kept_for_a_watch(id)
+        };
+        if !(stays().await && self.drop_entries_of(id).await && stays().await) {
+            return;
+        }
+        self.inodes.with(id, |known| known.links.has_lost_a_name = false);
+        if is_deleted.await {
+            let _turn = LOOK_UPS_AFTER_REMOVALS.acquire().await;
+            self.inodes.with(id, |known| known.links.is_unlinked = true);
+            _ = self.helper.look_up(id, 0).await;
+            self.drop_entries_of(id).await;
+        }
+    }
+
+    /// Those that are not in use. Says whether the kernel can do that.
+    async fn drop_entries_of(&self, id: INodeNo) -> bool {
+        let Some(notifier) = self.notifier.get().cloned() else { return false };
+        matches!(crate::readers::spawn_blocking(move || notifier.prune(&[id])).await, Ok(Ok(())))
+    }
+
+    /// Those of these unlinked inodes that must stay for now.
+    ///
+    /// Nothing can be done with a removed directory. But only those above an open one show that it is inside a credential's path.
     pub fn unlinked_in_use(&self, unlinked: impl Iterator<Item = Ino>) -> Vec<Ino> {
+        let above_openings = self.inodes.directories.lock().above_openings();
+        let (directories, others): (Vec<_>, Vec<_>) = unlinked.partition(|ino| above_openings.contains(ino));
+        [directories, self.unlinked_files_in_use(others.into_iter())].concat()
+    }
+
+    fn unlinked_files_in_use(&self, unlinked: impl Iterator<Item = Ino>) -> Vec<Ino> {
         let cannot_forget = self.cannot_forget.0.clone();
         let Some(notifier) = self.notifier.get().filter(|_| !cannot_forget.load(Relaxed)).cloned() else {
             return Vec::new();

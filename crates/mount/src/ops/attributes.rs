@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
 use rankfs_client::{StatFs, contents::SizeFor, file::CAPABILITIES};
 use rankfs_proto::{
-    Attr, Errno, Kind, Name,
+    Attr, Core, Errno, Kind, Name,
     attr::{SET_GID, SET_UID},
     ops::{SetAttr, XattrMode},
 };
@@ -14,7 +14,7 @@ use rankfs_proto::{
 use crate::{
     process::UNSEEN,
     sealed::control,
-    serve::{Call, Result},
+    serve::{Call, Result, Shared},
 };
 
 /// An attribute of the mount's top directory, which no listing shows, with counts of the mount's work so far.
@@ -39,6 +39,9 @@ impl Call {
         {
             kernel.show_size(id, attr.core.size).await;
         }
+        if found.as_ref().is_ok_and(|attr| self.mount.core_to_keep(attr.core) != attr.core) {
+            kernel.drop_pending_answers(id);
+        }
         match found {
             Ok(attr) if for_opening => Ok(kernel.answer_size(id, attr)),
             Ok(attr) => Ok(kernel.answer_stat(id, self.pid, attr)),
@@ -59,6 +62,7 @@ impl Call {
             turn.into_iter().for_each(|turn| kernel.keep_turn_for_touch(turn, self.pid));
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
+        kernel.check_not_misled(self.pid, id).await?;
         self.check_job().await?;
         // A later write-back would move the time again, and take the set-id bits. During a truncation the kernel writes
         // nothing back.
@@ -73,7 +77,8 @@ impl Call {
         if kernel.may_have_pages(id) {
             attr.core.size = kernel.size_for_change(id, self.pid, attr.core.size).await;
         }
-        Ok(kernel.answer_setattr(id, attr))
+        let attr = kernel.answer_setattr(id, attr);
+        Ok(Attr { core: self.mount.core_to_keep(attr.core), ..attr })
     }
 
     /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, a caller whose
@@ -165,6 +170,15 @@ impl Call {
             Err(Errno::NotPermitted) if takes_capabilities => Err(Errno::Unsupported),
             changed => changed,
         }
+    }
+}
+
+impl Shared {
+    /// For attributes that the kernel keeps and does not show. It takes the set-gid bit from a new program by what it last
+    /// heard of the directory, which is old unless it checks permissions. So it must know of no set-gid directory.
+    pub fn core_to_keep(&self, core: Core) -> Core {
+        let is_hidden = core.kind == Kind::Directory && !self.kernel_checks_permissions;
+        if is_hidden { Core { mode: core.mode & !SET_GID, ..core } } else { core }
     }
 }
 

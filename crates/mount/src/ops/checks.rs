@@ -53,6 +53,9 @@ impl Call {
             self.follow_moves_above(id).await;
         }
         let attr = self.directory_attr(id).await?;
+        if attr.core.seal.is_top() {
+            self.check_not_asked_to_write(&attr.core).await?;
+        }
         self.check_squashed(&attr.core).await?;
         if kernel.may_judge_by_old_permissions(id, pid) && process::waits_in(pid, WALK).await {
             kernel.note_second_walk(pid);

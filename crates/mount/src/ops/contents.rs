@@ -364,6 +364,7 @@ impl Call {
         _ = self.settle_appends(&open).await;
         if !open.is_sealed {
             self.mount.kernel.note_release(open.id, open.access.read);
+            self.end_watches_if_deleted(open.id);
         }
         if open.may_store() {
             self.mount.kernel.end_keeping_originals(open.id);

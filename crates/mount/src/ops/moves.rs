@@ -117,6 +117,16 @@ impl Call {
         Ok(Some(Found { node: Node::Moved(id), ..Found::new(dir, name.clone(), attr) }))
     }
 
+    /// The name to give the rank, in a change of one that may be an alias. One that no longer leads to its directory is
+    /// a name like any other.
+    pub(super) async fn behind_alias(&self, dir: INodeNo, name: &Name) -> Result<Name> {
+        let true_name = match self.find_by_alias(dir, name).await? {
+            Some(Found { node: Node::Moved(id), .. }) => self.mount.kernel.true_name(id),
+            _ => None,
+        };
+        Ok(true_name.unwrap_or_else(|| name.clone()))
+    }
+
     /// For the check of a directory at which a walk may begin.
     pub(super) async fn follow_moves_above(&self, start: INodeNo) {
         if self.pid == UNSEEN || !process::can_see_stacks() {

@@ -99,7 +99,9 @@ impl Call {
         if found.core.kind == Kind::Directory {
             return Some(found);
         }
-        if stack.walks() || !self.asks_for_attributes_next(Some(&stack)).await {
+        if stack.walks()
+            || !(stack.sets_attributes_next() || self.asks_for_attributes_next(Some(&stack)).await)
+        {
             return None;
         }
         // An old size would make the kernel cut the file's pages off.
@@ -197,25 +199,25 @@ impl Call {
         Ok(if has_a_right { Node::Shared } else { Node::Private })
     }
 
-    /// The kernel takes the set-gid bit from a new program by what it last heard of the directory, which is old unless it
-    /// checks permissions. So the bit is put back, for the rank to judge.
-    async fn mode_as_asked(&mut self, dir: INodeNo, mode: u16) -> u16 {
-        const PROGRAM: u16 = SET_GID | 0o010;
-        if !self.mount.kernel_checks_permissions
-            && mode & PROGRAM == 0o010
-            && self.mount.kernel.directory(dir).is_some_and(|attr| attr.core.mode & SET_GID != 0)
-            && process::mode_asked_for(self.pid).await.is_some_and(|asked| asked & PROGRAM == PROGRAM)
+    /// A stranger to a new program's group may not give it the set-gid bit. The rank sees to that, unless the umask has
+    /// made it no program.
+    async fn masked(&self, dir: INodeNo, mode: u16, umask: u16) -> u16 {
+        const GROUP_RUNS: u16 = 0o010;
+        if mode & SET_GID != 0
+            && mode & umask & GROUP_RUNS != 0
+            && !self.caller.is_root()
+            && let Ok(dir) = self.handle(dir)
+            && let Ok(dir) = self.mount.client.core(&self.caller, dir).await
+            && dir.mode & SET_GID != 0
+            && !self.caller.in_group(dir.gid)
         {
-            self.learn_groups();
-            return mode | SET_GID;
+            return mode & !umask & !SET_GID;
         }
-        mode
+        mode & !umask
     }
 
-    pub async fn make(mut self, dir: INodeNo, name: Name, mut node: NewNode) -> Result<Found> {
-        if !matches!(node.kind, Kind::Directory | Kind::Symlink) {
-            node.mode = self.mode_as_asked(dir, node.mode).await;
-        }
+    pub async fn make(self, dir: INodeNo, name: Name, mut node: NewNode, umask: u16) -> Result<Found> {
+        node.mode = self.masked(dir, node.mode, umask).await;
         let made = self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await;
         Ok(Found::new(dir, name, made.map_err(|error| self.gone_if_stale(error))?.outcome))
     }
@@ -223,13 +225,14 @@ impl Call {
     /// A CREATE can be answered only with a file. If another client has given the name to something else since the
     /// kernel looked, the kernel must look again.
     pub async fn create_or_follow(
-        mut self,
+        self,
         dir: INodeNo,
         name: Name,
         mode: u16,
+        umask: u16,
         flags: i32,
     ) -> Result<(Found, OpenFile)> {
-        let mode = self.mode_as_asked(dir, mode).await;
+        let mode = self.masked(dir, mode, umask).await;
         let Shared { client, kernel, .. } = &*self.mount;
         loop {
             match self.clone().create(dir, name.clone(), mode, flags).await {

@@ -5,13 +5,14 @@ use std::time::Instant;
 use fuser::{INodeNo, RenameFlags};
 use rankfs_client::{Read, Step, Value};
 use rankfs_proto::{
-    Errno, Handle, Name,
+    Errno, Handle, Ino, Kind, Name,
     access::WRITE,
     ops::{Change, Expected, RenameMode},
 };
+use tokio::time::timeout;
 
 use crate::{
-    kernel::Place,
+    kernel::{PATIENCE_UNDER_A_LOCK, Place},
     serve::{Call, Result, Shared},
 };
 
@@ -30,7 +31,7 @@ impl Call {
     }
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
-        let (handle, name) = (self.handle(dir)?, self.mount.kernel.behind_alias((dir, &name)));
+        let (handle, name) = (self.handle(dir)?, self.behind_alias(dir, &name).await?);
         self.unlinking((dir, &name), |expected| Change::Rmdir { dir: handle, name: name.clone(), expected })
             .await
     }
@@ -47,9 +48,10 @@ impl Call {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::Invalid),
         };
+        self.mount.kernel.note_no_rename_into(from.0);
         self.mount.kernel.note_no_rename_into(to.0);
-        let [from_name, to_name] =
-            [&from, &to].map(|(dir, name)| self.mount.kernel.behind_alias((*dir, name)));
+        let (from_name, to_name) =
+            (self.behind_alias(from.0, &from.1).await?, self.behind_alias(to.0, &to.1).await?);
         // The kernel has the directory under its alias too, and would take one of the two for dead.
         if (from.0, &from_name) == (to.0, &to_name) && from.1 != to.1 {
             return Err(Errno::Busy);
@@ -84,20 +86,22 @@ impl Call {
                 departure.note_end();
             }
             self.mount.kernel.note_arrival(&to, Instant::now());
-            self.mount.kernel.note_rename(from, to, mode == RenameMode::Exchange);
+            self.mount.kernel.note_rename(self.pid, from, to, mode == RenameMode::Exchange);
         }
         Ok(unlinked)
     }
 
     /// For a name that the kernel has just looked up.
-    fn open_file_at(&self, (dir, name): (Handle, &[u8])) -> Option<INodeNo> {
-        let Shared { client, files, kernel, .. } = &*self.mount;
-        match client.cached(&self.caller, &Read::Step { dir, name: Name::new(name) })? {
-            Ok(Value::Step(Step { entry, .. })) if files.is_open(entry.handle.ino) => {
-                Some(kernel.id(entry.handle.ino))
-            }
+    fn file_at(&self, (dir, name): (Handle, &[u8])) -> Option<Ino> {
+        match self.mount.client.cached(&self.caller, &Read::Step { dir, name: Name::new(name) })? {
+            Ok(Value::Step(Step { entry, .. })) if entry.kind != Kind::Directory => Some(entry.handle.ino),
             _ => None,
         }
+    }
+
+    fn open_file_at(&self, place: (Handle, &[u8])) -> Option<INodeNo> {
+        let Shared { files, kernel, .. } = &*self.mount;
+        self.file_at(place).filter(|&file| files.is_open(file)).map(|file| kernel.id(file))
     }
 
     /// So that the file is whole when it appears under another name. Its writers hear of a failure.
@@ -118,11 +122,12 @@ impl Call {
 
     /// Runs a change that takes this name from whatever has it. `change` is told what that must be.
     async fn unlinking(&self, place: Place<'_>, change: impl FnOnce(Expected) -> Change) -> Result<Unlinked> {
-        self.mount.kernel.note_no_rename_into(place.0);
+        let kernel = &self.mount.kernel;
+        kernel.note_no_rename_into(place.0);
         let look_up = async {
             Some(self.mount.client.step(&self.caller, self.handle(place.0).ok()?, place.1).await.ok()?.entry)
         };
-        let removal = self.mount.kernel.begin_removal(self.pid, place, look_up).await;
+        let removal = kernel.begin_removal(self.pid, place, look_up).await;
         if let Some(victim) = removal.victim_in_doubt()
             && self.check_remove(place.0, victim).await.is_ok()
         {
@@ -137,12 +142,48 @@ impl Call {
             removal.repeat_with_stand_in();
             return Ok(Unlinked::NotYet);
         }
-        match removal.run(self.change_names(change)).await {
+        let file =
+            removal.victim.or_else(|| Some(kernel.id(self.file_at((self.handle(place.0).ok()?, place.1))?)));
+        let removing = async {
+            self.change_names(change).await?;
+            if let Some(victim) = removal.victim_with_one_link() {
+                _ = timeout(PATIENCE_UNDER_A_LOCK, self.renew_links(victim)).await;
+            }
+            Ok(())
+        };
+        match removal.run(removing).await {
             Err(Errno::Again) => {
                 removal.repeat_with_stand_in();
-                Ok(Unlinked::NotYet)
+                return Ok(Unlinked::NotYet);
             }
-            outcome => outcome.map(|()| Unlinked::Yes),
+            outcome => outcome?,
+        }
+        if let Some(file) = file {
+            kernel.note_lost_name(file);
+            self.end_watches_if_deleted(file);
+        }
+        Ok(Unlinked::Yes)
+    }
+
+    /// For a removal that has been made with no stand-in, and that the kernel has yet to count.
+    async fn renew_links(&self, file: INodeNo) {
+        if self.links_of(file).await.is_ok_and(|links| links > 0) {
+            self.mount.kernel.give_spare_link(file).await;
+        }
+    }
+
+    async fn links_of(&self, file: INodeNo) -> Result<u32> {
+        Ok(self.mount.client.getattr(&self.caller, self.handle(file)?).await?.counts.links)
+    }
+
+    /// For a file that has lost a name here, or has been closed. The watches end in the background.
+    pub(super) fn end_watches_if_deleted(&self, file: INodeNo) {
+        if self.mount.kernel.may_be_kept_for_a_watch(file) {
+            let call = self.clone();
+            tokio::spawn(async move {
+                let is_deleted = async { call.links_of(file).await == Ok(0) };
+                call.mount.kernel.end_watches(file, is_deleted).await;
+            });
         }
     }
 

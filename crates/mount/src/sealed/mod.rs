@@ -3,6 +3,7 @@
 //!
 //! The kernel checks no permission for a name that it has cached, unless the mount has `default_permissions`. So it
 //! may keep only the names in directories that everyone may search, and it still asks at each `open` and `opendir`.
+//! With that option it keeps no attributes, unless the mount is read-only, or `access` would allow writing.
 //! On a tree's own mount it checks everything itself, and only tells of each file that it opens.
 //!
 //! [`trees`] keeps a removed tree alive while the kernel has it. [`control`] lets its owner seal and remove one.
@@ -33,6 +34,8 @@ pub const NO_OPENING: FileHandle = FileHandle(0);
 pub struct Sealed {
     /// This is a tree's own mount, and the kernel's checks of permissions are all that is needed.
     pub kernel_decides: bool,
+    /// The kernel answers `access` by the mode alone. So it must ask for the attributes each time, and that request is refused.
+    pub guards_access: bool,
     trees: Trees,
     held_root: OnceLock<Held>,
     above_root: Mutex<AboveRoot>,
@@ -40,7 +43,7 @@ pub struct Sealed {
 }
 
 impl Sealed {
-    pub fn new(kernel_decides: bool) -> Sealed {
-        Sealed { kernel_decides, ..Sealed::default() }
+    pub fn new(kernel_decides: bool, guards_access: bool) -> Sealed {
+        Sealed { kernel_decides, guards_access, ..Sealed::default() }
     }
 }

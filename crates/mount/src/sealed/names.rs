@@ -11,10 +11,12 @@ use crate::{
     convert,
     kernel::{Found, Node, Role, SealedNode},
     ops::OldName,
+    process,
     serve::{Call, Result, Shared},
 };
 
 const SEARCHABLE_BY_ALL: u16 = 0o111;
+const WRITABLE_BY_OTHERS: u16 = 0o022;
 
 pub enum Lookup {
     Ordinary(Found),
@@ -94,20 +96,56 @@ impl Call {
         self.mount.client.may(&self.caller, wanted, &node.attr.core)?;
         if wanted & WRITE == 0 { Ok(()) } else { Err(Errno::NotPermitted) }
     }
+
+    pub async fn getattr_sealed(self, node: Arc<SealedNode>, for_opening: bool) -> Result<Arc<SealedNode>> {
+        if !for_opening {
+            self.check_not_asked_to_write(&node.attr.core).await?;
+        }
+        Ok(node)
+    }
+
+    /// For the attributes of anything sealed. If the kernel wants them to answer `access`, this is our only chance to refuse.
+    pub async fn check_not_asked_to_write(&self, core: &Core) -> Result<()> {
+        let caller = &self.caller;
+        let may_be_allowed = caller.may(WRITE, core).is_ok()
+            || caller.has_unknown_groups() && core.mode & WRITABLE_BY_OTHERS != 0;
+        if self.mount.sealed.guards_access
+            && may_be_allowed
+            && process::may_ask_about_rights(self.pid)
+            && process::rights_asked_about(self.pid).await.is_some_and(|wanted| wanted & WRITE != 0)
+        {
+            return Err(Errno::NotPermitted);
+        }
+        Ok(())
+    }
 }
 
-impl Answer<Lookup> for ReplyEntry {
-    fn answer(self, mount: &Shared, lookup: Lookup) {
+impl Shared {
+    /// Only with the name, since every look-up would spoil the inode number again. And only if no check of them needs our word.
+    fn keeps_attributes_of(&self, node: &SealedNode) -> bool {
+        node.is_name_kept() && (!self.sealed.guards_access || node.attr.core.kind == Kind::Symlink)
+    }
+}
+
+/// With the thread that asked.
+impl Answer<(u32, Lookup)> for ReplyEntry {
+    fn answer(self, mount: &Shared, (pid, lookup): (u32, Lookup)) {
         match lookup {
-            Lookup::Ordinary(found) => self.answer(mount, found),
+            Lookup::Ordinary(found) => {
+                let (place, attr) = ((found.dir, found.name.clone()), remember(mount, found));
+                mount.kernel.note_given(pid, place, attr.ino);
+                self.entry(&NO_CACHING, &attr, GENERATION)
+            }
             Lookup::Permanent(found) => {
                 self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &remember(mount, found), GENERATION)
             }
             Lookup::Sealed(dir, name, node) => {
                 let (attr, is_name_kept) = (node.attr, node.is_name_kept());
-                let id = mount.kernel.remember_sealed(dir, name, node);
+                let keeps_attributes = mount.keeps_attributes_of(&node);
+                let id = mount.kernel.remember_sealed(dir, name.clone(), node);
+                mount.kernel.note_given(pid, (dir, name), id);
                 // This answer gives the node id as the inode number. If they differ, `stat` must ask once.
-                let is_exact = is_name_kept && id == mount.kernel.id(attr.handle.ino);
+                let is_exact = keeps_attributes && id == mount.kernel.id(attr.handle.ino);
                 let counts = Counts { links: attr.counts.links.max(1), ..attr.counts };
                 let attr = convert::file_attr(id, &attr.core, &counts);
                 self.entry_with_ttls(&kept_if(is_exact), &kept_if(is_name_kept), &attr, GENERATION);
@@ -124,9 +162,8 @@ impl Answer<Lookup> for ReplyEntry {
 impl Answer<Arc<SealedNode>> for ReplyAttr {
     fn answer(self, mount: &Shared, node: Arc<SealedNode>) {
         let Attr { handle, core, counts } = &node.attr;
-        // Every look-up would spoil the inode number again, so the attributes are kept only with the name.
         self.attr(
-            &kept_if(node.is_name_kept()),
+            &kept_if(mount.keeps_attributes_of(&node)),
             &convert::file_attr(mount.kernel.id(handle.ino), core, counts),
         );
     }

@@ -192,9 +192,17 @@ fn position<'a>(
     target: Option<Ino>,
 ) -> Step<Position<'a>> {
     match shadows::path(view, dir, target) {
+        // Nothing says any more where it was, so it is as good as purged.
+        Err(Stop::Fail(Errno::Stale)) if is_removed_directory(view, target.unwrap_or(dir.ino))? => {
+            Err(Errno::Stale.into())
+        }
         Err(Stop::Fail(_)) => Ok(Position::Outside),
         path => path.map(|(names, is_closed)| position_of(identity, &names, is_closed)),
     }
+}
+
+fn is_removed_directory(view: &mut View, ino: Ino) -> Step<bool> {
+    Ok(view.local(ino)?.and_then(|node| node.inode.directory).is_some_and(|directory| directory.removed))
 }
 
 fn position_of<'a>(identity: &'a Identity, names: &[Name], is_closed: bool) -> Position<'a> {

@@ -10,7 +10,7 @@ use rankfs_proto::{
 use super::{check_expected, rmdir::remove_empty};
 use crate::{
     rows::Key,
-    stop::{Step, require},
+    stop::{Step, Stop, require},
     view::{Node, View, shadows},
 };
 
@@ -103,10 +103,15 @@ fn check_not_above(view: &mut View, node: &Node, parent: &Node, dir: &Node, errn
         return Ok(());
     }
     let mut above = false;
-    shadows::climb(view, dir.handle(), |ino, _, _| {
+    let climbed = shadows::climb(view, dir.handle(), |ino, _, _| {
         above = ino == node.ino;
         !above && ino != parent.ino
-    })?;
+    });
+    match climbed {
+        // The way is too long for one task. But a directory with no others inside is above none.
+        Err(Stop::Fail(Errno::Loop)) if view.exact_counts(node)?.links == 2 => {}
+        climbed => climbed?,
+    }
     if above {
         mark!("rank: refuses a rename that would make a cycle");
     }

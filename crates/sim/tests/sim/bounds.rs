@@ -75,14 +75,16 @@ fn a_rename_waits_for_shadows_that_are_cast_in_steps() {
 }
 
 #[test]
-fn a_directory_cannot_be_renamed_into_a_place_that_is_too_deep_but_can_be_renamed_out_of_one() {
+fn only_a_directory_with_no_others_inside_can_be_renamed_into_a_place_that_is_too_deep() {
     let mut scene = tiny_scene(1);
     let top = scene.dirs[0];
     let deepest = deep_directory(&mut scene, top, WorkLimits::tiny().depth() - 1);
     let too_deep = deep_directory(&mut scene, deepest, 1);
-    for (dir, name) in [(top, "x"), (too_deep, "y")] {
+    let x = scene.by(A).make(top, "x", Kind::Directory);
+    for (dir, name) in [(x, "inside"), (too_deep, "y"), (top, "z")] {
         scene.by(A).make(dir, name, Kind::Directory);
     }
+    assert_eq!(scene.by(B).change(rename((top, "z"), (too_deep, "z"))), Outcome::Done);
     assert_eq!(scene.by(B).change(rename((top, "x"), (too_deep, "x"))), Outcome::Error(Errno::Loop));
     assert_eq!(scene.by(B).change(rename((top, "x"), (deepest, "x"))), Outcome::Done);
     assert_eq!(scene.by(B).change(rename((too_deep, "y"), (top, "y"))), Outcome::Done);

@@ -178,6 +178,20 @@ fn a_successor_misses_no_answered_link_and_keeps_no_reader_of_a_popular_file_wai
 }
 
 #[test]
+#[should_panic(expected = "C94 is open")]
+fn a_name_does_not_leave_before_the_directory_that_gains_it_has_counted_it() {
+    let mut scene = Scene::new(2, 0);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    scene.by(C).make(d1, "f", Kind::File);
+    let before = counts(&mut scene, d0);
+    commit_unheard(&mut scene, rename((d1, "f"), (d0, "f")));
+    let looking = scene.begin_lookup(C, d1, "f");
+    scene.run_for(millis(500));
+    let has_left = scene.history.records[looking].is_finished();
+    assert!(!has_left || counts(&mut scene, d0) != before, "C94 is open");
+}
+
+#[test]
 fn a_rename_that_is_applied_late_does_not_move_a_time_that_was_set_after_it() {
     let mut scene = Scene::new(2, 0);
     let (d0, d1, coordinator, participant) = (scene.dirs[0], scene.dirs[1], scene.server(1), scene.server(0));

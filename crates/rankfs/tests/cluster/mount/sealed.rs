@@ -92,7 +92,7 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
             done
             $tree/program; flock -s $tree/twin true
         done
-        [[ ! -w c/sw/env/twin && ! -w own/twin ]]
+        [[ ! -w a/sw/env/twin && ! -w c/sw/env/twin && ! -w own/twin ]]
         refused 'not permitted' tee b/one/outside </dev/null; refused 'not permitted' chmod 600 a/one/outside
         ln a/sw/env/twin a/one/second; ln a/sw/env/twin a/third; [[ $(stat -c %h b/third) = 5 ]]
         rm a/one/outside a/one/second a/third; ln a/sw/env/twin a/fourth; [[ $(cat b/fourth) = text ]]
@@ -108,7 +108,11 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
     // Only the top's name, once for each path.
     assert_eq!(warm_trips(&unchecked.0, || look(&unchecked.0.join("sw/env"))), 2);
     // With the kernel's checks, also the modes of the top and of the two directories above it, and the top's again for the link.
-    assert_eq!(warm_trips(&mounts.a, || look(&mounts.a.join("sw/env"))), 9);
+    mounts.sh("mkdir ro; $RANKFS mount ro -o ro,default_permissions");
+    let read_only = OwnMount(mounts.cluster.scratch().join("ro"));
+    assert_eq!(warm_trips(&read_only.0, || look(&read_only.0.join("sw/env"))), 9);
+    // Where `access` could allow writing, also those of the two directories inside and the file, and the first's again.
+    assert_eq!(warm_trips(&mounts.a, || look(&mounts.a.join("sw/env"))), 13);
     let read = || {
         look(&own.0);
         assert_eq!(fs::read(own.0.join("twin")).unwrap(), b"text\n");
