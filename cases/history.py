@@ -314,3 +314,16 @@ def snapshot_keeps_what_was_written_after_it_and_moved(cluster, a, b):
     time.sleep(40)
     held = stored() - before
     return held < 8, f"40 s after their deletion, {held} MiB of the 80 are still stored"
+
+
+@case("F19")
+def open_directories_cost_each_call_their_square(cluster, a, b):
+    """A job has one directory open a hundred times. The mount looks for their locks before each request, and should read each once."""
+    reads = lambda: int(Path(f"/proc/{cluster.mounts[a].pid}/io").read_text().split("syscr:")[1].split()[0])
+    [os.open(a, os.O_RDONLY) for _ in range(100)]
+    counts = []
+    for name in "abc":
+        before = reads()
+        (a / name).mkdir()
+        counts.append(reads() - before)
+    return min(counts) < 10_000, f"the mount made {min(counts)} reads for one mkdir"

@@ -27,8 +27,7 @@ use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
     family::{
-        Descriptor, children, descriptors_of, files_in_use, flock_in, mappings_of_program,
-        reads_the_output_of, uses_of,
+        Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, reads_the_output_of, uses_of,
     },
     reading::{Reading, Readings, memory_sizes},
     transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},

@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use super::OpenFile;
 use crate::{
     jobs::{self, Process, Tenure, Tie},
-    process::{self, Descriptor, UNSEEN},
+    process::{Descriptor, Look, UNSEEN},
     readers::spawn_blocking,
     serve::{Call, Result},
 };
@@ -151,15 +151,21 @@ impl Watched {
     }
 
     /// The kernel's lock, by its `name` there. The opener may have left the descriptor to the caller.
-    fn find_lock(&self, ino: u64, name: &str, caller: u32) -> Option<(Descriptor, LockMode)> {
+    fn find_lock(
+        &self,
+        look: &mut Look,
+        ino: u64,
+        name: &str,
+        caller: u32,
+    ) -> Option<(Descriptor, LockMode)> {
         let mut descriptors = self.descriptors.lock().clone();
-        if descriptors.is_empty() || !descriptors.iter().all(|it| it.leads_to(ino)) {
+        if descriptors.is_empty() || !descriptors.iter().all(|&it| look.leads_to(it, ino)) {
             let mut found =
-                self.opener.id().into_iter().chain([caller]).map(|it| process::descriptors_of(it, ino));
+                self.opener.id().into_iter().chain([caller]).map(|it| look.descriptors_of(it, ino));
             descriptors = found.find(|found| !found.is_empty()).unwrap_or_default();
             self.descriptors.lock().clone_from(&descriptors);
         }
-        descriptors.into_iter().find_map(|it| Some((it, it.flock(name)?)))
+        descriptors.into_iter().find_map(|it| Some((it, look.flock(it, name)?)))
     }
 }
 
@@ -232,14 +238,15 @@ impl Call {
             return Ok(Vec::new());
         }
         let (mount, caller) = (self.mount.clone(), self.process());
+        let mut look = Look::default();
         let find = move |watched: Arc<Watched>| {
             let shown = mount.kernel.id(watched.dir.ino);
             let name = mount.kernel.name_in_locks(shown);
-            let (descriptor, mode) = watched.find_lock(shown.0, &name, id)?;
+            let (descriptor, mode) = watched.find_lock(&mut look, shown.0, &name, id)?;
             watched.was_locked.store(true, SeqCst);
             // The jobs that one script has left in the background look like each other's orphans.
             let is_callers = caller.descends_from(&watched.opener)
-                || process::descriptors_of(id, shown.0).iter().any(|it| it.flock(&name).is_some());
+                || look.descriptors_of(id, shown.0).into_iter().any(|it| look.flock(it, &name).is_some());
             is_callers.then_some(Seen { watched, descriptor, mode })
         };
         spawn_blocking(move || watched.into_iter().filter_map(find).collect()).await.map_err(|_| Errno::Io)
@@ -280,7 +287,8 @@ impl Call {
     async fn shows_lock(&self, dir: Handle, held: &Held) -> bool {
         let kernel = &self.mount.kernel;
         let (name, descriptors) = (kernel.name_in_locks(kernel.id(dir.ino)), held.descriptors.clone());
-        spawn_blocking(move || descriptors.iter().any(|it| it.flock(&name).is_some())).await.unwrap_or(false)
+        let is_locked = move |it| Look::default().flock(it, &name).is_some();
+        spawn_blocking(move || descriptors.into_iter().any(is_locked)).await.unwrap_or(false)
     }
 
     /// Nothing tells the mount of an unlock either.
@@ -313,8 +321,9 @@ impl Call {
         let (shown, holders) =
             (kernel.id(dir), tenures.iter().flat_map(Tenure::all_holders).collect::<Vec<_>>());
         let (name, members) = (kernel.name_in_locks(shown), jobs::members(&holders).unwrap_or_default());
-        let descriptors = members.into_iter().flat_map(|member| process::descriptors_of(member, shown.0));
-        let heirs: Vec<_> = descriptors.filter(|it| it.flock(&name).is_some()).collect();
+        let mut look = Look::default();
+        let mut heirs: Vec<_> = members.into_iter().flat_map(|it| look.descriptors_of(it, shown.0)).collect();
+        heirs.retain(|&it| look.flock(it, &name).is_some());
         (!heirs.is_empty() || kernel.has_flock(shown)).then_some(heirs)
     }
 

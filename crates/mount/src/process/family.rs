@@ -3,6 +3,7 @@
 use std::{fs, io::ErrorKind, os::unix::fs::MetadataExt};
 
 use rankfs_proto::lock::LockMode;
+use rustc_hash::FxHashMap;
 
 use super::{Mapping, field, read, read_shared_mappings};
 
@@ -13,26 +14,49 @@ pub fn children(pid: u32) -> Vec<u32> {
     lists.iter().flat_map(|list| list.split_whitespace()).filter_map(|child| child.parse().ok()).collect()
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Descriptor {
     pid: u32,
     number: u32,
 }
 
 impl Descriptor {
-    /// On any file system.
-    pub fn leads_to(self, ino: u64) -> bool {
-        ino_in(&self.info()) == Some(ino)
-    }
-
-    /// The `flock` that the kernel keeps for it, if that is on the file which has this `name` in lists of locks.
-    pub fn flock(self, name: &str) -> Option<LockMode> {
-        self.info().lines().find_map(|line| flock_in(line.strip_prefix("lock:")?, name))
-    }
-
     /// Empty if it has been closed.
     fn info(self) -> String {
         read(self.pid, &format!("fdinfo/{}", self.number))
+    }
+}
+
+/// One look at descriptors, which reads each at most once however many questions it answers.
+#[derive(Default)]
+pub struct Look {
+    tables: FxHashMap<u32, Vec<Descriptor>>,
+    /// Each one's inode number, and its lines about locks.
+    infos: FxHashMap<Descriptor, (Option<u64>, Vec<String>)>,
+}
+
+impl Look {
+    /// On any file system.
+    pub fn leads_to(&mut self, descriptor: Descriptor, ino: u64) -> bool {
+        self.info(descriptor).0 == Some(ino)
+    }
+
+    /// The `flock` that the kernel keeps for it, if that is on the file which has this `name` in lists of locks.
+    pub fn flock(&mut self, descriptor: Descriptor, name: &str) -> Option<LockMode> {
+        self.info(descriptor).1.iter().find_map(|line| flock_in(line, name))
+    }
+
+    pub fn descriptors_of(&mut self, pid: u32, ino: u64) -> Vec<Descriptor> {
+        let all = self.tables.entry(pid).or_insert_with(|| descriptors(pid).into_iter().flatten().collect());
+        all.clone().into_iter().filter(|&it| self.leads_to(it, ino)).collect()
+    }
+
+    fn info(&mut self, descriptor: Descriptor) -> &(Option<u64>, Vec<String>) {
+        self.infos.entry(descriptor).or_insert_with(|| {
+            let info = descriptor.info();
+            let locks = info.lines().filter_map(|line| line.strip_prefix("lock:"));
+            (ino_in(&info), locks.map(str::to_owned).collect())
+        })
     }
 }
 
@@ -40,10 +64,6 @@ impl Descriptor {
 pub fn flock_in(line: &str, name: &str) -> Option<LockMode> {
     let has = |wanted| line.split_whitespace().any(|word| word == wanted);
     (has("FLOCK") && has(name)).then(|| if has("WRITE") { LockMode::Exclusive } else { LockMode::Shared })
-}
-
-pub fn descriptors_of(pid: u32, ino: u64) -> Vec<Descriptor> {
-    descriptors(pid).into_iter().flatten().filter(|it| it.leads_to(ino)).collect()
 }
 
 /// Whether the writer's standard output is a pipe, whose other end the reader has under any number.
