@@ -51,7 +51,7 @@ pub async fn restore_map(
     (map.version, map.standbys) = (generation.first_version(), Vec::new());
     let notes = vec![RankDetails::default(); map.ranks.len()];
     let record = Record { version: map.version, map: Arc::new(map), key, notes, ..Record::default() };
-    let deleted = store.delete(second_copy::OBJECT).await;
+    let deleted = second_copy::delete_all(store).await;
     deleted.map_err(|error| format!("cannot delete `{}`: {error}", second_copy::OBJECT))?;
     let created =
         create_exactly(store, MAP_OBJECT, FIRST_EPOCH + generation.first_version(), record.encode()).await;

@@ -249,6 +249,9 @@ async fn read(
         stored = put_back(&store, newer, stored.guard.0).await?;
     }
     if is_starting {
+        if let Some(newer) = second_copy::last_sequel(&store, &stored).await.map_err(copy_failed)? {
+            stored = put_back(&store, &newer, stored.guard.0).await?;
+        }
         ensure_no_rank_is_forgotten(&store, &stored).await?;
     }
     second_copy::keep(&store, known.as_deref(), &stored).await.map_err(copy_failed)?;

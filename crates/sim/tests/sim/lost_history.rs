@@ -242,29 +242,40 @@ fn clients_follow_a_rank_map_that_has_gone_back_past_takeovers_which_they_saw() 
     assert!(scene.exists(B, dir, "i"));
 }
 
-fn put_back_both_maps(action: Action) -> Scene {
+fn put_back_both_maps(actions: Vec<Action>, and_then: impl FnOnce(&Scene)) -> Scene {
     let mut scene = Scene::new(1, 2);
     let older = scene.copy_of("map-copy").unwrap();
     put_back_an_older_map(&mut scene, |scene| {
-        scene.order(action);
-        scene.run_for(seconds(2));
+        for action in actions {
+            let is_drain = matches!(action, Action::Drain { .. });
+            scene.order(action);
+            scene.run_for(seconds(if is_drain { 60 } else { 2 }));
+        }
         scene.metadata.put_back("map-copy", older);
+        and_then(scene);
     });
     scene
 }
 
 #[test]
 fn two_older_copies_of_the_rank_map_do_not_pass_beside_a_rank_that_they_lack() {
-    let scene = put_back_both_maps(Action::Grow { serving: 2 });
+    let scene = put_back_both_maps(vec![Action::Grow { serving: 2 }], |scene| {
+        for sequel in scene.objects("map-after.") {
+            scene.metadata.delete(&sequel).now_or_never().unwrap().unwrap();
+        }
+    });
     assert!(monitors_trouble(&scene).contains("the store has rank.1.manifest"));
 }
 
-/// This is what is left of E19.
 #[test]
-#[should_panic = "a revocation was undone"]
-fn two_older_copies_of_the_rank_map_undo_no_revocation() {
-    let scene = put_back_both_maps(Action::Revoke { credential: "thief".into() });
-    assert!(scene.status().revoked == ["thief"], "a revocation was undone");
+fn two_older_copies_of_the_rank_map_undo_no_revocation_and_no_drain() {
+    let revoke = |name: &str| Action::Revoke { credential: name.into() };
+    let (grow, drain) = (Action::Grow { serving: 2 }, Action::Drain { rank: 1, heir: 0 });
+    let mut scene = put_back_both_maps(vec![revoke("thief"), grow, drain, revoke("vandal")], |_| {});
+    assert_eq!(scene.status().revoked, ["thief", "vandal"]);
+    assert!(scene.status().ranks[1].service.is_retired());
+    let dir = scene.dirs[0];
+    scene.by(A).make(dir, "afterwards", Kind::File);
 }
 
 #[test]
