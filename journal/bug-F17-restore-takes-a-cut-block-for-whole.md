@@ -12,3 +12,5 @@ last byte of the contents, which lies before that.
 **Test.** `a_backup_whose_block_has_lost_its_last_bytes_is_refused` in `crates/rankfs/tests/cluster/mount/backups.rs`.
 
 **Cost.** None.
+
+**Review.** Blocks are now judged by their whole length, but packs were not: [F20](bug-F20-restore-takes-a-cut-pack-for-whole.md). By reading, a restore still looks at no other byte of any contents, so a flipped one shows only to `check` afterwards.

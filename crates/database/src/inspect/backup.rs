@@ -53,9 +53,9 @@ impl RankImage {
             .map(|keys| keys.name(self.rank))
     }
 
-    /// The names of those that it needs in the data pool, each with a length that it must reach.
+    /// The names of those that it needs in the data pool, each with its length.
     pub fn packs(&self) -> impl Iterator<Item = (String, u32)> {
-        self.manifest.packs.all().map(|(pack, live)| (Object::Pack(pack).name(self.rank), live))
+        self.manifest.packs.lengths().map(|(pack, length)| (Object::Pack(pack).name(self.rank), length))
     }
 
     /// Reads and verifies the ledger and all the tables in `store`, and visits the rows in order. The image then knows
@@ -116,4 +116,14 @@ pub async fn erase_ranks(store: &SharedStore) -> Result<(), Failure> {
     let names = store.list(PREFIX).await.map_err(Failure::Store)?;
     let deletions = names.iter().filter(|name| !name.contains(".pack.")).map(|name| store.delete(name));
     stream::iter(deletions).buffer_unordered(DELETIONS_AT_ONCE).try_collect().await.map_err(Failure::Store)
+}
+
+#[test]
+fn a_backup_needs_a_packs_whole_length_though_part_of_it_is_dead() {
+    use crate::pack::{PackChanges, PackId};
+    let (mut manifest, pack) = (Manifest::default(), PackId::default());
+    let released = [(pack, 900)].into();
+    manifest.packs.apply(&PackChanges { written: vec![(pack, 1000)], released, pages: Vec::new() });
+    let lengths = Vec::from_iter(RankImage { rank: 0, manifest }.packs().map(|(_, length)| length));
+    assert_eq!(lengths, [1000]);
 }

@@ -82,6 +82,11 @@ impl Catalog {
         self.packs.iter().map(|(pack, usage)| (*pack, usage.live))
     }
 
+    /// Each pack with its object's length. What is alive may lie anywhere in that.
+    pub fn lengths(&self) -> impl Iterator<Item = (PackId, u32)> {
+        self.packs.iter().map(|(pack, usage)| (*pack, usage.stored))
+    }
+
     /// Takes in what a job has done. Returns the packs in which that has left nothing alive.
     pub fn apply(&mut self, changes: &PackChanges) -> Vec<PackId> {
         for &(pack, bytes) in &changes.written {
