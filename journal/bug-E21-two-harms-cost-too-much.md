@@ -13,3 +13,5 @@ deleted, of which nobody has a copy.
 **Test.** `crates/sim/tests/sim/every_harm.rs`, which failed on both.
 
 **Cost.** None.
+
+**Review.** With every daemon down, all eight fences, the bookmark and `map-copy` were emptied, flipped or deleted in the local store. The cluster came up, and `check` passed. Reading found [E33](bug-E33-a-late-successor-lowers-a-fence.md).

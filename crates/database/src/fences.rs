@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use rankfs_proto::{Epoch, Instant, ids::Generation, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
+use rankfs_proto::{Epoch, Instant, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
 
 use crate::{
     failure::{Failure, Fallible},
@@ -31,7 +31,8 @@ pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<()> {
         // Nobody can keep a lease by one that is lost or cannot be read.
         Err(failure) if failure.is_damage() => {
             if let Failure::Damaged(_) = failure {
-                objects.delete(fence, Generation::of(epoch)).await?;
+                // A later successor may have replaced it meanwhile, and counts on its seal.
+                objects.store.delete_up_to(&objects.name(fence), epoch).await.map_err(Failure::Store)?;
             }
             objects.ensure(fence, epoch, Default::default()).await?;
             objects.seal(fence, epoch).await
@@ -94,4 +95,16 @@ impl Fences {
             self.lease_end = self.lease_end.max(sent + HOLDER_LEASE);
         }
     }
+}
+
+#[test]
+fn an_unreadable_fence_is_not_replaced_by_one_of_a_lower_epoch() {
+    use futures::FutureExt;
+    let store = rankfs_store::MemoryStore::default();
+    let objects = Objects { store: std::sync::Arc::new(store.clone()), rank: 0 };
+    let seal = |epoch| seal_all(&objects, epoch).now_or_never().unwrap();
+    seal(5).unwrap();
+    (0..FENCES).for_each(|number| store.make_unreadable(&objects.name(Object::Fence(number))).unwrap());
+    assert!(seal(3).is_err());
+    seal(6).unwrap();
 }
