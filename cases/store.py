@@ -666,10 +666,10 @@ def save_objects(cluster, pattern):
 @expected_to_fail
 def older_segment_after_every_daemon_has_died(cluster, a, b):
     """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file.
-    It passes if the journal's bookmark has moved in time."""
+    The bookmark is put back too, as if they had died before it moved. That takes up to 0.1 s, which a case cannot hit."""
     holder = cluster.status()["ranks"][0]["pid"]
     os.kill(holder, signal.SIGSTOP)
-    put_back = save_objects(cluster, "rank.0.journal.*")
+    put_back = save_objects(cluster, "rank.0.[jb]*")
     os.kill(holder, signal.SIGCONT)
     (a / "late").mkdir(), sync(a)
     stop_daemons(cluster), put_back(), start_daemons(cluster), time.sleep(3)
