@@ -1,12 +1,14 @@
 //! A store that is full, out of reach or damaged.
 
 use std::{
+    cell::Cell,
     cmp::Reverse,
     fs,
     io::{self, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process::Command,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
 };
 
@@ -244,19 +246,25 @@ async fn appends_that_a_full_store_refused_are_not_read_as_zeros() {
             assert!(length >= 1000);
             io::Result::Ok(bytes[..length].contains(&0))
         };
-        // The place of a refused append gives ENOSPC, or EIO through the cache, but only until its writer has been told.
-        let has_zeros_meanwhile = || match has_zeros_at(69_000) {
-            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EIO)) => false,
-            read => read.unwrap(),
+        // A small append can be refused along with the large one. Its place gives an error only until that call returns.
+        let (busy_has_failed, was_excused) = (AtomicBool::new(false), Cell::new(false));
+        let has_zeros_meanwhile = || match (busy_has_failed.load(SeqCst), has_zeros_at(69_000)) {
+            (false, Err(error)) if matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EIO)) => {
+                was_excused.set(true);
+                false
+            }
+            (_, read) => read.unwrap(),
         };
         let had_zeros = thread::scope(|scope| {
+            let mut append = || busy_has_failed.fetch_or(busy.write(&[2; 8]).is_err(), SeqCst);
             // The kernel takes a short read for the end of the file only if no write overlaps it.
-            scope.spawn(move || (0..20).for_each(|_| _ = busy.write(&[2; 8])));
+            scope.spawn(move || (0..20).for_each(|_| _ = append()));
             _ = lost.write(&[3; 100_000]);
             let before = has_zeros_meanwhile() | has_zeros_at(60_000).unwrap();
             drop(lost);
             before | has_zeros_meanwhile()
         });
+        assert!(busy_has_failed.into_inner() || !was_excused.get(), "a read failed beside no failing append");
         had_zeros | has_zeros_at(69_000).unwrap()
     };
     assert_eq!(logs.iter().filter(shows_zeros).count(), 0);
