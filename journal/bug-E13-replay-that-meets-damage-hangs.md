@@ -20,3 +20,5 @@ promise that only an evicted client loses an early reply.
 The case's first form, in which the losing job itself must be able to create a file, still fails, by that EIO and not by a wait. The append
 cannot be replayed without the damaged bytes, so it is lost. To let its job go on would let a script write a result, lose it, and then mark it done.
 The changed case was run, and passes.
+
+**Review.** The first form was judged again, by someone who wrote neither mend. It asks that a job which has lost a write unheard may then make a new file. That is `step >> log; touch done` with the step lost, which `a_job_that_has_lost_a_change_can_make_no_other_until_it_has_heard` forbids. So that form is wrong, and the changed one demands all else that it did.

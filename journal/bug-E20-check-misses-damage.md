@@ -18,3 +18,5 @@ true object must bring everything back. It found [E21](bug-E21-two-harms-cost-to
 Ceph by the case `every_kind_of_object_can_be_put_back_on_ceph`.
 
 **Cost.** A check reads the tables once more, lists the metadata pool once for each rank, and reads all contents. Not measured.
+
+**Review.** `check` and `journal verify` ran in a loop for a minute beside two writers, snapshots, backups, migrations, handovers and killed holders, and never reported damage. `check` named a lost table. By reading, it does not look at a table's keys, nor at contents that only a snapshot has.

@@ -16,3 +16,5 @@ that was too early. It now forbids that, and demands the exit as soon as a succe
 `a_holder_that_has_handed_over_stops_though_it_hears_of_no_successor` has the bound.
 
 **Cost.** A holder that has no successor takes 1 s longer to stop. `rankfs down` does not, since it stops the monitors first.
+
+**Review.** On a very busy machine, under two writers, holders were asked to stop ten times and killed five times. Each stop was recorded as a handover, and each kill as an exit.

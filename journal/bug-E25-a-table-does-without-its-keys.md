@@ -15,3 +15,5 @@ empty list counted as damaged, and with it all the table's others.
 `crates/rankfs/tests/cluster/mount/backups.rs`.
 
 **Cost.** A backup is larger by the keys, and has up to twice as many files. Not measured. The format of its index is the same.
+
+**Review.** One file of keys in a backup was overwritten and another deleted. The restore gave back all 76 files, and `check` and the next backup passed. By reading, a flaw in one list of keys voids all of that table's, which costs only EIO.

@@ -14,3 +14,5 @@ directory, or a file that stays where it is, can now be renamed across ranks the
 both answers were wrong.
 
 **Cost.** Such a refusal waits for the other rank's rows.
+
+**Review.** By reading only. A file that leaves the coordinator counts there, and one that it replaces does not offset it. A file that comes to the coordinator is charged to that rank's own share. No fault was found.

@@ -14,3 +14,5 @@ That needs a mount that can read its caller's stack in the kernel, as every othe
 **Test.** The case `one_small_table_takes_the_whole_file_system`, which is run by hand, now allows no EIO.
 
 **Cost.** None.
+
+**Review.** With the root's counts lost, an ordinary user read, listed, entered and used `access` and `..` below it for 7 s, and got no error. `stat` of the root and of the lost file gave EIO throughout, and a new file could be written and synced.

@@ -13,3 +13,5 @@ same, since the only other way out is a backup, which loses more.
 **Test.** `consent_to_lose_one_append_loses_no_more` in `crates/database/tests/database/damage.rs`.
 
 **Cost.** None.
+
+**Review.** The last 900 bytes of a journal of 50 synced changes were zeroed, and `abandon-tail` refused to give them up as one append.

@@ -14,3 +14,5 @@ so.
 before, and the case `expired_snapshot_shows_empty_directories`.
 
 **Cost.** None.
+
+**Review.** A mounted snapshot was removed, and another made under its name. Reads of a large and a small open file, a listing through an open directory, and look-ups of a present and an absent name all gave EIO.
