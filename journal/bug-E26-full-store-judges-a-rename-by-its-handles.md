@@ -15,4 +15,4 @@ both answers were wrong.
 
 **Cost.** Such a refusal waits for the other rank's rows.
 
-**Review.** By reading only. A file that leaves the coordinator counts there, and one that it replaces does not offset it. A file that comes to the coordinator is charged to that rank's own share. No fault was found.
+**Review.** By reading only. A file only ever moves away from the coordinator, so the plan counts it at the other rank, and one that it replaces does not offset that. No fault was found.

@@ -25,6 +25,14 @@ It missed that limit again on a machine with three times as many runnable thread
 63%, and `snapshot remove` and the next job worked.
 With the job's limit raised to 150 s in a copy of the case, it missed that both beside the snapshot and after its removal. The case needs 333 rounds a second. On an empty
 cluster, on a machine with twice as many runnable threads as cores, the program from before any of these mends made 167, the one after the first mends 70, and a lightly optimised later
-one 50, in one run of 4 s each. So the store is not what holds the job up. Why each call has become slower has not been found.
+one 50, in one run of 4 s each. So the store is not what holds the job up.
 
 **What is left.** The case still misses that limit with an optimised program and cores to spare, so it is expected to fail. On an empty cluster that program made 96 rounds a second, and the one from before the mends 307, in one run of 5 s each.
+
+The cause is the mount's work for each request, and no wait. A trace shows three parts:
+- The kernel checks permissions, and so asks for the directory's attributes five times in each round. The job keeps changing that directory, so the mount reads the caller's stack each time, on another thread
+  (`mount/src/ops/checks.rs`). With the job's descriptors closed, the mount's processor time for a round rose from 1.2 to 2.5 ms with the first mends, in one run of 4 s each.
+- The job opens the directory for each sync, and never closes it. So before each request the mount looks in `/proc` whether it has been locked ([C14](bug-C14-directory-flock-is-local.md)). That made it 5.2 ms.
+- That look grew with the square of the descriptors, which was a defect: [F19](bug-F19-open-directories-cost-their-square.md).
+
+The first two are what other mends cost, and those stay. The program from before all of them made 344 rounds a second on a quiet machine, so it had 3% to spare.
