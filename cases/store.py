@@ -672,9 +672,11 @@ def older_segment_after_every_daemon_has_died(cluster, a, b):
     put_back = save_objects(cluster, "rank.0.[jb]*")
     os.kill(holder, signal.SIGCONT)
     (a / "late").mkdir(), sync(a)
+    # A monitor that outlived the holder would record how far that had come.
+    [os.kill(int(record.read_text().split()[0]), signal.SIGSTOP) for record in (cluster.folder / "cluster/run").glob("*.pid")]
     stop_daemons(cluster), put_back(), start_daemons(cluster), time.sleep(3)
-    if cluster.status()["ranks"][0]["damage"]:
-        return True, "the loss was noticed"
+    if damage := cluster.status()["ranks"][0]["damage"]:
+        return True, f"the loss was noticed: {damage}"
     listing = command(cluster, "fs", "ls", "/", timeout=70)[1]
     return "late" in listing, f"`ls /` gives '{listing}'; status: {says(cluster)}"
 
