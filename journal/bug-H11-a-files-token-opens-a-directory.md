@@ -11,3 +11,5 @@ State: mended
 **Test.** `cases/run PROGRAM H11`.
 
 **Cost.** None that was measured.
+
+**Review.** Somebody else read each use of a token. One is bound to its credential, and to its snapshot if it has one, and a number that is used again goes to the same session, which gets a token for any file that it makes anyway. The case passed.

@@ -12,3 +12,6 @@ program that once had a set-id bit starts only when the kernel has surely taken 
 **Test.** The case of H12. None shows that the second rule is needed: Linux 7.3 asks for the mode while it starts a program, but it may discard such an answer.
 
 **Cost.** Until the old process ends, the new version cannot be run or mapped on that mount. A privileged program is read anew at each start. Not measured.
+
+**Review.** Somebody else changed a running set-uid and a running set-gid program from another mount: through a mapping, by truncating and appending, by `copy_file_range` and by `O_TRUNC`. Each was then read, mapped or run again on the first mount.
+In all 24 tries the old process got SIGBUS, and the new code never ran with its rights.

@@ -13,3 +13,5 @@ State: mended
 **Cost.** The checkpoint's format has changed. At the limit, each eviction looks through the credentials that have tombstones. Not measured.
 
 **Review.** Somebody else read it for counts that could drift, and found none, since nothing edits a tombstone. They found that its search could stop a rank: [C93](bug-C93-forgetting-tombstones-stops-a-rank.md), which is mended.
+
+**Review.** Somebody else read it. A credential can push out another's oldest only while that one has more than itself, as [Security](../docs/security.md#what-is-not-protected) says. Nothing was staged.

@@ -13,3 +13,5 @@ State: mended
 **Cost.** None.
 
 **Review.** Somebody else took the mend out, and the test then failed with EINVAL. By reading, the empty name still passes only in a look-up, which shows a directory that is on the way.
+
+**Review.** Somebody else read each kind of query against a directory above the path, and ran the hostile client with six new seeds. It saw nothing outside.
