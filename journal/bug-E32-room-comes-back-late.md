@@ -20,3 +20,6 @@ its blocks.
 times as often.
 
 **Review.** The case needs a Ceph of its own and is run by hand, so the simulator's test stands for it. The mend itself was not attacked.
+
+**Review.** Someone else ran the case on a very busy machine, and it passed. Its first form broke there, since Ceph did not fill within its minute. Had it filled, that form would demand the blocks of a file that is still open.
+By reading, the shorter waits are for readers' convenience only: a purge still needs its census, and a block its durable record.

@@ -237,6 +237,26 @@ fn the_markers_of_stray_packs_go_in_the_end() {
     world.run_until(|world| world.objects("marker").is_empty());
 }
 
+/// This is E34.
+#[test]
+#[should_panic = "a pack has outlived its rank"]
+fn a_holder_that_wakes_after_its_rank_has_retired_leaves_no_pack() {
+    let (mut world, first) = while_repacking(1, |_| {});
+    world.hanging = Some(("create", ".pack.".into()));
+    world.run_until(|world| !world.objects("marker").is_empty());
+    world.run(100);
+    (world.nodes[first].frozen, world.hanging) = (true, None);
+    let last = world.cold_takeover();
+    world.commit(last, (0..300).map(|number| (file(number), None)).collect());
+    settle(&mut world, last);
+    world.run_until(|world| world.database(last).shed_packs());
+    assert_eq!(names(&world.data), BTreeSet::new());
+    world.kill(last);
+    world.nodes[first].frozen = false;
+    world.run(1000);
+    assert!(names(&world.data).is_empty(), "a pack has outlived its rank");
+}
+
 #[test]
 fn damage_costs_only_the_files_that_it_touches_and_ends_when_the_pack_is_restored() {
     for (harm, lost) in [("flip", 1), ("cut", 2), ("delete", 16), ("swap", 16), ("unreadable", 16)] {
