@@ -199,19 +199,32 @@ def refused_append_reads_as_zeros(cluster, a, b):
     return before + after == 0, f"zeros were read in {before} of 100 logs that the reader opened first, and in {after} of 100 that it opened last"
 
 
+def read_after_a_refusal(cluster, a, b, offset):
+    """A full store refuses a buffered write at this offset of a log, and the writer then idles. Room comes back, and another node writes there."""
+    (a / "log").write_bytes(b"a" * 70_000), sync(a / "log")
+    subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
+    os.pwrite(os.open(a / "log", os.O_WRONLY), b"r" * 100_000, offset), time.sleep(8)
+    fails((a / "log").read_bytes), os.unlink(f"{cluster.pool}/filler"), time.sleep(5)
+    with open(b / "log", "r+b") as log:
+        log.seek(offset), log.write(b"b" * 200_000)
+    failed = fails((a / "log").read_bytes)
+    return not failed, f"the log {'cannot' if failed else 'can'} be read"
+
+
+@case("B36")
+@by_hand
+@on(small_data_pool)
+def a_refused_write_fails_readers_after_room_is_back(cluster, a, b):
+    """Both write at the end of the log. The first writer's node should be able to read it."""
+    return read_after_a_refusal(cluster, a, b, 70_000)
+
+
 @case("B36")
 @expected_to_fail
 @on(small_data_pool)
-def a_refused_write_fails_readers_after_room_is_back(cluster, a, b):
-    """A full store refuses a buffered write at the end of a log, and the writer then idles. Room comes back, and another node appends. The writer's node should be able to read that."""
-    (a / "log").write_bytes(b"a" * 70_000), sync(a / "log")
-    subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
-    os.pwrite(os.open(a / "log", os.O_WRONLY), b"r" * 100_000, 70_000), time.sleep(8)
-    fails((a / "log").read_bytes), os.unlink(f"{cluster.pool}/filler"), time.sleep(5)
-    with open(b / "log", "ab") as log:
-        log.write(b"b" * 200_000)
-    failed = fails((a / "log").read_bytes)
-    return not failed, f"the log {'cannot' if failed else 'can'} be read"
+def a_refused_overwrite_fails_readers_after_room_is_back(cluster, a, b):
+    """The same within the log."""
+    return read_after_a_refusal(cluster, a, b, 0)
 
 
 @case("B6")

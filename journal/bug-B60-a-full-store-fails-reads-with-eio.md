@@ -12,3 +12,5 @@ Most were of a log to which another job on the same client had appended.
 **Test.** `a_write_that_a_full_store_refuses_does_not_vanish_before_its_writer_is_told`, which demanded EIO and now demands ENOSPC. Chaos's judge is unchanged.
 
 **Cost.** None.
+
+**Review.** Someone who did not write it put EIO back, and saw the test fail. They then moved the check for [B36](bug-B36-a-refused-write-fails-readers-for-long.md), and staged nothing else.

@@ -172,13 +172,14 @@ impl File {
     /// For pieces that have left the backlog, since a full store refused the first of them.
     pub fn note_refused(&mut self, pieces: &[Piece]) {
         // Those that were refused before may have been written after these, and then their end has these already.
-        let mut size = self.size_with_own_writes(self.seen.size);
+        let older_end = self.size_with_own_writes(self.seen.size);
+        let mut size = older_end;
         for piece in pieces {
             let bytes = piece.covers(size);
             size = size.max(bytes.end);
             if self.openings.contains(&piece.writer.opening) {
                 // A hole before the bytes is not there without them.
-                self.refused.add(piece.writer.opening, bytes.start.min(self.seen.size)..bytes.end);
+                self.refused.add(piece.writer.opening, bytes.start.min(self.seen.size)..bytes.end, older_end);
             }
         }
     }

@@ -114,12 +114,6 @@ impl Contents {
             if run.reading.waits {
                 self.committed(run)?;
             }
-            if self.files[&ino].refused.overlaps(&wanted) {
-                mark!("contents: a read meets a write that a full store has refused");
-
-                // EIO would tell the reader of an eviction or of damage.
-                return Err(Errno::NoSpace.into());
-            }
             // Before the version is known, so that a commit in between leaves its bytes in both and not in neither.
             run.reading.overlay = Some(self.files[&ino].backlog.overlay(wanted.clone()));
             run.reading.overlay_holds_until = self.files[&ino].overlay_holds_until();
@@ -141,6 +135,12 @@ impl Contents {
             return self.begin_gathering(client, run, opening, wanted);
         }
         overlay.into_iter().for_each(|extent| extent.lay_over(&mut extents));
+        if sealed.is_none() && self.files[&ino].refused.are_missed_by(&wanted, &extents) {
+            mark!("contents: a read meets a write that a full store has refused");
+
+            // EIO would tell the reader of an eviction or of damage.
+            return Err(Errno::NoSpace.into());
+        }
         let range = wanted.start..wanted.end.min(core.size.max(written_to)).max(wanted.start);
 
         let share = Share { rank: self.files[&ino].handle.rank, uid: run.caller().uid };

@@ -2,11 +2,14 @@
 //!
 //! Until their writer has had an error it believes in them, and may have sent others on its node to read them. So until
 //! then the file keeps the size that they gave it, and reading their place fails. It must not show the older bytes.
+//! But what the file has beyond its end of that time was written later, and would have replaced them anyway.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
+
+use rankfs_proto::content::{Extent, within};
 
 use super::OpeningId;
 
@@ -14,13 +17,16 @@ use super::OpeningId;
 pub struct Refused {
     /// For each opening that has yet to hear, a range that covers all that it has lost.
     ranges: BTreeMap<OpeningId, Range<u64>>,
+    /// No bytes that are older than those lie beyond this.
+    older_end: u64,
     /// These have had an error, and so rely on none of their writes.
     told: BTreeSet<OpeningId>,
 }
 
 impl Refused {
-    pub fn add(&mut self, opening: OpeningId, bytes: Range<u64>) {
+    pub fn add(&mut self, opening: OpeningId, bytes: Range<u64>, older_end: u64) {
         if !self.told.contains(&opening) {
+            self.older_end = if self.ranges.is_empty() { older_end } else { self.older_end.max(older_end) };
             let range = self.ranges.entry(opening).or_insert(bytes.clone());
             *range = range.start.min(bytes.start)..range.end.max(bytes.end);
         }
@@ -37,14 +43,21 @@ impl Refused {
     }
 
     pub fn truncate(&mut self, size: u64) {
+        self.older_end = self.older_end.min(size);
         self.ranges.retain(|_, range| {
             range.end = range.end.min(size);
             !range.is_empty()
         });
     }
 
-    pub fn overlaps(&self, bytes: &Range<u64>) -> bool {
-        self.ranges.values().any(|range| range.start < bytes.end && bytes.start < range.end)
+    /// Whether a read of these bytes, which has found these extents, would lack any that were refused.
+    pub fn are_missed_by(&self, bytes: &Range<u64>, extents: &[Extent]) -> bool {
+        let mut places =
+            self.ranges.values().map(|range| range.start.max(bytes.start)..range.end.min(bytes.end));
+        places.any(|place| {
+            let found: u64 = within(extents, place.clone()).map(|extent| extent.length()).sum();
+            !place.is_empty() && (place.start < self.older_end || found < place.end - place.start)
+        })
     }
 
     /// None if there are none.

@@ -170,6 +170,30 @@ fn a_write_that_a_full_store_refuses_does_not_vanish_before_its_writer_is_told()
 }
 
 #[test]
+fn what_another_client_adds_in_place_of_a_refused_write_can_be_read_and_a_hole_there_cannot() {
+    let mut script = Script::new(Shape::new(1, 0), Settings::tiny());
+    let ([client, other], file) = (script.ids, script.own_file(script.ids[0]));
+    let [writer, reader, other] = [client, client, other].map(|client| script.open(client, file));
+    let write = |stamp, offset, length| Action::Write { stamp, offset: Some(offset), length, appends: false };
+    script.perform(writer, append(1));
+    script.perform(writer, Action::Fsync);
+    script.clients.set_data_full(&script.cluster, true);
+    script.perform(writer, write(2, 3, 60));
+    script.run_for(5);
+    script.clients.set_data_full(&script.cluster, false);
+    for action in [write(3, 5, 25), write(4, 40, 30), Action::Fsync] {
+        script.perform(other, action);
+    }
+
+    let outcomes = [5..30, 40..100, 0..30, 5..100].map(|bytes| {
+        let call = script.clients.submit(&mut script.cluster, reader, Action::Read(bytes));
+        script.run_for(1);
+        script.clients.record.calls[call].result.clone().unwrap().map(|bytes| bytes.len())
+    });
+    assert_eq!(outcomes, [Ok(25), Ok(30), Err(Errno::NoSpace), Err(Errno::NoSpace)]);
+}
+
+#[test]
 fn a_commit_that_is_too_much_work_for_one_task_goes_in_parts() {
     let shape = Shape { limits: Limits::tiny(), tuning: <_>::default(), ..Shape::new(2, 0) };
     let mut script = Script::new(shape, Settings::default());
