@@ -397,14 +397,15 @@ def a_store_of_a_stale_pages_own_value_is_lost(cluster, a, b):
 @expected_to_fail
 def sendfile_beside_a_truncation_shows_zeros(cluster, a, b):
     """A file of x's is written to 200,000 bytes and cut back, again and again. Copies of it by sendfile, which goes through the page cache, should have no zeros."""
-    def copier():
+    def copier(mount):
+        file = os.open(mount / "file", os.O_RDONLY)
         while True:
-            with open(b / "file", "rb") as file, open(os.memfd_create("copy"), "rb") as copy:
-                os.sendfile(copy.fileno(), file.fileno(), 0, MIB)
+            with open(os.memfd_create("copy"), "rb") as copy:
+                os.sendfile(copy.fileno(), file, 0, MIB)
                 yield 0 in os.pread(copy.fileno(), MIB, 0)
 
     (a / "file").write_bytes(b"x" * 8192)
-    wrong, copies = side_by_side(15, shrinker(a / "file"), copier, copier)
+    wrong, copies = side_by_side(15, shrinker(a / "file"), *[functools.partial(copier, mount) for mount in (a, a, b)])
     return not wrong, f"{wrong} of {copies} copies had zeros"
 
 
@@ -826,7 +827,104 @@ def a_store_during_a_truncation_zeroes_anothers_append(cluster, a, b):
 
 
 @case("B25")
-@expected_to_fail
+@by_hand
 def a_store_during_an_unseen_truncation_zeroes_anothers_append(cluster, a, b):
     """The same, on a mount in a container."""
     return a_store_during_a_truncation_zeroes_anothers_append(cluster, mount_under(cluster, *OWN_PROCESSES), b)
+
+
+def helper_holder(cluster, mount, seconds=3):
+    """Returns a call that holds the mount's helper up. Make it before a file is mapped, since its process's exit would write the pages back."""
+    def hold():
+        may_hold.wait()
+        seize, interrupt, helper = 0x4206, 0x4207, helper_below(cluster.mounts[mount].pid)
+        assert libc.ptrace(seize, helper, None, None) == 0 == libc.ptrace(interrupt, helper, None, None)
+        os.waitpid(helper, 0), is_held.set(), time.sleep(seconds)
+
+    def helper_below(pid):
+        child = int(subprocess.check_output(["pgrep", "-P", str(pid), "-f", "mount"]))
+        return child if b"mount-helper" in Path(f"/proc/{child}/cmdline").read_bytes() else helper_below(child)
+
+    def begin():
+        may_hold.set()
+        assert is_held.wait(60)
+
+    may_hold, is_held = multiprocessing.Event(), multiprocessing.Event()
+    start(hold)
+    return begin
+
+
+def first_page_of(file):
+    libc.mmap.restype = ctypes.c_void_p
+    return libc.mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+
+
+@case("B62")
+def a_store_at_the_new_end_is_lost_if_the_helper_is_late(cluster, a, b, seconds=3):
+    """A job has a header mapped. Its mount's helper is held up, and another node adds to the header. The job stores to the last byte that fstat shows, and syncs."""
+    def grow(offset):
+        os.pwrite(other, b"b" * 50, offset), os.fsync(other)
+
+    hold_helper = helper_holder(cluster, a, seconds)
+    (a / "f").write_bytes(b"a" * 100)
+    page, other = first_page_of(file := create(a / "f")), create(b / "f")
+    ctypes.string_at(page, 1), grow(100), os.fstat(file), ctypes.string_at(page, 1)
+    hold_helper(), grow(150)
+    ctypes.memset(page + os.fstat(file).st_size - 1, ord("y"), 1), os.fsync(file)
+    found = (b / "f").read_bytes()
+    return found == b"a" * 100 + b"b" * 99 + b"y", f"the file ends with {found[-3:]}"
+
+
+@case("B62")
+@expected_to_fail
+def a_store_at_the_new_end_is_lost_if_the_helper_is_held(cluster, a, b):
+    """The same for longer than the mount waits."""
+    return a_store_at_the_new_end_is_lost_if_the_helper_is_late(cluster, a, b, 40)
+
+
+def clear_after_a_truncation(cluster, ours, b):
+    """A job lengthens a header, and another node writes after it. The job clears those bytes in a mapping, while its mount's helper is held up."""
+    hold_helper, file, other = helper_holder(cluster, ours), create(ours / "f"), create(b / "f")
+    os.write(other, b"a" * 100), os.fsync(other), os.close(create(ours / "f"))
+    page = first_page_of(file)
+    ctypes.string_at(page, 1), os.ftruncate(file, 8192), os.pwrite(other, b"b" * 50, 100), os.fsync(other)
+    hold_helper(), ctypes.memset(page + 100, 0, 50), os.fsync(file)
+    kept = (b / "f").read_bytes().count(b"b")
+    return not kept, f"{kept} of 50 stored zeros were lost"
+
+
+@case("B25")
+def zeros_are_lost_after_a_truncation_if_the_helper_is_late(cluster, a, b):
+    return clear_after_a_truncation(cluster, a, b)
+
+
+@case("B25")
+@expected_to_fail
+def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_late(cluster, a, b):
+    return clear_after_a_truncation(cluster, mount_under(cluster, *OWN_PROCESSES), b)
+
+
+@case("B61")
+def an_unseen_truncation_beside_an_appender_is_refused(cluster, a, b):
+    """On a mount in a container, a program empties a log again and again, while another node appends to it. No truncation may fail."""
+    def append():
+        log = os.open(b / "log", os.O_WRONLY | os.O_APPEND)
+        while True:
+            os.write(log, b"x" * 10), time.sleep(random.random() / 100)
+
+    file = create(mount_under(cluster, *OWN_PROCESSES) / "log")
+    neighbour = start(append)
+    refused = sum(fails(os.ftruncate, file, 0) for _ in range(600))
+    end(neighbour)
+    return not refused, f"{refused} of 600 truncations were refused"
+
+
+@case("B5")
+def an_append_by_flag_after_a_plain_write_overwrites(cluster, a, b):
+    """A job empties a log and writes a heading. Then it appends with RWF_APPEND, and another node appends before it has synced."""
+    ours = os.open(a / "f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
+    os.write(ours, b"heading\n"), os.fsync(ours)
+    theirs = os.open(b / "f", os.O_WRONLY | os.O_APPEND)
+    os.pwritev(ours, [b"ours\n"], 0, os.RWF_APPEND), os.write(theirs, b"theirs\n"), os.fsync(theirs), os.fsync(ours)
+    log = (b / "f").read_bytes()
+    return sorted(log.split()) == [b"heading", b"ours", b"theirs"], f"the file has {log}"

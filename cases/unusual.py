@@ -107,10 +107,17 @@ def writing_back_in_bulk_breaks_a_lease(cluster, a, b):
 
 
 @case("B35")
-@expected_to_fail
+@by_hand
 def mapping_a_filled_file_again_commits_each_page_by_itself(cluster, a, b):
     """The same for a second mapping."""
     return writes_back_in_bulk(a, b, lambda file: mmap.mmap(file, 0).close())
+
+
+@case("B35")
+@expected_to_fail
+def mapping_a_leased_file_again_commits_each_page_by_itself(cluster, a, b):
+    """The same for a file that has a lease."""
+    return writes_back_in_bulk(a, b, lambda file: (fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK), mmap.mmap(file, 0).close()))
 
 
 @case("B43")
@@ -145,15 +152,34 @@ def a_direct_read_from_a_local_disk_into_a_mapping_is_lost(cluster, a, b):
     return not lost, f"{lost} bytes were lost"
 
 
+def secret_memory():
+    """None if this machine has none."""
+    if (secret := libc.syscall(447, 0)) >= 0:
+        os.ftruncate(secret, mmap.PAGESIZE)
+        return mmap.mmap(secret, 0)
+
+
+def copy_key(memory, key, copy):
+    if memory is None:
+        return True, "this machine has no secret memory"
+    errors = [error_of(os.readv, key, [memory]), error_of(os.write, copy, memory)]
+    return errors == [None, None], f"the read and the write gave {errors}"
+
+
 @case("B45")
-@expected_to_fail
 def memory_that_cannot_be_pinned_is_refused(cluster, a, b):
     """A key is read into the memory of `memfd_secret`, and written from there."""
-    secret = libc.syscall(447, 0)
-    os.ftruncate(secret, mmap.PAGESIZE), (a / "key").write_bytes(b"key")
-    memory = mmap.mmap(secret, 0)
-    errors = [error_of(os.readv, create(a / "key"), [memory]), error_of(os.write, create(a / "copy"), memory)]
-    return errors == [None, None], f"the read and the write gave {errors}"
+    (a / "key").write_bytes(b"key")
+    return copy_key(secret_memory(), create(a / "key"), create(a / "copy"))
+
+
+@case("B45")
+@expected_to_fail
+def later_memory_that_cannot_be_pinned_is_refused(cluster, a, b):
+    """The same in a program that opens the files before it has such memory."""
+    (a / "key").write_bytes(b"key")
+    files = create(a / "key"), create(a / "copy")
+    return copy_key(secret_memory(), *files)
 
 
 @case("B46")

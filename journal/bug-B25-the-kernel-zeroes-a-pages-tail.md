@@ -13,17 +13,24 @@ before the kernel gets a larger size ([B6](bug-B6-a-growing-log-reads-as-zeros.m
 
 A file that has pages gets one new size at a time, by a call of the helper's whose end the mount hears of (`SizeTurn` in `mount/src/kernel/sizes.rs`). Meanwhile no zero beyond the old size, in its page, counts as a store.
 
-A truncation can have no turn. If that page is read before the truncating thread has finished its call, zeros beyond the old size do not count there either (`note_zeroing_by_truncation`).
+A truncation can have no turn. If that page is read before the truncating thread has finished its call, zeros beyond the old size do not count there either (`note_zeroing_by_truncation`). The thread has the file's lock
+throughout, so the helper finds that out by taking the lock, even where the mount cannot see the thread. A look-up by the helper counts as its turn for as long as it goes on, and an `open` with `O_CREAT` that finds a file
+with pages takes a turn.
 
-**What is left.** A page that is read and stored to in the moment while the kernel takes a size with no turn: that of a truncation by a thread that the mount cannot see or trace, of an `open` with `O_CREAT` that finds a file only then, or of a helper that has taken over a second.
-`a_store_during_an_unseen_truncation_zeroes_anothers_append` stages the first, and is expected to fail.
+**What is left.** It takes a helper that is held up for over a second. After a truncation by a thread that the mount cannot see, the mount must then guess, and keeps the other node's bytes: zeros that are stored over
+those are lost. `zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_late` stages that, and is expected to fail. And a touch that stops for so long between taking a size and cutting the pages can still zero another node's bytes.
 
-**Test.** The cases of B25. `stores_at_the_end_of_a_growing_log` had no wrong byte in four runs.
+**Test.** The cases of B25. `stores_at_the_end_of_a_growing_log` had no wrong byte in four runs. The unseen truncation spoilt 3 of 15 files before the helper took the lock, and none after.
+No case reaches the rules for `O_CREAT` and for a late look-up: each needs a thread to stop between two steps of the kernel.
 
-**Cost.** That of B6. On a file that has cached pages, a `chmod` or the like holds the next `stat` or `write` back for a millisecond or two, and for up to a second if its caller goes on computing. Not measured.
+**Cost.** That of B6. On a file that has cached pages, a `chmod` or the like holds the next `stat` or `write` back for a millisecond or two, and for up to a second if its caller goes on computing. The first read of a page that a truncation has
+lengthened, and that another node has written to since, takes a trip to the helper, or a second if the truncation waits for it. Not measured.
 
 **Tried and failed.** With only the first rule, the growing log still had 1,219 and 3,139 zeros. With the turns too, but not the last rule, it had from 123 to 1,771.
 
 **Review.** Someone who did not write it staged the race with a truncation, by starving its thread. That spoilt 9 of 15 files, and none of 15 once they had mended it. They also lost stored zeros, which is
 [B34](bug-B34-zeros-are-lost-at-an-earlier-size.md). Nothing else differed or hung in 10,413 operations of fsx with mappings, most of them beside `stat`, `chmod`, `link` and `rename`, in 1,189 turns of two mounts under a lock,
 in 343 stores of zero at the end of a growing log, or in 643 changes of size on one node.
+
+Another found that a late helper loses stores ([B62](bug-B62-a-late-helper-loses-stores.md)). Nothing differed in 13,512 operations of fsx beside `stat`, `chmod` and `open`, half of them on a mount that cannot see its callers, or in
+SQLite with `mmap` and three kinds of journal. They then wrote the rules that need the helper's lock, which nobody has attacked.

@@ -1,17 +1,20 @@
 # B45. `read` and `write` give EFAULT for memory that cannot be pinned
 
-State: open
+State: partly mended
 
 **How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md). A `read` into the memory of `memfd_secret`, and a `write` from it, gave EFAULT.
 Memory that a device's driver maps should fare the same, which was not tried. So does a `read` at the end of a file whose buffer is bad, where a disk returns 0.
 
 **Cause.** For a call that goes round the cache, the kernel pins the caller's pages before it asks the mount. It refuses to pin those.
 
-**Mend.** None. The mount never hears of the call, and an opening's way is fixed before its program need have such memory. Go through an ordinary buffer.
+**Mend.** A program that has the memory of `memfd_secret` when it opens a file for reading goes through the cache (`mount/src/process/reading.rs`).
 
-**Test.** The case of B45, which is expected to fail.
+**What is left.** An opening from before the program had such memory, one that only writes, appends or has `O_DIRECT`, and a driver's memory. `fuse_get_user_pages` fails before any request is sent, and `fuse_file_read_iter` goes by the
+opening's first answer. So nothing can mend the first but to send every opening through the cache. Go through an ordinary buffer.
 
-**Cost.** None.
+**Test.** The cases of B45. `later_memory_that_cannot_be_pinned_is_refused` is expected to fail.
+
+**Cost.** Such a program has what is left of B6 to B8.
 
 **Tried and failed.** The build of [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md), which sent every opening for reading and writing through the cache. The case passed, but wrong bytes came back in place of an error.
 Openings that only read or only write would have had to go the same way, which is B6 again.

@@ -6,10 +6,10 @@ State: partly mended
 
 **Cause.** The kernel gives the write its own stale size as an offset, and sends only the descriptor's flags (`fuse_write_flags`).
 
-**Mend.** For a write at a size that the kernel may have, the mount reads the call's flags from `/proc/PID/syscall` (`mount/src/ops/writes.rs`). Those of `io_submit` it reads from the caller's memory, since the kernel runs the transfers within that call, and it tells them apart by their file and first bytes. It does so if another
-client is known to have moved the end, for an opening's first such write unless it has `O_TRUNC` or `O_EXCL`, and always once it has seen that opening use `pwritev2`.
+**Mend.** For a write at a size that the kernel may have, the mount reads the call's flags from `/proc/PID/syscall` (`mount/src/ops/writes.rs`). Those of `io_submit` it reads from the caller's memory, since the kernel runs the transfers within that call, and it tells them apart by their file and first bytes. It does so for each
+such write, unless that follows uncommitted bytes of this mount at the file's end, and always once it has seen that opening use `pwritev2`.
 
-**What is left.** An append by io_uring, or by a thread that the mount could not trace. And an opening that is not looked at appends at the end that its mount knows, over whatever others have yet to commit there. Open with `O_APPEND`.
+**What is left.** An append by io_uring, or by a thread that the mount could not trace. And one that follows a plain write at the end, before that is committed, joins it in covering what others append meanwhile. Open with `O_APPEND`.
 
 The first two cannot be mended. `generic_write_checks` turns `RWF_APPEND` into an offset, and `fuse_write_flags` sends `ki_filp->f_flags` with only `O_DSYNC` and `O_SYNC` added. So the request is, byte for byte, that of a write at that
 offset, which must land there. io_uring copies an entry when it takes it, and the program may then use its place again, so the flags are only in the kernel's memory. Nor can the mount give the kernel the true size first: a write round the cache
@@ -17,4 +17,9 @@ asks for none, and a short answer ends the call (`fuse_direct_io`). Refusing eve
 
 **Test.** The cases of B5. `append_by_flag_through_io_uring_overwrites` is expected to fail.
 
-**Cost.** A read of `/proc` for each write that is looked at. See [B12](bug-B12-long-appends-are-torn.md).
+**Cost.** A read of `/proc` for each write that is looked at, which includes the first to each new file, and the first after each commit. See [B12](bug-B12-long-appends-are-torn.md).
+
+**Tried and failed.** Looking at every write at the end. 10,000 writes of 4 KiB then took 2.4 to 4.7 s, where as many within the file took 0.6 to 0.7 s, on an overloaded machine. All it would save is appends after a plain write
+that loses the other node's bytes by itself.
+
+**Review.** Someone who did not write the first mend checked the proof against `fuse_direct_write_iter`. They lost another node's line to an opening that had written a heading and synced it, since only its first write was looked at, and wrote the present rule.

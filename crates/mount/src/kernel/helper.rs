@@ -9,6 +9,8 @@
 //!
 //! It has the kernel *write back* a file's dirty pages in bulk, through an opening that can neither read nor write.
 //!
+//! It *outwaits* a call that holds a file's lock, by asking to remove an attribute that no file can have.
+//!
 //! It also *walks* to a path, following no link, for the sake of the look-ups that the kernel makes on the way.
 //!
 //! It is a process and not a thread, because a mount that is killed while it waits for itself can never end. The mount
@@ -40,8 +42,8 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, Timespec, Timestamps, UTIME_OMIT, open, openat2,
-    statx, utimensat,
+    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, Timespec, Timestamps, UTIME_OMIT, lremovexattr,
+    open, openat2, statx, utimensat,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
@@ -55,10 +57,15 @@ pub const DIRECTORY: INodeNo = INodeNo(u64::MAX);
 
 const TOUCH: &str = "touch";
 const LOOK_UP: &str = "look-up";
+const OUTWAIT: &str = "outwait";
+const NO_ATTRIBUTE: &str = "system.rankfs.none";
 const WALK: &str = "walk";
-const WRITE_BACK: &str = "write-back";
+/// An offset follows it.
+const WRITE_BACK_FROM: &str = "write-back-from-";
 /// How it opens a file for that. Few programs do so.
 const TO_WRITE_BACK: OFlags = OFlags::NONBLOCK.union(OFlags::NOFOLLOW).union(OFlags::DSYNC);
+/// Before a file's number, if the kernel is to take no attributes from its look-up.
+pub(super) const UNHEEDED: &str = "+";
 /// After the secret name.
 const PROBE: &str = ".probe";
 const RESUME_EVERY: Duration = Duration::from_secs(1);
@@ -168,9 +175,14 @@ impl Helper {
         self.send(LOOK_UP, &format!("{}{}", "0".repeat((1 + attempt % MAX_NAMES_OF_A_FILE) as usize), id.0))
     }
 
-    /// The same for writing the file's dirty pages back. It needs none of the file's locks.
-    pub fn write_back(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
-        self.send(WRITE_BACK, &id.0.to_string()).map_ok(drop)
+    /// The same for taking the file's lock and giving it back.
+    pub fn outwait(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
+        self.send(OUTWAIT, &format!("{UNHEEDED}{}", id.0)).map_ok(drop)
+    }
+
+    /// The same for writing the file's dirty pages back, from this offset on. It needs none of the file's locks.
+    pub fn write_back(&self, id: INodeNo, from: u64) -> impl Future<Output = io::Result<()>> + use<> {
+        self.send(&format!("{WRITE_BACK_FROM}{from}"), &format!("{UNHEEDED}{}", id.0)).map_ok(drop)
     }
 
     /// Has it find its directory, which the first time needs the lock of the mount's top. A later `rename` may hold that.
@@ -286,11 +298,11 @@ fn may_be_leased(id: &str) -> bool {
 
 /// An `fsync` would wait for the file's lock.
 #[allow(unsafe_code, reason = "neither rustix nor nix binds this call")]
-fn write_back(file: &OwnedFd) -> rustix::io::Result<()> {
+fn write_back(file: &OwnedFd, from: i64) -> rustix::io::Result<()> {
     let how =
         libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     // SAFETY: it takes only numbers.
-    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, how) } {
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), from, 0, how) } {
         0 => Ok(()),
         _ => Err(rustix::io::Errno::IO),
     }
@@ -314,7 +326,9 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         };
         let (way, times, touches) =
             (Path::new(&directory_name(secret)).join(id), times.clone(), errand == TOUCH);
-        let to_write_back = (errand == WRITE_BACK).then(|| id.to_owned());
+        let write_back_from = errand.strip_prefix(WRITE_BACK_FROM).and_then(|from| from.parse().ok());
+        let number = id.trim_start_matches(UNHEEDED).to_owned();
+        let outwaits = errand == OUTWAIT;
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let run_at = move |top: &Path| {
             if let Some(path) = &walk {
@@ -323,10 +337,15 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                     .map(|_| 0);
             }
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
-            if to_write_back.as_deref().is_some_and(may_be_leased) {
-                Ok(0)
-            } else if to_write_back.is_some() {
-                write_back(&open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?).map(|()| 0)
+            if write_back_from.is_some() && may_be_leased(&number) {
+                Err(rustix::io::Errno::WOULDBLOCK)
+            } else if let Some(from) = write_back_from {
+                write_back(&open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?, from).map(|()| 0)
+            } else if outwaits {
+                match lremovexattr(&path, NO_ATTRIBUTE) {
+                    Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(0),
+                    Err(errno) => Err(errno),
+                }
             } else if touches {
                 utimensat(CWD, &path, &times, flags).map(|()| 0)
             } else {

@@ -9,7 +9,7 @@
 use std::{
     collections::BTreeMap,
     ops::Range,
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, Weak},
 };
 
 use fuser::{INodeNo, Notifier};
@@ -50,6 +50,11 @@ struct Mappable {
     openings: u32,
     /// By offset.
     pages: BTreeMap<u64, Original>,
+    /// How many write-backs in a row have been of one page, each beyond the last, and where they ended.
+    single_pages: usize,
+    written_to: u64,
+    /// It is alive while the helper has the file's pages written back.
+    errand: Weak<()>,
 }
 
 struct Original {
@@ -127,18 +132,21 @@ impl Kernel {
     pub async fn write_all_back(&self) {
         let files: Vec<_> = self.originals.lock().files.keys().copied().collect();
         for id in files.into_iter().filter(|&id| self.may_have_stores(id)) {
-            if self.helper.write_back(id).await.is_err() {
+            if self.helper.write_back(id, 0).await.is_err() {
                 // Writes that are lost go on record, for the sync to report.
                 _ = self.write_back(id).await;
             }
         }
     }
 
-    /// Before a drop, for which the kernel would write dirty pages back one commit at a time. The drop then finds them
-    /// clean or on their way, and takes any that the helper has not reached.
-    pub(super) async fn start_writing_back(&self, id: INodeNo) {
-        if self.may_have_many_stores(id) && *DROPS_WAIT_FOR_WRITE_BACKS {
-            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.helper.write_back(id)).await;
+    /// Before the answer to a write-back. To drop pages, as it does at an `open` or an `mmap`, the kernel sends the dirty ones
+    /// in order, and waits for each one's commit. Once it seems to be doing that, the helper has it send the rest in bulk.
+    pub async fn write_the_rest_back(&self, id: INodeNo, written: Range<u64>) {
+        let errand = self.originals.lock().note_write_back(id, &written);
+        if let Some(errand) = errand.filter(|_| *DROPS_WAIT_FOR_WRITE_BACKS) {
+            let writing = self.helper.write_back(id, written.end);
+            let writing = tokio::spawn(async move { (writing.await, drop(errand)) });
+            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, writing).await;
         }
     }
 
@@ -188,6 +196,18 @@ impl Originals {
             self.count -= pages.len();
             pages.values().for_each(|original| self.stop_counting(original));
         }
+    }
+
+    /// Returns something to keep while the helper has the rest written back, if it should.
+    fn note_write_back(&mut self, id: INodeNo, written: &Range<u64>) -> Option<Arc<()>> {
+        let file = self.files.get_mut(&id)?;
+        let goes_on = written.end - written.start == self.page_bytes
+            && written.start >= file.written_to
+            && file.errand.strong_count() == 0;
+        (file.single_pages, file.written_to) = (if goes_on { file.single_pages + 1 } else { 0 }, written.end);
+        let errand = (file.single_pages == MANY_PAGES).then(Arc::default)?;
+        (file.single_pages, file.errand) = (0, Arc::downgrade(&errand));
+        Some(errand)
     }
 
     fn serve(&mut self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {

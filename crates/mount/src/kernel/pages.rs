@@ -123,7 +123,6 @@ impl Kernel {
 
     /// The kernel writes back those that are dirty first.
     pub async fn drop_all_pages(&self, id: INodeNo) -> Result<(), Errno> {
-        self.start_writing_back(id).await;
         self.drop_pages_from(id, 0).await
     }
 

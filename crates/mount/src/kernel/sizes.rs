@@ -11,14 +11,15 @@
 use std::{
     io,
     ops::{Range, RangeInclusive},
-    sync::Arc,
-    time::{Duration, Instant},
+    sync::{Arc, Weak},
+    time::Duration,
 };
 
 use fuser::INodeNo;
 use rankfs_proto::{Attr, Errno};
+use tokio::task::JoinHandle;
 
-use super::Kernel;
+use super::{Kernel, helper::UNHEEDED};
 use crate::process;
 
 /// How long a request that may hold one of the kernel's locks waits for the helper, which may need that lock.
@@ -30,8 +31,8 @@ pub type SizeTurn = tokio::sync::OwnedMutexGuard<()>;
 /// An answer can be spoilt by a write or by a dropped page.
 const LOOK_UPS_IN_A_TURN: usize = 3;
 const LOOK_AT_THREAD_EVERY: Duration = Duration::from_millis(1);
-/// Two, since the first may be all but over.
-const TICKS_TO_FINISH_A_CALL: u64 = 2;
+/// Each takes up to [`PATIENCE_UNDER_A_LOCK`].
+const TURNS_FOR_A_LATE_HELPER: usize = 30;
 
 /// What is known of the size that the kernel has for one file.
 pub(super) struct Size {
@@ -42,12 +43,16 @@ pub(super) struct Size {
     most: u64,
     /// The same bounds, for the time since a caller that the mount cannot see last [looked](super::truncations).
     pub since_look: RangeInclusive<u64>,
+    /// The file's size at that look.
+    pub at_look: Option<u64>,
     /// Its size before the present turn, as far as is known.
     pub settled: u64,
     /// The size that it took in the last turn, unless it has been offered another since.
     taken: Option<u64>,
     /// The last truncation, until the kernel has surely made it.
     lengthening: Option<Lengthening>,
+    /// Its size before the helper's look-ups that are under way, if any are.
+    before_look_ups: Weak<u64>,
     renewal: Renewal,
     /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
     /// others' writes can come in between.
@@ -111,15 +116,27 @@ impl Kernel {
 
     /// Must come before an answer that the kernel may discard, if its caller will go by this size: a seek to the end, or a
     /// program that has the file mapped. The kernel then has this size or a later one, and no padding within it.
-    pub async fn show_size(&self, id: INodeNo, size: u64) {
+    pub async fn show_size(self: &Arc<Self>, id: INodeNo, size: u64) {
         self.show_size_in(&self.size_turn(id).await, id, size).await;
     }
 
+    /// The same for a `stat` or a seek. Its caller may store up to this size at once, and the kernel throws away what is
+    /// stored beyond its own. So it waits for a helper that is late, and lets others have their turns meanwhile.
+    pub async fn insist_on_size(self: &Arc<Self>, id: INodeNo, size: u64) {
+        for _ in 0..TURNS_FOR_A_LATE_HELPER {
+            self.show_size(id, size).await;
+            let lacks_it = |it: &Size| it.is_looked_up() && it.settled < size;
+            if !self.may_have_stores(id) || !self.inodes.with(id, |known| lacks_it(&known.size)) {
+                return;
+            }
+        }
+    }
+
     /// Returns the kernel's size, as far as is known.
-    async fn show_size_in(&self, turn: &SizeTurn, id: INodeNo, size: u64) -> u64 {
+    async fn show_size_in(self: &Arc<Self>, turn: &SizeTurn, id: INodeNo, size: u64) -> u64 {
         let (padding, taken) = self.inodes.with(id, |known| {
             known.size.offer(size);
-            (known.pages.first_padding(), known.size.taken)
+            (known.pages.first_padding(), known.size.taken.filter(|_| !known.size.is_looked_up()))
         });
         let may_lack_it = self.possible_sizes(id) != (size..=size) && taken != Some(size);
         if may_lack_it || padding.is_some_and(|at| at < size) {
@@ -131,22 +148,25 @@ impl Kernel {
 
     /// For a request that may hold the file's lock, such as an append that did not land where the kernel believes. A touch
     /// would wait for that lock, but it keeps changes from spoiling a look-up.
-    pub async fn correct_size(&self, id: INodeNo, size: u64) {
+    pub async fn correct_size(self: &Arc<Self>, id: INodeNo, size: u64) {
         self.give_size(&self.size_turn(id).await, id, size).await;
     }
 
-    async fn give_size(&self, _: &SizeTurn, id: INodeNo, size: u64) -> u64 {
+    async fn give_size(self: &Arc<Self>, _: &SizeTurn, id: INodeNo, size: u64) -> u64 {
         _ = self.make_way_for(id, size).await;
         // Before the look-ups, so that any other size which the kernel gets meanwhile cancels it.
         self.inodes.with(id, |known| known.size.taken = Some(size));
         let mut taken = size;
         for _ in 0..LOOK_UPS_IN_A_TURN {
-            match tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.look_up_anew(id)).await {
-                Ok(Ok(found)) => taken = found,
-                _ => {
-                    // It may yet take the size, after this turn.
-                    self.note_zeroing_beyond_size(id);
+            match tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.look_up_in_turn(id)).await {
+                Ok(Ok(Ok(found))) => taken = found,
+                Ok(_) => {
+                    self.note_zeroing_from(id, self.inodes.with(id, |known| known.size.settled));
                     break;
+                }
+                Err(_) => {
+                    self.inodes.with(id, |known| known.size.taken = None);
+                    return size;
                 }
             }
             if taken >= size {
@@ -160,9 +180,22 @@ impl Kernel {
         taken.max(size)
     }
 
-    /// For a size that the kernel takes without a turn.
-    fn note_zeroing_beyond_size(&self, id: INodeNo) {
-        self.note_zeroing_from(id, self.inodes.with(id, |known| known.size.settled));
+    /// It outlasts the turn if the helper is late or the caller is killed. Until it ends, the kernel may still put zeros
+    /// beyond its old size.
+    fn look_up_in_turn(self: &Arc<Self>, id: INodeNo) -> JoinHandle<io::Result<u64>> {
+        let before = self.inodes.with(id, |known| {
+            let size = &mut known.size;
+            let before = size.before_look_ups.upgrade().unwrap_or_else(|| Arc::new(size.settled));
+            size.before_look_ups = Arc::downgrade(&before);
+            before
+        });
+        let kernel = self.clone();
+        tokio::spawn(async move {
+            let _before = before;
+            let found = kernel.look_up_anew(id).await?;
+            kernel.inodes.with(id, |known| known.size.settled = known.size.settled.max(found));
+            Ok(found)
+        })
     }
 
     /// A truncation can have no turn, since nothing is written back meanwhile.
@@ -180,7 +213,7 @@ impl Kernel {
     }
 
     /// For pages that have been served. If they have another client's bytes beyond the size from before a truncation, and
-    /// its thread has yet to finish that, it will put zeros over them. A thread that runs shows no call, so we wait for it.
+    /// its thread has yet to finish that, it will put zeros over them. It has the file's lock until it has finished.
     pub async fn note_zeroing_by_truncation(&self, id: INodeNo, offset: u64, bytes: &[u8]) {
         let Some(Lengthening { thread, from }) = self.inodes.with(id, |known| known.size.lengthening) else {
             return;
@@ -191,18 +224,11 @@ impl Kernel {
         if !self.may_have_stores(id) || at_risk.all(|&byte| byte == 0) {
             return;
         }
-        let (began, ticks) = (Instant::now(), process::ticks_used(thread));
-        let is_unfinished = loop {
-            if !process::is_runnable(thread) {
-                break process::truncates(thread).await;
-            } else if process::ticks_used(thread) >= ticks + TICKS_TO_FINISH_A_CALL {
-                break false;
-            } else if began.elapsed() > PATIENCE_UNDER_A_LOCK {
-                break true;
-            }
-            tokio::time::sleep(LOOK_AT_THREAD_EVERY).await;
-        };
-        if is_unfinished {
+        // It may be waiting for this very page. Or the helper may be late, and then only the thread can tell.
+        let outwaited = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.helper.outwait(id)).await;
+        if !matches!(outwaited, Ok(Ok(())))
+            && (thread == process::UNSEEN || process::is_runnable(thread) || process::truncates(thread).await)
+        {
             self.note_zeroing_from(id, from);
         } else {
             self.end_lengthening_within(id, from..from + 1);
@@ -216,8 +242,11 @@ impl Kernel {
 
     /// While the kernel takes a new size, it may put zeros over whatever its pages have beyond the old one, and write those back.
     pub(super) fn may_be_zeroed_from(&self, id: INodeNo) -> Option<u64> {
-        self.inodes
-            .with(id, |known| known.size.turns.as_ref()?.try_lock().is_err().then_some(known.size.settled))
+        self.inodes.with(id, |known| {
+            let Size { turns, settled, before_look_ups, .. } = &known.size;
+            let in_turn = || turns.as_ref()?.try_lock().is_err().then_some(*settled);
+            before_look_ups.upgrade().map(|size| *size).or_else(in_turn)
+        })
     }
 
     pub async fn size_turn(&self, id: INodeNo) -> SizeTurn {
@@ -231,7 +260,7 @@ impl Kernel {
 
     /// For the answer to a caller's `setattr` or `link`, whose end we would not hear of. Returns a size that the kernel has already,
     /// and keeps the turn until the thread has run.
-    pub async fn size_for_change(&self, id: INodeNo, pid: u32, size: u64) -> u64 {
+    pub async fn size_for_change(self: &Arc<Self>, id: INodeNo, pid: u32, size: u64) -> u64 {
         let turn = self.size_turn(id).await;
         let size = self.show_size_in(&turn, id, size).await;
         keep_turn_while(turn, move || process::is_runnable(pid));
@@ -257,7 +286,13 @@ impl Kernel {
 
     /// The size for the helper's own look-up, which dropping a page would spoil. If the file has grown over new padding
     /// since the helper was sent, it gets an earlier size. That is none below the kernel's, which would cut dirty pages off.
-    pub fn size_for_helper(&self, id: INodeNo, size: u64) -> u64 {
+    pub async fn size_for_helper(self: &Arc<Self>, id: INodeNo, name: &[u8], size: u64) -> u64 {
+        if name.starts_with(UNHEEDED.as_bytes()) {
+            self.drop_pending_answers(id);
+        } else if !name.starts_with(b"0") && self.may_have_pages(id) {
+            // The way to a touch has no turn, and must bring no new size.
+            self.show_size(id, size).await;
+        }
         let most = self.inodes.with(id, |known| Some(known.pages.first_padding()?.max(known.size.most)));
         most.map_or(size, |most| size.min(most))
     }
@@ -340,9 +375,11 @@ impl Size {
             least: size,
             most: size,
             since_look: size..=size,
+            at_look: None,
             settled: size,
             taken: None,
             lengthening: None,
+            before_look_ups: Weak::new(),
             renewal: Renewal::Idle,
             emptying: 0,
             turns: None,
@@ -351,6 +388,10 @@ impl Size {
 
     pub fn least(&self) -> u64 {
         self.least
+    }
+
+    fn is_looked_up(&self) -> bool {
+        self.before_look_ups.strong_count() > 0
     }
 
     fn is(&self, size: u64) -> bool {

@@ -5,6 +5,8 @@
 //! it look for capabilities to remove, by asking for the length of `security.capability`. It asks the same before a
 //! few other changes, so each of those uses the *look* up.
 
+use std::sync::Arc;
+
 use fuser::INodeNo;
 
 use super::Kernel;
@@ -52,9 +54,14 @@ impl Kernel {
     }
 
     /// Before the answer to the look of such a thread.
-    pub async fn answer_unseen_look(&self, id: INodeNo, size: u64) {
-        self.inodes.with(id, |known| known.size.since_look = size..=size);
+    pub async fn answer_unseen_look(self: &Arc<Self>, id: INodeNo, size: u64) {
+        self.inodes.with(id, |known| (known.size.since_look, known.size.at_look) = (size..=size, Some(size)));
         self.show_size(id, size).await;
+    }
+
+    /// A caller's truncation begins with a look, so the file had this size at some time during that call.
+    pub fn size_at_unseen_look(&self, id: INodeNo) -> Option<u64> {
+        self.inodes.with(id, |known| known.size.at_look)
     }
 
     /// Once the `open` has returned. It may have failed before the look, and then the next one is for something else.

@@ -37,7 +37,7 @@ impl Call {
             && (for_opening || kernel.may_have_pages(id))
             && attr.core.kind == Kind::File
         {
-            kernel.show_size(id, attr.core.size).await;
+            kernel.insist_on_size(id, attr.core.size).await;
         }
         if found.as_ref().is_ok_and(|attr| self.mount.core_to_keep(attr.core) != attr.core) {
             kernel.drop_pending_answers(id);
@@ -81,12 +81,14 @@ impl Call {
         Ok(Attr { core: self.mount.core_to_keep(attr.core), ..attr })
     }
 
-    /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, a caller whose
-    /// look was used up by another has what it asked for.
+    /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, or had it
+    /// when an unseen caller looked, a caller has what it asked for: whatever else is there was written afterwards.
     pub async fn refuse_truncation(self, id: INodeNo, size: u64) -> Result<Attr> {
         let attr = self.mount.files.getattr(&self.caller, self.handle(id)?).await?;
-        if attr.core.size == size {
-            Ok(self.mount.kernel.answer_setattr(id, attr))
+        if attr.core.size == size
+            || (self.pid == UNSEEN && self.mount.kernel.size_at_unseen_look(id) == Some(size))
+        {
+            Ok(self.mount.kernel.answer_truncation(id, self.pid, attr))
         } else {
             Err(Errno::Invalid)
         }

@@ -79,7 +79,7 @@ impl OpenFile {
             version,
             access,
             is_direct,
-            writes: Writes::new(flags).into(),
+            writes: Writes::default().into(),
             has_appended: false.into(),
             trusting_writer: UNSEEN.into(),
             is_emptying: false.into(),
@@ -162,7 +162,12 @@ impl Call {
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
         let is_direct = self.goes_round_cache(None, flags).await;
         match self.mount.files.create(&self.caller, place, mode, access, flags & libc::O_EXCL != 0).await {
-            Ok((file, attr)) => {
+            Ok((file, mut attr)) => {
+                // Another client may just have moved a file here that the kernel has pages of.
+                let id = self.mount.kernel.id(attr.handle.ino);
+                if !access.truncate && self.mount.kernel.may_have_pages(id) {
+                    attr.core.size = self.mount.kernel.size_for_change(id, self.pid, attr.core.size).await;
+                }
                 let open =
                     OpenFile::new(&self, file, Version { losses, file: attr.core.version }, flags, is_direct);
                 Ok((Found::new(dir, name, attr), open))

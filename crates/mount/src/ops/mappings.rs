@@ -118,6 +118,7 @@ impl Call {
             open.file.save_by(None).await?;
         }
         kernel.note_pages_written(open.id, offset, &pages);
+        kernel.write_the_rest_back(open.id, offset..offset + pages.len() as u64).await;
         Ok(())
     }
 

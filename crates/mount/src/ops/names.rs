@@ -161,15 +161,8 @@ impl Call {
             HelperLookup::File(id) => {
                 let handle = self.handle(id)?;
                 let core = self.core_with_own_writes(handle).await?;
-                // The way to a touch has no turn, and must bring no new size.
-                if !name.starts_with(b"0") && self.mount.kernel.may_have_pages(id) {
-                    self.mount.kernel.show_size(id, core.size).await;
-                }
-                (
-                    handle,
-                    Core { size: self.mount.kernel.size_for_helper(id, core.size), ..core },
-                    Node::Shared,
-                )
+                let size = self.mount.kernel.size_for_helper(id, &name, core.size).await;
+                (handle, Core { size, ..core }, Node::Shared)
             }
         };
         Ok(Found { dir, name, handle, core, counts: None, node })

@@ -26,20 +26,13 @@ const LONGEST_WHOLE_APPEND: u64 = 1 << 20;
 const LOOK_FOR_THE_REST_EVERY: Duration = Duration::from_millis(100);
 
 /// What one opening's writes have shown so far.
+#[derive(Default)]
 pub struct Writes {
-    habit: Habit,
+    /// One of them was by a call that can have flags.
+    has_used_flags: bool,
     unfinished: Option<Unfinished>,
     /// Parts that were acknowledged could not be written after all.
     failure: Option<Errno>,
-}
-
-/// A look at every write at the end of a file would slow down all output. So if the first is a call that can have no
-/// flags, later ones are looked at only when another client is known to have moved the end.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Habit {
-    Unknown,
-    Plain,
-    Flags,
 }
 
 /// The first parts of an append.
@@ -49,14 +42,6 @@ struct Unfinished {
     bytes: Vec<u8>,
     /// The offset that the kernel will give the next part.
     next: u64,
-}
-
-impl Writes {
-    /// Whoever empties a file, or insists on making it, does not expect to share its end.
-    pub fn new(flags: i32) -> Writes {
-        let habit = if flags & (libc::O_TRUNC | libc::O_EXCL) != 0 { Habit::Plain } else { Habit::Unknown };
-        Writes { habit, unfinished: None, failure: None }
-    }
 }
 
 impl Call {
@@ -87,7 +72,7 @@ impl Call {
             return self.after_append(open, end).await;
         }
         self.finish_append(open, &mut writes).await?;
-        let (appends, call) = self.is_append(open, &mut writes.habit, offset, appends, &data).await;
+        let (appends, call) = self.is_append(open, &mut writes, offset, appends, &data).await;
         if let Some(call) =
             call.filter(|call| appends && open.is_direct && call.length() <= LONGEST_WHOLE_APPEND)
             && call.goes_on(self.pid, data.len(), end).await
@@ -116,7 +101,7 @@ impl Call {
     async fn is_append(
         &self,
         open: &OpenFile,
-        habit: &mut Habit,
+        writes: &mut Writes,
         offset: u64,
         has_flag: bool,
         data: &Bytes,
@@ -125,9 +110,14 @@ impl Call {
         if offset < *possible_ends.start() || (!has_flag && offset > *possible_ends.end()) {
             return (false, None);
         }
-        let matters = if has_flag { data.len() >= SHORTEST_CUT_PART } else { *habit != Habit::Plain };
+        // A look at every write at the end would make all output several times slower. So none is made for one that
+        // follows bytes which have an offset and are not committed: those would cover another client's append anyway.
+        let file = open.file.handle();
+        let matters = if has_flag { data.len() >= SHORTEST_CUT_PART } else { writes.has_used_flags };
         if !matters
-            && self.core_with_own_writes(open.file.handle()).await.is_ok_and(|core| core.size == offset)
+            && let Ok(core) = self.mount.client.core(&self.caller, file).await
+            && self.mount.files.core_with_own_writes(file.ino, core).size == offset
+            && (has_flag || core.size < offset)
         {
             return (has_flag, None);
         }
@@ -137,7 +127,7 @@ impl Call {
         };
         let call = Transfer::write_of(self.pid, (open.id.0, offset), data.clone(), appends).await;
         let flags = call.as_ref().and_then(|call| call.flags);
-        *habit = if flags.is_some() || *habit == Habit::Flags { Habit::Flags } else { Habit::Plain };
+        writes.has_used_flags |= flags.is_some();
         (appends(flags), call)
     }
 

@@ -14,13 +14,15 @@ use crate::{readers::spawn_blocking, table};
 const MAX_THREADS: usize = 4096;
 /// The names that `/proc/PID/maps` gives the rings of `io_setup` and of io_uring.
 const RINGS: [&str; 2] = [" /[aio] (deleted)", " anon_inode:[io_uring]"];
+/// The name that it gives the memory of `memfd_secret`. The kernel refuses to pin that, as a call round the cache needs.
+const SECRET_MEMORY: &str = " /secretmem (deleted)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reading {
     Plain,
     /// It has a ring for asynchronous calls.
     Asynchronous,
-    /// The mount cannot trace it, or it can store to a file through another mount of rankfs.
+    /// The mount cannot trace it, it has secret memory, or it can store to a file through another mount of rankfs.
     OutOfReach,
 }
 
@@ -71,7 +73,8 @@ fn look_at(pid: u32, device: &str) -> Reading {
         maps.lines().filter_map(parse_mapping).filter(stores_elsewhere).map(|it| it.device).collect();
     let is_on_another_mount =
         || table::mounted().unwrap_or_default().iter().any(|mount| elsewhere.contains(&mount.device()));
-    if is_hidden || (!elsewhere.is_empty() && is_on_another_mount()) {
+    let has_secrets = maps.lines().any(|line| line.ends_with(SECRET_MEMORY));
+    if is_hidden || has_secrets || (!elsewhere.is_empty() && is_on_another_mount()) {
         Reading::OutOfReach
     } else {
         Reading::Plain
