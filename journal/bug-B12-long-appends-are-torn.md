@@ -11,7 +11,8 @@ come, or until the thread has left that call (`mount/src/ops/writes.rs`).
 
 **What is left.** A call through io_uring, or one by a thread that the mount could not trace, is still cut. If a call stops at a bad address, its first parts wait up to 100
 ms, or for the next write, `fsync` or `close`.
-The kernel holds the file's lock throughout a call, so a touch by the helper would show where an unseen call ends. Every commit would have to wait for that, even those of requests that hold the lock. It was not tried.
+The kernel holds the file's lock throughout a call, so a touch by the helper would show where an unseen call ends. But a last part looks like any other, and the lock is given back only after its answer. So every unseen append of 256 bytes or more
+would have to return before its commit, which is [B46](bug-B46-appends-by-io-uring-are-held-back.md) again and lets it land after a rerun's (A45). That was not built. Nor was the other way, in which the rank holds other nodes' appends back until the call has ended.
 
 **Test.** The cases of B12. The one with a bad address only guards the mend, and passed before it. `appends_by_io_uring_are_torn` is expected to fail.
 

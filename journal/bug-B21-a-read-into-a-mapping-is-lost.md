@@ -33,3 +33,5 @@ drop back: the pages are picked before the mount hears of the read.
 A second reviewer lost bytes in three more ways. Two are B32, and the third is [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md).
 
 A third checked the proof against `fuse_file_mmap`, and found no way round. With only the output's openings sent through the cache, the case with io_uring still lost 68 KiB.
+
+A fourth read `fuse_direct_io` and `fuse_file_mmap` again, and agrees. A write-back's error does not keep its page either, since `fuse_launder_folio` does not return it.

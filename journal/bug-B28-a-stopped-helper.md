@@ -11,3 +11,6 @@ State: mended
 **Test.** The case of B28.
 
 **Cost.** A signal for each errand. Not measured.
+
+**Review.** Someone who did not write it stopped the helper many times a second, and then killed it as often, while another node kept resizing a file. All 364 opens ended, and `sendfile` gave the right length after each.
+A helper that a debugger held lost a store, which is [B62](bug-B62-a-late-helper-loses-stores.md).

@@ -11,3 +11,5 @@ State: mended
 **Test.** The two cases of B31, and `a_caller_that_the_mount_cannot_see_gets_a_reader_of_its_own`. Followers now gave 69,147 answers beside `statfs`.
 
 **Cost.** The kernel's own requests, such as `forget`, can now wake a reader. Not measured.
+
+**Review.** Someone who did not write it ran both cases on a machine that was overloaded six times, and staged nothing new. They passed, the first narrowly: 1,424 answers beside `statfs`, and 26,762 beside `stat`.

@@ -11,3 +11,6 @@ State: mended
 **Test.** The two cases of B32.
 
 **Cost.** Each `read` by a program with a shared mapping of rankfs reads its mappings from `/proc`. While a page of the mount could be stored to, other programs' reads take a look there too. Not measured.
+
+**Review.** Someone who did not write it put a private and a shared mapping at one address in turn, made the shared one writable by `mprotect`, and read into each while a neighbour kept mapping both files.
+None of 4 MiB was lost, and nothing reached the privately mapped file.

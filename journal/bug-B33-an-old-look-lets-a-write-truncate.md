@@ -12,3 +12,5 @@ State: mended
 **Test.** The cases of B33. The one that empties a file only guards the mend.
 
 **Cost.** A trip to the helper for such a look after another client has changed the size. An unseen caller's `ftruncate` to the size that the file has no longer moves its times.
+
+**Review.** Someone who did not write it emptied a log on such a mount while another node appended to it. Some truncations were refused, which is [B61](bug-B61-an-unseen-truncation-beside-a-writer.md). fsx passed there, for 6,525 operations beside `chmod` and `open`.

@@ -13,3 +13,5 @@ beyond 100 passed for its own. In the same way a seek could have found an old si
 **Test.** The case of B34, which failed before the mend.
 
 **Cost.** Now and then one more trip to the helper. Not measured.
+
+**Review.** Someone who did not write it had the kernel take the earlier size by an `fstat` before the file had any page, in place of the truncation. The zeros stayed. So they did in 13,512 operations of fsx beside `stat`, `chmod` and `open`.

@@ -13,3 +13,6 @@ written. For 100 ms `fstat` and `read` showed none of that, and it then landed a
 **Test.** The case of B41.
 
 **Cost.** Two more looks at the caller, for each part of an append that is cut. Not measured.
+
+**Review.** Someone who did not write it made 17 appends that end early: at a bad address after 0 to 257 small buffers and up to 255 pages, in a mapping beyond its file's end, and with empty buffers after the 256th.
+Another node saw at once just what each had written.

@@ -12,3 +12,6 @@ output stayed older than its input.
 **Test.** The case of B43.
 
 **Cost.** One request for such a write-back. Not measured.
+
+**Review.** Someone who did not write it stored the same bytes as the owner, as another user, after a `chmod` to 400 and in a removed file, the first three also with a credential that squashes root. Each `msync` succeeded, and moved the mtime of
+the files that had a name. Only reading a mapping left the mtime, and a later `utime` stayed.

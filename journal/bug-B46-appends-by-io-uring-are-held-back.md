@@ -13,3 +13,5 @@ and held the bytes back for a rest that never came.
 **Test.** The case of B46.
 
 **Cost.** None.
+
+**Review.** Someone who did not write it made 200 appends of three sizes by io_uring. Another node saw each as soon as it had completed.

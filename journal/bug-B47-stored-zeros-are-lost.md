@@ -13,3 +13,5 @@ began, and a write that left a gap did not move it.
 **Test.** The case of B47.
 
 **Cost.** Up to a page more for each such page that had bytes beyond the end.
+
+**Review.** Someone who did not write it ran the model of B2, with its 1,500 stores, writes, holes and truncations, in a program whose writes go through the cache. Nothing differed.

@@ -11,6 +11,7 @@ State: partly mended
 
 **What is left.** As there: a read through the cache that is held up while the file grows again. `sendfile` also copies from its pages later, and a truncation may have put zeros into the last.
 
-**Test.** The cases of B8. `sendfile_beside_a_truncation_shows_zeros` is expected to fail. It had zeros in 1 of 831 copies.
+**Test.** The cases of B8. `sendfile_beside_a_truncation_shows_zeros` is expected to fail. It had come to pass, because its copiers opened the file anew each time and made only a few hundred copies. They now keep it open, and
+two are on the writer's mount. 38 of 121,919 copies then had zeros, and none of 90,457 on a local disk.
 
 **Cost.** That of B6, and some trips to the helper for a short read into the cache once the file has shrunk. Not measured.
