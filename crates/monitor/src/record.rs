@@ -16,7 +16,7 @@ use rankfs_proto::{
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"RKMP";
-const FORMAT: u16 = 3;
+const FORMAT: u16 = 4;
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
 

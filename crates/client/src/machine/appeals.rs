@@ -2,8 +2,13 @@
 //!
 //! The appeal goes to the standbys, and so also shows which of them would do better. It goes to the monitors too, so that
 //! they can tell the holder that this client lives, and is not to be evicted.
+//!
+//! A server that clients have turned out gets a rank again, for its peers' sake, only once they have called on it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankfs_proto::{
     Instant,
@@ -19,6 +24,8 @@ use super::{
 };
 
 const MAX_STANDBYS: usize = 32;
+/// A standby counts a new connection for twice as long.
+const CALL_EVERY: Duration = Duration::from_secs(4);
 /// The takeover from a holder that has died is over by then.
 pub(super) const APPEAL_AFTER: Duration = Duration::from_secs(3);
 
@@ -27,6 +34,9 @@ pub(super) struct Appeals {
     /// By the standby's address.
     conns: BTreeMap<String, Conn>,
     next_at: Instant,
+    /// To the standbys that are on trial.
+    calls: Vec<Conn>,
+    next_calls: Instant,
 }
 
 impl Appeals {
@@ -37,6 +47,7 @@ impl Appeals {
         monitors: &mut Monitors,
         env: &mut Env,
     ) {
+        self.call_on_trial(sessions.clone(), map, env);
         // A holder that is merely silent may be swamped, and more handshakes would help nobody.
         let (mut unreachable, mut silent) = (Vec::new(), Vec::new());
         for (rank, link) in sessions.clone().map(|session| (session.host, &session.link)) {
@@ -47,7 +58,7 @@ impl Appeals {
             }
         }
         if unreachable.is_empty() {
-            self.close(env);
+            self.end_appeals(env);
         }
         if (unreachable.is_empty() && silent.is_empty()) || !env.is_due(self.next_at) {
             return;
@@ -59,6 +70,28 @@ impl Appeals {
             // Each monitor counts by itself, and would otherwise hear only its own share of the clients.
             monitors.worry(env.now);
             self.tell_standbys(&appeal(unreachable.iter(), sessions, env), map, env);
+        }
+    }
+
+    /// An appeal against nobody only completes the connection.
+    fn call_on_trial<'a>(
+        &mut self,
+        sessions: impl Iterator<Item = &'a Session> + Clone,
+        map: &RankMap,
+        env: &mut Env,
+    ) {
+        if (map.on_trial.is_empty() && self.calls.is_empty()) || !env.is_due(self.next_calls) {
+            return;
+        }
+        self.next_calls = env.now + CALL_EVERY;
+        env.wake_by(self.next_calls);
+        self.calls.drain(..).for_each(|conn| env.close(conn));
+        let ours = map.on_trial.iter().filter(|(rank, _)| sessions.clone().any(|it| it.host == *rank));
+        let addresses: BTreeSet<_> = ours.map(|(_, address)| address).collect();
+        for address in addresses.into_iter().take(MAX_STANDBYS) {
+            let conn = env.dial(Peer::Relay, address.clone());
+            env.send(conn, Control::Appeal { seats: Vec::new(), secret: env.secret, settled: Vec::new() });
+            self.calls.push(conn);
         }
     }
 
@@ -75,9 +108,15 @@ impl Appeals {
 
     pub fn on_closed(&mut self, conn: Conn) {
         self.conns.retain(|_, its| *its != conn);
+        self.calls.retain(|its| *its != conn);
     }
 
     pub fn close(&mut self, env: &mut Env) {
+        self.end_appeals(env);
+        self.calls.drain(..).for_each(|conn| env.close(conn));
+    }
+
+    fn end_appeals(&mut self, env: &mut Env) {
         std::mem::take(&mut self.conns).into_values().for_each(|conn| env.close(conn));
     }
 }

@@ -46,6 +46,10 @@ impl<'a> Draft<'a> {
         if !standbys.clone().eq(&self.record.map.standbys) {
             self.map_mut().standbys = standbys.cloned().collect();
         }
+        let on_trial = self.trials();
+        if on_trial != self.record.map.on_trial {
+            self.map_mut().on_trial = on_trial;
+        }
         if self.record.map != self.before.map {
             self.map_mut().version += 1;
         }

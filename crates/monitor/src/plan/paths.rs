@@ -24,23 +24,38 @@ impl<'a> Draft<'a> {
     /// Whether the standby is free of what `cause` holds against the rank's holder.
     pub(super) fn does_better(&self, rank: RankId, cause: &Cause, standby: &Beacon) -> bool {
         let Some(holder) = self.working_holder(rank) else { return false };
-        if standby.standing.store != Reach::Steady || standby.standing.is_stranded() {
-            return false;
-        }
         match cause {
-            Cause::Unreachable => self.is_preferred_by_clients(rank, holder, standby),
+            Cause::Unreachable => {
+                has_the_store(standby) && self.is_preferred_by_clients(rank, holder, standby)
+            }
             _ => {
-                let lost =
-                    self.other_holders(rank).filter(|peer| between(holder, peer) == Path::Lost).count();
-                // A server calls on the standbys only once it knows that it holds a rank.
-                let is_shown = |peer: &Beacon| {
-                    matches!(peer.standing.duty, Duty::Holding { .. })
-                        && between(standby, peer) == Path::Steady
-                };
-                let doubtful = || self.other_holders(rank).filter(|peer| !is_shown(peer));
-                lost > 0 && doubtful().count() < lost && !self.keeps_being_shunned(standby)
+                let (calls, clients) = (standby.paths.audience, holder.paths.audience);
+                let is_reached = self.ousted(standby).next().is_none() || calls > clients / 2 || clients == 0;
+                is_reached && self.suits_peers(rank, holder, standby)
             }
         }
+    }
+
+    fn suits_peers(&self, rank: RankId, holder: &Beacon, standby: &Beacon) -> bool {
+        let lost = self.other_holders(rank).filter(|peer| between(holder, peer) == Path::Lost).count();
+        // A server calls on the standbys only once it knows that it holds a rank.
+        let is_shown = |peer: &Beacon| {
+            matches!(peer.standing.duty, Duty::Holding { .. }) && between(standby, peer) == Path::Steady
+        };
+        let doubtful = || self.other_holders(rank).filter(|peer| !is_shown(peer));
+        lost > 0 && doubtful().count() < lost && has_the_store(standby) && !self.is_shunned(standby)
+    }
+
+    /// The standbys that would be given a rank for its peers' sake, if its clients had not once turned them out.
+    pub(super) fn trials(&self) -> Vec<(RankId, String)> {
+        let ousted: Vec<_> = self.standbys().filter(|it| self.ousted(it).next().is_some()).collect();
+        let mut trials = Vec::new();
+        for rank in self.wanted_ranks() {
+            let Some(holder) = self.working_holder(rank) else { continue };
+            let suitable = ousted.iter().filter(|standby| self.suits_peers(rank, holder, standby));
+            trials.extend(suitable.map(|standby| (rank, standby.server.address.clone())));
+        }
+        trials
     }
 
     /// One client's word counts only if servers bear it out. So does that of limited credentials, for a server that
@@ -70,12 +85,7 @@ impl<'a> Draft<'a> {
         self.ousted(standby).any(|ago| ago < SHUNNED_FOR)
     }
 
-    /// Only a try shows whether clients reach it again, and each try stops their jobs. So tries for its peers' sake get rarer.
-    fn keeps_being_shunned(&self, standby: &Beacon) -> bool {
-        (0..).zip(self.ousted(standby)).any(|(earlier, ago)| ago < SHUNNED_FOR * 6u32.pow(earlier.min(3)))
-    }
-
-    /// How long ago it lost a rank for its clients' sake, for each time that is on record, the first one first.
+    /// How long ago it lost a rank for its clients' sake, for each time that is on record.
     pub(super) fn ousted(&self, standby: &Beacon) -> impl Iterator<Item = Duration> {
         let is_it = |past: &&Takeover| {
             past.cause == Cause::Unreachable && past.from.as_ref() == Some(&standby.server.name)
@@ -95,6 +105,10 @@ impl<'a> Draft<'a> {
         let Some(holder) = self.working_holder(rank) else { return 0 };
         self.survey.all_living().filter(|other| between(holder, other) != Path::Steady).count()
     }
+}
+
+fn has_the_store(standby: &Beacon) -> bool {
+    standby.standing.store == Reach::Steady && !standby.standing.is_stranded()
 }
 
 /// The worse of the two directions, since each dials the other.

@@ -58,6 +58,9 @@ pub struct RankMap {
     /// The addresses of servers that hold no rank, for a client that has lost both its holders and the monitors.
     pub standbys: Vec<String>,
     pub balancer: bool,
+    /// Standbys that would suit a rank's peers, but that its clients have once turned out. They are to call on it, and so
+    /// show whether they reach it now.
+    pub on_trial: Vec<(RankId, String)>,
 }
 
 impl RankMap {
@@ -75,12 +78,13 @@ impl RankMap {
 
     /// The list of revoked credentials may be long, and most who are sent the map have no use for it.
     pub fn without_revoked(&self) -> RankMap {
-        let RankMap { version, ref ranks, ref standbys, balancer, revoked: _ } = *self;
+        let RankMap { version, ref ranks, ref standbys, balancer, ref on_trial, revoked: _ } = *self;
         RankMap {
             version,
             ranks: ranks.clone(),
             standbys: standbys.clone(),
             balancer,
+            on_trial: on_trial.clone(),
             revoked: BTreeSet::new(),
         }
     }

@@ -444,23 +444,22 @@ fn a_client_that_only_appeals_is_named_in_the_status() {
 }
 
 /// No client reaches rank 0's holder, and the only standby does not reach rank 1's.
-fn moves_while_no_server_suits_all(for_seconds: u64) -> u64 {
+#[test]
+fn a_rank_goes_back_to_a_server_that_its_clients_turned_out_only_once_they_reach_it() {
     let mut scene = settled(2, 1);
     let (first, peer, standby) = (scene.server(0), scene.server(1), standbys(&scene)[0]);
     let from = scene.clients.clone();
-    scene.inflict(Fault::Shut { node: first, from, barrier: Barrier::Drops });
+    let shut = scene.inflict(Fault::Shut { node: first, from, barrier: Barrier::Drops });
     scene.inflict(Fault::Partition(vec![standby], vec![peer], Ways::Both));
-    scene.run_for(seconds(for_seconds));
-    scene.epoch(0) + scene.epoch(1) - 2
-}
+    let moves = |scene: &Scene| scene.epoch(0) + scene.epoch(1) - 2;
+    scene.run_for(seconds(1400));
+    assert_eq!(moves(&scene), 1);
 
-#[test]
-fn a_server_that_clients_have_turned_out_twice_is_not_tried_again_ten_minutes_later() {
-    assert_eq!(moves_while_no_server_suits_all(1400), 3);
-}
-
-#[test]
-#[should_panic(expected = "G24 is open")]
-fn a_rank_never_goes_back_to_a_server_that_its_clients_still_cannot_reach() {
-    assert_eq!(moves_while_no_server_suits_all(700), 1, "G24 is open");
+    scene.lift(shut);
+    let (dir, other) = (scene.dirs[0], scene.dirs[1]);
+    let file = scene.by(A).make(dir, "f", rankfs_proto::Kind::File);
+    scene.promptly(A, link(file, other, "g"), seconds(30));
+    scene.run_for(seconds(60));
+    assert_eq!((moves(&scene), evictions(&scene)), (2, 0));
+    scene.end();
 }
