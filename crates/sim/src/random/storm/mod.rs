@@ -195,9 +195,11 @@ impl Storm {
 
     fn inflict(&mut self, cluster: &mut Cluster, fault: Fault, lasts: Duration) {
         let victims = fault.victims();
+        // If a peer is cut from the spared holder, either rank may be the one that is moved.
+        let holder = self.plan.spared.and_then(|rank| cluster.holder(rank));
         if !victims.is_empty()
             && cluster.can_suffer(&fault)
-            && !victims.iter().any(|node| self.spared.contains(node))
+            && !victims.iter().any(|node| self.spared.contains(node) || Some(*node) == holder)
         {
             self.agenda.add(cluster.now() + lasts, Due::Lift(cluster.inflict(fault)));
         }

@@ -1,0 +1,13 @@
+# G34. The simulator strikes the new holder of a rank that it means to spare
+
+State: partly mended
+
+**How it showed.** Seed 77200081 of `outages` said that a healthy rank had stopped serving.
+
+**Cause.** The fault was the simulator's. It cut a peer from the spared rank's holder, and the monitors moved the spared rank, as they may. Only the first holder was spared, so the next was killed.
+
+**Mend.** The rank's present holder is spared too. The bystander's limit is the same, and holds through the move. A fault that was on the standby before it got the rank could still fail a seed in this way.
+
+**Test.** That seed, which failed before. Later changes may move it.
+
+**Cost.** None.
