@@ -267,6 +267,13 @@ def loser_of_a_rename_without_replacing_gets_eexist(cluster, a, b):
     return seen == {"won": len(jobs), "ENOENT": len(jobs)}, f"{dict(seen)}"
 
 
+@case("C152")
+@by_hand
+def loser_of_a_rename_gets_eexist_where_the_kernel_checks_nothing(cluster, a, b):
+    """The same on mounts without `default_permissions`, where the loser now walks twice."""
+    return loser_of_a_rename_without_replacing_gets_eexist(cluster, *(mount_with(cluster, name, "nodefault_permissions") for name in ("c", "d")))
+
+
 def mount_apart(cluster, name, *options):
     """A mount in a PID namespace of its own."""
     (path := cluster.folder / name).mkdir()
@@ -695,7 +702,6 @@ def rename_between_links_is_refused_to_a_member(cluster, a, b):
 
 
 @case("C152")
-@expected_to_fail
 def rename_of_what_has_just_moved_gives_enoent(cluster, a, b):
     """A job's last call ended with the look-up of a name, and another node then renamed that. The job should be able to rename it on, or what is in it."""
     seen = {}
@@ -709,7 +715,6 @@ def rename_of_what_has_just_moved_gives_enoent(cluster, a, b):
             os.rename(there / f"{kind}.old", there / f"{kind}.new")
             if libc.renameat2(top, bytes(Path(f"{kind}.new", source)), top, f"{kind}.done".encode(), NO_REPLACE):
                 seen[option, kind] = errno.errorcode[ctypes.get_errno()]
-                assert libc.renameat2(top, bytes(Path(f"{kind}.new", source)), top, f"{kind}.done".encode(), NO_REPLACE) == 0, "it failed twice"
     return not seen, f"these renames failed: {seen}"
 
 

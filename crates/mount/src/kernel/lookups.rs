@@ -35,6 +35,8 @@ struct LastLookup {
     since: Since,
     /// The node ids that the thread was given at its last two names, the later first.
     given: [Option<((INodeNo, Name), INodeNo)>; 2],
+    /// Where the thread was last [made to walk again](Kernel::doubts_once), and when.
+    doubted: Option<((INodeNo, Name), Instant)>,
 }
 
 /// The old name of a rename, what it held, and when that was asked.
@@ -90,8 +92,9 @@ impl LastLookups {
         }
         let last = shard.by_thread.get_mut(&pid);
         let since = Since::Nothing(last.as_ref().and_then(|last| last.source_for((place.0, place.1))));
-        let given = last.map(|last| mem::take(&mut last.given)).unwrap_or_default();
-        let lookup = LastLookup { place: (place.0, place.1.clone()), found, asked_at, since, given };
+        let (given, doubted) =
+            last.map(|last| (mem::take(&mut last.given), last.doubted.take())).unwrap_or_default();
+        let lookup = LastLookup { place: (place.0, place.1.clone()), found, asked_at, since, given, doubted };
         let previous = shard.by_thread.insert(pid, lookup)?;
         previous.found.filter(|_| matches!(previous.since, Since::Removal))
     }
@@ -157,6 +160,17 @@ impl Kernel {
             self.inodes.with(self.id(removed.handle.ino), |known| known.links.note_request(pid));
         }
         node
+    }
+
+    /// Whether this look-up is to fail with ESTALE. The kernel walks again only once, so not if it just has at this name.
+    pub fn doubts_once(&self, pid: u32, (dir, name): Place) -> bool {
+        let mut shard = self.last_lookups.shard(pid);
+        let Some(last) = shard.by_thread.get_mut(&pid) else { return false };
+        let place = (dir, Name::new(name));
+        let is_again =
+            last.doubted.take().is_some_and(|(at, when)| at == place && when.elapsed() < NEXT_REQUEST_WITHIN);
+        last.doubted = (!is_again).then(|| (place, Instant::now()));
+        !is_again
     }
 
     /// For a look-up that found nothing, and is answered with what has [departed](super::departures).

@@ -50,6 +50,11 @@ impl Call {
         };
         // The kernel would say EEXIST by itself, though the old name has gone. If it finds nothing, it asks the rank.
         if moved_from.is_some() && process::renames_without_replacing(self.pid).await {
+            // This may also be the old name, if the last look-up was for an earlier call. A kernel that checks
+            // permissions has asked for attributes since. Any other must walk again, so that both are for this call.
+            if !self.mount.kernel_checks_permissions && kernel.doubts_once(self.pid, (dir, &name)) {
+                return Err(Errno::Stale);
+            }
             entry = Err(Errno::NotFound);
         }
         let node = kernel.answer_lookup(self.pid, (dir, &name), asked_at, entry, moved_from);
