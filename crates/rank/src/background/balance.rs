@@ -46,12 +46,13 @@ impl Balancer {
     pub fn count(&mut self, dir: Option<Ino>) {
         self.requests += 1;
         // Scrambled, or a client that repeats a cycle of requests would always be sampled at the same one.
-        let lot = self.requests.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        if lot.leading_zeros() >= self.thinning {
+        let lot = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15).leading_zeros();
+        if lot(self.requests) >= self.thinning {
             self.samples.extend(dir);
         }
         if self.samples.len() >= 2 * SAMPLES {
-            self.samples = self.samples.iter().copied().step_by(2).collect();
+            self.samples =
+                (0..).zip(&self.samples).filter(|(at, _)| lot(*at) >= 1).map(|(_, dir)| *dir).collect();
             self.thinning += 1;
         }
     }
@@ -131,6 +132,16 @@ fn offers(own: u64, loads: &[(RankId, u64)]) -> Vec<(RankId, u64)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cycle_of_requests_is_sampled_evenly() {
+        let mut balancer = Balancer::default();
+        (0..2400).for_each(|number| balancer.count(Some(Ino(number % 12))));
+        for dir in 0..12 {
+            let samples = balancer.samples.iter().filter(|it| **it == Ino(dir)).count();
+            assert!((80..=120).contains(&samples), "directory {dir} has {samples} samples");
+        }
+    }
 
     #[test]
     fn only_a_busy_rank_well_above_the_mean_gives_work_away() {
