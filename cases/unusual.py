@@ -120,6 +120,27 @@ def mapping_a_leased_file_again_commits_each_page_by_itself(cluster, a, b):
     return writes_back_in_bulk(a, b, lambda file: (fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK), mmap.mmap(file, 0).close()))
 
 
+@case("B63")
+@by_hand
+def writing_back_in_bulk_overlooks_a_lease(cluster, a, b):
+    """A job has a lease on a file that it fills through a mapping and maps again, while a neighbour takes locks elsewhere and gives them up. It must keep the lease."""
+    def churn():
+        files = [tempfile.TemporaryFile() for _ in range(8)]
+        while True:
+            [fcntl.flock(file, how) for how in (fcntl.LOCK_EX, fcntl.LOCK_UN) for file in files]
+
+    # The kernel lists locks by core, and the newest first.
+    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]), signal.signal(signal.SIGIO, signal.SIG_IGN)
+    neighbours = [start(churn)]
+    os.ftruncate(file := create(a / "f"), 8 * MIB), fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    with mmap.mmap(file, 0) as mapping:
+        mapping[:] = b"x" * len(mapping)
+        mmap.mmap(file, 0).close()
+    is_kept = fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
+    end(*neighbours)
+    return is_kept, f"the lease was {'kept' if is_kept else 'broken'}"
+
+
 @case("B43")
 def storing_the_same_bytes_leaves_the_time(cluster, a, b):
     """A step makes its output again in place, and that comes out the same. It must be newer than its input all the same."""

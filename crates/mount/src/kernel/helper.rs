@@ -18,7 +18,8 @@
 
 use std::{
     ffi::OsString,
-    io::{self, BufRead, BufReader, Write},
+    fs::File,
+    io::{self, BufRead, BufReader, Read, Write},
     os::{
         fd::{AsRawFd, OwnedFd},
         unix::{
@@ -69,6 +70,7 @@ pub(super) const UNHEEDED: &str = "+";
 /// After the secret name.
 const PROBE: &str = ".probe";
 const RESUME_EVERY: Duration = Duration::from_secs(1);
+const READINGS_OF_MANY_LOCKS: usize = 5;
 /// Far below the longest name.
 const MAX_NAMES_OF_A_FILE: u32 = 32;
 
@@ -291,9 +293,21 @@ fn path_from_hexadecimal(digits: &str) -> PathBuf {
 }
 
 /// An `open` would break a lease for writing, whose holder the signal for that may kill.
+///
+/// The kernel keeps its list of locks still only during one `read`, of a page at most. Between two, a line is skipped if an
+/// earlier one goes. So the first `read` has room for a page, and a longer list is read several times.
 fn may_be_leased(id: &str) -> bool {
-    let (locks, number) = (std::fs::read_to_string("/proc/locks").unwrap_or_default(), format!(":{id} "));
-    locks.lines().any(|lock| lock.contains(" LEASE ") && lock.contains(&number))
+    let (page_bytes, number) = (rustix::param::page_size(), format!(":{id} "));
+    for _ in 0..READINGS_OF_MANY_LOCKS {
+        let mut locks = String::with_capacity(2 * page_bytes);
+        _ = File::open("/proc/locks").and_then(|file| file.take(u64::MAX).read_to_string(&mut locks));
+        if locks.lines().any(|lock| lock.contains(" LEASE ") && lock.contains(&number)) {
+            return true;
+        } else if locks.len() < page_bytes / 2 {
+            break;
+        }
+    }
+    false
 }
 
 /// An `fsync` would wait for the file's lock.
