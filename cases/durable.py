@@ -120,6 +120,42 @@ def fsync_by_a_later_descriptor_hides_lost_writes(cluster, a, b):
     return synced[0] != "ok" or kept == 8 * MIB, f"fsync of the file and of its directory gave {synced}, and {kept} of {8 * MIB} bytes are there"
 
 
+@case("A160")
+@expected_to_fail
+def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b):
+    """A job fills a new scratch file and rewrites an old one, and keeps both open. An eviction loses the writes. Its reads by those descriptors must then fail, or show what it wrote."""
+    (a / "old").write_bytes(b"o" * 8 * MIB), sync(a / "old")
+    here, there = multiprocessing.Pipe()
+
+    def read_back(file):
+        try:
+            return os.pread(file, 3, MIB)
+        except OSError as error:
+            return error.strerror
+
+    def job():
+        files = [create(a / "new"), create(a / "old")]
+        sync(a), [os.write(file, b"n" * 8 * MIB) for file in files], there.send(None), there.recv()
+        there.send([read_back(file) for file in files])
+
+    multiprocessing.Process(target=job, daemon=True).start(), here.recv(), time.sleep(0.5)
+    evict(cluster, cluster.mounts[a].pid), time.sleep(3), here.send(None)
+    seen = here.recv()
+    return set(seen) <= {b"nnn", "Input/output error"}, f"where it had written nnn, the job read {seen}"
+
+
+@case("A161")
+@expected_to_fail
+def job_reads_a_closed_file_without_its_lost_writes(cluster, a, b):
+    """A script adds a line to a file, and an eviction loses that after the `close`. Its `cat` of the file must then fail, or show the line."""
+    (a / "list").write_text("one\n"), sync(a / "list"), earn_early_replies(a)
+    script = "read begun; echo two >> list; echo; read resumed; cat list"
+    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    seen, _ = job.communicate(b"\n", 120)
+    return job.returncode != 0 or seen == b"one\ntwo\n", f"the script ended with {job.returncode}, and `cat` gave {seen}"
+
+
 def small_data_pool(cluster):
     pool = cluster.folder / "cluster/store/data"
     pool.mkdir(parents=True)
