@@ -295,13 +295,32 @@ def loop_that_reads_a_copiers_output_still_waits(cluster, a, b):
     return not ends, seen
 
 
+def told_task_waits(cluster, a, step, copy="cp zero/old one/copy", first=""):
+    """The same, where the copier says so by a file elsewhere, and stays."""
+    copier, second = f"{copy}; touch $FLAG; sleep 120", f"until [ -e $FLAG ]; do sleep 0.1; done; {step}"
+    ends, seen = ends_beside_a_stalled_rank(f"{first} ({copier}) & ({second}) & wait $!", cluster, a, 5)
+    return not ends, seen
+
+
+@case("A104")
+def task_that_is_told_by_a_file_removes_an_original_too_soon(cluster, a, b):
+    return told_task_waits(cluster, a, "rm zero/old")
+
+
+@case("A104")
+def task_that_is_told_by_a_file_replaces_an_original_too_soon(cluster, a, b):
+    return told_task_waits(cluster, a, "touch zero/next; mv zero/next zero/old")
+
+
+@case("A104")
+def task_that_is_told_by_a_file_empties_an_original_too_soon(cluster, a, b):
+    return told_task_waits(cluster, a, ": > zero/old")
+
+
 @case("A104")
 @expected_to_fail
-def task_that_is_told_by_a_file_removes_an_original_too_soon(cluster, a, b):
-    """The same, where the copier says so by a file elsewhere, and stays."""
-    first, second = "cp zero/old one/copy; touch $FLAG; sleep 120", "until [ -e $FLAG ]; do sleep 0.1; done; rm zero/old"
-    ends, seen = ends_beside_a_stalled_rank(f"({first}) & ({second}) & wait $!", cluster, a, 5)
-    return not ends, seen
+def task_removes_an_original_that_the_copiers_parent_has_read(cluster, a, b):
+    return told_task_waits(cluster, a, "rm zero/old", "echo $text > one/copy", "read text < zero/old;")
 
 
 @case("A60")

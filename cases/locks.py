@@ -716,3 +716,29 @@ def lock_on_a_directory_that_was_opened_for_listing_is_not_noticed(cluster, a, b
     fcntl.flock(os.open(a / "locked", os.O_DIRECTORY | os.O_NONBLOCK), fcntl.LOCK_EX), (a / "locked/own").touch()
     said = within(5, lambda: (fcntl.flock(*opened(b / "locked"), fcntl.LOCK_EX), outcome((b / "locked/other").touch))[1])
     return said == "waits", f"the other job's change: {said}"
+
+
+GIVES_UP = """
+import fcntl, os, signal, sys, time
+def stop(*_): raise TimeoutError
+file, own = os.open('file', os.O_RDWR), int(sys.argv[1])
+fcntl.lockf(file, fcntl.LOCK_EX, 1, own), print(flush=True), input()
+signal.signal(signal.SIGALRM, stop), signal.setitimer(signal.ITIMER_REAL, 0.3)
+try: fcntl.lockf(file, fcntl.LOCK_EX, 1, 1 - own)
+except TimeoutError: print(flush=True), input()
+began = time.monotonic()
+fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 2 + own), print(time.monotonic() - began, flush=True)
+"""
+
+
+@case("A112")
+@expected_to_fail
+def waits_that_were_given_up_wait_for_each_other(cluster, a, b):
+    """Two nodes each lock a byte. While the rank stalls, each asks for the other's and gives up. Then each asks for one that is free."""
+    (a / "file").touch(), sync(a / "file")
+    jobs = [subprocess.Popen([sys.executable, "-c", GIVES_UP, str(own)], cwd=node, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) for own, node in enumerate((a, b))]
+    hear, step = lambda: [job.stdout.readline() for job in jobs], lambda: ([job.stdin.write(b"\n") for job in jobs], hear())[1]
+    hear()
+    os.kill(holder := cluster.status()["ranks"][0]["pid"], signal.SIGSTOP), step(), os.kill(holder, signal.SIGCONT)
+    longest = max(map(float, step()))
+    return longest < 2, f"a free lock took {longest:.1f} s"

@@ -1,5 +1,5 @@
 """The system as an administrator lives with it: logs, folders, names, clocks and networks. Some cases need Ceph or libfaketime."""
-import ctypes, errno, fcntl, glob, re, resource, shutil, signal, socket, threading
+import ctypes, errno, fcntl, glob, re, resource, select, shutil, signal, socket, threading
 
 from rig import *
 
@@ -394,6 +394,57 @@ def library_hangs_in_an_exit_handler(cluster, a, b):
 def library_cannot_write_from_an_exit_handler(cluster, a, b):
     said, size = save_at_exit(cluster), (b / "last").stat().st_size
     return (said, size) == ("0", 1 << 20), f"rankfs_fsync gave {said} in the handler, and the file has {size} bytes"
+
+
+@case("A109")
+@by_hand
+@on(ceph_of_its_own)
+def exit_handler_runs_a_strangers_program(cluster, a, b):
+    """The library is in a folder of its own in one that all may write, as in /tmp. Another user makes `bin/rankfs` there."""
+    public, ran = cluster.folder / "public", cluster.folder / "ran"
+    (public / "build").mkdir(parents=True), public.chmod(0o1777)
+    subprocess.run(["cp", cluster.binary.parent / "librankfs.so", public / "build"], check=True)
+    planted = public / "bin/rankfs"
+    as_user(lambda: (planted.parent.mkdir(), planted.write_text(f"#!/bin/sh\ntouch {ran}\n"), planted.chmod(0o755))).join()
+    said = save_at_exit(cluster, folder=public / "build")
+    return said == "-5" and not ran.exists(), f"rankfs_fsync gave {said}, and root {'ran' if ran.exists() else 'did not run'} the stranger's program"
+
+
+@case("A110")
+@by_hand
+@on(ceph_of_its_own)
+def exit_handler_cannot_write_after_relative_paths(cluster, a, b):
+    """The same program is given the library's folder, or the cluster's, by a relative path. It changes directory before it ends, or before it writes."""
+    seen, config = {}, cluster.folder / "cluster/rankfs.toml"
+    # As in a folder that has been made to be copied to the nodes.
+    config.write_text(config.read_text().replace(f"{config.parent}/", ""))
+    for way in ("library", "cluster", "cluster, early"):
+        source = WRITE_AT_EXIT.replace('save("/first")', 'chdir("/proc") || save("/first")' if "early" in way else 'save("/first") || chdir("/proc")')
+        subprocess.run(["cc", "-w", "-xc", "-", "-o", cluster.folder / "saver", f"-L{cluster.binary.parent}", "-lrankfs"], input=source.encode(), check=True)
+        folder, libraries = cluster.folder / "cluster", cluster.binary.parent
+        folder, libraries = (folder, os.path.relpath(libraries, cluster.folder)) if way == "library" else (folder.name, libraries)
+        run = ["timeout", "60", "env", f"LD_LIBRARY_PATH={libraries}", "./saver", folder]
+        seen[way] = subprocess.run(run, cwd=cluster.folder, capture_output=True, text=True).stdout
+    return set(seen.values()) == {"0"}, f"rankfs_fsync gave {seen} in the handler"
+
+
+@case("A111")
+@by_hand
+@on(ceph_of_its_own)
+def exit_helper_outlives_its_program(cluster, a, b):
+    """The store stalls just before the handler's upload, and the program is killed. It must leave no process, which would keep its descriptors."""
+    osds = [int(path.read_text()) for path in cluster.ceph.glob("run/osd.*.pid")]
+    stall = "".join(f"kill({osd}, {signal.SIGSTOP:d}), " for osd in osds)
+    source = WRITE_AT_EXIT.replace("    rankfs_write(", f"    if (path[1] == 'l') {stall} alarm(8);\n    rankfs_write(")
+    kept, inherited = os.pipe()
+    subprocess.run(["cc", "-w", "-xc", "-", "-o", cluster.folder / "saver", f"-L{cluster.binary.parent}", f"-Wl,-rpath,{cluster.binary.parent}", "-lrankfs"], input=source.encode(), check=True)
+    try:
+        ended = subprocess.run([cluster.folder / "saver", cluster.folder / "cluster"], pass_fds=[inherited], timeout=120).returncode
+        os.close(inherited)
+        is_gone = bool(select.select([kept], [], [], 10)[0])
+    finally:
+        [os.kill(osd, signal.SIGCONT) for osd in osds]
+    return ended == -signal.SIGALRM and is_gone, f"the program ended with {ended}, and its descriptor was {'closed' if is_gone else 'kept'}"
 
 
 CLOSE_AT_EXIT = """

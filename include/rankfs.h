@@ -14,7 +14,7 @@
  *
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
  * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside
- * that, and give -EIO if it is not there or cannot reach Ceph.
+ * that, and give -EIO if it is not there, is a stranger's or cannot reach Ceph.
  */
 #ifndef RANKFS_H
 #define RANKFS_H

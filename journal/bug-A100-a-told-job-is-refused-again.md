@@ -15,3 +15,5 @@ There, letting it pass left neither the original nor its copy, and nothing tells
 **Test.** `what_was_made_since_a_loss_can_be_removed_and_leaves_the_originals_guarded` in `client/tests/machine/syncs.rs`, and the case `a_job_that_was_told_is_refused_again_at_its_first_removal`. `a_job_that_was_told_is_refused_the_removal_of_an_older_file` is expected to fail.
 
 **Cost.** While any loss is on record, the client remembers the last 65,536 to 131,072 inodes that it has made.
+
+**Review.** Read for an older file that passes for new: only a `Make` counts, which never gives an existing file, and every record of a loss forgets them all. The cases were run. Nothing was found.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `sync_of_the_machine_misses_mapped_stores`, which must run alone. It has been run only with `syncfs` in the place of `sync`, so it has not been seen to fail without the mend.
 
 **Cost.** A call of the helper for each file that is mapped for writing, at each sync of the whole mount. Not measured.
+
+**Review.** From reading only, and the case was not run. Nothing was found.

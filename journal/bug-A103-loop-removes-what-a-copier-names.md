@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `loop_that_reads_a_copiers_output_still_waits`.
 
 **Cost.** A look at the task's descriptors, once a call has waited 20 ms for a task whose output is a pipe.
+
+**Review.** Its case passes. From reading, a named pipe is not noticed, which leaves such a loop to the mend of [A104](bug-A104-tasks-that-signal-are-not-ordered.md).

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `scratch_file_takes_the_news_of_a_lost_copy`, and A100's test.
 
 **Cost.** None beyond A100's. A job that ignores the refusal for an older file is still [A70](bug-A70-refusals-outlast-an-eviction.md)'s cost.
+
+**Review.** Its case passes. See that of A100.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `exit_handler_waits_for_an_upload_that_exit_has_ended`.
 
 **Cost.** None.
+
+**Review.** Its case passes. Nothing else was tried.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_buffered_overwrite_that_is_given_up_for_a_full_store_says_so` in `client/tests/machine/contents.rs`.
 
 **Cost.** None.
+
+**Review.** From reading only. Nothing was found.

@@ -13,3 +13,5 @@ State: partly mended
 **Test.** The case `program_exits_while_librados_starts`. `program_exits_during_a_second_attempt_to_connect` is expected to fail.
 
 **Cost.** A program that writes only small files now connects to Ceph too. That takes tens of milliseconds and a dozen threads, or 10 s once if Ceph's monitors are silent. Not measured.
+
+**Review.** A program that had written only small files, and so now had librados running, forked twelve children. Each connected for itself, wrote a small or a large file, and exited well.

@@ -17,3 +17,4 @@ Meanwhile, kill the job that waits, or give jobs that use several ranks director
 **Cost.** Such an `open` waits, whatever it is for, if its job has unsafe changes at another rank; not measured.
 
 **Review.** From reading only. The wait in `open` reports nothing and takes no news of a loss. A removal could be made to wait outside the lock by answering ESTALE and holding its second walk, but the kernel repeats a call only once, and removals of open files already use that. So it was not tried.
+Someone else then tried it on a real cluster. The wait in `open` can be killed, spares a task that runs side by side, and holds up no bystander. But `find` and `flock` open directories in that way too, so they wait if their job has unsafe changes at a dead rank, though they use only another.

@@ -16,4 +16,5 @@ Kill those too, or run `sync -f` first, which can always be killed.
 
 **Cost.** One pass over `/proc` for an unmount that takes over 200 ms. If a mount cannot see its own `umount`, which is in another PID namespace, but sees another that is killed just then, its own returns too early.
 
-**Review.** A killed `umount` ended only if no other waited, which the look at its path now mends. That addition has had no review. From reading, an `umount` that is not killed cannot be let go while the mount can see it.
+**Review.** A killed `umount` ended only if no other waited, which the look at its path now mends. From reading, an `umount` that is not killed cannot be let go while the mount can see it.
+Someone else tried that addition with the `umount` program, which its case no longer uses. The killed one ended, and the other stayed.

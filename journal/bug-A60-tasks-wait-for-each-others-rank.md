@@ -18,4 +18,4 @@ Meanwhile, give each task a process group, a process or a client of its own, and
 
 **Cost.** A read of `/proc` once a second for each thread that calls, and for its ancestors; not measured. Tasks that run side by side and tell each other of their steps in another way, such as a pool's workers through their parent, are no longer sure to be kept in order, and one's `fsync` need not save another's other files. A loss still refuses the whole job's changes.
 
-**Review.** Two ways were found for a removal to pass a copy that it had been told of, both on a real cluster: [A103](bug-A103-loop-removes-what-a-copier-names.md), which is mended, and [A104](bug-A104-tasks-that-signal-are-not-ordered.md). A pipeline still waited, and unrelated tasks went on. The threads were left: A104 shows what letting them go on would cost.
+**Review.** Two ways were found for a removal to pass a copy that it had been told of, both on a real cluster: [A103](bug-A103-loop-removes-what-a-copier-names.md), which is mended, and [A104](bug-A104-tasks-that-signal-are-not-ordered.md), which is partly mended. A pipeline still waited, and unrelated tasks went on. The threads were left: A104 shows what letting them go on would cost.

@@ -13,3 +13,4 @@ State: mended
 **Cost.** The first writer's `close` waits with it.
 
 **Review.** Read for a commit that is refused and sent again, sent on to another rank, or made for several processes of one job: each keeps its jobs, and waits. The mend had let its test accept a commit that was sent twice, which it no longer does.
+Someone else saw the test fail when only a commit's first job was looked at.

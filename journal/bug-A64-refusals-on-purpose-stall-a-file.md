@@ -13,3 +13,4 @@ State: mended
 **Cost.** A slow client needs a few more tries. A hostile one that may write the file can still take half of the time, in spells of up to 6.4 s.
 
 **Review.** From reading only. No run of refusals gives a turn without as long a rest, even if two sessions take turns, and no change waits over 12.8 s. A hostile writer can keep the one place for a loser, so that an honest slow one never gets a turn; it could as well empty the file.
+Someone else saw the test fail with the rest between turns taken out.

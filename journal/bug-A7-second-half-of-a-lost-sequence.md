@@ -18,6 +18,7 @@ The simulator holds every job to that order, and `breaches::unordered_steps` sho
 **Markers.** After `step > out; touch done`, with the two on different ranks, a loss could take the output and leave the marker. Through a mount, every change now waits for its job's earlier steps at another rank, unless that rank is *late*: one of its early replies has been unsafe for 100 ms.
 So a loss of power no longer parts the two while the ranks keep up. The test is `a_marker_follows_its_jobs_step_at_another_rank_unless_that_rank_is_late`. The case `markers_outlive_their_steps_when_the_power_fails` needs luck: before, one of three runs on a busy machine left markers with no output, 2 of 1,015.
 The cost is a wait for one journal write each time that a job changes ranks, and 100 ms once when such a rank stops.
+On a very busy machine, a program that made small files on two ranks in turn ran at 46 to 61% of its rate on one rank with the local store, and at 28 to 55% on RADOS. Before, it ran at 64% or more.
 
 **Still open.** A marker does not wait for a late rank, nor in the C library. It is then left without its step if that rank's holder and witnesses die, and the node dies or is evicted before it has replayed the step.
 Run `sync out` between them, or put the marker in place with `mv`. The case `marker_at_another_rank_outlives_a_lost_step` is expected to fail.
@@ -27,3 +28,4 @@ The two cases make the same calls in the same state, so no choice of when to wai
 
 **Review.** The first mend's original case passes, and its tests were seen to fail with it taken out. From reading only: a failed sync of the directory does not end the refusals for its files. A failed sync of the file does, or the same user's `sync -f`.
 Three scripts on two ranks then lost their data under that mend, which brought the waiting. Someone else then attacked the waiting, and found [A60](bug-A60-tasks-wait-for-each-others-rank.md) and [A62](bug-A62-shared-commit-skips-the-order.md).
+Someone else attacked the markers. With rank 1 stalled under a job's steps, that job's pipeline made some 500 changes on rank 0 in 4.3 s, against 3.8 s before. The case of the power failures left no false marker among 787.

@@ -15,3 +15,4 @@ It took 51 s if it spoke unasked, and what a mount says unasked lacks the files 
 Two tests that wanted such a client passed over are unchanged, but are now expected to fail.
 
 **Review.** From reading only. The census passes over only a confined session that is marked as having broken the protocol, and all inside its path is then kept. An answer counts only for the question that it names. Nothing was found.
+Someone else saw the test fail when a purge was let go on without an answer.

@@ -7,10 +7,10 @@ If a census began just between two slices of them, eight would mark the client a
 
 **Cause.** The mend of [H5](bug-H5-one-session-stops-purges.md) took every answer to a renewal for the rank's own.
 
-**Mend.** A waiting connection keeps only the last of a run of renewals.
+**Mend.** A waiting connection keeps only the last of its renewals.
 
 **Test.** `the_rank_hears_only_the_last_of_the_renewals_that_were_answered_for_it` among the rank's tests. The loss of a file was not staged.
 
 **Cost.** None known.
 
-**Review.** From reading only. Renewals are joined only if no other message lies between them. Nothing was found.
+**Review.** Renewals were joined only if no other message lay between them, but a client gives capabilities back before its welcome too. With those between, the test failed. The reviewer mended that.

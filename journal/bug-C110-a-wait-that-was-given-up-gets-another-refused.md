@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_wait_that_was_given_up_gets_nobody_refused`. It failed 5 times in 6 without the mend, and passed 20 times in 20 with it. The first test is unchanged.
 
 **Cost.** A refusal can wait for another node's abandoned request, within the 3 s that any holder has to answer.
+
+**Review.** Two nodes that each give up a wait for the other's lock now stall for 3 s: [A112](bug-A112-given-up-waits-wait-for-each-other.md). From reading, a later withdrawal cannot replace one that is still running, since each has the file's turn.

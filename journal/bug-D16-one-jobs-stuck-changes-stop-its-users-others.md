@@ -13,3 +13,5 @@ What is left: some 35 jobs still use up their user's places if the first of them
 **Test.** `changes::a_job_whose_changes_are_stuck_leaves_places_for_its_users_other_jobs` and `many_jobs_whose_changes_are_stuck_leave_places_for_one_more` in `client`. `any_number_of_jobs_whose_changes_are_stuck_leave_places_for_one_more` is expected to fail.
 
 **Cost.** While a job is at its limit, each attempt to send looks through its user's waiting requests. Not measured.
+
+**Review.** From reading only. A job that has no place can always have one while its user has any left, so none is starved by the new rule. Once others have left 42 places or fewer free, each job gets just one at a time.

@@ -76,6 +76,8 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
             Ok(dir) => OsStr::from_bytes(dir).to_owned(),
             Err(_) => env::var_os("RANKFS_CLUSTER").unwrap_or(".rankfs".into()),
         };
+        // The store's files are named from there, and are read later, when the program may be in another directory.
+        let dir = std::path::absolute(&dir).unwrap_or(dir.into());
         let mut options = Options::default();
         if let Ok(name) = credential.bytes() {
             options.credential = String::from_utf8_lossy(name).into_owned();

@@ -4,6 +4,7 @@
 //! run unrelated tasks in one process group, and one task's dead rank must not stop the others. Two processes are in
 //! different *tasks* if they descend from different children of their nearest common ancestor. While the other task
 //! is still running, that ancestor cannot have waited for it to end, so nothing says that a step follows from its steps.
+//! Unless it would destroy a file which that task has read: the steps may then be a copy, and word of it can go in many ways.
 
 use std::{
     collections::BTreeMap,
@@ -13,8 +14,8 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_client::machine::Holdup;
-use rankfs_proto::access::Lineage;
-use rustc_hash::FxHashMap;
+use rankfs_proto::{Caller, Ino, access::Lineage};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::Notify, time::sleep};
 
 use crate::{
@@ -29,11 +30,15 @@ const MAX_ANCESTORS: usize = 64;
 /// A rank that is well has nearly always answered by then.
 const FIRST_LOOK_AFTER: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// At least this many pairs of a file and a task that has read it are remembered.
+const READINGS_KEPT: usize = 1 << 16;
 
 pub struct Tasks {
     /// By thread, with the time at which they were last cleared.
     lineages: Mutex<(FxHashMap<u32, Option<Lineage>>, Instant)>,
     some_call_waits: Arc<Notify>,
+    /// The files that each process, or one below it, has opened only to read. The newer generation comes first.
+    readings: Mutex<[FxHashSet<(Ino, u32)>; 2]>,
 }
 
 impl Tasks {
@@ -41,7 +46,22 @@ impl Tasks {
         Tasks {
             lineages: Mutex::new((FxHashMap::default(), Instant::now())),
             some_call_waits: Arc::default(),
+            readings: Mutex::default(),
         }
+    }
+
+    pub fn note_reading(&self, file: Ino, reader: &Caller) {
+        let [newer, older] = &mut *self.readings.lock();
+        if newer.len() >= READINGS_KEPT {
+            *older = std::mem::take(newer);
+        }
+        newer.extend(reader.lineage.iter().flat_map(|lineage| lineage.iter()).map(|&task| (file, task)));
+    }
+
+    /// Whether the awaited task has read the file that the change would destroy.
+    fn may_have_copied(&self, holdup: &Holdup) -> bool {
+        let reading = holdup.destroys.zip(fork_of(&holdup.waiter, &holdup.awaited).map(|it| it.other_task));
+        reading.is_some_and(|reading| self.readings.lock().iter().any(|kept| kept.contains(&reading)))
     }
 
     /// None if the mount cannot see the thread.
@@ -85,7 +105,10 @@ impl Tasks {
         };
         loop {
             some_call_waits.notified().await;
-            let Some(holdups) = mount.upgrade().map(|it| it.client.holdups()) else { return };
+            let to_look_at = |mount: Arc<Shared>| -> Vec<_> {
+                mount.client.holdups().into_iter().filter(|it| !mount.tasks.may_have_copied(it)).collect()
+            };
+            let Some(holdups) = mount.upgrade().map(to_look_at) else { return };
             if !holdups.is_empty()
                 && let Ok(needless) = spawn_blocking(|| needless_among(holdups)).await
             {

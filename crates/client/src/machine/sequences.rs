@@ -14,7 +14,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_proto::{
-    Caller, Handle, RankId,
+    Caller, Handle, Ino, RankId,
     access::{Job, Lineage},
     ops::Outcome,
     probe::Breach,
@@ -31,12 +31,19 @@ pub struct Holdup {
     ticket: Ticket,
     pub waiter: Lineage,
     pub awaited: Lineage,
+    /// What the change would remove, replace or overwrite, as far as is known.
+    pub destroys: Option<Ino>,
 }
 
 impl Holdup {
     pub(super) fn of(ticket: Ticket, waiter: &Caller, step: &Order) -> Option<Holdup> {
         let (waiter, awaited) = (waiter.lineage.as_ref()?, step.caller.lineage.as_ref()?);
-        (waiter != awaited).then(|| Holdup { ticket, waiter: waiter.clone(), awaited: awaited.clone() })
+        (waiter != awaited).then(|| Holdup {
+            ticket,
+            waiter: waiter.clone(),
+            awaited: awaited.clone(),
+            destroys: None,
+        })
     }
 }
 
@@ -55,7 +62,8 @@ impl ClientMachine {
     pub fn holdups(&self) -> BTreeSet<Holdup> {
         let of_changes = self.resting.iter().flat_map(|(_, order)| {
             let steps = self.steps_before(order, order.change.home().rank);
-            steps.filter_map(|(_, step)| Holdup::of(order.ticket, &order.caller, step))
+            let holdups = steps.filter_map(|(_, step)| Holdup::of(order.ticket, &order.caller, step));
+            holdups.map(|holdup| Holdup { destroys: order.destroyed(), ..holdup })
         });
         of_changes.chain(self.holdups_of_syncs()).collect()
     }

@@ -92,6 +92,15 @@ impl Order {
         }
     }
 
+    /// Which inode would lose those, if that is known.
+    pub fn destroyed(&self) -> Option<Ino> {
+        match self.change {
+            Change::Unlink { .. } | Change::Rmdir { .. } => self.named[0],
+            Change::Rename { .. } => self.named[1],
+            _ => self.destroys().then(|| self.change.home().ino),
+        }
+    }
+
     /// Those whose change it is.
     pub fn jobs(&self) -> impl Iterator<Item = Job> {
         self.caller.job().into_iter().chain(self.other_jobs.iter().copied())

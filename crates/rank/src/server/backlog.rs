@@ -153,8 +153,9 @@ impl Backlog {
             // A client should not give up on a long replay.
             out.push(Effect::Send { conn, message: ToClient::Renewed { sent, lease: None }.into() });
             // It takes that answer to show that it has missed no census. So a census must not count all its renewals.
-            if let Some(&(Message::ToRank(ToRank::Renew { .. }), bytes)) = guest.messages.back() {
-                guest.messages.pop_back();
+            let is_renewal = |(it, _): &(Message, _)| matches!(it, Message::ToRank(ToRank::Renew { .. }));
+            let last = guest.messages.iter().rposition(is_renewal);
+            if let Some((_, bytes)) = last.and_then(|place| guest.messages.remove(place)) {
                 self.bytes.remove(guest, bytes);
             }
         }

@@ -83,8 +83,12 @@ fn a_connection_that_waits_may_keep_no_message_that_the_rank_would_refuse() {
 fn the_rank_hears_only_the_last_of_the_renewals_that_were_answered_for_it() {
     let mut rig = Rig::new("new", &MemoryStore::new());
     let client = rig.join(0, 1);
-    for _ in 0..10 {
+    for round in 0..10 {
         rig.say(client, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
+        if round >= 5 {
+            // A client that is short of memory says this whether it has been welcomed or not.
+            rig.say(client, ToRank::Release(vec![Resource(round)]));
+        }
         rig.run(1);
     }
     assert_eq!(rig.told.remove(&client).unwrap().len(), 10);

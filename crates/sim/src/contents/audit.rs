@@ -59,16 +59,17 @@ pub fn conclude(
 }
 
 fn find_files(cluster: &mut Cluster, auditor: ClientId, files: &Files) -> Vec<(FileId, Handle)> {
-    let mut found = Vec::new();
+    let (mut found, mut with_first_name) = (Vec::new(), BTreeSet::new());
     for &dir in &files.directories {
         let mut next = Some(Name::default());
         while let Some(after) = next {
             let listing = cluster.by(auditor).read(Read::List { dir, after, limit: 100, attrs: false });
             let Ok(Value::Page(page)) = listing else { panic!("listing {dir:?} gave {listing:?}") };
-            for handle in page.entries.iter().map(|listed| listed.entry.handle) {
-                found.extend(
-                    files.all.iter().position(|file| file.handle.ino == handle.ino).map(|id| (id, handle)),
-                );
+            for listed in &page.entries {
+                let handle = listed.entry.handle;
+                let id = files.all.iter().position(|file| file.handle.ino == handle.ino);
+                found.extend(id.map(|id| (id, handle)));
+                with_first_name.extend(id.filter(|&id| listed.name == Name::new(Files::name(id))));
             }
             next = page.next;
         }
@@ -77,10 +78,7 @@ fn find_files(cluster: &mut Cluster, auditor: ClientId, files: &Files) -> Vec<(F
     found.sort_by_key(|found| found.0);
     found.dedup_by_key(|found| found.0);
     for (id, file) in files.all.iter().enumerate() {
-        promise!(
-            file.directory.is_none() || found.iter().any(|found| found.0 == id),
-            "file {id} has lost its name"
-        );
+        promise!(file.directory.is_none() || with_first_name.contains(&id), "file {id} has lost its name");
     }
     found
 }

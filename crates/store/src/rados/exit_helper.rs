@@ -4,11 +4,10 @@
 //! library cannot be started again in the same process, so each transfer is then made by a run of the `rankfs` program.
 
 use std::{
-    ffi::{CStr, OsStr},
-    fs::File,
+    ffi::OsStr,
+    fs::{self, File},
     io::{self, Read, Seek, Write},
-    mem::MaybeUninit,
-    os::unix::ffi::OsStrExt,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::Once,
@@ -19,7 +18,10 @@ use std::{
 use async_lock::Semaphore;
 use bytes::Bytes;
 use futures::executor::block_on;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::{
+    fs::{MemfdFlags, memfd_create},
+    process::geteuid,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Login, RadosStore};
@@ -105,24 +107,45 @@ impl Errand {
 pub fn run_exit_helper(errand: &str) -> io::Result<()> {
     let (errand, mut input): (Errand, _) = (serde_json::from_str(errand)?, Vec::new());
     io::stdin().read_to_end(&mut input)?;
+    thread::Builder::new().spawn(end_with_the_program)?;
     let (result, mut output) = (errand.run(input.into()), io::stdout());
     writeln!(output, "{}", serde_json::to_string(&result.as_ref().map(Bytes::len))?)?;
     output.write_all(&result.unwrap_or_default())?;
     output.flush()
 }
 
+/// In an outage it would stay for as long as that lasts, with the program's descriptors, and so with their locks.
+fn end_with_the_program() {
+    // A pipe reports the end of its reader, whatever it is asked.
+    let mut output = libc::pollfd { fd: libc::STDOUT_FILENO, events: 0, revents: 0 };
+    // SAFETY: `poll` is given one structure, and `_exit` runs no handlers.
+    unsafe {
+        while libc::poll(&mut output, 1, -1) < 1 {}
+        libc::_exit(1)
+    }
+}
+
 /// The one that came with this library, from a build or from a package.
 fn program() -> io::Result<PathBuf> {
-    let mut found = MaybeUninit::<libc::Dl_info>::zeroed();
-    // SAFETY: `dladdr` fills the structure in, with a name that lasts for as long as this code is loaded.
-    let library = unsafe {
-        libc::dladdr(program as *const _, found.as_mut_ptr());
-        let name = found.assume_init().dli_fname;
-        if name.is_null() { c"" } else { CStr::from_ptr(name) }
+    let library = library()?;
+    let folder = library.parent().unwrap_or(&library);
+    // Either folder may be in one that all can write, such as `/tmp`. These users could change what runs here anyway.
+    let owner = |path: &Path| fs::symlink_metadata(path).ok().map(|it| it.uid());
+    let trusted = [Some(0), Some(geteuid().as_raw()), owner(&library), owner(folder)];
+    let is_trusted = |path: &Path| owner(path).is_some_and(|uid| trusted.contains(&Some(uid)));
+    let mut places = [folder.join("rankfs"), folder.join("../bin/rankfs")].into_iter();
+    let found = places.find(|place| place.ancestors().take(2).all(is_trusted) && place.is_file());
+    found.ok_or_else(|| io::Error::other("the rankfs program is not installed beside the library"))
+}
+
+/// The file that this code is in. The loader's name for it may be relative, and lead elsewhere by now.
+fn library() -> io::Result<PathBuf> {
+    let (maps, here) = (fs::read("/proc/self/maps")?, library as *const () as usize);
+    let path_if_here = |line: &[u8]| {
+        let (range, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
+        let mut ends =
+            str::from_utf8(range).ok()?.split(['-', ' ']).map(|end| usize::from_str_radix(end, 16));
+        (ends.next()?.ok()?..ends.next()?.ok()?).contains(&here).then(|| OsStr::from_bytes(path).into())
     };
-    // A relative name may lead elsewhere by now.
-    let folder = Path::new(OsStr::from_bytes(library.to_bytes())).parent().filter(|it| it.is_absolute());
-    let places = folder.into_iter().flat_map(|folder| [folder.join("rankfs"), folder.join("../bin/rankfs")]);
-    let mut places = places.filter(|place| place.is_file());
-    places.next().ok_or_else(|| io::Error::other("the rankfs program is not installed beside the library"))
+    maps.split(|&byte| byte == b'\n').find_map(path_if_here).ok_or(io::ErrorKind::NotFound.into())
 }

@@ -7,7 +7,7 @@ mod connection;
 mod create_only;
 #[allow(unsafe_code, reason = "calls librados")]
 mod exit;
-#[allow(unsafe_code, reason = "asks the loader where this library is")]
+#[allow(unsafe_code, reason = "waits for the end of a pipe")]
 mod exit_helper;
 #[allow(unsafe_code, reason = "loads librados")]
 mod ffi;
