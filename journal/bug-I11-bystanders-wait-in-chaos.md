@@ -22,3 +22,5 @@ Somebody else read that limit of four: it only narrows what is excused.
 
 **Review.** A third reader found that the probes ran on the conductor's only thread, which blocks while it starts a node or changes a packet filter. So a probe that was under way then was taken for a stall of the store, and excused a bystander just as a fault began or ended. They now have a thread of their own. How much that had excused was not measured, and it has no test.
 Two things are still wider than they need be: a stall of the data pool excuses calls that do not use it, and a probe that waits for a core counts as a stall.
+
+**Review.** Of the probes' own thread, by reading: the judge takes stalls from every log, the limits are the same, and the move can only make fewer stalls. A probe that is still waiting when the run ends is dropped, which excuses nothing.

@@ -14,3 +14,5 @@ And a full store excused any error, even a part of a sealed tree that was missin
 **Cost.** None.
 
 **Tried and failed.** The same rule for a client's sync of everything was undone. `rankfs_sync` is meant to give EIO for any loss, and does so on a full store.
+
+**Review.** By reading only. Both changes only take excuses away, and each swap and each change that leaves a token does end with a sync. An eviction still excuses any error, and a part that is missing, for the evicted client's own calls.

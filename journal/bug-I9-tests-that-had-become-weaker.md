@@ -21,3 +21,5 @@ State: partly mended
 The second only takes an excuse away. A follower is not judged while its client may have been evicted, which weakens nothing, since the job is new. It found no wrong byte in the runs of [156](156-an-outside-check-after-the-second-mends.md), and did find [B60](bug-B60-a-full-store-fails-reads-with-eio.md).
 
 **Review.** Somebody else read the changes to the differential test. Each excuse is narrower than before. But where those protections are on, no mount had `nodefault_permissions` any more, so seeds now take turns. That branch has not been run, since this machine has them off. Seeds 4101 and 4102 passed 8,000 steps each.
+
+**Review.** Of the `fstat` before `fchmod`, by reading: it is stricter. The old test made it always. The new one makes it only after EPERM on a descriptor whose owner another mount has changed, and only once, and a call that wrongly succeeds is no longer hidden.

@@ -71,11 +71,20 @@ struct Search<'a> {
 /// them happen, and those do so soon. An order of that kind is an order all the same, so it is looked for first. Only
 /// the whole search can say that there is none.
 pub fn linearize(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), Failure> {
-    let finds_one = |(reach, width)| search(model, state, &cut_short(steps, reach), width).is_ok();
+    let finds_one = |bounds| narrow_search(model, state, steps, bounds);
     if steps.iter().any(Step::is_unanswered) && NARROW.into_iter().any(finds_one) {
         return Ok(());
     }
     whole_search(model, state, steps)
+}
+
+pub fn narrow_search(
+    model: &Model,
+    state: State,
+    steps: &[Step<'_>],
+    (reach, width): (usize, usize),
+) -> bool {
+    search(model, state, &cut_short(steps, reach), width).is_ok()
 }
 
 pub fn whole_search(model: &Model, state: State, steps: &[Step<'_>]) -> Result<(), Failure> {

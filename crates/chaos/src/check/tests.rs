@@ -1,10 +1,13 @@
 //! Short histories, each with one breach or with something that only looks like one.
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use rankfs_proto::ops::RenameMode::{Exchange, Replace};
 
 use super::{
     Evidence,
     Promise::{self, *},
+    model::{Model, Step, Value, chain},
+    search::{narrow_search, whole_search},
 };
 use crate::{
     faults::Kind,
@@ -14,7 +17,7 @@ use crate::{
         Op::{self, *},
         SECOND, Time,
     },
-    layout::Cell,
+    layout::{Cell, SLOTS},
 };
 
 const SAFE: Answer = Done { inode: None, early: false };
@@ -136,6 +139,40 @@ fn dozens_of_unanswered_changes_in_a_row_get_a_verdict() {
             story.call(1, time..time + 1, [Make(2), Remove(2)][time as usize / 2 % 2], SAFE)
         })
         .breaks(&[]);
+}
+
+#[test]
+fn a_narrow_search_finds_no_order_where_the_whole_one_finds_none() {
+    let (mut random, mut verdicts) = (StdRng::seed_from_u64(1), [[0; 2]; 2]);
+    for _ in 0..20_000 {
+        let story = (10..28).step_by(2).fold(Story::new(), |story, time| {
+            let (client, slot, span) = (
+                random.random_range(0..3),
+                random.random_range(0..2),
+                time..time + random.random_range(1..6),
+            );
+            let change =
+                [Make(slot), Remove(slot), Rename(slot, 1 - slot, Replace)][random.random_range(0..3)];
+            match random.random_range(0..6) {
+                0 | 1 => story.send(client, time, change),
+                2 => story.call(client, span, change, SAFE),
+                3 => story.call(client, span, change, EARLY_SET),
+                4 => story.call(client, span, Read(slot), Found(None)),
+                _ => story.call(client, span, Read(slot), Found(Some(7))),
+            }
+        });
+        let history = History { logs: story.logs };
+        let (evidence, model) = (Evidence::of(&history), Model { given: [7].into_iter().collect() });
+        let mut steps: Vec<_> = evidence.calls.iter().filter_map(Step::of).collect();
+        chain(&mut steps);
+        let (start, bounds) =
+            ([Value::Absent; SLOTS], (random.random_range(1..5), random.random_range(0..4)));
+        let (narrow, whole) =
+            (narrow_search(&model, start, &steps, bounds), whole_search(&model, start, &steps).is_ok());
+        verdicts[usize::from(narrow)][usize::from(whole)] += 1;
+    }
+    let [[neither, only_whole], [only_narrow, both]] = verdicts;
+    assert!(only_narrow == 0 && neither.min(only_whole).min(both) > 100, "{verdicts:?}");
 }
 
 #[test]

@@ -93,7 +93,8 @@ impl Scheduler {
 
     fn run_lane(&self, (kind, number): (JobKind, u16), mut random: StdRng) -> Result<()> {
         let queue = Queue::of(&self.args.history, kind)?;
-        while !self.input.is_finished() {
+        // On a busy machine a short run may be over before its jobs have started.
+        loop {
             let mut job = program::Args {
                 history: self.args.history.clone(),
                 client: self.recorder.name().into(),
@@ -124,8 +125,10 @@ impl Scheduler {
                 _ => self.run_job(&job)?,
             }
             self.rest(self.longest_rest(kind).mul_f64(random.random()));
+            if self.input.is_finished() {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     fn run_job(&self, job: &program::Args) -> Result<()> {

@@ -41,7 +41,7 @@ fn until_enough(
     breach: &str,
     (seconds, words): (u32, &str),
     lacks: impl Fn(&Value) -> bool,
-    is_right: impl Fn(bool, &Value) -> bool,
+    mut is_right: impl FnMut(bool, &Value) -> bool,
 ) {
     for factor in [1, 2, 4, 8, 16] {
         let mut is_enough = false;
@@ -55,18 +55,22 @@ fn until_enough(
     }
 }
 
-/// No promise may be broken, and each of these totals of the report must come to more than zero.
-fn keeps_every_promise(run: (u32, &str), totals: &[&str]) {
-    let lacks = |report: &Value| totals.iter().any(|total| report.pointer(total).unwrap() == 0);
-    until_enough("", run, lacks, |kept, _| kept);
+/// No promise may be broken, and each of these totals of the report must come to more than zero. Only those that are
+/// `drawn` may take another run: the jobs always try the rest, so a lack of one is the fault of rankfs.
+fn keeps_every_promise(run: (u32, &str), always: &[&str], drawn: &[&str]) {
+    let lacks =
+        |report: &Value, totals: &[&str]| totals.iter().any(|total| report.pointer(total).unwrap() == 0);
+    until_enough("", run, |report| lacks(report, drawn), |kept, report| kept && !lacks(report, always));
 }
 
-/// A run may miss the breach only if that total of its report is below `enough`.
+/// Runs may miss the breach only while that total of their reports, taken together, is below `enough`.
 #[cfg(debug_assertions)]
 fn notices(breach: &str, promise: &str, run: (u32, &str), (total, enough): (&str, u64)) {
     let has_missed = |report: &Value| report["broken"].get(promise).is_none();
+    let mut done = 0;
     until_enough(breach, run, has_missed, |_, report| {
-        !has_missed(report) || report[total].as_u64().unwrap() < enough
+        done += report[total].as_u64().unwrap();
+        !has_missed(report) || done < enough
     });
 }
 
@@ -76,14 +80,18 @@ fn a_short_run_on_rados_keeps_every_promise() {
     let faults = "kill-holder,kill-successor,kill-migrating,kill-two-holders,kill-monitor,restart-holder,pause-holder,\
                   partition,one-way-partition,zombie,jump-clock,upset-witness,kill-witnessed";
     let words = format!("--store rados --clients 3 --mounts 1 --no-jobs --faults {faults}");
-    keeps_every_promise((15, &words), &["/faults"]);
+    keeps_every_promise((15, &words), &[], &["/faults"]);
 }
 
 #[test]
 fn a_short_run_of_jobs_keeps_every_promise_about_contents() {
     let faults = "kill-holder,kill-migrating,restart-holder,pause-holder,partition";
     let words = format!("--clients 1 --job-scale 5 --overlap 1 --faults {faults}");
-    keeps_every_promise((8, &words), &["/faults", "/contents/writes", "/contents/reads", "/contents/locks"]);
+    keeps_every_promise(
+        (8, &words),
+        &["/contents/writes", "/contents/reads", "/contents/locks"],
+        &["/faults"],
+    );
 }
 
 /// The jobs on sealed trees, with little else.
@@ -95,7 +103,7 @@ fn a_short_run_keeps_every_promise_about_sealed_trees() {
         return eprintln!("Skipped: chaos has mounts only as root");
     }
     let words = format!("{TREES} --job-scale 5 --overlap 1 --faults kill-holder,kill-migrating");
-    keeps_every_promise((15, &words), &["/trees/sealed", "/trees/looks", "/trees/changes_made"]);
+    keeps_every_promise((15, &words), &["/trees/sealed"], &["/trees/looks", "/trees/changes_made"]);
 }
 
 #[cfg(debug_assertions)]
@@ -126,7 +134,7 @@ fn two_winners_of_one_rename_are_noticed() {
 fn an_undurable_intent_is_noticed() {
     let words =
         "--no-jobs --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
-    notices("UndurableIntents", "Linearizable", (40, words), ("faults", 15));
+    notices("UndurableIntents", "Linearizable", (40, words), ("faults", 8));
 }
 
 #[test]
