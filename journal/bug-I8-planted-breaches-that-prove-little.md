@@ -16,3 +16,5 @@ They now lie beside the root, and a visit either makes or removes. Three runs th
 
 **Review.** By reading only. The first test is now stricter: it took any `Checked` finding, and now also needs a log that names a spoilt journal. The suite's short run of jobs was repeated with new seeds, half of them on two cores ([156](156-an-outside-check-after-the-second-mends.md)).
 It failed twice in 11 runs, by [C80](bug-C80-mkdir-of-a-moved-directory-gives-estale.md), and never since that was mended. Those short runs draw a new seed each time, so any rare defect of rankfs can fail them now and then.
+
+**Review.** Somebody else ran the new visits against all three breaches that need them, with the options of their tests, on a busy machine. `UndurableIntents` gave 17, 18, 16 and 8 findings of the kind that its test demands, `ShallowIntents` 48 and 65, and `NoReadConflicts` 5 and 2. No run missed its breach, though the last has little to spare.
