@@ -583,7 +583,7 @@ def a_files_token_opens_a_directory_outside_the_path(cluster, a, b):
 
 @case("H21")
 def a_revoked_mount_can_do_nothing_more(cluster, a, b):
-    """A mount's credential is revoked while a job there has files open, cached and mapped. Within a few seconds each of its calls
+    """A mount's credential is revoked while a job there has files open, cached and locked. Within a few seconds each of its calls
     should fail, without hanging, and none of its changes should land."""
     (a / "lab").mkdir(), (a / "lab/read").write_text("old"), (a / "lab/written").touch(), sync(a / "lab/read")
     issue(cluster, "lab", "--path", "/lab")

@@ -246,6 +246,62 @@ def clock_at_1970_cuts_a_node_off(cluster, a, b):
     return all("worked" in it for it in seen), f"{', '.join(seen)}; its log says {log.read_text().rsplit(': ', 2)[-2:]}"
 
 
+def restart(cluster, before=()):
+    cluster.run("down").check_returncode()
+    subprocess.run([*before, *cluster.command, "up"], capture_output=True, timeout=300, check=True)
+
+
+@case("H35")
+def a_mount_that_outlives_its_credential_hangs(cluster, a, b):
+    """A credential was issued for a day, a year ago. While the daemons' clocks are as far behind, its mount should work, though its own clock is right.
+    Once they are right too, its calls should fail, and so should the `fsync` of what it could not send."""
+    year_ago = own_clock(cluster)
+    (cluster.folder / "clock").write_text(f"{-365 * 86400}\n")
+    subprocess.run([*year_ago, *cluster.command, "credential", "issue", "guest", "--days", "1", "--out", cluster.folder / "guest"], capture_output=True, check=True)
+    restart(cluster, year_ago)
+    guest = mount_with(cluster, "c", folder=cluster.folder / "guest")
+    assert within(120, save, guest / "safe") == "worked"
+
+    def write_across_the_end():
+        file = create(guest / "late")
+        os.fsync(file), step.wait(), step.wait()
+        os.write(file, b"late"), os.fsync(file)
+
+    def set_clocks():
+        step.wait(), cluster.run("down"), step.wait(), restart(cluster)
+
+    step = multiprocessing.Barrier(2, timeout=120)
+    (setter := multiprocessing.Process(target=set_clocks)).start()
+    seen = [within(120, write_across_the_end), setter.join() or within(30, save, guest / "new")]
+    return seen[0] in ("EIO", "EACCES") and seen[1] == "EACCES" and (b / "safe").read_bytes() == b"x", f"the fsync gave {seen[0]}, and a new file {seen[1]}"
+
+
+@case("H36")
+def one_monitors_clock_turns_a_mount_away(cluster, a, b):
+    """A monitor starts with its clock fifty years ahead, and is the first to answer a new mount. That should wait for the others."""
+    cluster.run("credential", "issue", "lab", "--out", cluster.folder / "lab").check_returncode()
+    (wrong, *others), ahead, log = cluster.status()["monitors"], own_clock(cluster), cluster.folder / "log"
+    (cluster.folder / "clock").write_text(f"+{50 * 365 * 86400}\n")
+    os.kill(wrong["pid"], signal.SIGKILL)
+    [os.kill(it["pid"], signal.SIGSTOP) for it in others]
+    try:
+        (path := cluster.folder / "c").mkdir()
+        mount = cluster.mounts[path] = daemon(cluster, "mount", "--foreground", path, folder=cluster.folder / "lab", stderr=log.open("w"))
+        monitor = None
+        while "cannot talk" not in log.read_text():
+            assert mount.poll() is None or "cannot talk" in log.read_text(), log.read_text()
+            # It ends at once if the one that was killed still has the port.
+            if not monitor or monitor.poll() is not None:
+                monitor = daemon(cluster, "mon", "--name", wrong["name"], before=ahead)
+            time.sleep(0.05)
+        time.sleep(1)
+    finally:
+        [os.kill(it["pid"], signal.SIGCONT) for it in others]
+    while not path.is_mount() and mount.poll() is None:
+        time.sleep(0.05)
+    return path.is_mount(), "it is mounted" if path.is_mount() else log.read_text().splitlines()[-1]
+
+
 @case("G11")
 @by_hand
 def leader_can_be_revoked(cluster, a, b):

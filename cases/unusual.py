@@ -449,18 +449,38 @@ def a_jobs_open_directories_slow_its_calls(cluster, a, b):
     return after < 3 * before, f"it took {before * 1000:.2f} ms, and then {after * 1000:.2f}"
 
 
+def median_turn(file):
+    turns = []
+    for _ in range(101):
+        began = time.monotonic()
+        fcntl.flock(file, fcntl.LOCK_EX), fcntl.flock(file, fcntl.LOCK_UN)
+        turns.append(time.monotonic() - began)
+    return sorted(turns)[50]
+
+
+@case("H37")
+@by_hand
+def closed_files_slow_every_unlock(cluster, a, b):
+    """A lock and its unlock should take no longer because other jobs once mapped 100,000 files, and closed them."""
+    def visit(directory):
+        directory.mkdir()
+        for n in range(12500):
+            os.write(mapped := create(directory / str(n)), b"x")
+            with mmap.mmap(mapped, 1, prot=mmap.PROT_READ) as pages:
+                assert pages[:] == b"x"
+            os.close(mapped)
+
+    file = create(a / "lock")
+    before, jobs = median_turn(file), [start(visit, a / str(n)) for n in range(8)]
+    assert not any(job.join() or job.exitcode for job in jobs)
+    after = median_turn(file)
+    return after < 3 * before, f"a turn took {before * 1000:.1f} ms, and then {after * 1000:.1f}"
+
+
 @case("H28")
 @by_hand
 def anothers_open_files_slow_every_lock(cluster, a, b):
     """A lock and its unlock should take no longer because another job has 100,000 descriptors."""
-    def median_turn():
-        turns = []
-        for _ in range(101):
-            began = time.monotonic()
-            fcntl.flock(file, fcntl.LOCK_EX), fcntl.flock(file, fcntl.LOCK_UN)
-            turns.append(time.monotonic() - began)
-        return sorted(turns)[50]
-
     def hoard():
         resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
         [os.open(a / "many", os.O_RDONLY) for _ in range(4000)]
@@ -469,9 +489,9 @@ def anothers_open_files_slow_every_lock(cluster, a, b):
     (a / "many").touch()
     opened = multiprocessing.Barrier(26)
     file = create(a / "lock")
-    before = median_turn()
+    before = median_turn(file)
     hoarders = [start(hoard) for _ in range(25)]
     opened.wait(200)
-    after = median_turn()
+    after = median_turn(file)
     end(*hoarders)
     return after < 3 * before, f"a turn took {before * 1000:.1f} ms, and then {after * 1000:.1f}"

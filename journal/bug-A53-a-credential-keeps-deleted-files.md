@@ -13,3 +13,6 @@ So a rank that purges one of its files, or evicts it beyond some number of them,
 No data is at risk. The holder's log names a client that keeps a thousand files or more, and `rankfs credential revoke` ends it. To keep a credential from doing this, give it a `--path`. What that one can keep outside its path is under [H5](bug-H5-one-session-stops-purges.md).
 
 **Test.** The case `a_reader_keeps_every_deleted_file`, which is expected to fail.
+
+**Review.** The proof holds for a credential without a path. Any limit on the number, bytes or age of what it keeps would take an open file from an honest node. A squashed one is no different, since `O_PATH` holds a file that it may not read.
+The proof does not cover the silence of `status`, which could name the client as the log does. Nor does it cover a confined credential, which is under H5.

@@ -20,3 +20,5 @@ The simulator fixes the seed for its own threads. An answer to the census names 
 Later the daemons' crates were searched again for unseeded tables. Those that remain are keyed by a connection's number or a credential's name, or belong to `rankfs check`. The hash that names capabilities could be aimed: see [H17](bug-H17-a-name-stands-for-the-root.md).
 The hostile client now sends numbers that would collide (`crates/hostile/src/aim.rs`).
 With each answer put into an unseeded table before its length was checked, `rankfs chaos hostile --seed 1` hung a holder within a minute, and failed. Without that, the same seed hung nobody in 90 s.
+
+A second reviewer put the cause back in the same way. With `--starved`, seeds 1 and 2 each hung a holder, which its watchdog ended within a minute, and both runs failed.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `a_revoked_mount_can_do_nothing_more`. That a revocation outlasts a restore is [F10](bug-F10-restore-undoes-revocations.md), and that it outlasts an older rank map is [E19](bug-E19-older-rank-map-passes-for-the-latest.md).
 
 **Cost.** None.
+
+**Review.** The case passed, and a call that hangs would fail it. It maps no file, so what a revocation does to mappings is still unchecked.

@@ -1,14 +1,14 @@
 # H22. A client that never finishes joining keeps its directories locked
 
-State: no mend is possible
+State: open
 
 **How it showed.** In the rank's tests. A holder died with no witness. A client that had an intent said hello to the successor and renewed, but never said that it was ready. Another's look-up in that directory still waited after a quarter of an hour.
 
 **Cause.** The client may have early replies there that only it knows of, and it is not silent.
 
-**Mend.** None can tell it from an honest client. Take two runs. In one, the client has early replies that died with the holder and its witness, and its path passes each hello and drops the large packets after it. In the other it has none, and sends only hellos.
+**Mend.** None yet. With the present messages, no rank can tell it from an honest client. Take two runs. In one, the client has early replies that died with the holder and its witness, and its path passes each hello and drops the large packets after it. In the other it has none, and sends only hellos.
 The successor gets the same bytes in both, so it must do the same in both. If it lets others into those directories, then in the first run they act on a state that lacks changes which a client was told were done, and that client's replays no longer fit. If it evicts, those changes
-are lost though the client was never silent. So it must wait. The only way round is to give no reply before it is durable, which would make every change wait for the store.
+are lost though the client was never silent. So it must wait.
 
 It needs a takeover that finds no witness, and reaches only directories that the credential has just changed, and where it could as well remove things. A confined one gets no intent outside its path. `rankfs blocked` names the client, and `rankfs client evict` ends it.
 
@@ -17,3 +17,9 @@ large packets of its replays. That one was evicted within 69 s, which loses chan
 Closing a connection that renews too early would stop only an attacker who does not then repeat its hello.
 
 **Test.** `censuses::a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever` among the rank's tests, which is expected to fail.
+
+**Review.** This was recorded as impossible to mend, and was opened again. The argument holds only while a sign of life can come without any replay, and while such a client gets early replies. Both can be changed:
+- Give a limited credential no early replies. It then has nothing to replay, and any other can remove the whole tree anyway. But each change of each confined or squashed mount would wait for the store, which is worse than this defect.
+- Let each hello and each appeal carry the next piece of the replays, and count only those as signs of life. Whoever is heard then comes to an end, though a hostile one can take hours. [G29](bug-G29-an-appellant-keeps-its-directories-locked.md) needs the same.
+
+Neither was built. The test stages the easier half: a client that renews before it is ready, which no correct one does.

@@ -14,5 +14,5 @@ Other roles get no end, and nor do the credentials that lie beside the authority
 
 **Test.** `a_credential_that_has_ended_is_refused_and_told_so`, `a_connection_ends_with_its_credential_and_no_sooner` and `a_jump_of_the_wall_clock_brings_no_end_nearer` among the tests of `net`. The case `a_certificate_never_expires`.
 
-**Cost.** A mount that outlives its credential is cut off: its jobs wait, and its log says why. A daemon that starts with its clock beyond a client's end refuses that client until the clock is set.
-One that starts with its clock behind is late by that much until it is restarted. The end does not remove the client's Ceph user, as `revoke` does.
+**Cost.** A mount that outlives its credential is cut off: [its calls fail](bug-H35-a-mount-outlives-its-credential.md), and its log says why. It is warned only when it starts, and `status` says nothing of ends. A daemon that starts with its clock beyond a client's end refuses that client until the clock is set.
+One that starts with its clock behind is late by that much until it is restarted, and so is one whose clock is set back, for as long as it stays so. The end does not remove the client's Ceph user, as `revoke` does.

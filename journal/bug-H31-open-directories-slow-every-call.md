@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `anothers_open_directories_slow_every_call`. It compares times, so it is run by hand.
 
 **Cost.** None known.
+
+**Review.** The new keys were compared with the rule for who is in a job, and find every opening that it admits. No opening is dropped under the list's lock, and its keys go before its address can be used again. The case passed.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `one_credential_does_not_take_every_appellants_place` in `proto`.
 
 **Cost.** None known.
+
+**Review.** From reading only. Every way out of the table lowers the count. One credential keeps room for 49,152 appellants, which is four for each of 12,000 nodes. Clients that share a credential can still crowd each other out.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `crowding::a_credential_that_never_says_whether_it_keeps_its_locks_leaves_room_to_ask_others` among the rank's tests.
 
 **Cost.** None known.
+
+**Review.** From reading only. The count is right when a question is asked again, or its session ends. It is charged to the holder's credential, so a stranger who contends for 4,096 of that credential's locks at once can still use it up.

@@ -42,3 +42,10 @@ Three more were worked out on paper, and not built:
 
 Somebody else staged the two corners in which passing over was no proof: that is A81. A deaf node without limits still held up a purge after 700 s, and `status` named it. The counting of renewals was read for ways in which a correct client could seem to break the protocol, and one was found: [A82](bug-A82-renewals-that-waited-count-against-a-client.md).
 The lower limit of 24 s in the changed test is the time of eight renewals, which is the rule that it now tests.
+
+A later reviewer looked for a mend on paper, and built none. A sound one exists for purges, but is not small:
+- An honest node that hears nothing can open nothing new once its leases are over. If it then listed, unasked, every inode that it or its kernel still has, and took no older answer afterwards, a purge could go by that list.
+  That is a new rule in the client's sessions, its cache and the mount, and any inode that the list misses is a lost file.
+- A node of which only hellos arrive says nothing, and a hostile one can pass for it. Then the rank must know by itself what the session could have, which takes the stored mark above, and helps only against a confined credential.
+
+Against a hostile credential without limits there is none: it can open every file, for writing too, as in A53.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `kernels_checks_wait_for_rank_0`, and `calls_wait_for_their_rank_and_others_go_on`, which now runs with the kernel's checks.
 
 **Cost.** While a rank is down, a path waits 50 ms at each of its directories once in 2 s. A step through a directory that keeps changing costs a reading of the stack; not measured. The mount needs `CAP_SYS_ADMIN` and `CAP_SYS_PTRACE`, and its callers' PID namespace. Without the capabilities it warns when it starts, and paths wait as before.
+
+**Review.** The mend was read for a way in which a `stat` gets the answer meant for a check, and none was found. The case passed. It gives its job 5 s, so a starved machine could fail it.

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use rankfs_net::{ClusterConfig, Credential, Driver};
+use rankfs_net::{ClusterConfig, Credential, Driver, Refusal};
 use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, session::Candidates,
     snapshot::SnapshotId, token::Access,
@@ -134,12 +134,19 @@ impl Connector {
             ..Config::new(cluster.monitors.clone(), rand::random())
         };
         let (mapped, has_map) = oneshot::channel();
-        let shell = Shell::new(ClientMachine::new(config), cluster.data_watch.clone(), mapped);
+        let shell = Shell::new(
+            ClientMachine::new(config),
+            cluster.credential.clone(),
+            cluster.data_watch.clone(),
+            mapped,
+        );
         let driver = Driver::start(shell, cluster.credential.clone(), None);
         tokio::select! {
             _ = has_map => {}
-            error = refusal(&driver) => return Err(error),
-            () = sleep(cluster.options.connect_timeout) => return Err(ConnectError::NoMonitor(cluster.monitors.clone())),
+            error = refusal(&driver, &cluster.credential) => return Err(error),
+            () = sleep(cluster.options.connect_timeout) => {
+                return Err(driver.last_refusal().map_or_else(|| ConnectError::NoMonitor(cluster.monitors.clone()), refused));
+            }
         }
         Ok(Client(Arc::new(Inner {
             driver,
@@ -157,14 +164,19 @@ pub fn label() -> String {
     format!("{}, pid {}", host.trim(), std::process::id())
 }
 
-/// Waiting longer does not help a client whose credential or version is wrong.
-async fn refusal(driver: &Driver<Shell>) -> ConnectError {
+fn refused((address, reason): (String, Refusal)) -> ConnectError {
+    ConnectError::Refused { address, reason: reason.to_string() }
+}
+
+/// Waiting longer does not help a client whose credential or version is wrong. It does if one monitor's clock is.
+async fn refusal(driver: &Driver<Shell>, credential: &Credential) -> ConnectError {
     loop {
         sleep(REFUSAL_CHECK).await;
-        if let Some((address, reason)) = driver.last_refusal() {
-            return ConnectError::Refused { address, reason: reason.to_string() };
+        let is_final = |(_, reason): &_| *reason != Refusal::Outdated || credential.has_ended();
+        if let Some(refusal) = driver.last_refusal().filter(is_final) {
+            return refused(refusal);
         }
-        if driver.read(|shell, _| shell.machine.is_revoked()) {
+        if driver.read(|shell, _| shell.machine.is_revoked()) && !credential.has_ended() {
             return ConnectError::Revoked;
         }
     }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use rankfs_net::Credential;
 use rankfs_proto::{
     Instant, Now,
     machine::{Effect, Event, Machine},
@@ -40,6 +41,7 @@ pub(super) struct Waiter {
 pub(super) struct Shell {
     pub machine: ClientMachine,
     pub contents: ContentsShell,
+    credential: Credential,
     data_watch: Watch,
     next_look: Instant,
     next_ticket: Ticket,
@@ -54,10 +56,16 @@ pub(super) struct Shell {
 }
 
 impl Shell {
-    pub fn new(machine: ClientMachine, data_watch: Watch, mapped: oneshot::Sender<()>) -> Shell {
+    pub fn new(
+        machine: ClientMachine,
+        credential: Credential,
+        data_watch: Watch,
+        mapped: oneshot::Sender<()>,
+    ) -> Shell {
         Shell {
             machine,
             contents: ContentsShell::default(),
+            credential,
             data_watch,
             next_look: Instant(0),
             next_ticket: 0,
@@ -152,7 +160,11 @@ impl Machine for Shell {
     type Done = ();
 
     fn handle(&mut self, now: Now, event: Event<()>, out: &mut Vec<Effect<()>>) {
+        let is_shut_out = matches!(event, Event::Closed { .. }) && self.credential.has_ended();
         self.machine.handle(now, event, out);
+        if is_shut_out {
+            self.machine.end_with_credential(out);
+        }
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<()>>) -> Instant {

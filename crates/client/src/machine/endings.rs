@@ -7,7 +7,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    Casualty, ClientMachine, Ending, Notice, SessionEnd, SessionId, Ticket,
+    Casualty, ClientMachine, Ending, Notice, Out, SessionEnd, SessionId, Ticket,
     changes::fate_of_early,
     session::{Asked, Purpose, Session},
     syncs::verdict,
@@ -21,6 +21,7 @@ const GOODBYE_PATIENCE: Duration = Duration::from_secs(3);
 const LEAVE_CHECK: Duration = Duration::from_millis(50);
 
 pub(super) const REVOKED: &str = "this credential has been revoked: ask the administrator for a new one";
+const ENDED: &str = "this credential has come to its end: ask the administrator for a new one";
 
 /// The changes that a tombstone lists. None: nobody knows.
 type Committed = Option<Vec<(RequestId, Outcome)>>;
@@ -81,6 +82,15 @@ impl ClientMachine {
                 changes,
                 lockers,
             }));
+        }
+    }
+
+    /// For a credential whose date has passed. No daemon lets it in, so no message can say that.
+    pub(crate) fn end_with_credential(&mut self, out: &mut Out) {
+        if self.shut_out.is_none() {
+            tracing::error!("{ENDED}");
+            self.shut_out(Error::Refused(ENDED.to_owned()));
+            out.append(&mut self.env.out);
         }
     }
 

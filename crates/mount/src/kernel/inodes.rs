@@ -6,7 +6,7 @@ use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::{
     Found, Kernel, Node, Place, SealedNode, Tree,
@@ -36,8 +36,6 @@ pub(super) struct Inodes {
 #[derive(Default)]
 struct Shard {
     known: FxHashMap<INodeNo, Known>,
-    /// Those of which the kernel may have pages.
-    with_pages: FxHashSet<INodeNo>,
     /// How many inodes have been added since the last pruning.
     added: usize,
 }
@@ -162,12 +160,10 @@ impl Kernel {
 
     pub fn forget(&self, id: INodeNo, lookups: u64) {
         let mut directories = self.inodes.directories.lock();
-        let mut shard = self.inodes.shard(id).lock();
-        if let Entry::Occupied(mut known) = shard.known.entry(id) {
+        if let Entry::Occupied(mut known) = self.inodes.shard(id).lock().known.entry(id) {
             known.get_mut().lookups = known.get().lookups.saturating_sub(lookups);
             if known.get().lookups == 0 && id != INodeNo::ROOT {
                 known.remove();
-                shard.with_pages.remove(&id);
                 directories.forget(id);
             }
         }
@@ -251,23 +247,6 @@ impl Inodes {
     /// Gives the default if the kernel has forgotten the inode. It forgets none that is open, or that it is asking about.
     pub fn with<T: Default>(&self, id: INodeNo, act: impl FnOnce(&mut Known) -> T) -> T {
         self.shard(id).lock().known.get_mut(&id).map(act).unwrap_or_default()
-    }
-
-    pub fn note_pages(&self, id: INodeNo) {
-        let mut shard = self.shard(id).lock();
-        if shard
-            .known
-            .get_mut(&id)
-            .is_some_and(|known| !std::mem::replace(&mut known.pages.may_have_any, true))
-        {
-            shard.with_pages.insert(id);
-        }
-    }
-
-    pub fn with_pages(&self) -> Vec<INodeNo> {
-        let mut found = Vec::new();
-        self.shards.iter().for_each(|shard| found.extend(&shard.lock().with_pages));
-        found
     }
 
     /// The inodes that are wanted, each with the directory and name by which it was last found.

@@ -7,7 +7,7 @@
 //! that it has had longest.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{Arc, LazyLock, Weak},
 };
@@ -42,6 +42,8 @@ pub(super) struct Originals {
     bytes: usize,
     /// How many there are in all the files.
     count: usize,
+    /// Those of the files of which the kernel may have pages, with originals or without.
+    with_pages: BTreeSet<INodeNo>,
 }
 
 /// A file that is open for reading and writing.
@@ -69,6 +71,21 @@ impl Kernel {
     /// For an opening that reads and writes. The kernel must then drop the file's pages, which have no originals.
     pub fn begin_keeping_originals(&self, id: INodeNo) {
         self.originals.lock().files.entry(id).or_default().openings += 1;
+        if self.may_have_pages(id) {
+            self.note_pages_if_mappable(id);
+        }
+    }
+
+    pub(super) fn note_pages_if_mappable(&self, id: INodeNo) {
+        let mut originals = self.originals.lock();
+        if originals.files.contains_key(&id) {
+            originals.with_pages.insert(id);
+        }
+    }
+
+    /// Those that are open for reading and writing, and of which the kernel [may have pages](Kernel::may_have_pages).
+    pub fn mappable_files_with_pages(&self) -> Vec<INodeNo> {
+        self.originals.lock().with_pages.iter().copied().collect()
     }
 
     /// For its release, which comes after its mappings have ended and have been written back.
@@ -184,8 +201,16 @@ fn drop_and_forget(
 
 impl Originals {
     pub fn new(page_bytes: usize) -> Originals {
-        let (files, by_age) = Default::default();
-        Originals { page_bytes: page_bytes as u64, files, by_age, last_serial: 0, bytes: 0, count: 0 }
+        let (files, by_age, with_pages) = Default::default();
+        Originals {
+            page_bytes: page_bytes as u64,
+            files,
+            by_age,
+            last_serial: 0,
+            bytes: 0,
+            count: 0,
+            with_pages,
+        }
     }
 
     fn release(&mut self, id: INodeNo) {
@@ -194,6 +219,7 @@ impl Originals {
         if file.openings == 0 {
             let pages = self.files.remove(&id).unwrap_or_default().pages;
             self.count -= pages.len();
+            self.with_pages.remove(&id);
             pages.values().for_each(|original| self.stop_counting(original));
         }
     }

@@ -86,7 +86,7 @@ impl Kernel {
 
     /// Before the bytes are read, so that the read either has an append or is noticed by it.
     pub fn note_cached_read(&self, id: INodeNo, range: Range<u64>) {
-        self.inodes.note_pages(id);
+        self.note_pages(id);
         self.inodes.with(id, |known| {
             let size = known.attr.core.size.max(known.size.least());
             if range.end > size {
@@ -96,7 +96,12 @@ impl Kernel {
     }
 
     pub fn note_cached_write(&self, id: INodeNo) {
-        self.inodes.note_pages(id);
+        self.note_pages(id);
+    }
+
+    fn note_pages(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.pages.may_have_any = true);
+        self.note_pages_if_mappable(id);
     }
 
     /// Before any answer that gives the kernel this size. It makes the kernel discard the attributes that it has asked for,
@@ -114,11 +119,6 @@ impl Kernel {
 
     pub fn may_have_pages(&self, id: INodeNo) -> bool {
         self.inodes.with(id, |known| known.pages.may_have_any)
-    }
-
-    /// All of which it [may have pages](Kernel::may_have_pages).
-    pub fn files_with_pages(&self) -> Vec<INodeNo> {
-        self.inodes.with_pages()
     }
 
     /// The kernel writes back those that are dirty first.

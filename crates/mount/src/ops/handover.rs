@@ -406,7 +406,7 @@ impl Shared {
     /// The files that these holders' job may have stored to: those that it opened, and those that any of its processes is
     /// seen to have mapped.
     async fn mapped_by(&self, holders: &[Process]) -> FxHashSet<INodeNo> {
-        let with_pages = self.kernel.files_with_pages().into_iter();
+        let with_pages = self.kernel.mappable_files_with_pages().into_iter();
         let mut files: Vec<_> =
             with_pages.flat_map(|id| self.open_files.all_in(Group::Mappers(id.0))).collect();
         let own = files.iter().filter(|open| open.locking.was_opened_to_store_by(holders));

@@ -8,7 +8,10 @@ mod calendar;
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -66,6 +69,8 @@ pub struct Credential {
     identity: Identity,
     pub(crate) cluster: String,
     pub(crate) calendar: Calendar,
+    end: Option<UnixTime>,
+    has_ended: Arc<AtomicBool>,
     pub(crate) dialing: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
 }
@@ -90,15 +95,25 @@ impl Credential {
         &self.identity
     }
 
+    /// Whether a daemon has refused it for its date, and this machine agreed. One clock alone may be wrong.
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Relaxed)
+    }
+
+    pub(crate) fn note_refused_as_ended(&self) {
+        if self.end.is_some_and(|end| self.calendar.time_until(end).is_zero()) {
+            self.has_ended.store(true, Relaxed);
+        }
+    }
+
     fn parse(pem: &str, roots: Arc<RootCertStore>) -> Result<Credential, Cause> {
         let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())?;
         let identity = identity_in(&certificate)
             .ok_or("its certificate carries no identity that this version of rankfs understands")?;
         let cluster = cluster_in(&certificate).ok_or("its certificate names no cluster: issue a new one")?;
-        let calendar = Calendar::open();
-        if let Some(left) = end_of(&certificate).map(|end| calendar.time_until(end)).filter(|&it| it < NOTICE)
-        {
+        let (calendar, end) = (Calendar::open(), end_of(&certificate));
+        if let Some(left) = end.map(|end| calendar.time_until(end)).filter(|&it| it < NOTICE) {
             let (name, days) = (&identity.name, left.as_secs() / DAY.as_secs());
             tracing::warn!(
                 "the credential {name} has {days} days left: get another from `rankfs credential issue`"
@@ -134,6 +149,8 @@ impl Credential {
             identity,
             cluster,
             calendar,
+            end,
+            has_ended: Arc::default(),
             dialing: Arc::new(dialing),
             accepting: Arc::new(accepting),
         })

@@ -57,6 +57,9 @@ pub async fn dial<M: Machine + Send + 'static>(
     };
     let Err(error) = talk.await else { return };
     if let Some(refusal) = Refusal::behind(&error) {
+        if *refusal == Refusal::Outdated {
+            shared.credential.note_refused_as_ended();
+        }
         let latest = Some((address.clone(), refusal.clone()));
         if std::mem::replace(&mut *shared.last_refusal.lock(), latest.clone()) != latest {
             tracing::warn!("cannot talk to {address}: {refusal}");

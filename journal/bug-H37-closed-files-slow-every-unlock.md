@@ -1,0 +1,13 @@
+# H37. Files that were closed long ago slow every unlock
+
+State: mended
+
+**How it showed.** In a review of [H28](bug-H28-open-files-slow-the-mount.md), whose mend brought it. After other jobs had mapped and closed 100,000 files, a lock and its unlock took 15.8 ms, and 1.5 ms before.
+
+**Cause.** An unlock passed every inode of which the kernel had ever had a page, until the kernel forgot it.
+
+**Mend.** That set has only the files that are open for reading and writing (`mount/src/kernel/originals.rs`).
+
+**Test.** The case `closed_files_slow_every_unlock`. It compares times, so it is run by hand.
+
+**Cost.** A read into the cache takes one more lock. Not measured.
