@@ -16,3 +16,7 @@ Other roles get no end, and nor do the credentials that lie beside the authority
 
 **Cost.** A mount that outlives its credential is cut off: [its calls fail](bug-H35-a-mount-outlives-its-credential.md), and its log says why. It is warned only when it starts, and `status` says nothing of ends. A daemon that starts with its clock beyond a client's end refuses that client until the clock is set.
 One that starts with its clock behind is late by that much until it is restarted, and so is one whose clock is set back, for as long as it stays so. The end does not remove the client's Ceph user, as `revoke` does.
+
+**Review.** Two defects were found and mended: [H35](bug-H35-a-mount-outlives-its-credential.md) and [H36](bug-H36-one-monitors-clock-refuses-mounts.md). The refusal's and the connection's tests fail if no end is signed, and the calendar's if it follows the wall clock. None depends on today's date.
+A credential ended under a job that synced file after file: all 1,446 were kept, and its lock became free. A standby whose clock had jumped to 2100 took over, and served. One that had started in 2100 took over and refused the clients that have an end.
+Three such mounts got the rank moved again within 8 s, and lost nothing. A lone one still waited after 100 s, and kept its session and its lock, while `status` said that it waits.
