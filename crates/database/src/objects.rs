@@ -103,7 +103,7 @@ impl Objects {
     }
 
     /// The inverse of `name`, for the objects of the metadata pool that can become garbage.
-    fn parse(&self, name: &str) -> Option<Object> {
+    pub fn parse(&self, name: &str) -> Option<Object> {
         let fields: Vec<&str> = name.strip_prefix(&prefix(self.rank))?.split('.').collect();
         let id = Id { epoch: fields.get(1)?.parse().ok()?, number: fields.get(2)?.parse().ok()? };
         match (fields[0], &fields[3..]) {

@@ -17,7 +17,7 @@ use crate::{
 /// Each is a job of its own, so that one which hangs holds up no other.
 const DELETIONS_AT_ONCE: usize = 16;
 /// A zombie or a late write can leak at any time, so the listing is repeated, this much more rarely.
-const ROUTINE_LISTING: u32 = 20;
+pub const ROUTINE_LISTING: u32 = 20;
 
 pub struct Garbage {
     doomed: Vec<Object>,

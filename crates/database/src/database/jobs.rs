@@ -9,7 +9,9 @@ use rankfs_proto::{
 };
 use rankfs_store::{Space, StoreError};
 
-use super::{Database, Packs, checkpoint::Written, scrub::Purpose, space::Pool, throttle::SLOW_APPEND};
+use super::{
+    Database, Packs, checkpoint::Written, scrub::Purpose, space::Pool, throttle::SLOW_APPEND, wards::Strays,
+};
 use crate::{
     Done, Halt, Ledger, Seq,
     failure::{Failure, Fallible, SHORT_PAUSE},
@@ -82,6 +84,7 @@ pub enum Finished {
     Pages(FetchedPages),
     PackDeletion(PackId, Fallible<()>),
     Probe(Fallible<()>),
+    Wards(Fallible<Strays>),
     Scrub(Purpose, TableId, Fallible<Findings>),
 }
 
@@ -149,6 +152,7 @@ impl<L: Ledger> Database<L> {
         }
         if upkeep && is_open(Lane::PackUpkeep) {
             self.tend_packs(now, jobs);
+            self.tend_wards(now, jobs);
         }
         if upkeep && is_open(Lane::Compaction) {
             self.compact(jobs);
@@ -208,6 +212,7 @@ impl<L: Ledger> Database<L> {
             Finished::Scrub(purpose, table, result) => {
                 (Lane::Fetch, self.scrubbed(now, purpose, table, result))
             }
+            Finished::Wards(result) => return self.wards_searched(result),
             Finished::Probe(result) => return self.packs.probed(now, result, &self.tuning),
         };
         match result {

@@ -13,6 +13,7 @@ mod scrub;
 mod snapshots;
 mod space;
 mod throttle;
+mod wards;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -38,6 +39,7 @@ use snapshots::SnapshotKeeper;
 pub use snapshots::{SnapshotReader, SnapshotState};
 pub use space::ChangesRoom;
 use space::SpaceWatch;
+use wards::Wards;
 
 use crate::{
     Cold, Halt, Key, Ledger, Packing, Seq, Tuning, Value,
@@ -80,6 +82,7 @@ pub struct Database<L: Ledger> {
     loading: BTreeMap<Id, Instant>,
     publisher: Publisher,
     garbage: Garbage,
+    wards: Wards,
     /// Of the layer or ledger that was begun last.
     last_id: Id,
     sealed_at: Option<Instant>,
@@ -194,6 +197,7 @@ impl<L: Ledger> Database<L> {
             loading: BTreeMap::new(),
             publisher: Publisher::new(guard, version, reached, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
+            wards: Wards::default(),
             last_id: Id { epoch: guard.epoch, number: 0 },
             sealed_at: (!no_lease).then_some(end.sealed_at.max(fenced_at)),
             handover: None,

@@ -40,7 +40,7 @@ pub enum ContentsRoom {
 }
 
 pub struct Packs {
-    store: PackStore,
+    pub store: PackStore,
     head_length: HeadLength,
     pub catalog: Catalog,
     pub cache: PageCache,
@@ -180,7 +180,7 @@ impl<L: Ledger> Database<L> {
         }
     }
 
-    /// For a rank that has no tail left and is about to retire, since nobody would delete its packs afterwards. From
+    /// For a rank that has no tail left and is about to retire, since its heir deletes only packs that have a marker. From
     /// now on it writes none. Call it until it says that all are gone.
     pub fn shed_packs(&mut self) -> bool {
         if !self.compactions.is_idle() || self.checkpoints.writing.is_some() {

@@ -237,9 +237,7 @@ fn the_markers_of_stray_packs_go_in_the_end() {
     world.run_until(|world| world.objects("marker").is_empty());
 }
 
-/// This is E34.
 #[test]
-#[should_panic = "a pack has outlived its rank"]
 fn a_holder_that_wakes_after_its_rank_has_retired_leaves_no_pack() {
     let (mut world, first) = while_repacking(1, |_| {});
     world.hanging = Some(("create", ".pack.".into()));
@@ -252,9 +250,19 @@ fn a_holder_that_wakes_after_its_rank_has_retired_leaves_no_pack() {
     world.run_until(|world| world.database(last).shed_packs());
     assert_eq!(names(&world.data), BTreeSet::new());
     world.kill(last);
+    let mut heir = World::new(1, tuning());
+    (heir.store, heir.data, heir.rank) = (world.store.clone(), world.data.clone(), 0);
+    let holder = heir.cold_takeover();
+    heir.database(holder).look_after([world.rank].into());
+    // The heir finds the marker before the pack has come, and must keep it.
+    heir.run(5000);
     world.nodes[first].frozen = false;
     world.run(1000);
+    assert!(!names(&world.data).is_empty());
+    heir.run(25_000);
     assert!(names(&world.data).is_empty(), "a pack has outlived its rank");
+    heir.now = heir.now + heir.tuning.watch_strays_for;
+    heir.run_until(|_| world.objects("marker").is_empty());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rankfs_database::{
     Database, Done, Follower, Halt, Key, Ledger, Miss, Packing, Tuning, UnusableTail, Value,
 };
-use rankfs_proto::{Epoch, Instant, machine::Job, time::HOLDER_LEASE, witness::Records};
+use rankfs_proto::{Epoch, Instant, RankId, machine::Job, time::HOLDER_LEASE, witness::Records};
 use rankfs_store::{Guard, MemoryStore, Store};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,7 @@ pub struct Node {
 pub struct World {
     pub store: MemoryStore,
     pub data: MemoryStore,
+    pub rank: RankId,
     /// Unless a test changes this, no row has a tail.
     pub head_length: fn(&[u8], &[u8]) -> usize,
     clock: Arc<Mutex<Instant>>,
@@ -87,6 +88,7 @@ impl World {
         World {
             store: MemoryStore::new(),
             data: MemoryStore::new(),
+            rank: 3,
             head_length: |_, value| value.len(),
             clock: Arc::new(Mutex::new(Instant(1))),
             tuning,
@@ -113,8 +115,12 @@ impl World {
         // Each is told another secret, and must go by the manifest's.
         let secret = [self.nodes.len() as u8; 32];
         let packing = Packing { data_pool: stepped(&self.data), secret, head_length: self.head_length };
-        let role =
-            Role::Follower(Box::new(Follower::new(stepped(&self.store), packing, 3, self.tuning.clone())));
+        let role = Role::Follower(Box::new(Follower::new(
+            stepped(&self.store),
+            packing,
+            self.rank,
+            self.tuning.clone(),
+        )));
         self.nodes.push(Node {
             role,
             epoch: 0,
@@ -180,7 +186,7 @@ impl World {
     }
 
     pub fn objects(&self, kind: &str) -> Vec<String> {
-        self.store.list(&format!("rank.3.{kind}")).now_or_never().unwrap().unwrap()
+        self.store.list(&format!("rank.{}.{kind}", self.rank)).now_or_never().unwrap().unwrap()
     }
 
     pub fn copy(&self, name: &str) -> (Bytes, Guard) {

@@ -104,6 +104,12 @@ impl RankMap {
         rank
     }
 
+    /// The retired ranks that `heir` answers for.
+    pub fn wards_of(&self, heir: RankId) -> impl Iterator<Item = RankId> + '_ {
+        let ranks = (0..=RankId::MAX).take(self.ranks.len());
+        ranks.filter(move |&rank| rank != heir && self.resolve(rank) == heir)
+    }
+
     /// The rank that will answer for `rank` once the drains that have begun are over. No heir is draining.
     pub fn resolve_ahead(&self, rank: RankId) -> RankId {
         let rank = self.resolve(rank);

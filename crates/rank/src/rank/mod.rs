@@ -307,6 +307,7 @@ impl Rank {
     fn work(&mut self) -> Instant {
         self.cx.budget.begin_turn();
         if std::mem::take(&mut self.map_changed) {
+            self.cx.db.look_after(self.cx.map.wards_of(self.cx.id).collect());
             self.txns.follow_map(&mut self.cx);
             self.background.follow_map(&self.cx, &mut self.coherence.unclaimed);
             self.sessions.expel_where(&mut self.cx, &mut self.coherence, |map, _, record| {

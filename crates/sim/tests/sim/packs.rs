@@ -105,6 +105,23 @@ fn packed_files_follow_their_directory_and_a_drained_rank_leaves_no_pack() {
 }
 
 #[test]
+fn a_pack_that_lands_after_its_rank_has_retired_is_deleted_by_the_last_heir() {
+    let mut scene = Scene::new(3, 1);
+    for (rank, heir) in [(1, 2), (2, 0)] {
+        scene.order(Action::Drain { rank, heir });
+        scene.expect("the rank retires", seconds(60), |cluster| has_retired(cluster, rank));
+    }
+    scene.fail_over(0);
+    // As a holder of rank 1 leaves them that wakes only now.
+    for (pool, kind) in [(&scene.metadata, "marker"), (&scene.data, "pack")] {
+        let name = format!("rank.1.{kind}.00000001.00000099.0");
+        pool.create(&name, 1, Bytes::new()).now_or_never().unwrap().unwrap();
+    }
+    scene.expect("the pack is deleted", seconds(60), |cluster| packs_of_rank_1(cluster).is_empty());
+    scene.end();
+}
+
+#[test]
 fn names_change_and_small_files_are_deleted_while_the_data_pool_hangs() {
     let (mut scene, dir, _) = with_packed_files();
     scene.fail_over(1);
