@@ -27,4 +27,5 @@ reach, and takeovers wait behind them. Otherwise a takeover does not touch it. N
 **Review.** A map that went back past mere takeovers left running clients waiting for ever, which is
 [E22](bug-E22-clients-ignore-a-map-that-went-back.md). Both copies were flipped, cut, deleted, made unreadable and put back, under running
 monitors and before they started ([E20](bug-E20-check-misses-damage.md)). `two_older_copies_of_the_rank_map_do_not_pass_beside_a_rank_that_they_lack`
-tests the look for a forgotten rank. That was before the sequels, which nobody has attacked.
+tests the look for a forgotten rank. That was before the sequels. Those were only read, for ranks that return to an earlier state, for a monitor that dies between the map and its sequel, and for a restore.
+They hold, but a sequel is skipped, with a warning, if even the store's reserve is used up.

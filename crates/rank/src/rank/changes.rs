@@ -67,7 +67,7 @@ impl Rank {
             Change::ReserveBlocks { count, .. } => Some(ledger.reserve_blocks(self.cx.id, no, count)),
             _ => None,
         };
-        let (mut room, mut may_move_files) = (Ok(()), true);
+        let (mut room, mut may_add_name, mut may_move_files) = (Ok(()), true, true);
         if replay.is_none() {
             self.coherence.release(no, &request.released);
             self.cx.admit_change()?;
@@ -75,7 +75,11 @@ impl Rank {
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
             let space = self.cx.db.room_for_changes();
-            room = require(fits(&request.change, space), Errno::NoSpace).and(room);
+            match request.change {
+                // As on a disk, a name that is taken gives EEXIST first, which `mkdir -p` counts on.
+                Change::Make { .. } | Change::Link { .. } => may_add_name = fits(&request.change, space),
+                _ => room = require(fits(&request.change, space), Errno::NoSpace).and(room),
+            }
             // A snapshot would keep a file's old rows, and the rank that gets the new ones is not asked for room.
             may_move_files = space == ChangesRoom::Any || !self.cx.db.has_snapshots();
         }
@@ -103,7 +107,8 @@ impl Rank {
                 }
                 None => changes::run(view, &author, &request.change)?,
             };
-            if !may_move_files && view.plan.remote.values().any(|part| part.inodes_added > 0) {
+            let moves_files = view.plan.remote.values().any(|part| part.inodes_added > 0);
+            if !may_add_name || (moves_files && !may_move_files) {
                 view.plan.safe_only = true;
                 return Err(Errno::NoSpace.into());
             }

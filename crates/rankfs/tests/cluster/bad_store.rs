@@ -177,19 +177,51 @@ async fn a_full_store_is_reported_and_waited_for() {
     let cluster = Harness::start(Plan { store, ..small_plan() }).await;
     let mut load = Load::start(cluster.dir(), "/full").await;
 
-    // Trimming frees a little, so keep taking it.
-    let mut filler = fs::File::create(disk.0.join("filler")).unwrap();
-    let full = cluster.wait_for(|status| {
-        let _ = io::copy(&mut io::repeat(1), &mut filler);
-        status.ranks[0].trouble.clone().filter(|trouble| trouble.contains("full"))
-    });
-    full.await.unwrap();
-    filler.set_len(0).unwrap();
-    load.progress().await;
+    let fill_and_empty = async {
+        // Trimming frees a little, so keep taking it.
+        let mut filler = fs::File::create(disk.0.join("filler")).unwrap();
+        let full = cluster.wait_for(|status| {
+            let _ = io::copy(&mut io::repeat(1), &mut filler);
+            status.ranks[0].trouble.clone().filter(|trouble| trouble.contains("full"))
+        });
+        full.await.unwrap();
+        filler.set_len(0).unwrap();
+    };
+    load.through_a_full_store(fill_and_empty).await;
     let remains = load.finish().await;
     cluster.kill_all().await;
     cluster.heal().await;
     remains.audit().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_store_refuses_only_names_that_would_be_new() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::mount(scratch.path().into()) else {
+        return eprintln!("skipped: only root can mount a tmpfs");
+    };
+    let store = StoreChoice::Given(StoreConfig::Local { dir: disk.0.join("store") });
+    let cluster = Harness::start(Plan { store, ..small_plan() }).await;
+    let paths = cluster.client().await;
+    paths.create("/file", 0o644).await.unwrap();
+    let mut load = Load::start(cluster.dir(), "/full").await;
+
+    let fill_and_empty = async {
+        // This leaves three quarters of the reserve.
+        disk.fill();
+        let filler = fs::File::options().write(true).open(disk.0.join("filler")).unwrap();
+        filler.set_len(filler.metadata().unwrap().len() - (3 << 20)).unwrap();
+        let mut names = (0..).map(|number| format!("/{number}"));
+        eventually("a new name is refused", async || {
+            paths.mkdir(names.next().unwrap(), 0o755).await.err() == Some(Errno::NoSpace.into())
+        })
+        .await;
+        assert_eq!(paths.mkdir("/full", 0o755).await.err(), Some(Errno::Exists.into()));
+        assert_eq!(paths.link("/file", "/full").await.err(), Some(Errno::Exists.into()));
+        filler.set_len(0).unwrap();
+    };
+    load.through_a_full_store(fill_and_empty).await;
+    load.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

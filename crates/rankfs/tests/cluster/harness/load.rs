@@ -13,7 +13,7 @@ use std::{
     },
 };
 
-use rankfs_client::{Paths, Result};
+use rankfs_client::{Error, Paths, Result};
 use rankfs_proto::{Errno, Ino, ops::RenameMode};
 use tokio::task::JoinHandle;
 
@@ -28,6 +28,7 @@ pub struct Load {
     cluster_dir: PathBuf,
     root: String,
     stop: Arc<AtomicBool>,
+    may_be_full: Arc<AtomicBool>,
     writers: Vec<Writer>,
 }
 
@@ -46,15 +47,16 @@ pub struct Remains {
 impl Load {
     /// Works in `ROOT/shared`, and in `ROOT/w0`, `ROOT/w1` and so on.
     pub async fn start(cluster_dir: &Path, root: &str) -> Load {
-        let stop = Arc::new(AtomicBool::new(false));
+        let (stop, may_be_full) = (Arc::<AtomicBool>::default(), Arc::<AtomicBool>::default());
         let mut writers = Vec::new();
         for index in 0..WRITERS {
             let (fs, safe_rounds) = (connect(cluster_dir).await, Arc::default());
-            let task =
-                tokio::spawn(write(fs, root.to_owned(), index, stop.clone(), Arc::clone(&safe_rounds)));
+            let flags = (stop.clone(), may_be_full.clone());
+            let task = tokio::spawn(write(fs, root.to_owned(), index, flags, Arc::clone(&safe_rounds)));
             writers.push(Writer { safe_rounds, task });
         }
-        let mut load = Load { cluster_dir: cluster_dir.to_owned(), root: root.to_owned(), stop, writers };
+        let mut load =
+            Load { cluster_dir: cluster_dir.to_owned(), root: root.to_owned(), stop, may_be_full, writers };
         load.progress().await;
         load
     }
@@ -62,6 +64,16 @@ impl Load {
     /// Waits until every writer has been told that changes which it began after this call are safe.
     pub async fn progress(&mut self) {
         self.advance(2).await;
+    }
+
+    /// Until every writer has got on after `fill_and_empty`, a new name may be refused for lack of room. It is then made
+    /// again, which fails if the refusal had any effect.
+    pub async fn through_a_full_store(&mut self, fill_and_empty: impl Future<Output = ()>) {
+        self.may_be_full.store(true, Relaxed);
+        fill_and_empty.await;
+        self.progress().await;
+        self.may_be_full.store(false, Relaxed);
+        self.progress().await;
     }
 
     pub async fn advance(&mut self, safe_rounds: u64) {
@@ -91,7 +103,7 @@ async fn write(
     fs: Paths,
     root: String,
     index: usize,
-    stop: Arc<AtomicBool>,
+    (stop, may_be_full): (Arc<AtomicBool>, Arc<AtomicBool>),
     safe_rounds: Arc<AtomicU64>,
 ) -> Result<Expected> {
     let own = format!("{root}/w{index}");
@@ -100,7 +112,7 @@ async fn write(
     let mut expected = Expected::new();
     for round in (0u64..).take_while(|_| !stop.load(Relaxed)) {
         let (draft, name) = (format!("{own}/draft"), format!("{own}/{round}"));
-        let ino = fs.create(&draft, 0o644).await?.outcome.handle.ino;
+        let ino = given_room(&may_be_full, || fs.create(&draft, 0o644)).await?.outcome.handle.ino;
         fs.rename(&draft, &name, RenameMode::NoReplace).await?;
         assert_eq!(fs.mkdir(&name, 0o755).await.err(), Some(Errno::Exists.into()));
         if round % 3 == 2 {
@@ -110,7 +122,8 @@ async fn write(
         }
         if round % 8 == 7 {
             let published = format!("{root}/shared/{index}-{round}");
-            assert_eq!(fs.link(&name, &published).await?.into_safe().await?.counts.links, 2);
+            let linked = given_room(&may_be_full, || fs.link(&name, &published)).await?;
+            assert_eq!(linked.into_safe().await?.counts.links, 2);
             expected.insert(published, ino);
             safe_rounds.fetch_add(1, Relaxed);
         }
@@ -119,6 +132,18 @@ async fn write(
     fs.client().close().await?;
     assert_eq!(fs.client().stats().evictions, 0);
     Ok(expected)
+}
+
+async fn given_room<T, F>(may_be_full: &AtomicBool, add: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    loop {
+        match add().await {
+            Err(Error::Errno(Errno::NoSpace)) if may_be_full.load(Relaxed) => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 impl Remains {
