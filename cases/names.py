@@ -803,3 +803,37 @@ def an_unseen_callers_link_is_refused(cluster, a, b):
         os.unlink(b / "dir/theirs")
     end(writer)
     return not refused, f"{refused} of 100 links were refused"
+
+
+@case("C95")
+def rmdir_of_a_moved_directory_that_is_replaced_gives_estale(cluster, a, b):
+    """Another node has moved a directory out of a busy one. It replaces it just as a job removes it at its new place."""
+    (a / "busy").mkdir(), (a / "new").mkdir()
+    holder, said = cluster.status()["ranks"][0]["pid"], multiprocessing.SimpleQueue()
+    for n in range(8):
+        (a / f"busy/{n}").mkdir(), (b / "new/next").mkdir()
+        inside = os.open(a / f"busy/{n}", os.O_RDONLY)
+        os.rename(b / f"busy/{n}", b / f"new/{n}"), sync(b / "new")
+        # The calls below must find their names in the caches. This `mkdir` does not move the kernel's entry.
+        for _ in range(3):
+            (b / "new/next").stat(), (b / f"new/{n}").stat(), error_of(os.mkdir, a / f"new/{n}"), (a / "busy").stat()
+        os.kill(holder, signal.SIGSTOP)
+        calls = [lambda: os.mkdir(a / f"busy/other{n}"), lambda: os.rename(b / "new/next", b / f"new/{n}"), lambda: said.put(error_of(os.rmdir, a / f"new/{n}"))]
+        jobs = [(start(call), time.sleep(0.2))[0] for call in calls]
+        os.kill(holder, signal.SIGCONT), [job.join() for job in jobs], os.close(inside)
+    errors = collections.Counter(said.get() for _ in range(8))
+    return errors == {None: 8}, f"the removals gave {dict(errors)}"
+
+
+@case("C97")
+@expected_to_fail
+def an_unseen_callers_rename_waits_for_its_own_lock(cluster, a, b):
+    """A job renames a file into a directory that it has open. Another node has renamed that, and has linked the file there."""
+    here = mount_apart(cluster, "c")
+    (here / "dir").mkdir(), (here / "file").touch()
+    dir = os.open(here / "dir", os.O_RDONLY)
+    os.rename(b / "dir", b / "renamed"), os.link(b / "file", b / "renamed/file")
+    began = time.monotonic()
+    os.rename(here / "file", "file", dst_dir_fd=dir)
+    seconds = time.monotonic() - began
+    return seconds < 4, f"the rename took {seconds:.1f} s"

@@ -96,6 +96,42 @@ def access_allows_what_an_open_refuses(cluster, a, b):
     return seen == [[(True, False)] * 3] * 4, f"whether root, the owner, a member and a stranger may read and write each: {seen}"
 
 
+def squashed_root_asks_about_a_sealed_file(cluster, a, *options):
+    (a / "tree").mkdir(), (a / "tree/open").touch(0o644), (a / "tree/closed").touch(0o600)
+    cluster.run("seal", "/tree").check_returncode(), issue(cluster, "squashed", "--root-squash")
+    tree = mount_with(cluster, "theirs", ",".join(["credential=squashed", *options])) / "tree"
+    assert fails(os.open, tree / "closed", os.O_RDONLY)
+    said = [os.access(tree / name, os.R_OK) for name in ("open", "closed")]
+    return said == [True, False], f"access said {said} of a file that it may read, and of one that it may not"
+
+
+@case("C30")
+def access_allows_a_squashed_root_to_read_a_sealed_file(cluster, a, b):
+    return squashed_root_asks_about_a_sealed_file(cluster, a)
+
+
+@case("C30")
+@expected_to_fail
+def access_allows_a_squashed_root_to_read_a_sealed_file_on_a_read_only_mount(cluster, a, b):
+    return squashed_root_asks_about_a_sealed_file(cluster, a, "ro")
+
+
+@case("C96")
+def access_refuses_writing_to_an_overlay_on_a_sealed_tree(cluster, a, b):
+    """A container's image is a sealed tree, with a layer on top that takes the writes."""
+    (a / "tree/dir").mkdir(parents=True), (a / "tree/dir/file").touch()
+    cluster.run("seal", "/tree").check_returncode()
+    (layer := cluster.folder / "layer").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "none", layer], check=True)
+    [(layer / name).mkdir() for name in ("upper", "work", "top")]
+    options = f"lowerdir={a}/tree,upperdir={layer}/upper,workdir={layer}/work"
+    subprocess.run(["mount", "-t", "overlay", "none", "-o", options, layer / "top"], check=True)
+    said = [os.access(layer / "top" / name, os.W_OK) for name in ("dir", "dir/file")]
+    (layer / "top/dir/file").write_text("ours")
+    subprocess.run(["umount", "-l", layer], check=True)
+    return all(said), f"access said {said} of a directory and a file, and the write worked"
+
+
 @case("C30")
 @expected_to_fail
 def access_allows_writing_to_a_sealed_file_by_a_name_outside(cluster, a, b):

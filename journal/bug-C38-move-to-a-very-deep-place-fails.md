@@ -13,3 +13,5 @@ State: partly mended
 **Test.** `only_a_directory_with_no_others_inside_can_be_renamed_into_a_place_that_is_too_deep` among the simulator's scenes. The case `move_to_a_very_deep_place_fails` is expected to fail.
 
 **Cost.** None.
+
+**Review.** Somebody else saw the scene fail without the mend. It still demands the refusal for a directory with another inside.

@@ -12,3 +12,5 @@ So it takes nothing from the mode, and the rank judges. The mount applies the um
 **Test.** The cases of C39. Those for `openat2` and for the umask fail without this mend.
 
 **Cost.** A notice to the kernel for each `stat` of a set-gid directory there. Not measured. `statx` with `AT_STATX_DONT_SYNC`, which asks for what the kernel has, lacks the bit.
+
+**Review.** Somebody else made 900 files, directories, pipes, sockets and links, with five umasks and five modes, as root, a member and a stranger, in a plain and a set-gid directory. With and without `default_permissions`, every mode and group was the same as on tmpfs.

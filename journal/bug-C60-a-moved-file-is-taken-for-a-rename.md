@@ -19,3 +19,4 @@ still given, and a process inside the directory can lose `getcwd`. Mount with `d
 **Cost.** One look at `/proc` for each stand-in. Not measured.
 
 **Review.** Somebody else ran both cases again after the mend of [C15](bug-C15-rename-sees-an-old-ancestor.md), with the same results.
+Another checked each place that notes that a directory has been locked. All run before the answer to a request for which the kernel holds that lock, so none can fall between a rename's two look-ups.

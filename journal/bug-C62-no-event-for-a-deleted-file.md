@@ -18,3 +18,5 @@ If this mount has removed the file, it waits for no census. It does the same onc
 **Test.** The cases of C62. `a_watcher_is_not_told_at_once_of_another_nodes_removal` is expected to fail.
 
 **Cost.** A timer for each removal of a file. One look-up at each census for a deleted file that a bind mount or an `O_PATH` descriptor still uses. Not measured.
+
+**Review.** Somebody else removed a second name of a running program, a bound socket, an open pipe, a mapped file, a watched one, one with an `O_PATH` descriptor, and both ends of a bind mount. Then they removed the last name of the program and of the bound file. All went on working, and the watcher was told of no deletion.

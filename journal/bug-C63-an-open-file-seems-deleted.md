@@ -15,3 +15,5 @@ then has the new name.
 **Test.** The case `an_open_file_seems_deleted_after_its_own_nodes_rename` went from 66 of 400 renames to none. `an_open_file_seems_deleted_if_its_old_name_is_being_changed` went from 144 to none. `an_open_file_seems_deleted_if_its_old_name_is_only_looked_up` is expected to fail.
 
 **Cost.** A look in the client's cache for each rename, and at `/proc` for a look-up that overlaps one of an open file. Not measured.
+
+**Review.** Somebody else ran the case for changes of the old name again. None of its 400 renames left the file looking deleted.

@@ -15,3 +15,5 @@ After a rename it moved the ids that its table had at the two names. But another
 **Cost.** A copy of the name for each look-up. Not measured.
 
 **Tried and failed.** Noting which node ids the kernel will move when the rename arrives, and not after it is made. The error then came after 78 and 177 exchanges.
+
+**Review.** Somebody else ran the case again, and none of 903 exchanges failed. They also raced exchanges with ten other kinds of call on four names, from up to four mounts. None of 16,000 calls gave ESTALE.

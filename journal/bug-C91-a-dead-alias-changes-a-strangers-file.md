@@ -12,3 +12,5 @@ A rename onto such a path replaced another node's file, though the path led to n
 **Test.** The case `a_dead_alias_changes_what_has_its_old_name`, which fails without the mend.
 
 **Cost.** One more look in the client's cache for a change of an alias.
+
+**Review.** Somebody else read the mend for aliases that come back to life or cannot be searched, and ran its case ten times. They found nothing.

@@ -13,3 +13,5 @@ That also serves the kernel's own threads, and one whose second walk is spent.
 
 **Cost.** One more request to the rank for such a removal, which for an unseen caller is each that follows a `stat` within a second. It waits a second at most, after which the look-up comes late. Not measured.
 Which counts are in doubt still rests on that entry's guess about scheduling, and on writes being all that spoils a look-up often. No refusal for those reasons has been seen or staged.
+
+**Review.** Somebody else read the mend for waits under the kernel's locks, and found only the bounded one. They ran its case again, and no link was refused.

@@ -12,3 +12,5 @@ That one eviction took 104 s, in a lightly optimised test on a machine that was 
 **Test.** `one_look_finds_all_the_tombstones_that_must_go`. It uses the mend's own function, so it was not run without it.
 
 **Cost.** None.
+
+**Review.** Somebody else read the mend for other ways to need many looks, and found none. They saw the test fail when a look found only one tombstone, as it did before.

@@ -226,8 +226,9 @@ pub async fn rights_asked_about(pid: u32) -> Option<u16> {
     // This is far cheaper to read than the stack, and rules most calls out.
     let wanted = rights_wanted_by(&waiting_call(pid).await?)?;
     let stack = stack(pid).await?;
-    (stack.is_in_any(&["access", "chdir"]) && !stack.is_in_any(&["path_lookupat", "link_path_walk"]))
-        .then_some(wanted)
+    // An overlay that lies on this mount asks for other rights than its caller does.
+    let is_for_something_else = stack.is_in_any(&["path_lookupat", "link_path_walk", "ovl_"]);
+    (stack.is_in_any(&["access", "chdir"]) && !is_for_something_else).then_some(wanted)
 }
 
 /// False if a first look shows that it waits in no such call. Any thread may take that look at one that waits for attributes,
@@ -333,6 +334,11 @@ impl Stack {
     /// Its look-up is of a name that it means to make, as `mkdir` and `link` do. The kernel never repeats that after ESTALE.
     pub fn makes_the_name(&self) -> bool {
         self.holds_the_directory() && self.0.contains("filename_create")
+    }
+
+    /// Its look-up is of the directory that it means to remove.
+    pub fn removes_the_directory(&self) -> bool {
+        self.holds_the_directory() && self.0.contains("rmdir")
     }
 
     pub fn is_locked_for_rename(&self) -> bool {

@@ -149,7 +149,9 @@ impl Kernel {
         // A directory has another node id under each parent.
         let is_at_both = |kind| moved_from.is_some_and(|dir| kind != Kind::Directory || dir == place.0);
         let node = found.map(|Entry { kind, .. }| match kind {
-            _ if !self.stand_ins.is_due(pid, (place.0, place.1), kind) && !is_at_both(kind) => Node::Shared,
+            _ if !self.stand_ins.is_due(pid, (place.0, place.1), kind, asked_at) && !is_at_both(kind) => {
+                Node::Shared
+            }
             Kind::Directory => Node::Private,
             // That may be no rename at all.
             _ if pid == UNSEEN => Node::Private,

@@ -50,13 +50,14 @@ impl StandIns {
     }
 
     /// Whether the thread is walking again, and has come to the name that it means to remove.
-    pub fn is_due(&self, pid: u32, place: Place, kind: Kind) -> bool {
+    /// A look-up can wait long for its rank, so only the time before it came counts.
+    pub fn is_due(&self, pid: u32, place: Place, kind: Kind, asked_at: Instant) -> bool {
         let mut refused = self.refused.lock();
         let Some(refusal) = refused.get_mut(&pid).filter(|it| (it.dir, &*it.name) == place) else {
             return false;
         };
         let is_recent =
-            refusal.in_doubt_since.get_or_insert_with(Instant::now).elapsed() < NEXT_REQUEST_WITHIN;
+            asked_at < *refusal.in_doubt_since.get_or_insert_with(Instant::now) + NEXT_REQUEST_WITHIN;
         if kind == Kind::Directory { is_recent } else { !refusal.has_failed }
     }
 
@@ -74,4 +75,16 @@ impl StandIns {
     pub fn end(&self, pid: u32) -> bool {
         self.refused.lock().remove(&pid).is_some()
     }
+}
+
+#[test]
+fn a_directory_gets_its_stand_in_however_long_the_look_up_has_waited() {
+    let (stand_ins, place) = (StandIns::default(), (INodeNo::ROOT, &b"name"[..]));
+    stand_ins.expect(5, place);
+    // The kernel asks twice if the first answer is not what it had.
+    let asked_at = Instant::now();
+    assert!(stand_ins.is_due(5, place, Kind::Directory, asked_at));
+    std::thread::sleep(NEXT_REQUEST_WITHIN);
+    assert!(stand_ins.is_due(5, place, Kind::Directory, asked_at));
+    assert!(!stand_ins.is_due(5, place, Kind::Directory, Instant::now()));
 }

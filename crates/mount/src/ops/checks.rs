@@ -65,7 +65,7 @@ impl Call {
     }
 
     /// The kernel answers `access` and `chdir` by itself, and lets root do anything. Its check is our only chance to refuse.
-    async fn check_squashed(&self, core: &Core) -> Result<()> {
+    pub async fn check_squashed(&self, core: &Core) -> Result<()> {
         let Shared { client, kernel_checks_permissions, .. } = &*self.mount;
         if *kernel_checks_permissions
             && self.caller.is_root()

@@ -77,6 +77,10 @@ impl Call {
         if stack.as_ref().is_some_and(Stack::makes_the_name) {
             return Node::Private;
         }
+        // A removal needs its second walk for the case that another directory has the name by then.
+        if stack.as_ref().is_some_and(Stack::removes_the_directory) && !self.must_keep_its_id(id).await {
+            return Node::Private;
+        }
         // After a failure this may be the second walk, however long that has taken.
         let may_try = doubtful.is_none()
             && stack.is_some_and(|stack| !stack.is_locked_for_rename())

@@ -100,6 +100,7 @@ impl Call {
     pub async fn getattr_sealed(self, node: Arc<SealedNode>, for_opening: bool) -> Result<Arc<SealedNode>> {
         if !for_opening {
             self.check_not_asked_to_write(&node.attr.core).await?;
+            self.check_squashed(&node.attr.core).await?;
         }
         Ok(node)
     }
