@@ -1,6 +1,7 @@
 """Files that are purged while somebody still has them. One case needs `chattr`."""
 import errno, signal, threading
 
+from cluster import mount_on_an_older_kernel
 from durable import earn_early_replies, evict, jam
 from rig import *
 
@@ -127,6 +128,13 @@ def bound_file_vanishes_after_it_is_replaced(cluster, a, b):
     finally:
         subprocess.run(["umount", "-l", inside])
     return well, f"at once {at_once}; 20 s later {later}"
+
+
+@case("A29")
+@expected_to_fail
+def bound_file_vanishes_on_an_older_kernel(cluster, a, b):
+    """The same, on a mount that takes its kernel for one that cannot be asked to forget a file."""
+    return bound_file_vanishes_after_it_is_replaced(cluster, mount_on_an_older_kernel(cluster), b)
 
 
 @case("A28")

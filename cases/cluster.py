@@ -94,6 +94,29 @@ def standby_that_nobody_reaches(cluster, a, b):
     return seen is None, f"status before the death: {before}; in the 75 s after it a mkdir {seen or 'ended'}, with {len(cluster.status()['standbys'])} standby idle"
 
 
+@case("G24")
+@by_hand
+@on(lambda cluster: own_network(cluster) + ["--standbys", 1])
+def rank_goes_back_to_a_server_that_clients_cannot_reach(cluster, a, b):
+    """No client reaches rank 0's holder, and no server reaches the only standby. The rank should move once, stay there for over
+    ten minutes, and go back when the clients' path is mended."""
+    pinned(cluster, a, "p", 1), cluster.unmount()
+    os.setgid(4321)  # A firewall can tell the clients' packets by it.
+    c, d = (confine(cluster, name, "/").mount(f"{name}.mount") for name in "cd")
+    os.setgid(0)
+    (c / "file").touch(), os.listdir(d)
+    status = cluster.status()
+    first, standby = (server["address"].rsplit(":")[1] for server in (status["ranks"][0], status["standbys"][0]))
+    for table, rule in (("clients", f"meta skgid 4321 tcp dport {first}"), ("servers", f"meta skgid 0 tcp dport {standby}")):
+        subprocess.run(["nft", "-f", "-"], input=f"table ip {table} {{\nchain out {{\ntype filter hook output priority 0\n{rule} drop\n}}\n}}\n", text=True, check=True)
+    moves = lambda: sum(epochs(cluster)) - sum(rank["epoch"] for rank in status["ranks"])
+    time.sleep(680)
+    while_cut = moves()
+    subprocess.run(["nft", "delete", "table", "ip", "clients"], check=True)
+    linked = within(60, os.link, c / "file", c / "p/link")
+    return (while_cut, moves(), linked) == (1, 2, None), f"{while_cut} moves while cut, and {moves()} in the end; a link across ranks {linked or 'worked'}"
+
+
 @case("G3")
 @by_hand
 @on(own_ceph())
@@ -146,9 +169,9 @@ def missing_rank_map(cluster, a, b):
     return listing != [] and not let_in, f"status: {status}; the directory on rank 2 lists as {listing}; the revoked credential is {'let in' if let_in else 'refused'}"
 
 
-def confine(cluster, name, path):
+def confine(cluster, name, path, *limits):
     """A cluster that is reached with a new credential, which is confined to the path."""
-    cluster.run("credential", "issue", name, "--path", path, "--out", cluster.folder / name).check_returncode()
+    cluster.run("credential", "issue", name, "--path", path, *limits, "--out", cluster.folder / name).check_returncode()
     confined = Cluster(cluster.binary, cluster.folder)
     confined.command[-1], confined.mounts = cluster.folder / name, cluster.mounts
     return confined
@@ -314,6 +337,25 @@ def mount_on_an_older_kernel(cluster):
 def removed_tree_stays_on_an_older_kernel(cluster, a, b):
     """The same, on a mount that takes its kernel for one that cannot be asked to forget a file."""
     return removed_tree_stays_for_a_file_last_found_outside_it(cluster, mount_on_an_older_kernel(cluster), b)
+
+
+@case("D10")
+@expected_to_fail
+def removed_tree_stays_on_an_older_kernel_that_may_not_list_it(cluster, a, b):
+    """The same, but the mount's root is squashed, and the file's directory is private to its user."""
+    def job():
+        tool = os.open(older / "tree/bin/tool", os.O_RDONLY)
+        (older / "cached").stat(), has_opened.set(), time.sleep(15), os.close(tool)
+
+    (a / "tree/bin").mkdir(0o700, parents=True), (a / "tree/bin/tool").write_bytes(b"x"), os.link(a / "tree/bin/tool", a / "cached")
+    os.chown(a / "tree/bin", 1234, 1234)
+    older, has_opened = mount_on_an_older_kernel(confine(cluster, "squashed", "/", "--root-squash")), multiprocessing.Event()
+    subprocess.run(["umount", a], check=True)
+    user = as_user(job)
+    assert has_opened.wait(30)
+    cluster.run("seal", b / "tree").check_returncode(), cluster.run("seal", "--remove", b / "tree").check_returncode(), user.join()
+    took = seconds_until(lambda: not fails(os.chmod, b / "cached", 0o600), 60)
+    return took is not None, f"freed in {took} s" if took is not None else "still EPERM after 60 s"
 
 
 @case("D19")

@@ -668,6 +668,47 @@ def room_for_threads_goes_just_after_it_was_tried(cluster, a, b):
     return at_the_limit_on_threads(cluster, a, outage, room=10000)
 
 
+NO_THREADS = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <unistd.h>
+/* Root has no limit on threads, so this stands in for one while a file exists. */
+int pthread_create(void *id, void *attributes, void *routine, void *argument) {
+    if (access(getenv("LIMIT"), F_OK) == 0) return EAGAIN;
+    return ((int (*)(void *, void *, void *, void *))dlsym(RTLD_NEXT, "pthread_create"))(id, attributes, routine, argument);
+}
+"""
+
+
+def mount_briefly_without_threads(cluster, job):
+    """An idle mount can start no thread for three seconds. What came of a job that began meanwhile."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim := cluster.folder / "limit.so"], input=NO_THREADS, text=True, check=True)
+    limit = cluster.folder / "limit"
+    c = mount_with(cluster, "c", before=["env", f"LD_PRELOAD={shim}", f"LIMIT={limit}"])
+    time.sleep(13)  # Idle threads end.
+    limit.touch(), (room := threading.Timer(3, limit.unlink)).start()
+    seen = within(60, job, c)
+    room.join()
+    return seen
+
+
+@case("G36")
+@by_hand
+def call_hangs_after_its_mount_was_at_the_limit_on_threads(cluster, a, b):
+    seen = mount_briefly_without_threads(cluster, lambda c: ((c / "d").mkdir(), save(c / "d/file"))[1])
+    return seen == "worked", f"a mkdir and an fsync {seen}"
+
+
+@case("G37")
+@by_hand
+def large_read_kills_a_mount_at_the_limit_on_threads(cluster, a, b):
+    save(b / "large", data := os.urandom(10 * MIB))
+    seen = mount_briefly_without_threads(cluster, lambda c: (c / "large").read_bytes() == data)
+    return seen is True, f"reading it gave {seen}"
+
+
 @case("G15")
 @by_hand
 def holder_whose_store_is_read_only(cluster, a, b):

@@ -12,6 +12,6 @@ State: partly mended
 
 **Cost.** A file that another node has looked at is freed one round later, which is about 4 s.
 
-**What is left.** Linux before 6.18 cannot be asked to forget an inode, and there the mount behaves as before. Dropping the name instead would hit the file that has it now, and detach what is mounted on that. No such kernel was at hand.
+**What is left.** Linux before 6.18 cannot be asked to forget an inode, and there the mount behaves as before. Dropping the name instead would hit the file that has it now, and detach what is mounted on that. No such kernel was at hand. The case `bound_file_vanishes_on_an_older_kernel` gives the mount an older version, and is expected to fail.
 
 **Review.** The case passed, and failed with the old program. The mend let a stuck mount be evicted: see [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md).

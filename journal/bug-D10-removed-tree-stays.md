@@ -13,7 +13,9 @@ A kernel before Linux 6.18 cannot be asked that. There the mount lists those dir
 
 **Cost.** Not measured.
 
-**What is left.** On an older kernel, such a tree still stays until memory is short if the mount may not list it: for a confined credential whose path it has left, or a squashed one and a private directory. That was not staged.
+**What is left.** On an older kernel, such a tree still stays until memory is short if the mount may not list it: for a confined credential whose path it has left, or a squashed one and a private directory. The case `removed_tree_stays_on_an_older_kernel_that_may_not_list_it` stages the second, and is expected to fail.
 
 **Review.** Somebody else read the mend, and saw the case pass with it and fail with the old program.
 The second case was also seen to fail with the program from before its mend. The listing came after this review.
+
+**Review.** Of the listing. The three cases passed. With a squashed mount and the older version, the tree was freed in 4 s if its directory could be listed, and not in 60 s if it was private.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `sealing::a_strangers_empty_change_leaves_a_seal_to_be_published` in the simulator, and the case.
 
 **Cost.** None known.
+
+**Review.** A stranger tried 18 things over and over during a seal, such as the empty `chown` on directories, links and another rank's file, locks, refused changes and seals of its own. Each seal succeeded at the first try, and both mounts showed the same attributes.

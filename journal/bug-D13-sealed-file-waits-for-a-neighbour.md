@@ -11,3 +11,5 @@ State: mended
 **Test.** `sealing::a_sealed_name_does_not_wait_for_a_rank_that_has_only_its_neighbour` in the simulator, and the case.
 
 **Cost.** Meanwhile each new name there costs two requests. A peer that hangs is given up after 3 s.
+
+**Review.** On real processes, the other rank hung. After 3 s all 1,500 neighbours could be read, the listing was whole, and an absent name gave ENOENT. The linked file was read once its rank was back.

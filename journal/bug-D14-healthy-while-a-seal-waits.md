@@ -13,3 +13,5 @@ State: mended
 **Cost.** None known.
 
 **What is left.** The wait itself. A seal must hear from every client that has not been evicted.
+
+**Review.** With a paused mount, `status` warned while the seal waited, also after a takeover, and was healthy once the mount was back.

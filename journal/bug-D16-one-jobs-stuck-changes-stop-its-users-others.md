@@ -15,3 +15,5 @@ What is left: some 35 jobs still use up their user's places if the first of them
 **Cost.** While a job is at its limit, each attempt to send looks through its user's waiting requests. Not measured.
 
 **Review.** From reading only. A job that has no place can always have one while its user has any left, so none is starved by the new rule. Once others have left 42 places or fewer free, each job gets just one at a time.
+
+**Review.** On real processes, a job had 900 removals waiting for a hung rank. Another job of its user made and synced a directory on the same rank in 0.1 s, and all 900 ended once the rank was back.

@@ -10,4 +10,7 @@ State: mended
 
 **Test.** The case `deleted_file_stays_on_an_older_kernel`, which gives the mount an older version in the kernel's greeting. No older kernel itself was tried.
 
-**Cost.** None known.
+**Cost.** On such a kernel, what is left of [A29](bug-A29-bound-file-vanishes.md) now shows, which this defect had hidden.
+
+**Review.** Another mount removed three files: one open, one mapped, and one held by `O_PATH`. A minute later all could be read on this kernel. With the older version, the third gave ESTALE, and so did a bound file, which the program from before had kept.
+The mend stays, since room that never comes back hits every job, and a directory can be bound instead.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `sealing::a_credential_reaches_its_path_inside_a_sealed_tree_and_nothing_else` in the simulator, and the case.
 
 **Cost.** None known.
+
+**Review.** A credential was confined to a directory two levels inside a sealed tree that spans two ranks. Its mount read on, also after both holders were killed. Names beside its path, present or not, and the listings above it were refused.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_stray_monitor_that_is_a_majority_by_itself_leaves_the_map_alone`, `a_stray_monitor_that_hears_one_standby_leaves_the_map_alone` and `a_shorter_list_of_monitors_takes_effect_by_an_order` in `monitor`.
 
 **Cost.** The rank map has format 3. After the list has been shortened, no rank moves until that order. While every server is down, the map still lists the last standbys.
+
+**Review.** On real processes, a stray monitor that listed only itself ran beside the cluster, first alone and then with a server of its own. The stored map did not change, and a takeover worked.

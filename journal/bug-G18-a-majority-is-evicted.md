@@ -11,3 +11,5 @@ State: mended
 **Test.** `unreachable::a_holder_with_no_standby_does_not_evict_a_majority_that_is_spread_over_the_monitors`.
 
 **Cost.** Two more handshakes for each client when a rank has been unreachable for 3 s. Not measured.
+
+**Review.** On real processes, with no standby, four of five nodes lost their path to the holder for 70 s. All four kept their locks and their writes.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `unreachable::a_sound_holder_stays_when_its_peer_is_succeeded_by_one_of_two_standbys_that_nobody_reaches`.
 
 **Cost.** None known.
+
+**Review.** On real processes, both standbys had their ports shut and rank 1's holder was killed. Rank 0 stayed where it was, and a job on it waited 0.1 s at most.

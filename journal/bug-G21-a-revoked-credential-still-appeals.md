@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_standby_stops_counting_the_appeals_of_a_credential_that_is_revoked` in `crates/rank/tests/server`.
 
 **Cost.** None known.
+
+**Review.** On real processes, a node that held a lock appealed for 55 s and kept it. Once its credential was revoked, the lock was free in a second, and the node had no connection to the standby.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `unreachable::a_server_that_clients_turned_out_long_ago_is_passed_over_for_one_that_is_as_warm` in the simulator.
 
 **Cost.** None known.
+
+**Review.** The test passed without the mend, since the server that was turned out had the last name, and names break the tie. Now several servers take that part in turn, and it fails without the mend.

@@ -11,3 +11,5 @@ State: partly mended
 **Test.** That seed, which failed before. Later changes may move it.
 
 **Cost.** None.
+
+**Review.** The seed passes. In its trace only the path between two holders is cut, so neither can be told to be at fault. The judge is unchanged, and the only faults left out are those on the server that the bystander then needs. What is left is the simulator's, not the system's.

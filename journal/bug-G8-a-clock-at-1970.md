@@ -11,3 +11,5 @@ State: mended
 **Test.** The cases `clock_at_1970_cuts_a_node_off` and `holder_at_1970_turns_clients_away`.
 
 **Cost.** None.
+
+**Review.** The monitors' and the administrator's clocks were set to 1970, 2263, 5000 and 1970 again. At each, a handover worked and a mount went on.

@@ -93,6 +93,7 @@ impl Mount {
             shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;
         }
         shared.drop_pages_of_lost_locks();
+        shared.keep_spare_threads();
         shared.client.connect_to_data_pool();
         if options.is_synchronous() {
             shared.client.make_synchronous();

@@ -215,6 +215,20 @@ impl Shared {
         if bytes < BULK_BYTES { &self.runtime } else { self.bulk.next() }
     }
 
+    /// At the limit on threads, a runtime with none for blocking work panics. One that has some queues the work for them,
+    /// and tries for another only when more work comes, although the mount's first two never come free.
+    pub fn keep_spare_threads(self: &Arc<Self>) {
+        let bulk = (0..BULK_THREADS).map(|_| self.bulk.next());
+        let runtimes: Vec<_> = bulk.chain([&self.runtime]).cloned().collect();
+        let mount = Arc::downgrade(self);
+        tokio::spawn(async move {
+            while mount.strong_count() > 0 {
+                runtimes.iter().for_each(|runtime| drop(runtime.spawn_blocking(|| ())));
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+
     pub fn serve_on<R, T, F>(
         self: &Arc<Self>,
         runtime: &tokio::runtime::Handle,

@@ -30,7 +30,7 @@ const INDEX: &str = "rankfs-backup";
 const DRAFT: &str = "rankfs-backup.draft";
 const LOCK: &str = "rankfs-backup.lock";
 /// Begins the index, and is followed by the version of the objects' format.
-const MAGIC: &[u8] = b"rankfs backup 2\n";
+const MAGIC: &[u8] = b"rankfs backup 3\n";
 const OBJECT_PREFIX: &str = "rank.";
 
 #[derive(Serialize, Deserialize)]
@@ -213,4 +213,20 @@ fn names_in(folder: &Path) -> Result<Vec<String>> {
 
 fn create(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The index has no names for its fields, so one with another layout could be misread.
+    #[test]
+    fn the_version_of_the_index_follows_the_layout_of_the_rank_map() {
+        let empty_map = postcard::to_extend(&RankMap::default(), Vec::new()).unwrap();
+        assert_eq!(
+            (MAGIC, empty_map.len()),
+            (&b"rankfs backup 3\n"[..], 6),
+            "raise the version with the layout"
+        );
+    }
 }

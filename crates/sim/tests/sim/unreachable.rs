@@ -198,15 +198,23 @@ fn a_standby_that_nobody_reaches_is_reported_and_passed_over() {
     scene.end();
 }
 
+/// Names break the last tie, so more than one server takes its turn as the one that is turned out.
 #[test]
 fn a_server_that_clients_turned_out_long_ago_is_passed_over_for_one_that_is_as_warm() {
-    let mut scene = settled(1, 2);
-    let (dir, node, from) = (scene.dirs[0], scene.server(0), scene.clients.clone());
-    scene.inflict(Fault::Shut { node, from, barrier: Barrier::Drops });
-    scene.run_for(seconds(700));
-    scene.kill(0);
-    scene.promptly(A, create(dir, "f"), seconds(3));
-    scene.end();
+    for handovers in 0..3 {
+        let mut scene = settled(1, 2);
+        for _ in 0..handovers {
+            let epoch = scene.epoch(0);
+            scene.order(Action::HandOver { rank: 0, epoch });
+            scene.run_for(seconds(15));
+        }
+        let (dir, node, from) = (scene.dirs[0], scene.server(0), scene.clients.clone());
+        scene.inflict(Fault::Shut { node, from, barrier: Barrier::Drops });
+        scene.run_for(seconds(700));
+        scene.kill(0);
+        scene.promptly(A, create(dir, "f"), seconds(3));
+        scene.end();
+    }
 }
 
 #[test]
