@@ -121,8 +121,7 @@ def fsync_by_a_later_descriptor_hides_lost_writes(cluster, a, b):
 
 
 @case("A160")
-@expected_to_fail
-def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b):
+def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, before_opening=lambda: None, before_reading=lambda: None):
     """A job fills a new scratch file and rewrites an old one, and keeps both open. An eviction loses the writes. Its reads by those descriptors must then fail, or show what it wrote."""
     (a / "old").write_bytes(b"o" * 8 * MIB), sync(a / "old")
     here, there = multiprocessing.Pipe()
@@ -134,8 +133,9 @@ def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b):
             return error.strerror
 
     def job():
+        before_opening()
         files = [create(a / "new"), create(a / "old")]
-        sync(a), [os.write(file, b"n" * 8 * MIB) for file in files], there.send(None), there.recv()
+        sync(a), [os.write(file, b"n" * 8 * MIB) for file in files], there.send(None), there.recv(), before_reading()
         there.send([read_back(file) for file in files])
 
     multiprocessing.Process(target=job, daemon=True).start(), here.recv(), time.sleep(0.5)

@@ -1,6 +1,6 @@
 # A160. Writes that an eviction has lost are read back as the old bytes, with no error
 
-State: open
+State: partly mended
 
 **How it showed.** A job wrote 8 MiB to a scratch file and kept it open, and its mount was evicted. The job then read the file by the same descriptor, and found it empty. It wrote a result from that, and the result's `fsync` succeeded.
 A file that is rewritten in place gives its old bytes. Only a later `write`, `close` or `fsync` of the descriptor fails, and many programs never look at the `close` of a scratch file. It was so at `8c7dbf9` too.
@@ -9,4 +9,13 @@ The loss is allowed, but the answer is not: a client is promised that it sees it
 
 **Cause.** Reads do not ask whether their descriptor has lost bytes.
 
-**Test.** The case `lost_writes_are_read_back_as_the_old_bytes`, which is expected to fail.
+**Mend.** Once a descriptor has lost writes with EIO, each of its reads gives EIO, as its writes do (`is_unreadable` in `client/src/contents`). That is for good, since nothing says which of its copies has heard.
+The mount also fails the kernel's question for that descriptor's size, which comes before a cached read at the end of the file and before a seek to the end.
+
+**What is left.** The file's other descriptors show it as it is, as does `fstat`. So do pages that another opening has put into the cache since, to a mapping or to a program whose reads go through the cache.
+`lost_writes_are_read_back_from_another_openings_pages` is expected to fail.
+
+**Test.** The cases of A160. The simulator's judge let no read fail for an eviction, which left only this wrong answer. It now excuses EIO for a read whose own opening has changed the file and has met a fault,
+and demands that every later write, flush and `fsync` of that opening fails too.
+
+**Cost.** Such a descriptor cannot read even the sound parts of its file, and a fault in its mapping gives SIGBUS: open the file again. A lost `ftruncate` does that to all the file's descriptors on that mount, since it is not known which was used.

@@ -271,7 +271,10 @@ impl Contents {
         mark!("contents: writes were lost");
         self.losses += 1;
         for id in writers {
-            self.openings.entry(*id).and_modify(|opening| _ = opening.failed.get_or_insert(errno));
+            self.openings.entry(*id).and_modify(|opening| {
+                opening.failed.get_or_insert(errno);
+                opening.is_unreadable |= errno == Errno::Io;
+            });
         }
     }
 }

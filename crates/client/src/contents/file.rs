@@ -224,6 +224,8 @@ pub struct Opening {
     /// Some of its own writes were lost. That is for good, since every copy of a descriptor is flushed when it
     /// is closed, and nothing says whose `close` is the one that matters.
     pub failed: Option<Errno>,
+    /// They were lost to something other than a refusal. Its reads fail too, since they would show the file without them.
+    pub is_unreadable: bool,
     /// The client's count of losses when it was opened, or last heard of one. Its `fsync` reports the file's later ones.
     pub heard: u64,
     /// The file has had a new version since it was opened, so its writes are known to follow any that were left before.

@@ -161,6 +161,7 @@ impl Contents {
             caller,
             sealed: None,
             failed: None,
+            is_unreadable: false,
             heard: client.loss_count(),
             read_ahead,
             lock_losses,
@@ -334,6 +335,11 @@ impl Contents {
     /// Whether only an [`Op::Commit`] can tell the size.
     pub fn is_size_unsure(&self, attr: Attr, purpose: SizeFor) -> bool {
         self.files.get(&attr.handle.ino).is_some_and(|file| file.is_size_unsure(attr, purpose))
+    }
+
+    /// Whether the opening has lost writes, so that its reads fail.
+    pub fn is_unreadable(&self, id: OpeningId) -> bool {
+        self.openings.get(&id).is_some_and(|opening| opening.is_unreadable)
     }
 
     /// Whether the file has writes that are not committed.

@@ -43,6 +43,11 @@ impl File {
         self.inode.handle
     }
 
+    /// Whether it has lost writes, so that its reads fail.
+    pub fn is_unreadable(&self) -> bool {
+        self.client().contents(|contents| contents.is_unreadable(self.opening))
+    }
+
     /// Up to `length` bytes; fewer only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
         let (mut parts, mut done) = (Vec::new(), 0);

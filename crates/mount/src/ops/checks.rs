@@ -7,7 +7,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use fuser::INodeNo;
+use fuser::{FileHandle, INodeNo};
 use rankfs_client::Read;
 use rankfs_proto::{Attr, Core, Errno, Kind, access::READ};
 use tokio::time::timeout;
@@ -28,13 +28,19 @@ impl Call {
     pub async fn getattr_or_check(
         self,
         id: INodeNo,
-        for_opening: bool,
+        file: Option<FileHandle>,
         is_within_a_walk: bool,
     ) -> Result<Option<Attr>> {
         let (kernel, pid) = (&self.mount.kernel, self.pid);
         kernel.check_not_misled(pid, id).await?;
         let Some(known) = kernel.directory(id).filter(|_| self.mount.kernel_checks_permissions) else {
-            let attr = self.clone().getattr(id, for_opening).await?;
+            let attr = self.clone().getattr(id, file.is_some()).await?;
+            // A read through the cache that begins beyond this size would find the end, and never reach us.
+            if file.is_some_and(|file| {
+                self.mount.open_files.get(file).is_ok_and(|open| open.file.is_unreadable())
+            }) {
+                return Err(Errno::Io);
+            }
             self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
             if self.mount.kernel_checks_permissions

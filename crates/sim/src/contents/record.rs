@@ -141,6 +141,18 @@ impl Record {
         self.had_trouble(client, change.began..settled.copied().unwrap_or(NEVER))
     }
 
+    /// Whether this is a read that gave EIO after a change by its own opening. A truncation is by all of its client's.
+    pub fn may_tell_of_lost_writes(&self, read: &Call) -> bool {
+        let place = |call: &Call| (self.client_of(call), self.openings[call.opening].ino);
+        let is_own_change = |call: &Call| match call.action {
+            Action::Write { .. } | Action::Allocate { .. } => call.opening == read.opening,
+            Action::Truncate(_) => place(call) == place(read),
+            _ => false,
+        };
+        matches!((&read.action, &read.result), (Action::Read(_), Some(Err(Errno::Io))))
+            && self.calls.iter().any(|call| call.began < read.ended && is_own_change(call))
+    }
+
     /// Whether its client's store had refused a write to this read's file, and the writer had yet to be told.
     pub fn may_meet_refused_write(&self, read: &Call) -> bool {
         let (Action::Read(bytes), Some(Err(Errno::NoSpace))) = (&read.action, &read.result) else {

@@ -75,14 +75,15 @@ pub fn check(record: &Record, files: &Files, auditor: ClientId) {
 }
 
 /// Only an eviction or a full store may fail a call, never a bound. After a flush has failed, or an `fsync` has
-/// given EIO, so must all else.
+/// given EIO, or a read has for the opening's lost writes, so must all else.
 fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
     let mut failed_flush: Option<&Call> = None;
     for &call in calls {
         let opening = &record.openings[call.opening];
+        let tells_of_a_loss = !is_removed && record.may_tell_of_lost_writes(call);
         let since = match call.action {
             // An evicted client cannot keep a file that has no name.
-            Action::Read(_) if !is_removed => NEVER,
+            Action::Read(_) if !is_removed && !tells_of_a_loss => NEVER,
             // It reports the losses that no sync has yet.
             Action::Sync | Action::Fsync => 0,
             _ => opening.opened,
@@ -116,7 +117,7 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
         let is_for_good = match call.action {
             Action::Flush => call.failed(),
             Action::Fsync => matches!(call.result, Some(Err(Errno::Io))),
-            _ => false,
+            _ => tells_of_a_loss,
         };
         failed_flush = failed_flush.or(is_for_good.then_some(call));
     }
