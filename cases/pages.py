@@ -1,7 +1,7 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
 import ctypes, fcntl, functools, itertools, mmap, random, signal, struct, threading
 
-from durable import servers
+from durable import lost_writes_are_read_back_as_the_old_bytes, servers
 from known import own_mounts
 from mount import READ, WRITE, libc, start, submit
 from names import end
@@ -928,3 +928,70 @@ def an_append_by_flag_after_a_plain_write_overwrites(cluster, a, b):
     os.pwritev(ours, [b"ours\n"], 0, os.RWF_APPEND), os.write(theirs, b"theirs\n"), os.fsync(theirs), os.fsync(ours)
     log = (b / "f").read_bytes()
     return sorted(log.split()) == [b"heading", b"ours", b"theirs"], f"the file has {log}"
+
+
+@case("B64")
+@by_hand
+def zeros_are_lost_if_the_truncating_job_goes_on_computing(cluster, a, b):
+    """A job lengthens a header and computes on, and another node writes after the header. The job's second process clears those bytes in a mapping, while the helper is held up."""
+    def lengthen():
+        may_lengthen.wait(), os.ftruncate(file, 8192), is_long.set()
+        while True:
+            pass
+
+    hold_helper, may_lengthen, is_long = helper_holder(cluster, a), multiprocessing.Event(), multiprocessing.Event()
+    file, other = create(a / "f"), create(b / "f")
+    os.write(other, b"a" * 100), os.fsync(other), os.close(create(a / "f"))
+    job, page = start(lengthen), first_page_of(file)
+    ctypes.string_at(page, 1), may_lengthen.set(), is_long.wait(), os.pwrite(other, b"b" * 50, 100), os.fsync(other)
+    hold_helper(), ctypes.memset(page + 100, 0, 50), os.fsync(file), end(job)
+    kept = (b / "f").read_bytes().count(b"b")
+    return not kept, f"{kept} of 50 stored zeros were lost"
+
+
+def store_beside_a_locked_top(cluster, a, b, maps_first):
+    """Rank 0 is down, and a mkdir waits for it at the mount's top. Another node adds to a mapped header of rank 1. The job stores to the last byte that fstat shows, and syncs."""
+    def lock_top():
+        may_lock.set()
+        while not Path(f"/proc/{stranger.pid}/wchan").read_text().startswith(("request_wait", "fuse")):
+            time.sleep(0.01)
+
+    (a / "one").mkdir(), cluster.run("pin", "/one", 1).check_returncode()
+    may_lock = multiprocessing.Event()
+    stranger = start(lambda: (may_lock.wait(), fails(os.mkdir, a / "new")))
+    os.write(file := create(a / "one/f"), b"a" * 100), os.fsync(file)
+    page, other, status = first_page_of(file), create(b / "one/f"), cluster.status()
+    if maps_first:
+        ctypes.string_at(page, 1)
+    [os.kill(server["pid"], signal.SIGKILL) for server in [*status["standbys"], status["ranks"][0]]]
+    lock_top(), time.sleep(1), ctypes.string_at(page, 1), os.pwrite(other, b"b" * 50, 100), os.fsync(other)
+    began = time.monotonic()
+    ctypes.memset(page + os.fstat(file).st_size - 1, ord("y"), 1), os.fsync(file)
+    found = os.pread(other, 3, 147)
+    return found == b"bby", f"the file ends with {found}, after {time.monotonic() - began:.0f} s"
+
+
+@case("B65")
+@by_hand
+def a_store_is_lost_while_another_rank_is_down(cluster, a, b):
+    return store_beside_a_locked_top(cluster, a, b, True)
+
+
+@case("B65")
+@expected_to_fail
+def a_store_to_a_mounts_first_mapping_is_lost_while_another_rank_is_down(cluster, a, b):
+    """The same if the mount has had no mapping before the mkdir."""
+    return store_beside_a_locked_top(cluster, a, b, False)
+
+
+@case("A160")
+def lost_writes_are_read_back_through_the_cache(cluster, a, b):
+    """The job has a ring for asynchronous calls, so its reads go through the page cache. A stat has told the kernel that the new file is empty."""
+    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, (a / "new").stat)
+
+
+@case("A160")
+@expected_to_fail
+def lost_writes_are_read_back_from_another_openings_pages(cluster, a, b):
+    """The same once a new opening has filled that cache."""
+    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, (a / "old").read_bytes)

@@ -3,6 +3,7 @@ import collections, ctypes, errno, fcntl, itertools, mmap, multiprocessing, rand
 
 from access import mount_with
 from names import EXCHANGE, end, error_of, libc, rename_with, start
+from pages import OWN_PROCESSES, mount_under
 from rig import *
 
 CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
@@ -138,6 +139,22 @@ def writing_back_in_bulk_overlooks_a_lease(cluster, a, b):
         mmap.mmap(file, 0).close()
     is_kept = fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
     end(*neighbours)
+    return is_kept, f"the lease was {'kept' if is_kept else 'broken'}"
+
+
+@case("B63")
+@expected_to_fail
+def writing_back_in_bulk_breaks_a_lease_that_proc_hides(cluster, a, b):
+    """A job has a lease on the file that it has mapped, and renames it. Its mount is in a container with its own /proc, which lists no lease of a job outside."""
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    subprocess.run(["mount", "--rbind", "--make-shared", cluster.folder, cluster.folder], check=True)
+    ours = mount_under(cluster, *OWN_PROCESSES, "--mount-proc", "--propagation", "unchanged")
+    (ours / "d").mkdir(), os.ftruncate(file := create(ours / "d/draft"), 64 * mmap.PAGESIZE)
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    with mmap.mmap(file, 0) as mapping:
+        mapping[:] = b"x" * len(mapping)
+        os.rename(ours / "d/draft", ours / "d/final")
+    is_kept = fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
     return is_kept, f"the lease was {'kept' if is_kept else 'broken'}"
 
 

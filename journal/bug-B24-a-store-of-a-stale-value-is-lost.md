@@ -1,17 +1,17 @@
 # B24. A store of the value that a stale page already has is lost
 
-State: no mend is possible
+State: open
 
 **How it showed.** It came with the mend of [B2](bug-B2-write-back-commits-whole-pages.md). One node had a flag mapped, and another set it and synced. With no lock or
 `open` between, the first cleared it and synced. It stayed set.
 
 **Cause.** A write-back commits only the bytes that differ from those which the kernel was given. The kernel does not say which were stored to.
 
-**Mend.** None. Where two nodes write the same bytes, take a lock, which renews the page. The mount could only keep a store from meeting a stale page, or find out about it afterwards, and neither can be done.
+**Mend.** None. Where two nodes write the same bytes, take a lock, which renews the page. The mount could only keep a store from meeting a stale page, or find out about it afterwards. The second cannot be done, and no simple way to the first is known.
 - **Telling from the write-back.** `fuse_page_mkwrite` sends no request, `fuse_writepages` sends whole pages, and the kernel keeps one dirty bit for the page. So a store of the stale value, and one that leaves the byte beside it unchanged, give the mount the same request.
   The first must be committed. The second must not, or B2 is back, which undid bytes that only one node had written.
 - **Dropping the page before the other node's `fsync` returns.** Only this node's mount can do that, and the kernel goes on serving a mapped page while that mount is stopped or cut off. The other node would have to wait for as long as that
-  lasts, where a silent client may hold up a change for about a second. So no whole mend is possible.
+  lasts, where a silent client may hold up a change for about a second. So that alone is no whole mend.
 - **Putting the new bytes into the page** (`FUSE_NOTIFY_STORE`). It would overwrite a store that the program had just made, which is kept today.
 
 **Test.** The case of B24, which is expected to fail.
@@ -31,3 +31,6 @@ A program that watches its flag has the page read again before the change has la
 the usual use of a flag, and made nodes that write different bytes of one file, which is sound today, a hundred times slower. It was taken out.
 
 **Review.** Someone who did not write the first paragraphs agrees that no mend is whole, by reasoning alone. A second checked them against `fs/fuse/file.c`, and made the attempt above.
+
+A third found that this is no proof. The attempt failed for two reasons of its own, and the kernel forces neither: the page's next read could wait until the change has landed, and the rank could let the write-back that a revoke asks for
+go before the change. A mount that was stopped or cut off could then fail the write-back of a page that has gone stale, so that the loss is reported. That would be a change of the protocol, and slow for nodes that share a page. Nobody has tried it.

@@ -17,7 +17,7 @@ A truncation can have no turn. If that page is read before the truncating thread
 throughout, so the helper finds that out by taking the lock, even where the mount cannot see the thread. A look-up by the helper counts as its turn for as long as it goes on, and an `open` with `O_CREAT` that finds a file
 with pages takes a turn.
 
-**What is left.** It takes a helper that is held up for over a second. After a truncation by a thread that the mount cannot see, the mount must then guess, and keeps the other node's bytes: zeros that are stored over
+**What is left.** It takes a helper that is held up for over a second, or that waits so long for the file's lock. After a truncation by a thread that the mount cannot see, the mount must then guess, and keeps the other node's bytes: zeros that are stored over
 those are lost. `zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_late` stages that, and is expected to fail. And a touch that stops for so long between taking a size and cutting the pages can still zero another node's bytes.
 
 **Test.** The cases of B25. `stores_at_the_end_of_a_growing_log` had no wrong byte in four runs. The unseen truncation spoilt 3 of 15 files before the helper took the lock, and none after.
@@ -33,4 +33,7 @@ lengthened, and that another node has written to since, takes a trip to the help
 in 343 stores of zero at the end of a growing log, or in 643 changes of size on one node.
 
 Another found that a late helper loses stores ([B62](bug-B62-a-late-helper-loses-stores.md)). Nothing differed in 13,512 operations of fsx beside `stat`, `chmod` and `open`, half of them on a mount that cannot see its callers, or in
-SQLite with `mmap` and three kinds of journal. They then wrote the rules that need the helper's lock, which nobody has attacked.
+SQLite with `mmap` and three kinds of journal. They then wrote the rules that need the helper's lock.
+
+A third attacked those, and found [B64](bug-B64-a-busy-job-seems-to-be-truncating.md). They saw the unseen case pass before that mend, so what is left of it is new. They kept the trade: the old guess could spoil another node's synced bytes
+whenever the truncating thread was slow, and the new one also needs zeros that are stored over such bytes, and a second's delay. They only read the rules for `O_CREAT` and for a late look-up, which still have no test.

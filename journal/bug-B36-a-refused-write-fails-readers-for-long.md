@@ -16,3 +16,5 @@ Have the writer write, sync or close, or read on another node.
 **Test.** The simulator's script `what_another_client_adds_in_place_of_a_refused_write_can_be_read_and_a_hole_there_cannot`, and the cases of B36. `a_refused_overwrite_fails_readers_after_room_is_back` is expected to fail.
 
 **Cost.** None.
+
+**Review.** Someone who did not write it saw its case fail without it, and tried to make older bytes pass for later ones: another node added them after the writer had opened the file, and before its refused write. The read failed, as it must.

@@ -18,3 +18,5 @@ opening's first answer. So nothing can mend the first but to send every opening 
 
 **Tried and failed.** The build of [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md), which sent every opening for reading and writing through the cache. The case passed, but wrong bytes came back in place of an error.
 Openings that only read or only write would have had to go the same way, which is B6 again.
+
+**Review.** Someone who did not write it saw its case fail without it, and found that as strict as before. They tried nothing else.

@@ -23,3 +23,7 @@ asks for none, and a short answer ends the call (`fuse_direct_io`). Refusing eve
 that loses the other node's bytes by itself.
 
 **Review.** Someone who did not write the first mend checked the proof against `fuse_direct_write_iter`. They lost another node's line to an opening that had written a heading and synced it, since only its first write was looked at, and wrote the present rule.
+
+Another saw the case of that rule fail without it, and lost no line to a flagged append that followed a neighbour's `O_APPEND`. The look takes the process's memory lock only for a call with several buffers, and by reading alone they found
+no holder of that lock that waits for the write. Beside two threads that kept mapping the file, the slowest of 516 such writes with its `fsync` took 0.12 s.
+A file's first write of 100 bytes took 356 µs with the look and 173 without, and making, writing and closing the file took 8.2 and 8.1 ms. Those are medians of 1,500, in a lightly optimised build on an overloaded machine.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case of B61.
 
 **Cost.** None.
+
+**Review.** Someone who did not write it saw its case fail without it. They followed looks by several threads, and a file that shrinks meanwhile, by reading alone, and found no wrong outcome.

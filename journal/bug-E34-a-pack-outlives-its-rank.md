@@ -4,6 +4,7 @@ State: mended
 
 **How it showed.** One of 200 new seeds of the simulator failed with `unused objects were never deleted`. A holder froze amid a checkpoint, and its successor finished a drain. The first woke, and wrote
 four packs. [Journal 137](137-packs.md) admits this. It costs only room, about one checkpoint's contents, but any seed can meet it.
+Another seed showed it with no freeze: a holder was killed while the store stalled on its pack, and the store wrote that almost 4 s later, when the drain had ended.
 
 **Cause.** A rank deletes such packs by their markers, for a week. Nobody did that for a rank that has retired.
 

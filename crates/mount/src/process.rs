@@ -181,6 +181,12 @@ pub fn is_runnable(pid: u32) -> bool {
     field(&read(pid, "status"), "State:").starts_with('R')
 }
 
+/// The processor time that the thread has had, in hundredths of a second.
+pub fn ticks_used(pid: u32) -> u64 {
+    let stat = read(pid, &format!("task/{pid}/stat"));
+    [11, 12].into_iter().filter_map(|index| stat_field::<u64>(&stat, index)).sum()
+}
+
 fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {
     stat.rsplit(')').next()?.split_whitespace().nth(index)?.parse().ok()
 }

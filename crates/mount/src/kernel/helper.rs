@@ -29,7 +29,10 @@ use std::{
     },
     path::{Path, PathBuf},
     process::{Child, ChildStdin, Command, Stdio},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
@@ -49,7 +52,7 @@ use rustix::fs::{
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
-use super::{Kernel, Place, links::with_spare_link, watchdog};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, Place, links::with_spare_link, watchdog};
 use crate::table::{self, Mounted};
 
 /// The program that mounts must answer `PROGRAM mount-helper MOUNT_POINT` by calling [`run_helper`].
@@ -83,6 +86,7 @@ pub(super) struct Helper {
     directory_name: String,
     /// It is started when it is first needed, and again if it has died.
     running: Mutex<Option<Running>>,
+    is_prepared: AtomicBool,
 }
 
 /// After the secret and the device, the helper reads lines of `SERIAL ERRAND NODE_ID`, and answers each with `SERIAL OUTCOME`:
@@ -163,6 +167,7 @@ impl Helper {
             secret,
             directory_name,
             running: Mutex::default(),
+            is_prepared: false.into(),
         }
     }
 
@@ -190,6 +195,14 @@ impl Helper {
     /// Has it find its directory, which the first time needs the lock of the mount's top. A later `rename` may hold that.
     pub fn prepare(&self) {
         drop(self.walk(self.directory_name.clone().into()));
+    }
+
+    /// The same, only the first time. It waits a while, so that the walk does not keep the mount busy after its caller has ended.
+    pub async fn prepare_once(&self) {
+        if !self.is_prepared.swap(true, Relaxed) {
+            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.walk(self.directory_name.clone().into()))
+                .await;
+        }
     }
 
     /// Starts a walk from the mount's top, as `touch` does.

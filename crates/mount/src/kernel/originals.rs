@@ -100,11 +100,15 @@ impl Kernel {
     }
 
     /// For the answer to a read of whole pages into the cache.
-    pub fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+    pub async fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
         let had_many = self.may_have_many_stores(id);
         self.change_originals(|originals| originals.serve(id, range, bytes));
         if !had_many && self.may_have_many_stores(id) {
             self.helper.prepare();
+        }
+        // Only the helper can give such a file a new size, and by then a call that waits for another rank may have locked the top.
+        if self.may_have_stores(id) {
+            self.helper.prepare_once().await;
         }
     }
 

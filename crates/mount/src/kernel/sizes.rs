@@ -31,6 +31,8 @@ pub type SizeTurn = tokio::sync::OwnedMutexGuard<()>;
 /// An answer can be spoilt by a write or by a dropped page.
 const LOOK_UPS_IN_A_TURN: usize = 3;
 const LOOK_AT_THREAD_EVERY: Duration = Duration::from_millis(1);
+/// Two, since the first may be all but over.
+const TICKS_TO_FINISH_A_CALL: u64 = 2;
 /// Each takes up to [`PATIENCE_UNDER_A_LOCK`].
 const TURNS_FOR_A_LATE_HELPER: usize = 30;
 
@@ -225,9 +227,12 @@ impl Kernel {
             return;
         }
         // It may be waiting for this very page. Or the helper may be late, and then only the thread can tell.
+        let ticks = process::ticks_used(thread);
         let outwaited = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.helper.outwait(id)).await;
+        let is_starved =
+            || process::is_runnable(thread) && process::ticks_used(thread) < ticks + TICKS_TO_FINISH_A_CALL;
         if !matches!(outwaited, Ok(Ok(())))
-            && (thread == process::UNSEEN || process::is_runnable(thread) || process::truncates(thread).await)
+            && (thread == process::UNSEEN || is_starved() || process::truncates(thread).await)
         {
             self.note_zeroing_from(id, from);
         } else {

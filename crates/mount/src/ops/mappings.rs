@@ -52,7 +52,7 @@ impl Call {
                 return Err(Errno::Io);
             }
         }
-        kernel.note_pages_served(open.id, range, &bytes);
+        kernel.note_pages_served(open.id, range, &bytes).await;
         kernel.note_zeroing_by_truncation(open.id, offset, &bytes).await;
         Ok(bytes)
     }
