@@ -195,6 +195,31 @@ def script_removes_its_input_after_a_full_store_lost_the_output(cluster, a, b):
     return left == {"exits": (b"input", 0), "builtin": (b"input", 0), "closes": (None, 0)}, f"inputs, and lengths of outputs: {left}"
 
 
+def input_outlives(cluster, a, b, program):
+    (a / "input").write_text("input"), sync(a / "input")
+    with open(cluster.folder / "cluster/store/data/ballast", "wb", 0) as ballast:
+        ballast.write(bytes(16 * MIB))
+    # Unlike `sh`, it opens the output in the child, and so has no descriptor of its own to close.
+    subprocess.run(["bash", "-ec", f"{program}; rm input"], cwd=a, process_group=0, stderr=subprocess.DEVNULL, timeout=120)
+    left = read(b / "input"), len(read(b / "output"))
+    return left == (b"input", 0), f"the input, and the length of the output: {left}"
+
+
+@case("A55")
+@on(small_data_pool)
+def script_removes_its_input_after_another_process_group_lost_the_output(cluster, a, b):
+    """The same, but the program has a process group of its own."""
+    return input_outlives(cluster, a, b, "setsid -w python3 -c 'import os; os.write(1, bytes(200_000))' > output")
+
+
+@case("A55")
+@expected_to_fail
+@on(small_data_pool)
+def script_removes_its_input_after_another_process_group_lost_what_it_had_opened(cluster, a, b):
+    """The same, but that program opens its output itself."""
+    return input_outlives(cluster, a, b, "setsid -w python3 -c 'import os; os.write(os.open(\"output\", os.O_WRONLY | os.O_CREAT), bytes(200_000))'")
+
+
 @case("A7")
 @by_hand
 def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):

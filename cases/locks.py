@@ -403,22 +403,17 @@ def job_changes_another_rank_while_its_lock_is_out_of_reach(cluster, a, b):
     return left == "mine" and said != "waits", f"the first job's write and fsync: {said}, and the file holds {left}"
 
 
-@case("A9")
-@by_hand
-@on(lambda _: ["--standbys", 0])
-def held_up_write_lands_beside_a_lost_lock(cluster, a, b):
-    """A job locks a file on rank 1, and writes one on rank 0. Its node is then cut off. Rank 0 hangs for a while, so only rank 1 has evicted the node when
-    it comes back. Meanwhile another node has had the lock, and has written and synced."""
+def hold_up_a_write(cluster, a, b, write):
     node = mount_in_group(cluster, "node", 7000)
     (b / "locks").mkdir(), (b / "table").write_text("none"), cluster.run("pin", "/locks", 1).check_returncode()
     here, there = multiprocessing.Pipe()
 
-    def job():
-        fcntl.flock(create(node / "locks/table"), fcntl.LOCK_EX)
+    def store():
         os.pwrite(table := create(node / "table"), b"late", 0)
         there.send(None), there.recv(), there.send(outcome(os.fsync, table))
 
-    first, holder = start(job), cluster.status()["ranks"][0]["pid"]
+    first = start(lambda: (fcntl.flock(create(node / "locks/table"), fcntl.LOCK_EX), write(store)))
+    holder = cluster.status()["ranks"][0]["pid"]
     here.recv(), firewall("meta skgid 7000 meta l4proto tcp reject with tcp reset")
     os.kill(holder, signal.SIGSTOP), time.sleep(25), os.kill(holder, signal.SIGCONT)
     fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), os.pwrite(table := create(b / "table"), b"mine", 0), os.fsync(table)
@@ -426,6 +421,76 @@ def held_up_write_lands_beside_a_lost_lock(cluster, a, b):
     said, left = here.recv() if here.poll(60) else "waits", (a / "table").read_text()
     end(first)
     return left == "mine" and said not in ("ok", "waits"), f"the first job's fsync: {said}, and the file holds {left}"
+
+
+@case("A9")
+@by_hand
+@on(lambda _: ["--standbys", 0])
+def held_up_write_lands_beside_a_lost_lock(cluster, a, b):
+    """A job locks a file on rank 1, and writes one on rank 0. Its node is then cut off. Rank 0 hangs for a while, so only rank 1 has evicted the node when
+    it comes back. Meanwhile another node has had the lock, and has written and synced."""
+    return hold_up_a_write(cluster, a, b, lambda store: store())
+
+
+@case("A9")
+@expected_to_fail
+@on(lambda _: ["--standbys", 0])
+def held_up_write_of_another_process_group_lands_beside_a_lost_lock(cluster, a, b):
+    """The same, but the writer is the holder's child in a process group of its own, as under `timeout`."""
+    return hold_up_a_write(cluster, a, b, lambda store: os.wait() if os.fork() else (os.setpgid(0, 0), store(), os._exit(0)))
+
+
+@case("A9")
+@expected_to_fail
+@on(lambda _: ["--ranks", 3, "--standbys", 0])
+def change_that_a_rank_has_lands_beside_a_lost_lock(cluster, a, b):
+    """A job locks a file on rank 1, and moves a draft on rank 0 into a directory on rank 2. That waits, since those ranks cannot reach each other. The node is
+    cut off from rank 1, which evicts it. Another node gets the lock, and lists that directory. While it has the lock, nothing may appear there."""
+    for name, rank in (("locks", 1), ("tables", 2)):
+        (b / name).mkdir(), cluster.run("pin", f"/{name}", rank).check_returncode()
+    (b / "draft").write_text("late"), sync(b / "draft")
+    node, other, (here, there) = mount_in_group(cluster, "node", 7000), mount_in_group(cluster, "other", 7001), multiprocessing.Pipe()
+    status = cluster.status()
+    ports = lambda *servers: "{ " + ", ".join(it["address"].split(":")[1] for it in servers) + " }"
+    apart = f"meta skgid 0 tcp dport {ports(status['ranks'][0], status['ranks'][2])} drop"
+
+    def job():
+        fcntl.flock(create(node / "locks/table"), fcntl.LOCK_EX), firewall(apart), there.send(None)
+        there.send(outcome(os.rename, node / "draft", node / "tables/table"))
+
+    first = start(job)
+    here.recv(), time.sleep(2), firewall(f"{apart}\nmeta skgid 7000 tcp dport {ports(status['ranks'][1], *status['monitors'])} drop")
+    lock = create(other / "locks/table")
+    before = within(90, lambda: fcntl.flock(lock, fcntl.LOCK_EX) or os.listdir(other / "tables"))
+    firewall()
+    said, after = here.recv() if here.poll(120) else "waits", os.listdir(other / "tables")
+    end(first)
+    return before in (after, "waits"), f"the rename: {said}; under its lock the other node saw {before}, and then {after}"
+
+
+@case("A9")
+@expected_to_fail
+@on(lambda _: ["--standbys", 0])
+def job_changes_a_rank_that_an_eviction_has_missed(cluster, a, b):
+    """A job locks a file on rank 1, to guard one on rank 0. Its node is cut off from rank 1, and an administrator evicts it while rank 0 hangs. Another node
+    gets the lock, and writes and syncs. The first job's write must now wait or fail."""
+    (b / "locks").mkdir(), (b / "table").write_text("none"), cluster.run("pin", "/locks", 1).check_returncode()
+    node, (here, there) = mount_in_group(cluster, "node", 7000), multiprocessing.Pipe()
+
+    def store(mount, text):
+        os.pwrite(table := create(mount / "table"), text, 0), os.fsync(table)
+
+    ranks = cluster.status()["ranks"]
+    first = start(lambda: (fcntl.flock(create(node / "locks/table"), fcntl.LOCK_EX), there.send(None), there.recv(), there.send(outcome(store, node, b"late"))))
+    here.recv()
+    client = next(line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {cluster.mounts[node].pid} " in line)
+    firewall(f"meta skgid 7000 tcp dport {ranks[1]['address'].split(':')[1]} drop")
+    os.kill(ranks[0]["pid"], signal.SIGSTOP), cluster.run("client", "evict", client), os.kill(ranks[0]["pid"], signal.SIGCONT)
+    fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), store(b, b"mine")
+    here.send(None), time.sleep(5), firewall()
+    said, left = here.recv() if here.poll(60) else "waits", (a / "table").read_text()
+    end(first)
+    return left == "mine", f"the first job's write and fsync: {said}, and the file holds {left}"
 
 
 @case("A9")
@@ -442,6 +507,25 @@ def detached_worker_changes_files_beside_a_lost_lock(cluster, a, b):
     go.touch()
     status = worker.stdout.read().strip()
     return status != "0", f"the job's own mkdir: {own}; its worker's exited with {status}"
+
+
+@case("A122")
+@by_hand
+def tasks_that_share_a_file_lose_writes_to_anothers_lost_lock(cluster, a, b):
+    """One task of a script loses its lock to an eviction, and stays. Afterwards two others, which have no lock, write to one file at once."""
+    is_locked, has_written = multiprocessing.Event(), multiprocessing.Barrier(2)
+    holder = start(lambda: (fcntl.flock(create(a / "lock"), fcntl.LOCK_EX), is_locked.set(), time.sleep(600)))
+    assert is_locked.wait(60)
+    evict(cluster, a), time.sleep(5)
+
+    def task(place):
+        output = create(a / "output")
+        has_written.wait(60), os.pwrite(output, b"x", place), has_written.wait(60), os.fsync(output)
+
+    tasks = [start(task, place) for place in range(2)]
+    [it.join(60) for it in tasks], end(holder, *tasks)
+    left = (b / "output").read_bytes()
+    return left == b"xx", f"the file holds {left}"
 
 
 @case("C13")
@@ -624,16 +708,13 @@ def closes_and_refusals_of_threads_wait_for_each_other(cluster, a, b):
     return share == 0, seen
 
 
-@case("C84")
-@by_hand
-def unlock_writes_back_a_strangers_stores(cluster, a, b):
-    """A job has stored to a mapping. Another, whose many mappings take a moment to read, unlocks a file. That must not wait to write those stores back."""
+def unlock_beside_a_stranger(a, b, processes):
     (a / "table").write_bytes(bytes(4096))
     has_stored, unlocker = multiprocessing.Event(), """if 1:
         import fcntl, mmap, os, sys
         pages = [mmap.mmap(-1, 1) for _ in range(10_000)]
         reading, writing = os.pipe()
-        for _ in range(20):
+        for _ in range(int(sys.argv[2])):
             if not os.fork():
                 os.close(writing), os.read(reading, 1), os._exit(0)
         lock = open(sys.argv[1], "w")
@@ -646,10 +727,24 @@ def unlock_writes_back_a_strangers_stores(cluster, a, b):
 
     job = start(stranger)
     assert has_stored.wait(60)
-    subprocess.run([sys.executable, "-c", unlocker, a / "lock"], check=True)
+    subprocess.run([sys.executable, "-c", unlocker, a / "lock", str(processes)], check=True)
     is_written_back = (b / "table").read_bytes()[0] == 1
     end(job)
     return not is_written_back, f"the other job's store was written back: {is_written_back}"
+
+
+@case("C84")
+@by_hand
+def unlock_writes_back_a_strangers_stores(cluster, a, b):
+    """A job has stored to a mapping. Another, whose many mappings take a moment to read, unlocks a file. That must not wait to write those stores back."""
+    return unlock_beside_a_stranger(a, b, 20)
+
+
+@case("C84")
+@expected_to_fail
+def unlock_by_a_vast_job_writes_back_a_strangers_stores(cluster, a, b):
+    """The same, but its mappings take over 2 s to read."""
+    return unlock_beside_a_stranger(a, b, 200)
 
 
 @case("C56")

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `down_is_silent_about_a_mount_that_was_started_again`.
 
 **Cost.** None.
+
+**Review.** The program from before the mend exits 0 in this case, if the new mount is given time to start. If not, either program could give a wrong error: [C86](bug-C86-down-just-after-up-gives-a-wrong-error.md).

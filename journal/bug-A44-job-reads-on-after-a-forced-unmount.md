@@ -13,3 +13,4 @@ State: mended
 **Cost.** Those locks last until the job has ended. Killing the mount's process frees them at its eviction, and then nobody is left to stop the job from reading.
 
 **Review.** A job with only a private mapping does not keep its lock after `umount -f`, as tried on a real cluster. That was left, since such a mapping need never show later changes.
+A later change lets the look at `/proc` take any time, where the locks had been freed after 2 s. That was read, and the case still passes, but no test stages so slow a look.

@@ -25,3 +25,5 @@ The case `killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns` sh
 **Review.** This is of the first mend alone. It had left two checks unable to fail, since they counted on appends being buffered. The case of [A30](bug-A30-later-appends-land-after-a-lost-one.md) now writes at the end by `lseek`, and fails again on the program from before that mend.
 `a_synchronous_write_or_append_outlives_its_mount` also makes plain writes, and the case `synchronous_append_returns_before_it_is_safe` shows that `O_SYNC` waits for the journal where a plain append does not.
 Four appenders on two nodes, with records of up to 100 kB and a takeover, kept all 600 records once each and in their order.
+A second review, of the withdrawal, saw its test and its case fail without it. By reading, it found no way to withdraw an acknowledged append or to land one twice: an append has a piece to itself, only a fatal signal abandons it, and a refusal is final.
+A `writev` whose later buffers could not be read, on a node that was cut off, did not return a count for the earlier ones before they were committed.

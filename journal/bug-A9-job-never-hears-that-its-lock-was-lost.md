@@ -21,8 +21,11 @@ A process stays in the job when its parent exits. If the parent had the lock's d
 Now the client looks at the lock whenever such a change could leave (`client/src/machine/locks.rs`). If the lock is in doubt or lost, a change that may have been sent before goes only to learn what became of it. If its rank does not have it, it waits for the doubt to pass, or fails.
 That holds for the holder and its descendants in its process group, and for all of a connection of the C library. The tests are `a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_or_once_that_is_lost` and the case `held_up_write_lands_beside_a_lost_lock`.
 
+A commit goes whole or not at all. So whoever else has uncommitted writes to the same file on that node waits with the holder's job, or loses them with EIO.
+
 **What is left.** Only the locked file itself is guarded by its rank. So a change to another rank's file still lands if it was accepted before the doubt began and is then held up for 15 s inside that rank, or anywhere if it comes from another process group.
-It also lands if an administrator evicts a client that is cut off from the lock's rank and the other rank does not evict it.
+It also lands if an administrator evicts a client that is cut off from the lock's rank and the other rank does not evict it, as when that does not answer the command.
+The cases `change_that_a_rank_has_lands_beside_a_lost_lock`, `held_up_write_of_another_process_group_lands_beside_a_lost_lock` and `job_changes_a_rank_that_an_eviction_has_missed` show these three, and are expected to fail.
 Guarding all those would make each such change a transaction with the lock's rank. And a process that has left the holder's process group, whose parent has exited and never had the descriptor, is a stranger: nothing in `/proc` ties it to the job.
 The case `detached_worker_changes_files_beside_a_lost_lock` shows that, and is expected to fail.
 
@@ -31,3 +34,5 @@ The kernel's feed of forks would tell them apart, but it is not given to a mount
 
 **Review.** Stores through a mapping were not refused: [A42](bug-A42-stores-under-a-lost-lock-land.md). Nor were the changes of a daemon, of an orphan, of the C library, or of a job that was cut off from one rank. Each of those was staged, and is mended as above.
 A second review found that the rule for orphans and the doubt reach jobs that have nothing to do with the lock: [C56](bug-C56-a-dead-ranks-lock-stops-other-jobs.md).
+A third, of the mend for changes that are held up, saw its test fail without it. It found that tasks with no lock lost their writes by it: [A122](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md).
+It staged the three remainders. A rename that was held up over a file which the next holder had rewritten failed with EIO, but one to a free name landed.

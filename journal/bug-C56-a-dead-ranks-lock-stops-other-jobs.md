@@ -17,3 +17,6 @@ A node that is itself cut off, from a rank that serves or from most monitors, or
 **Cost.** While most monitors are down, no client is evicted for silence. Before, one monitor was enough. Such a client connects to every monitor, and asks each every 2 s. There are two new messages and a field in the beacon, so the wire version is 5.
 
 **Tried and failed.** On paper: the rank map cannot say it, since a dead holder stays there until it has a successor. Nor can the monitors' verdict alone, since a holder that one monitor still hears could go on evicting.
+
+**Review.** Each of the four scenes fails when the part that it guards is taken out: the lulls, the holder's need of most monitors, or the beacon's field. A holder that hears monitors which do not hear it could take away a trusted lock: [A121](bug-A121-new-maps-let-an-unheard-holder-evict.md).
+On paper, so could one whose connections to them keep breaking after a single beacon, from before it began to count. A scene for that did not show it, with eight lengths of connection from 1 to 100 ms. Restarts of monitors, drains and late answers were only read, and looked sound.

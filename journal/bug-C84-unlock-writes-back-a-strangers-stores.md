@@ -1,6 +1,6 @@
 # C84. An unlock waits for many seconds, to write back another job's stores
 
-State: mended
+State: partly mended
 
 **How it showed.** With no fault, on a busy machine. One job kept storing to a mapping of 8 MiB. Another job of the same user locked and unlocked a file, and one unlock took 21 s.
 
@@ -11,4 +11,8 @@ The limit was that short because a process's mappings cannot be read while `exec
 
 **Test.** The case `unlock_writes_back_a_strangers_stores`.
 
-**Cost.** One more small read of `/proc` for each of the job's processes, and only while another job has a file mapped. Not measured. After 2 s the mount still guesses, since it must not lose the job's own stores.
+**Cost.** One more small read of `/proc` for each of the job's processes, and only while another job has a file mapped. Not measured.
+
+**What is left.** After 2 s the mount still guesses, since it must not lose the job's own stores. The case `unlock_by_a_vast_job_writes_back_a_strangers_stores` shows that, and is expected to fail.
+
+**Review.** The first case fails on the program from before the mend. With the mend it failed in one run of four, on an overloaded machine, so what is left was staged with more mappings.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `closes_and_refusals_of_threads_wait_for_each_other`.
 
 **Cost.** None.
+
+**Review.** The case had 32 slow turns of 352 before the mend, and none of 3,204 with it. A reading of killed and exiting callers found nothing. The case of C55 has the same limit as before.

@@ -213,7 +213,12 @@ impl Watch {
         record.map.living().for_each(|rank| _ = self.counting_at.entry(rank).or_insert(now));
         let news = self.news(now, &[]);
         for (conn, link) in &mut self.links {
-            link.give_orders(now, *conn, record, &news, out);
+            // A holder takes orders for a sign that it is heard, and would count its clients' silence during a lull.
+            // So one that is silent gets these in answer to its next beacon.
+            let is_heard = self.servers.get(&link.server).is_some_and(|watched| watched.is_alive(now));
+            if is_heard || record.map.held_by(&link.server).is_none() {
+                link.give_orders(now, *conn, record, &news, out);
+            }
         }
         self.servers.values_mut().for_each(|watched| watched.holds_rank = false);
         let heard_after = self.clock(now);

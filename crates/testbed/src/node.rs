@@ -85,10 +85,7 @@ impl Node<'_> {
 
     /// The last error with which any of its processes has exited since. Only that one's parent gets its status.
     pub fn last_error(&self) -> Option<String> {
-        let log = fs::read(self.log()).ok()?;
-        let log = String::from_utf8_lossy(&log);
-        let mut latest = log.lines().rev().take_while(|line| *line != STARTING);
-        latest.find_map(|line| line.strip_prefix("rankfs: ")).map(str::to_owned)
+        last_error_in(&String::from_utf8_lossy(&fs::read(self.log()).ok()?)).map(str::to_owned)
     }
 
     /// Says that the process has exited, with its last words.
@@ -117,4 +114,21 @@ fn birthmark(pid: u32) -> Option<String> {
     }
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     Some(format!("{} {started}", boot.trim()))
+}
+
+/// A mount that is unmounted while it is still starting says that it cannot mount. It has lost nothing.
+fn last_error_in(log: &str) -> Option<&str> {
+    let latest = log.lines().rev().take_while(|line| *line != STARTING);
+    latest
+        .filter_map(|line| line.strip_prefix("rankfs: "))
+        .find(|error| !error.starts_with("cannot mount on"))
+}
+
+#[test]
+fn a_mount_that_never_served_is_no_error_and_hides_none() {
+    use rankfs_mount::Error;
+    let loss = Error::Lost(rankfs_proto::Errno::Io).to_string();
+    let cut_short = Error::Mount("/mnt".into(), std::io::ErrorKind::NotFound.into());
+    assert_eq!(last_error_in(&format!("rankfs: {cut_short}\n")), None);
+    assert_eq!(last_error_in(&format!("rankfs: {loss}\nrankfs: {cut_short}\n")), Some(&*loss));
 }

@@ -103,7 +103,8 @@ impl Contents {
             file.backlog.cancel_commit();
             return self.lose_from(ino, 0, loss.errno());
         }
-        client.note_writers(ino, file.backlog.committers().filter_map(|writer| writer.job).collect());
+        let jobs = file.backlog.committers().filter_map(|writer| writer.job).collect();
+        client.note_writers(ino, jobs, file.processes.clone());
         let change = Change::Write { file: file.handle, write };
         self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
         file.committer = Committer::Sent(commit, file.seen());

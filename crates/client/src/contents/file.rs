@@ -29,6 +29,8 @@ pub struct File {
     pub share: Share,
     /// Those who wrote the backlog, or opened the descriptors through which it was written.
     pub users: BTreeSet<u32>,
+    /// All that are in those writers' lineages, if that is known.
+    pub processes: Option<BTreeSet<u32>>,
     /// When the last write was acknowledged.
     pub written: Timestamp,
     /// When the backlog is committed if nobody asks sooner.
@@ -88,6 +90,7 @@ impl File {
             share: Share { rank: handle.rank, uid: caller.uid },
             writer: caller,
             users: BTreeSet::new(),
+            processes: None,
             written: Timestamp::default(),
             due: None,
             in_line: false,

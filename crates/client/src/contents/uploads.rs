@@ -13,6 +13,9 @@ use super::{
 };
 use crate::machine::ClientMachine;
 
+/// A backlog may never be empty, while its writers come and go.
+const MAX_PROCESSES: usize = 1024;
+
 impl Contents {
     /// Who would pay for this caller's write to the file.
     pub(super) fn share_for(&self, ino: Ino, caller: &Caller) -> Share {
@@ -34,6 +37,11 @@ impl Contents {
         let file = self.woken(ino);
         if file.backlog.is_empty() {
             file.users.clear();
+            file.processes = Some(<_>::default());
+        }
+        match (&mut file.processes, &caller.lineage) {
+            (Some(all), Some(lineage)) if all.len() < MAX_PROCESSES => all.extend(lineage.iter()),
+            _ => file.processes = None,
         }
         file.users.extend([opener, caller.uid]);
         // A commit with the writes of several processes is of no one's alone.

@@ -48,6 +48,10 @@ impl File {
         self.client().contents(|contents| contents.is_unreadable(self.opening))
     }
 
+    pub fn opener(&self) -> &Caller {
+        &self.caller
+    }
+
     /// Up to `length` bytes; fewer only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
         let (mut parts, mut done) = (Vec::new(), 0);

@@ -97,15 +97,18 @@ impl Opener {
         Caller { uid, process_group, lineage: process.map(|id| [id].into()), ..Caller::root() }
     }
 
-    /// Whether the change is by the lock's holder, or by a descendant in its process group. A commit of several
-    /// processes' writes has no lineage, and may be.
+    /// Whether the change is by the lock's holder, or by a descendant in its process group. It may be, if
+    /// its processes are not known.
     fn guards(self, lock: FileLock, order: &Order) -> bool {
         let job = self.process_group.map(|process_group| Job { uid: self.uid, process_group });
         let is_holder =
             |&id: &u32| id == lock.pid || (lock.family == LockFamily::Flock && Some(id) == self.process);
         order.alters_files()
             && order.jobs().any(|its| Some(its) == job)
-            && order.caller.lineage.as_ref().is_none_or(|lineage| lineage.iter().any(is_holder))
+            && match &order.caller.lineage {
+                Some(lineage) => lineage.iter().any(is_holder),
+                None => order.processes.as_ref().is_none_or(|all| all.iter().any(is_holder)),
+            }
     }
 }
 

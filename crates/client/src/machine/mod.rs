@@ -52,7 +52,7 @@ mod waits;
 mod window;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map},
+    collections::{BTreeMap, btree_map},
     ops::Bound,
     sync::Arc,
     time::Duration,
@@ -62,7 +62,6 @@ pub use call::*;
 pub use locks::{Inquiry, LockNews, LockTroubles, LostLocks};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
-    access::Job,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
     session::ToClient,
@@ -116,7 +115,7 @@ pub struct ClientMachine {
     syncs: Vec<Sync>,
     losses: Losses,
     /// For a file whose commit is about to be asked for, the jobs that wrote it.
-    writers: BTreeMap<Ino, BTreeSet<Job>>,
+    writers: BTreeMap<Ino, syncs::Authors>,
     locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
@@ -187,12 +186,13 @@ impl ClientMachine {
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
-                let other_jobs = self.take_other_writers(&caller, &change);
+                let others = self.take_other_writers(&caller, &change);
                 self.place(Order {
                     ticket,
                     serial,
                     named,
-                    other_jobs,
+                    other_jobs: others.jobs.into_iter().collect(),
+                    processes: others.processes,
                     beside: Vec::new(),
                     losses_before: self.losses.count(),
                     caller,

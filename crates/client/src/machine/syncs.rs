@@ -48,6 +48,13 @@ impl Sync {
     }
 }
 
+/// Those whose writes are in a commit.
+#[derive(Default)]
+pub(super) struct Authors {
+    pub jobs: BTreeSet<Job>,
+    pub processes: Option<BTreeSet<u32>>,
+}
+
 impl ClientMachine {
     pub(super) fn start_sync(&mut self, ticket: Ticket, caller: &Caller, of: Option<Handle>) {
         let (target, serial) = (self.target(of), self.env.next_serial());
@@ -135,18 +142,20 @@ impl ClientMachine {
         }
     }
 
-    /// Says that the commit of this file which is about to be asked for has writes of all these jobs.
-    pub fn note_writers(&mut self, file: Ino, jobs: BTreeSet<Job>) {
-        self.writers.insert(file, jobs);
+    /// Says that the commit of this file which is about to be asked for has writes of all these jobs. For `processes`, see
+    /// `Order::processes`.
+    pub fn note_writers(&mut self, file: Ino, jobs: BTreeSet<Job>, processes: Option<BTreeSet<u32>>) {
+        self.writers.insert(file, Authors { jobs, processes });
     }
 
-    pub(super) fn take_other_writers(&mut self, caller: &Caller, change: &Change) -> Vec<Job> {
+    pub(super) fn take_other_writers(&mut self, caller: &Caller, change: &Change) -> Authors {
         let Change::Write { file, write: Write { kind: WriteKind::Place | WriteKind::Append, .. } } = change
         else {
-            return Vec::new();
+            return Authors::default();
         };
-        let jobs = self.writers.remove(&file.ino).into_iter().flatten();
-        jobs.filter(|&job| Some(job) != caller.job()).collect()
+        let mut authors = self.writers.remove(&file.ino).unwrap_or_default();
+        authors.jobs.retain(|&job| Some(job) != caller.job());
+        authors
     }
 
     /// Puts on record that writes were acknowledged, and will never be committed.

@@ -1,6 +1,6 @@
 //! One session's changes, from when they are asked for until they are safe.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rankfs_proto::{
     Caller, Ino, Instant,
@@ -30,6 +30,8 @@ pub(super) struct Order {
     pub caller: Caller,
     /// A commit has one caller, and may also carry the writes of these.
     pub other_jobs: Vec<Job>,
+    /// For a commit, all that are in its writers' lineages, if that is known. Its caller has none if they are several.
+    pub processes: Option<BTreeSet<u32>>,
     /// The processes of its job whose steps it need not wait for.
     pub beside: Vec<Lineage>,
     pub change: Change,

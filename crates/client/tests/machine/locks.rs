@@ -295,3 +295,28 @@ fn a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_o
         }
     }
 }
+
+#[test]
+fn a_commit_of_several_processes_writes_fails_for_a_lost_lock_only_if_one_of_them_is_in_its_holders_job() {
+    for (parent, is_refused) in [(11, false), (12, true)] {
+        let (mut node, locked, log) = (Node::new(), handle(6, 0), file(5, 0));
+        let process = |lineage: &[u32]| Caller { lineage: Some(lineage.into()), ..job(7, 10) };
+        let (family, mode) = (LockFamily::Flock, LockMode::Exclusive);
+        let lock = FileLock { family, mode, owner: 1, pid: 12, first: 0, last: u64::MAX };
+        node.stage.machine.hold(locked.ino);
+        let change = Change::Lock { file: locked, lock };
+        node.stage.call(Call::Change { caller: process(&[12, 10]), change, session: None });
+        let id = node.stage.request(0).id;
+        node.stage.reply(0, id, Outcome::Done);
+        node.evict();
+
+        let opening = node.open(7, log);
+        for caller in [process(&[13, 10]), process(&[14, parent, 10])] {
+            node.submit(Op::Write { opening, caller, offset: None, data: "x".into() });
+            node.show(log);
+        }
+        node.submit(Op::Flush { opening });
+        assert_eq!(next_commit(&mut node).is_none(), is_refused);
+        assert_eq!(node.results.contains(&Err(Errno::Io)), is_refused);
+    }
+}

@@ -336,7 +336,7 @@ impl Call {
     }
 
     /// A program that leaves its output to be closed by its exit succeeds although that fails, and its script may go on
-    /// to remove the input.
+    /// to remove the input. The program may have left the script's process group, which opened that output for it.
     async fn note_failed_close(&self, open: &OpenFile, errno: Errno) {
         let is_the_writer = |id| open.trusting_writer.compare_exchange(id, UNSEEN, Relaxed, Relaxed).is_ok();
         if self.process().id().is_some_and(is_the_writer)
@@ -344,7 +344,10 @@ impl Call {
             && process::closes_in_passing(self.pid).await
         {
             let errno = if errno == Errno::NoSpace { errno } else { Errno::Io };
-            self.mount.client.note_unheard_writes(job, errno);
+            let openers = open.file.opener().job().filter(|it| it.uid == job.uid && *it != job);
+            for job in openers.into_iter().chain([job]) {
+                self.mount.client.note_unheard_writes(job, errno);
+            }
         }
     }
 
