@@ -4,6 +4,7 @@ Some cases need a C compiler. One needs Ceph's packages.
 """
 import base64, ctypes, errno, fcntl, select, signal, socket, ssl, struct, threading
 
+from durable import kill
 from rig import *
 
 STRANGER, OWNER = 1234, 1235
@@ -565,7 +566,7 @@ def a_files_token_opens_a_directory_outside_the_path(cluster, a, b):
             raw.make(number, lab, b"%d.%d" % (attempt, number)), raw.until(Raw.REPLY), time.sleep(0.1)
         raw.make(4, lab, b"file%d" % attempt)
         token = raw.until(Raw.TOKENS)[1:]
-        kill_all(holder), time.sleep(0.5), cluster.run("up").check_returncode()
+        kill(holder), cluster.run("up").check_returncode()
         raw = Raw.session(cluster, "lab", resumes=raw)
         raw.make(4, lab, name, is_directory=True), raw.until(Raw.REPLY)
         if (made := a / "lab" / name.decode()).exists():

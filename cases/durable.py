@@ -1,5 +1,5 @@
 """What survives a loss of power, an eviction, an unmount or a stop. They need `chattr`. One needs git, and one a network namespace of its own and `nft`."""
-import ctypes, fcntl, signal, sys, threading, types
+import ctypes, fcntl, itertools, signal, sys, threading, types
 
 from rig import *
 
@@ -266,11 +266,27 @@ def step_at_another_rank_outlives_the_lost_one_before_it(cluster, a, b):
     return all(b"safe\n" in files for files in left.values()), f"the scripts ended with {ends}, and of the originals and their copies left {left}"
 
 
+def keep_early_replies(directory):
+    """They end after two idle seconds, which one slow sync can take. So another job goes on making changes there."""
+    def work():
+        os.setsid()
+        for number in itertools.count():
+            os.mknod(directory / f"kept{number}"), has_begun.set(), time.sleep(0.2)
+
+    has_begun = multiprocessing.Event()
+    (keeper := multiprocessing.Process(target=work, daemon=True)).start()
+    assert has_begun.wait(120)
+    return keeper
+
+
 def stall_rank_one(cluster, node):
     """Leaves `one` on rank 1, whose journal stalls, and a safe file `zero/old` on rank 0. Returns what ends the stall."""
     (node / "one").mkdir(), (node / "zero").mkdir(), cluster.run("pin", "/one", 1).check_returncode()
-    (node / "zero/old").write_text("safe\n"), sync(node / "zero/old"), earn_early_replies(node / "one")
-    return jam(cluster, 1)
+    (node / "zero/old").write_text("safe\n"), sync(node / "zero/old")
+    keeper = keep_early_replies(node / "one")
+    earn_early_replies(node / "one")
+    mend = jam(cluster, 1)
+    return lambda: (mend(), keeper.kill())
 
 
 def ends_beside_a_stalled_rank(script, cluster, node, within=20, shell="sh"):

@@ -323,18 +323,18 @@ def library_readdir_hangs_in_a_child(cluster, a, b):
 
 @case("C19")
 def library_open_spins_in_a_removed_directory(cluster, a, b):
-    """Another client removes the library's working directory. 15 s later, making a file there must give -ENOENT, and opening "." must return."""
+    """Another client removes the library's working directory. Once that is purged, making a file there must give -ENOENT, and opening "." must return."""
     (a / "d").mkdir()
 
     def work(path, flags):
         library, fs = connect(cluster)
         assert library.rankfs_chdir(fs, b"/d") == 0
-        are_in.wait(120), time.sleep(18)
+        are_in.wait(120), is_purged.wait()
         return library.rankfs_open(fs, path, flags, 0o644)
 
-    results, are_in = multiprocessing.Array("i", [1, 1]), multiprocessing.Barrier(3)
+    results, are_in, is_purged = multiprocessing.Array("i", [1, 1]), multiprocessing.Barrier(3), multiprocessing.Event()
     jobs = [start(lambda n, *call: results.__setitem__(n, work(*call)), n, *call) for n, call in enumerate([(b"f", os.O_CREAT | os.O_WRONLY), (b".", os.O_RDONLY)])]
-    are_in.wait(120), time.sleep(3), (a / "d").rmdir()
+    are_in.wait(120), await_inodes(cluster, 2), (a / "d").rmdir(), await_inodes(cluster, 1), is_purged.set()
     for job in jobs:
         job.join(35), job.kill()
     said = ["did not return" if result == 1 else f"gave {errno.errorcode.get(-result, result)}" for result in results]

@@ -1,6 +1,7 @@
 """The system as an administrator lives with it: logs, folders, names, clocks and networks. Some cases need Ceph or libfaketime."""
 import ctypes, errno, fcntl, glob, re, resource, select, shutil, signal, socket, threading
 
+from durable import kill
 from rig import *
 
 NEW_NETWORK, NEW_MOUNTS = 0x40000000, 0x20000
@@ -50,7 +51,7 @@ def daemon(cluster, *words, folder=None, before=(), **options):
 
 def again(cluster, server, **options):
     """Kills a server, and starts it anew."""
-    os.kill(server["pid"], signal.SIGKILL), time.sleep(0.5)
+    kill([server["pid"]])
     process = daemon(cluster, "server", "--name", server["server"], "--listen", server["address"], **options)
     time.sleep(2)
     return process

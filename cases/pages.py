@@ -1,5 +1,5 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
-import ctypes, fcntl, functools, itertools, mmap, random, signal, struct, threading
+import contextlib, ctypes, fcntl, functools, itertools, mmap, random, signal, struct, threading
 
 from durable import lost_writes_are_read_back_as_the_old_bytes, servers
 from known import own_mounts
@@ -727,9 +727,19 @@ def a_loop_of_statfs_ends_following(cluster, a, b):
 def followers_undo_a_taskset(cluster, a, b):
     """A running mount is confined to two cores, and then serves a busy program. All its threads must stay on those."""
     cores, pid = set(sorted(os.sched_getaffinity(0))[:2]), cluster.mounts[a].pid
-    subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)], stdout=subprocess.DEVNULL)
+
+    def count_strays():
+        count = 0
+        for task in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                count += not os.sched_getaffinity(int(task)) <= cores
+        return count
+
+    # `taskset` misses a thread that starts meanwhile, and gives up at one that ends.
+    while count_strays():
+        subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)], stdout=subprocess.DEVNULL)
     side_by_side(3, lambda: (not os.stat(a) for _ in itertools.count()))
-    strays = sum(not os.sched_getaffinity(int(task.name)) <= cores for task in Path(f"/proc/{pid}/task").iterdir())
+    strays = count_strays()
     return not strays, f"{strays} threads may run on other cores"
 
 

@@ -133,6 +133,15 @@ def longest_wait(directory, seconds):
     return worst
 
 
+def await_inodes(cluster, count):
+    """Returns the status once rank 0 reports that many."""
+    until = time.monotonic() + 120
+    while not (status := cluster.status()) or not (report := status["ranks"][0].get("status")) or report["counters"]["inodes"] != count:
+        assert time.monotonic() < until, f"rank 0 never had {count} inodes"
+        time.sleep(0.2)
+    return status
+
+
 def epochs(cluster):
     for _ in range(10):
         if status := cluster.status():

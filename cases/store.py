@@ -1,6 +1,7 @@
 """The storage engine and the object store: pools that are full, and objects that are damaged, lost or old. One case needs `nft` and `ss`."""
 import errno, re, shutil, signal, threading
 
+from durable import kill
 from rig import *
 from outages import DATA, METADATA, ask, own_ceph, says, took, tool
 
@@ -24,9 +25,7 @@ def flip(path, at):
 def stop_daemons(cluster):
     """Ceph, if there is one, stays up."""
     cluster.unmount()
-    for record in (cluster.folder / "cluster/run").glob("*.pid"):
-        fails(os.kill, int(record.read_text().split()[0]), signal.SIGKILL)
-    time.sleep(1)
+    kill(int(record.read_text().split()[0]) for record in (cluster.folder / "cluster/run").glob("*.pid"))
 
 
 def start_daemons(cluster):
