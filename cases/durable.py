@@ -145,15 +145,36 @@ def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, before_opening=lam
 
 
 @case("A161")
-@expected_to_fail
-def job_reads_a_closed_file_without_its_lost_writes(cluster, a, b):
+def job_reads_a_closed_file_without_its_lost_writes(cluster, a, b, look="cat list", whole=b"one\ntwo\n"):
     """A script adds a line to a file, and an eviction loses that after the `close`. Its `cat` of the file must then fail, or show the line."""
     (a / "list").write_text("one\n"), sync(a / "list"), earn_early_replies(a)
-    script = "read begun; echo two >> list; echo; read resumed; cat list"
+    script = f"read begun; echo two >> list; echo; read resumed; {look}"
     job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
     lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
     seen, _ = job.communicate(b"\n", 120)
-    return job.returncode != 0 or seen == b"one\ntwo\n", f"the script ended with {job.returncode}, and `cat` gave {seen}"
+    return job.returncode != 0 or seen == whole, f"the script ended with {job.returncode}, and `{look}` gave {seen}"
+
+
+@case("A161")
+def job_reads_files_without_its_lost_changes_in_other_ways(cluster, a, b):
+    """It reads by an older descriptor, and opens a file that is empty again and one that it had replaced. Its other files stay readable, and all do for a stranger."""
+    for name in ("held", "replaced", "next", "input"):
+        (a / name).write_text(f"{name}\n")
+    (a / "empty").touch(), sync(a), earn_early_replies(a)
+    script = """exec 3< held; echo; read begun; echo two >> held; echo two >> empty; mv next replaced; echo; read resumed
+        cat <&3 || echo refused; true < empty || echo refused; cat replaced || echo refused; cat input"""
+    job = subprocess.Popen(["sh", "-c", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    job.stdout.readline(), lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    is_lost = [read(a / name) != new for name, new in (("held", b"held\ntwo\n"), ("empty", b"two\n"), ("replaced", b"next\n"))]
+    seen = job.communicate(b"\n", 120)[0].decode().split()
+    expected = [word for lost, kept in zip(is_lost, (["held", "two"], [], ["next"])) for word in (["refused"] if lost else kept)]
+    return seen == [*expected, "input"], f"{sum(is_lost)} of 3 changes were lost, and the job read {seen}"
+
+
+@case("A161")
+@expected_to_fail
+def job_is_shown_the_length_of_a_file_without_its_lost_writes(cluster, a, b):
+    return job_reads_a_closed_file_without_its_lost_writes(cluster, a, b, "stat -c %s list", b"8\n")
 
 
 def small_data_pool(cluster):

@@ -827,7 +827,7 @@ fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 2 + own), print(time.monoton
 
 
 @case("A112")
-@expected_to_fail
+@by_hand
 def waits_that_were_given_up_wait_for_each_other(cluster, a, b):
     """Two nodes each lock a byte. While the rank stalls, each asks for the other's and gives up. Then each asks for one that is free."""
     (a / "file").touch(), sync(a / "file")

@@ -485,6 +485,17 @@ def exit_handler_cannot_write_after_relative_paths(cluster, a, b):
     return set(seen.values()) == {"0"}, f"rankfs_fsync gave {seen} in the handler"
 
 
+@case("A113")
+@by_hand
+@on(ceph_of_its_own)
+def exit_handler_cannot_write_once_the_first_thread_has_ended(cluster, a, b):
+    """The program's `main` leaves by `pthread_exit`, and another thread calls `exit`."""
+    source = WRITE_AT_EXIT.replace("int main(", "static void *last(void *first) { pthread_join((long) first, NULL), sleep(1), exit(0); }\nlong pthread_self(void), thread;\nint main(")
+    source = source.replace('save("/first");', 'save("/first") || pthread_create(&thread, NULL, last, pthread_self()) || (pthread_exit(NULL), 1);')
+    said = save_at_exit(cluster, source)
+    return said == "0", f"rankfs_fsync gave {said} in the handler"
+
+
 @case("A111")
 @by_hand
 @on(ceph_of_its_own)

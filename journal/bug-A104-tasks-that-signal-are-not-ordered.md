@@ -14,3 +14,5 @@ Nor is a copy noticed if it was read through a descriptor that can also write, o
 **Test.** The case `task_that_is_told_by_a_file_removes_an_original_too_soon`, and its two fellows that replace and empty one. `task_removes_an_original_that_the_copiers_parent_has_read` is expected to fail.
 
 **Cost.** Up to 131,072 pairs of numbers for each mount. A task that destroys a file which a neighbour has read waits for that neighbour's dead rank, even if it made no copy.
+
+**Review.** Seven more ways to destroy the original all waited: `dd conv=notrunc`, `truncate`, `fallocate -p`, `rm -r`, `sed -i`, `ln -sf` and `shred`. The copies were made by `cp`, `cat`, `tar` and `gzip`. Nothing was found beyond what is said above.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `exit_handler_runs_a_strangers_program`.
 
 **Cost.** If somebody else installed the program, an exit handler's transfers give -EIO.
+
+**Review.** By reading only. A stranger's file, symbolic link or `bin` is refused, also with the library directly in `/tmp`. Only owners count, so a trusted user's program that all may write is still run, as it would be from a shell.

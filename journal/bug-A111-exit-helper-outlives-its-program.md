@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `exit_helper_outlives_its_program`.
 
 **Cost.** None.
+
+**Review.** By reading only. The program keeps the pipe until the helper has ended, and other helpers do not inherit it, so no helper ends too soon or keeps another. A child that the program forks just then, and that runs no other program, keeps the helper until it ends itself.

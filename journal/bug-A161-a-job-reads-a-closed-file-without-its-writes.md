@@ -1,6 +1,6 @@
 # A161. A job reads a file that it has closed without the writes that an eviction lost, and gets no error
 
-State: open
+State: partly mended
 
 **How it showed.** Right at an eviction, `git commit` read back an empty message from the file that it had just written. That run was not traced, but the same can be staged: after `echo two >> list` and an eviction that loses it, the job's `cat list` gives the old lines and succeeds. It was so at `8c7dbf9` too.
 
@@ -9,4 +9,12 @@ But it can send it elsewhere, or end with success, and it was promised that it s
 
 **Cause.** A loss refuses changes and fails syncs ([A7](bug-A7-second-half-of-a-lost-sequence.md)), and never an `open` or a read.
 
-**Test.** The case `job_reads_a_closed_file_without_its_lost_writes`, which is expected to fail.
+**Mend.** Until a job has been told of a loss, its reads of each file that the loss touched give EIO, and so does opening one to read (`check_read` in `client/src/machine/losses.rs`).
+It has been told once a sync has failed, or 5 s after a change was refused. The refusals for one file also end 5 s after the first, and use up none of those for changes. Other jobs are never refused.
+
+**What is left.** `stat` and listings show names and attributes as they are, so a new file that was lost is just missing. Pages that are in the cache reach a descriptor from before the loss, as in [A160](bug-A160-lost-writes-read-back-as-old-bytes.md).
+`job_is_shown_the_length_of_a_file_without_its_lost_writes` is expected to fail.
+
+**Test.** The other two cases of A161, and `reads_are_refused_only_to_the_job_that_has_yet_to_be_told`.
+
+**Cost.** Such a job cannot read a file that has lost only a change of mode or name, either. Each open and read looks at one more record; not measured.

@@ -14,3 +14,5 @@ If a census began just between two slices of them, eight would mark the client a
 **Cost.** None known.
 
 **Review.** Renewals were joined only if no other message lay between them, but a client gives capabilities back before its welcome too. With those between, the test failed. The reviewer mended that.
+
+**Review** of that change, by reading only. It can drop the renewal between two unasked lists of what is held. The last list is still followed by one, and the rank adds lists up, so it claims no less. The search passes each message once.

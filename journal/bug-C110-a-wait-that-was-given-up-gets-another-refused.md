@@ -12,4 +12,4 @@ State: mended
 
 **Cost.** A refusal can wait for another node's abandoned request, within the 3 s that any holder has to answer.
 
-**Review.** Two nodes that each give up a wait for the other's lock now stall for 3 s: [A112](bug-A112-given-up-waits-wait-for-each-other.md). From reading, a later withdrawal cannot replace one that is still running, since each has the file's turn.
+**Review.** Two nodes that each give up a wait for the other's lock then stalled for 3 s: [A112](bug-A112-given-up-waits-wait-for-each-other.md). From reading, a later withdrawal cannot replace one that is still running, since each has the file's turn.

@@ -212,6 +212,12 @@ pub enum ToRank {
         file: Ino,
         number: u64,
     },
+    /// `LocksKept` must wait for the end of this request for a lock, whose caller has gone. So the rank may refuse it
+    /// without asking a holder, who could be waiting in the same way.
+    LockGivenUp {
+        file: Ino,
+        request: RequestId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

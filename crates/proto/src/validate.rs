@@ -67,6 +67,7 @@ impl ToRank {
             ToRank::Ready
             | ToRank::Revoked { .. }
             | ToRank::LocksKept { .. }
+            | ToRank::LockGivenUp { .. }
             | ToRank::Goodbye
             | ToRank::Flush => Ok(0),
         }

@@ -6,7 +6,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{Ino, Instant, lock::HOLDERS_TIME, machine::Conn, mark, session::ToClient};
+use rankfs_proto::{
+    Ino, Instant,
+    lock::HOLDERS_TIME,
+    machine::Conn,
+    mark,
+    session::{RequestId, ToClient},
+};
 
 use crate::context::Context;
 
@@ -31,6 +37,8 @@ struct Inquiry {
     conn: Option<Conn>,
     asked_at: Instant,
     is_answered: bool,
+    /// The holder's own request for a lock on the file, which it has said that nobody waits for.
+    given_up: Option<RequestId>,
 }
 
 /// A holder's session, and its connection if it has been welcomed.
@@ -55,8 +63,8 @@ impl LockHolders {
         mark!("rank: asks a lock's holder before it refuses another");
         self.last_number += 1;
         let (number, credential) = (self.last_number, record.credential.clone());
-        self.inquiries
-            .insert((file, no), Inquiry { credential, number, conn, asked_at: now, is_answered: false });
+        let inquiry = Inquiry { credential, number, conn, asked_at: now, is_answered: false, given_up: None };
+        self.inquiries.insert((file, no), inquiry);
         conn.inspect(|&conn| cx.send_without_lease(conn, ToClient::LockWanted { file, number }));
         false
     }
@@ -65,6 +73,14 @@ impl LockHolders {
         if let Some(inquiry) = self.inquiries.get_mut(&(file, no)).filter(|it| it.number == number) {
             inquiry.is_answered = true;
         }
+    }
+
+    pub fn note_given_up(&mut self, file: Ino, no: SessionNo, request: RequestId) {
+        self.inquiries.entry((file, no)).and_modify(|inquiry| inquiry.given_up = Some(request));
+    }
+
+    pub fn is_given_up(&self, file: Ino, no: SessionNo, request: RequestId) -> bool {
+        self.inquiries.get(&(file, no)).is_some_and(|inquiry| inquiry.given_up == Some(request))
     }
 
     /// Waiters repeat their marks, so one may be dropped.

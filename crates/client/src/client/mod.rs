@@ -285,6 +285,10 @@ impl Client {
         self.0.driver.with(|shell, _, out| shell.machine.confirm_locks(inquiry, out));
     }
 
+    pub(crate) fn give_up_lock_request(&self, inquiry: &Inquiry) {
+        self.0.driver.with(|shell, _, out| shell.machine.give_up_lock_request(inquiry, out));
+    }
+
     pub fn lock_troubles(&self) -> LockTroubles {
         self.0.driver.read(|shell, now| shell.machine.lock_troubles(now.instant))
     }

@@ -83,6 +83,10 @@ impl Client {
         self.0.driver.read(|shell, _| shell.contents.machine.hear(&mut shell.machine, opening, caller));
     }
 
+    pub(crate) fn check_read(&self, caller: &Caller, file: Ino) -> Result<(), Errno> {
+        self.0.driver.read(|shell, _| shell.machine.check_read(caller, file))
+    }
+
     pub(crate) fn loss_count(&self) -> u64 {
         self.0.driver.read(|shell, _| shell.machine.loss_count())
     }

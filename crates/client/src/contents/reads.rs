@@ -85,6 +85,7 @@ impl Contents {
             if self.is_unreadable(opening) {
                 return Err(Errno::Io.into());
             }
+            client.check_read(&self.opening(opening)?.caller, run.file().ino)?;
             match gathered {
                 Ok(extents) => return Ok(Parts::new(range, extents)),
                 // Somebody replaced those bytes meanwhile, unless the file has not changed. Or they were our own,

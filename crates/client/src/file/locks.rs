@@ -34,7 +34,11 @@ use tokio::{
 };
 
 use super::{File, Files, Result, Shared, inode::Inode};
-use crate::{Error, SessionId, lock_set::LockSet, machine::LostLocks};
+use crate::{
+    Error, SessionId,
+    lock_set::LockSet,
+    machine::{Inquiry, LostLocks},
+};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
@@ -66,6 +70,17 @@ impl Files {
                 troubles if troubles.doubted.is_empty() => return Ok(()),
                 _ => sleep(MAX_PAUSE).await,
             }
+        }
+    }
+
+    /// For before any wait that delays the answer to a rank. If the file's request for a lock has lost its caller,
+    /// the rank is told to keep that for no other node's answer, which may be delayed in the same way.
+    pub fn hasten_withdrawal(&self, inquiry: &Inquiry) {
+        let Some(inode) = self.0.open.lock().get(&inquiry.file).and_then(Weak::upgrade) else { return };
+        // The guard is kept, so that a request whose caller waits cannot leave meanwhile.
+        let table = inode.locks.table.lock();
+        if table.asked.is_none() && table.withdrawal.is_some() {
+            self.0.client.give_up_lock_request(inquiry);
         }
     }
 

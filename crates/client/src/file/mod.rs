@@ -107,6 +107,8 @@ impl Files {
             core = self.setattr(caller, handle, empty).await?.core;
         } else if access.read {
             self.settle_size(Attr { handle, core, counts: Counts::default() }, SizeFor::Reading).await;
+            // A read through the kernel's cache may never come here, as when the file is empty again.
+            self.0.client.check_read(caller, handle.ino)?;
         }
         Ok((if access.truncate { file.begun() } else { file }, core))
     }

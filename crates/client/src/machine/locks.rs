@@ -320,6 +320,20 @@ impl ClientMachine {
         }
     }
 
+    /// Tells the rank that has asked that nobody waits for the request for a lock which this file has there, if any.
+    pub fn give_up_lock_request(&mut self, &Inquiry { file, conn, .. }: &Inquiry, out: &mut Out) {
+        let Some(session) = self.sessions.values_mut().find(|session| session.link.is(conn)) else { return };
+        for (request, sent) in session.window.unanswered() {
+            if let Change::Lock { file: locked, lock } = &sent.order.change
+                && locked.ino == file
+                && lock.mode != LockMode::Unlock
+            {
+                self.env.send(conn, ToRank::LockGivenUp { file, request });
+            }
+        }
+        out.append(&mut self.env.out);
+    }
+
     pub(super) fn on_lock_wanted(&mut self, conn: Conn, file: Ino, number: u64) {
         match &mut self.locks.news {
             Some(news) => news.push_back(LockNews::Wanted(Inquiry { file, conn, number })),

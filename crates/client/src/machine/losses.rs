@@ -5,7 +5,8 @@
 //! fails the syncs that cover the loss, until its own audience has [heard](Losses::hear) one fail.
 //!
 //! A record also refuses the changes that may build on what was lost. A job that has moved its old output aside
-//! goes on to overwrite it, and must not if the move has been undone.
+//! goes on to overwrite it, and must not if the move has been undone. For as long as a job's changes are refused, so are
+//! its reads of the files that it would find without its own.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -66,6 +67,8 @@ struct Record {
     refusals: Refusals,
     /// Of changes that destroy. The refusal of a harmless one may have gone to a logger, or to a program that ignores it.
     grave_refusals: Refusals,
+    /// Of reads. They are counted apart, since they must not use up those of changes.
+    read_refusals: Refusals,
 }
 
 #[derive(Clone, Copy)]
@@ -90,7 +93,15 @@ impl Refusals {
         if let Refusals::Due = self {
             *self = Refusals::Since(now);
         }
-        matches!(*self, Refusals::Since(first) if now < first + span)
+        self.would_last(span, now)
+    }
+
+    fn would_last(self, span: Duration, now: Instant) -> bool {
+        match self {
+            Refusals::Due => true,
+            Refusals::Since(first) => now < first + span,
+            Refusals::Over => false,
+        }
     }
 }
 
@@ -174,7 +185,14 @@ impl Losses {
         self.made_since = None;
         self.records.insert(
             key,
-            Record { number: self.count, error, fails_syncs_until, refusals, grave_refusals: refusals },
+            Record {
+                number: self.count,
+                error,
+                fails_syncs_until,
+                refusals,
+                grave_refusals: refusals,
+                read_refusals: refusals,
+            },
         );
     }
 
@@ -312,6 +330,27 @@ impl Losses {
         self.check(caller, [Scope::Inode(file)].into_iter(), effect, now)
     }
 
+    /// Refuses to show a job a file without what it did there, unless it has been told that it has lost something.
+    pub fn check_read(&mut self, caller: &Caller, file: Ino, now: Instant) -> Result<(), Errno> {
+        let Some(own) = caller.job().map(Audience::Job) else { return Ok(()) };
+        let untold = self.records.get(&(Scope::Anywhere, own));
+        if !untold.is_some_and(|record| record.refusals.would_last(REFUSE_FOR, now)) {
+            return Ok(());
+        }
+        let mut verdict = Ok(());
+        for scope in [Scope::Inode(file), Scope::Bytes(file)] {
+            // A full store fails no read.
+            if let Some(record) = self.records.get_mut(&(scope, own))
+                && record.error.errno() == Errno::Io
+                && record.refusals.would_last(REFUSE_FOR, now)
+                && record.read_refusals.last(REFUSE_FOR, now)
+            {
+                verdict = Err(Errno::Io);
+            }
+        }
+        verdict
+    }
+
     /// Looks only at what the change's own job has lost.
     fn check_own(&mut self, order: &Order, effect: Effect, now: Instant) -> Result<(), Error> {
         let Some(own) = order.caller.job().map(Audience::Job) else { return Ok(()) };
@@ -388,4 +427,24 @@ fn losses_take_bounded_space_and_none_is_forgotten() {
         assert!(losses.for_sync(&caller, target, Instant(0)).is_some());
         losses.hear(&caller, target, Instant(0));
     }
+}
+
+#[test]
+fn reads_are_refused_only_to_the_job_that_has_yet_to_be_told() {
+    let [job, neighbour] = [1, 2].map(|id| Caller { process_group: Some(id), ..Caller::root() });
+    let (mut losses, [first, second, third, full]) = (Losses::default(), [1, 2, 3, 4].map(Ino));
+    [first, second, third].into_iter().for_each(|file| losses.note_writes(file, &job, Errno::Io));
+    losses.note_writes(full, &job, Errno::NoSpace);
+    [&job, &neighbour]
+        .into_iter()
+        .filter_map(Caller::job)
+        .for_each(|it| losses.note_unheard_writes(it, Errno::Io));
+    let (now, later) = (Instant(0), Instant(0) + REFUSE_FOR);
+    let verdicts = [(&job, first), (&job, full), (&job, Ino(5)), (&neighbour, first)];
+    let verdicts = verdicts.map(|(reader, file)| losses.check_read(reader, file, now));
+    assert_eq!(verdicts, [Err(Errno::Io), Ok(()), Ok(()), Ok(())]);
+    assert_eq!([first, second].map(|file| losses.check_read(&job, file, later)), [Ok(()), Err(Errno::Io)]);
+    // The reads have not used up the refusal of a change, which does end theirs.
+    assert!(losses.check_write(&job, Ino(5), later).is_err());
+    assert_eq!(losses.check_read(&job, third, later + REFUSE_FOR), Ok(()));
 }

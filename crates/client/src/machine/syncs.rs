@@ -190,6 +190,11 @@ impl ClientMachine {
         self.losses.check_overwrite(caller, file, self.env.now)
     }
 
+    /// Refuses a read that would miss what its job has lost.
+    pub fn check_read(&mut self, caller: &Caller, file: Ino) -> Result<(), Errno> {
+        self.losses.check_read(caller, file, self.env.now)
+    }
+
     /// A loss of the job's since the [count](Self::loss_count) was this, of which no sync has told it.
     pub fn loss_of_job_since(&self, job: Job, count: u64) -> Option<Error> {
         self.losses.of_job_since(job, count)

@@ -90,7 +90,10 @@ impl Shared {
             match news {
                 LockNews::Awaited { owner, mark, hops } => mount.lock_waits.on_mark(owner, mark, hops),
                 LockNews::Wanted(inquiry) => drop(tokio::spawn(async move {
+                    // A `close` waits for its owner's last request too, and a caller may leave meanwhile.
+                    mount.files.hasten_withdrawal(&inquiry);
                     mount.finish_closes(inquiry.file).await;
+                    mount.files.hasten_withdrawal(&inquiry);
                     mount.files.finish_withdrawal(inquiry.file).await;
                     mount.client.confirm_locks(inquiry);
                 })),

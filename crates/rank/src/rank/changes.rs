@@ -130,7 +130,9 @@ impl Rank {
             (Change::Lock { file, lock }, Outcome::Done) => {
                 self.yield_to_waiter(file.ino, author.client, lock)?
             }
-            (Change::Lock { file, lock }, Outcome::Error(Errno::Again)) => {
+            (Change::Lock { file, lock }, Outcome::Error(Errno::Again))
+                if !self.lock_holders.is_given_up(file.ino, no, request.id) =>
+            {
                 let since = *task.met_lock_at.get_or_insert(self.cx.now.instant);
                 self.ask_holder((file.ino, author.client, lock), since, remote)?
             }

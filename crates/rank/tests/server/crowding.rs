@@ -143,3 +143,36 @@ fn a_credential_that_never_says_whether_it_keeps_its_locks_leaves_room_to_ask_ot
         assert_eq!(asked.count(), expected);
     }
 }
+
+#[test]
+fn only_a_request_that_was_given_up_is_refused_without_the_holders_answer() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let all @ [one, other] = [(); 2].map(|()| rig.join(0, 1));
+    rig.run(100);
+    let byte = |at| {
+        let (family, mode) = (LockFamily::Fcntl, LockMode::Exclusive);
+        let lock = FileLock { family, mode, owner: 1, pid: 1, first: at, last: at };
+        Change::Lock { file: Handle::ROOT, lock }
+    };
+    let ask = |rig: &mut Rig, conn, id, change| {
+        let (caller, (acked, released, kept, proviso)) = (Caller::root(), Default::default());
+        rig.say(conn, ToRank::Change(Request { id, acked, caller, change, released, kept, proviso }));
+        rig.run(100);
+    };
+    let outcome_of = |rig: &Rig, conn, request| {
+        rig.told[&conn].iter().find_map(|told| match *told {
+            ToClient::Reply { id, outcome, .. } if id == request => Some(outcome),
+            _ => None,
+        })
+    };
+    for (conn, own) in [(one, 0), (other, 1)] {
+        assert_eq!(change_all(&mut rig, conn, &all, &[byte(own)]), [Outcome::Done]);
+    }
+    ask(&mut rig, one, 1, byte(1));
+    ask(&mut rig, other, 1, byte(0));
+    rig.say(one, ToRank::LockGivenUp { file: Handle::ROOT.ino, request: 1 });
+    rig.run(300);
+    assert_eq!(all.map(|conn| outcome_of(&rig, conn, 1)), [Some(Outcome::Error(Errno::Again)), None]);
+    ask(&mut rig, one, 2, byte(1));
+    assert_eq!(outcome_of(&rig, one, 2), None);
+}

@@ -140,7 +140,8 @@ fn program() -> io::Result<PathBuf> {
 
 /// The file that this code is in. The loader's name for it may be relative, and lead elsewhere by now.
 fn library() -> io::Result<PathBuf> {
-    let (maps, here) = (fs::read("/proc/self/maps")?, library as *const () as usize);
+    // Those in `/proc/self` are empty once the first thread has ended.
+    let (maps, here) = (fs::read("/proc/thread-self/maps")?, library as *const () as usize);
     let path_if_here = |line: &[u8]| {
         let (range, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
         let mut ends =
