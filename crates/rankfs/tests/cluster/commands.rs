@@ -1,6 +1,10 @@
 //! The command line, as a person or a script uses it.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -87,9 +91,10 @@ fn up_starts_whatever_is_missing_and_down_keeps_the_data() {
     fails(dir, "up --ranks 1", "rankfs rank drain");
     fails(dir, "up --store rados", "uses another store");
 
-    let open = fs::File::open(mount.join("note")).unwrap();
+    // In a process of its own, since another test's child could keep a copy of this one's descriptor.
+    let mut user = Command::new("cat").current_dir(&mount).stdin(Stdio::piped()).spawn().unwrap();
     fails(dir, "down", "end the programs that use");
-    drop(open);
+    user.wait().unwrap();
     succeeds(dir, "down");
     assert!(!mount.join("note").exists());
     fails(dir, "status", "no monitor answers");

@@ -39,7 +39,9 @@ fn on_a_mount<T>(kit: &Path, act: impl FnOnce(PathBuf) -> T) -> T {
     fs::create_dir_all(&point).unwrap();
     succeeds(kit, &format!("mount {}", point.display()));
     let result = act(point.join("secret"));
-    assert!(Command::new("fusermount3").arg("-u").arg(point).status().unwrap().success());
+    // Another test's child may still have a copy of the descriptor.
+    let unmount = || Command::new("fusermount3").arg("-u").arg(&point).status().unwrap().success();
+    crate::mount::eventually("the mount is free", unmount);
     result
 }
 
