@@ -662,14 +662,14 @@ def save_objects(cluster, pattern):
 
 
 @case("E2")
-@expected_to_fail
+@by_hand
 def older_segment_after_every_daemon_has_died(cluster, a, b):
-    """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file.
-    The bookmark is put back too, as if they had died before it moved. That takes up to 0.1 s, which a case cannot hit."""
+    """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file."""
     holder = cluster.status()["ranks"][0]["pid"]
     os.kill(holder, signal.SIGSTOP)
-    put_back = save_objects(cluster, "rank.0.[jb]*")
+    put_back = save_objects(cluster, "rank.0.journal*")
     os.kill(holder, signal.SIGCONT)
+    (a / "just before").mkdir(), sync(a)
     (a / "late").mkdir(), sync(a)
     # A monitor that outlived the holder would record how far that had come.
     [os.kill(int(record.read_text().split()[0]), signal.SIGSTOP) for record in (cluster.folder / "cluster/run").glob("*.pid")]

@@ -4,12 +4,13 @@
 //! manifest is too large to be written for that more than twice a minute. Sealing only ever raises a number, so the
 //! holder needs no guard for this, and a note that comes late, or from a deposed holder, is still true.
 //!
-//! No reply waits for it, since that would put a second write before each safe one. It is only evidence, so one that
-//! is lost is made again.
+//! A record counts as durable only once the bookmark covers it, so a copy that passes lacks nothing that anybody was
+//! told is safe. Appends go on while it moves. It is only evidence, so one that is lost is made again.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use rankfs_proto::{Epoch, Instant, ids::Generation, machine::Job};
+use rankfs_store::StoreError;
 
 use crate::{
     Seq,
@@ -18,7 +19,8 @@ use crate::{
     objects::{Id, Object, Objects},
 };
 
-const MOVE_EVERY: Duration = Duration::from_millis(100);
+/// Moves may overlap, so that an append which is back need not wait for the move before its own.
+const MOVES_AT_ONCE: usize = 3;
 
 /// Each generation has its own, so that a holder that wakes after a restore cannot speak for the new journal.
 fn of(epoch: Epoch) -> Object {
@@ -51,44 +53,64 @@ pub fn ensure_reached(objects: &Objects, bookmark: u64, last: Id, volume: u64) -
     )))
 }
 
-#[derive(Default)]
+async fn raise(objects: &Objects, epoch: Epoch, volume: u64) -> Fallible<()> {
+    match objects.seal(of(epoch), volume).await {
+        Err(Failure::Missing(_)) => {}
+        Err(Failure::Damaged(_)) => remove(objects, epoch).await?,
+        other => return other,
+    }
+    match objects.store.create(&objects.name(of(epoch)), volume, Default::default()).await {
+        // Another move has made it, and perhaps for less.
+        Err(StoreError::Exists) => objects.seal(of(epoch), volume).await,
+        other => other.map_err(Failure::Store),
+    }
+}
+
 pub struct Bookmark {
-    /// The last record that it is known to cover.
-    covered: Seq,
-    is_moving: bool,
-    rest_until: Instant,
+    /// The last record that was inherited, or that it is known to cover.
+    pub covered: Seq,
+    /// A predecessor may have died between an append and its move. So a holder says nothing before its own first move.
+    pub has_moved: bool,
+    /// The record that each move under way will cover, and when it began.
+    moves: BTreeMap<Seq, Instant>,
 }
 
 impl Bookmark {
-    pub fn next_move_at(&self, durable: Position) -> Instant {
-        if self.is_moving || durable.seq <= self.covered { Instant::NEVER } else { self.rest_until }
+    pub fn new(inherited: Seq) -> Bookmark {
+        Bookmark { covered: inherited, has_moved: false, moves: BTreeMap::new() }
     }
 
-    /// The job returns the record that it has come to.
-    pub fn begin_move(
+    /// Begins a move, if one is due. The job returns the record that it was for.
+    pub fn follow(
         &mut self,
         now: Instant,
         objects: &Objects,
         epoch: Epoch,
         to: Position,
-    ) -> Job<Option<Seq>> {
-        (self.is_moving, self.rest_until) = (true, now + MOVE_EVERY);
+    ) -> Option<Job<(Seq, Fallible<()>)>> {
+        let is_covered = self.has_moved && to.seq <= self.covered;
+        if is_covered || self.moves.contains_key(&to.seq) || self.moves.len() >= MOVES_AT_ONCE {
+            return None;
+        }
+        self.moves.insert(to.seq, now);
         let objects = objects.clone();
-        Job::light(async move {
-            match objects.seal(of(epoch), to.volume).await {
-                // It is refused if it is further on already.
-                Ok(()) | Err(Failure::Fenced) => return Some(to.seq),
-                Err(Failure::Missing(_)) => {
-                    objects.ensure(of(epoch), to.volume, Default::default()).await.ok()?
-                }
-                Err(Failure::Damaged(_)) => remove(&objects, epoch).await.ok()?,
-                Err(_) => {}
-            }
-            None
-        })
+        Some(Job::light(async move { (to.seq, raise(&objects, epoch, to.volume).await) }))
     }
 
-    pub fn moved(&mut self, to: Option<Seq>) {
-        (self.is_moving, self.covered) = (false, to.unwrap_or(self.covered));
+    pub fn moved(&mut self, to: Seq, result: Fallible<()>) -> Fallible<()> {
+        self.moves.remove(&to);
+        match result {
+            // It is refused if it is further on already.
+            Ok(()) | Err(Failure::Fenced) => (self.has_moved, self.covered) = (true, self.covered.max(to)),
+            Err(Failure::Store(error)) => return Err(Failure::Store(error)),
+            // It can be made again, so no harm to it stops the rank.
+            Err(harm) => return Err(Failure::Store(StoreError::Damaged(harm.to_string()))),
+        }
+        Ok(())
+    }
+
+    /// A move that another has overtaken holds nobody up.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.moves.iter().find(|&(&to, _)| !self.has_moved || to > self.covered).map(|(_, &since)| since)
     }
 }

@@ -29,6 +29,7 @@ use crate::{
 #[derive(Clone, Copy)]
 pub enum Lane {
     Append,
+    Bookmark,
     Fetch,
     Spare,
     Checkpoint,
@@ -40,8 +41,9 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Lane; 9] = [
+    pub const ALL: [Lane; 10] = [
         Lane::Append,
+        Lane::Bookmark,
         Lane::Fetch,
         Lane::Spare,
         Lane::Checkpoint,
@@ -55,6 +57,7 @@ impl Lane {
     pub fn work(self) -> &'static str {
         match self {
             Lane::Append => "append to the journal",
+            Lane::Bookmark => "move the journal's bookmark",
             Lane::Fetch => "read a table",
             Lane::Spare => "create the journal's next segment",
             Lane::Checkpoint => "write a checkpoint",
@@ -70,7 +73,7 @@ impl Lane {
 pub enum Finished {
     Append(Fallible<()>),
     Fence(Renewal),
-    Bookmark(Option<Seq>),
+    Bookmark(Seq, Fallible<()>),
     Spare(Id, Fallible<()>),
     Fetched(Fetched),
     FetchedForSnapshot(SnapshotId, Fetched),
@@ -118,12 +121,9 @@ impl<L: Ledger> Database<L> {
                 jobs.run(job, Finished::Fence);
             }
         }
-        let durable = self.journal.durable;
-        if upkeep && self.bookmark.next_move_at(durable) <= now {
-            jobs.run(
-                self.bookmark.begin_move(now, &self.objects, self.last_id.epoch, durable),
-                Finished::Bookmark,
-            );
+        if is_open(Lane::Bookmark) {
+            let job = self.bookmark.follow(now, &self.objects, self.last_id.epoch, self.journal.durable);
+            jobs.run(job, |(to, result)| Finished::Bookmark(to, result));
         }
         let had_warmed = self.has_warmed();
         if is_open(Lane::Fetch) {
@@ -170,10 +170,9 @@ impl<L: Ledger> Database<L> {
         let append = may_append.then(|| self.journal.wake());
         let spare = is_open(Lane::Spare).then(|| self.journal.next_spare_at());
         let fences = upkeep.then(|| self.fences.next_renewal_at(&self.journal));
-        let bookmark = upkeep.then(|| self.bookmark.next_move_at(durable));
         pauses
             .into_iter()
-            .chain([newly_warmed, append, spare, fences, bookmark])
+            .chain([newly_warmed, append, spare, fences])
             .flatten()
             .fold(now + SLOW_APPEND, Instant::min)
     }
@@ -186,7 +185,7 @@ impl<L: Ledger> Database<L> {
         let (lane, result) = match finished {
             Finished::Merged(merged) => return self.rows.recent.merged(merged, &mut self.rows.trash),
             Finished::Fence(renewal) => return self.fences.finish(renewal),
-            Finished::Bookmark(to) => return self.bookmark.moved(to),
+            Finished::Bookmark(to, result) => (Lane::Bookmark, self.bookmark.moved(to, result)),
             Finished::Space(pool, result) => return self.space_measured(pool, result),
             Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {
@@ -260,7 +259,7 @@ impl<L: Ledger> Database<L> {
 
     fn fail(&mut self, now: Instant, lane: Lane, failure: Failure) {
         match (failure, lane) {
-            (Failure::Store(error), Lane::Append | Lane::Fetch)
+            (Failure::Store(error), Lane::Append | Lane::Bookmark | Lane::Fetch)
             | (Failure::DataPool(_, error), Lane::PackRead) => {
                 self.backoffs[lane as usize].fail(now + SHORT_PAUSE, error)
             }

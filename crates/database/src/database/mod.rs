@@ -189,7 +189,7 @@ impl<L: Ledger> Database<L> {
             snapshots: SnapshotKeeper::new(snapshots),
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, abandoned, &tuning),
             fences: Fences::default(),
-            bookmark: Bookmark::default(),
+            bookmark: Bookmark::new(at.seq),
             checkpoints: Checkpoints::new(checkpoint, at),
             compactions: Compactions::default(),
             space: SpaceWatch::default(),
@@ -285,12 +285,13 @@ impl<L: Ledger> Database<L> {
         self.journal.unsent.last()
     }
 
+    /// The last record that is in the journal, and that the store could not lose unnoticed.
     pub fn durable(&self) -> Seq {
-        self.journal.durable.seq
+        self.bookmark.covered
     }
 
     pub fn reached(&self) -> Reached {
-        Reached { epoch: self.last_id.epoch, seq: self.durable().max(self.witnessed) }
+        Reached { epoch: self.last_id.epoch, seq: self.journal.durable.seq.max(self.witnessed) }
     }
 
     /// How much of the journal an administrator has given up since its last record. It is not forgotten until another
@@ -299,9 +300,9 @@ impl<L: Ledger> Database<L> {
         self.journal.abandoned
     }
 
-    /// It lies in the past until the first append is back, and from the moment of a handover or a halt.
+    /// It lies in the past until the first append and the bookmark's first move are back, and from the moment of a handover or a halt.
     pub fn lease_end(&self) -> Instant {
-        if self.handover.is_some() || self.halt.is_some() {
+        if self.handover.is_some() || self.halt.is_some() || !self.bookmark.has_moved {
             Instant(0)
         } else {
             self.journal.lease_end.max(self.fences.lease_end())

@@ -48,9 +48,13 @@ impl<L: Ledger> Database<L> {
             let error = self.backoffs[lane as usize].fresh_error(self.last_poll, SLOW_APPEND)?;
             Some(format!("cannot {}: {error}", lane.work()))
         });
-        let waited = self.journal.waiting_since().map(|since| self.last_poll - since);
-        let slow = waited.filter(|waited| *waited >= SLOW_APPEND).map(|waited| {
-            format!("the object store has not answered a journal append for {} s", waited.as_secs())
+        let waits = [
+            (self.journal.waiting_since(), "a journal append"),
+            (self.bookmark.waiting_since(), "a write of the journal's bookmark"),
+        ];
+        let slow = waits.into_iter().find_map(|(since, what)| {
+            let waited = Some(self.last_poll - since?).filter(|waited| *waited >= SLOW_APPEND)?;
+            Some(format!("the object store has not answered {what} for {} s", waited.as_secs()))
         });
         let held_back = self.throttled_since.map(|since| self.last_poll - since);
         let stuck = held_back.filter(|waited| *waited >= LONG_THROTTLE).zip(self.bottleneck());

@@ -1,6 +1,7 @@
 //! The database through its public interface, on a store whose every step the test controls.
 
 mod adoption;
+mod bookmark;
 mod compaction;
 mod damage;
 mod damaged_tables;

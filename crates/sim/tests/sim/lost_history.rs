@@ -144,9 +144,7 @@ fn the_store_remembers_how_far_the_journal_had_come_when_every_daemon_died() {
     go_back_after_all_have_died(millis(200));
 }
 
-/// This is what is left of E2.
 #[test]
-#[should_panic = "the rank serves"]
 fn the_store_remembers_a_change_from_the_instant_in_which_every_daemon_died() {
     go_back_after_all_have_died(Duration::ZERO);
 }
