@@ -825,6 +825,19 @@ def rmdir_of_a_moved_directory_that_is_replaced_gives_estale(cluster, a, b):
     return errors == {None: 8}, f"the removals gave {dict(errors)}"
 
 
+@case("C180")
+@expected_to_fail
+def getcwd_names_a_moved_directory_that_was_removed_here(cluster, a, b):
+    """Another node moves a job's directory to another parent, and the job's own node removes it there."""
+    (a / "old/dir").mkdir(parents=True), (a / "new").mkdir()
+    os.chdir(a / "old/dir")
+    os.rename(b / "old/dir", b / "new/dir"), os.rmdir(a / "new/dir")
+    assert fails(os.mkdir, "inside")
+    said = "ENOENT" if fails(os.getcwd) else os.path.relpath(os.getcwd(), a)
+    os.chdir("/")
+    return said == "ENOENT", f"getcwd gave {said}"
+
+
 @case("C97")
 @expected_to_fail
 def an_unseen_callers_rename_waits_for_its_own_lock(cluster, a, b):

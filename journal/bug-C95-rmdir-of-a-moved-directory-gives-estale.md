@@ -12,3 +12,5 @@ The removal then met another directory than the look-up had, and asked for a rep
 **Test.** The case `rmdir_of_a_moved_directory_that_is_replaced_gives_estale`, in which 2 of 8 removals failed without the mend. `a_directory_gets_its_stand_in_however_long_the_look_up_has_waited` fails without the second part.
 
 **Cost.** The kernel's old entry stays where it was, as it does when another node removes the directory.
+
+**Review.** Somebody else removed directories that another node had just moved, with and without `default_permissions`: an empty one and a full one with a job inside, and one with a mount inside. The answers were right, the job in the full one went on, and the mount stayed. Six processes on two mounts then made, moved, exchanged and removed six names at random, in 63,000 calls, with no error but ENOENT and EEXIST. But the mend leaves `getcwd` wrong in the removed directory: [C180](bug-C180-getcwd-names-a-removed-directory.md).

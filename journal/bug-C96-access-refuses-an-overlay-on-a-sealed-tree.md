@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `access_refuses_writing_to_an_overlay_on_a_sealed_tree`, which fails without the mend.
 
 **Cost.** Through an overlay, `access` also goes by the mode alone for a squashed root.
+
+**Review.** Somebody else used overlays on a sealed tree as root and as a user, with and without `default_permissions`: plain, with `metacopy` and `redirect_dir`, with `userxattr`, and one on another. `access`, copying up, renames and removals were right. On the tree itself `access` refused writing, and allowed it for paths that lead out by `..`, a symlink or a mount. Nothing was found.

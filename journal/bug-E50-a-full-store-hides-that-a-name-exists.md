@@ -13,3 +13,7 @@ State: mended
 The first test was also wrong since E9. It let no create fail, and so passed only if the rank did not measure its room while the disk was full. It is replaced by one with the same disk, load, report and audit. There, ENOSPC is allowed for a new name, from when the disk is filled until every writer has got on afterwards. The name is then made again, which fails if the refusal had any effect. After that no error is allowed.
 
 **Cost.** On a full store such a refusal does the change's work, and waits for what that would wait for. Not measured.
+
+**Review.** Somebody else filled a store under two ranks. Through a mount, new directories, files, symlinks and links, within a rank and between the two, gave ENOSPC. After both holders were killed no name or link count showed any of them, and with room again a directory and the links between ranks could be made. `rankfs check` found nothing. Both tests passed ten times out of ten on a busy machine.
+
+The replacement is as strict as a sound system allows. A full store must refuse what adds something, so the old demand could not stand. The new test excuses only ENOSPC, only for a create or a link, and only until each writer has got on. Renames, removals and EEXIST get no excuse, the repeat shows that a refusal had no effect, and the audits are the same. Like the old one, it does not show that any call waited. By the code it could still fail a sound system, if a rank's measure of the full disk reached it only after every writer had got on. That was not seen.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `a_mount_that_outlives_its_credential_hangs`.
 
 **Cost.** If a client and a daemon both started with clocks beyond the credential's end, that client fails where it would have waited. One that started with its clock behind waits for so much longer. Its log says why.
+
+**Review.** Somebody else let a credential end while its mount was connected and busy. Within a second or so a wait for a lock gave EACCES, and a job that wrote and synced got EIO. A later `msync` gave EACCES. All 2,603 files that had been synced were there, `umount` returned, and another node got the mount's lock 45 s after the end. Nothing was found.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `one_monitors_clock_turns_a_mount_away`.
 
 **Cost.** A client whose credential has ended, and whose clock is behind, takes 30 s to say so.
+
+**Review.** Somebody else restarted one, and then two, of the three monitors with their clocks fifty years ahead. Four new mounts started, and they and an older one worked through handovers. A mount whose own clock was as far ahead was refused. Nothing was found.

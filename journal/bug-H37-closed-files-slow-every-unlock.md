@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `closed_files_slow_every_unlock`. It compares times, so it is run by hand. With the mend a turn took 2.0 ms, and 1.3 ms before.
 
 **Cost.** A read into the cache takes one more lock. Not measured.
+
+**Review.** Somebody else stored through a mapping under a lock on another file, and read on a second mount after each unlock. The mapping's descriptor was closed, and the file had been mapped before to read, or was opened and closed again meanwhile. Every unlock passed all stores on, also on mounts that cannot trace or cannot see their callers. Nothing was found. The times were not measured again.
