@@ -117,6 +117,10 @@ impl Call {
     pub fn failed(&self) -> bool {
         matches!(self.result, Some(Err(_)))
     }
+
+    fn is_read_with_eio(&self) -> bool {
+        matches!((&self.action, &self.result), (Action::Read(_), Some(Err(Errno::Io))))
+    }
 }
 
 impl Record {
@@ -141,16 +145,40 @@ impl Record {
         self.had_trouble(client, change.began..settled.copied().unwrap_or(NEVER))
     }
 
-    /// Whether this is a read that gave EIO after a change by its own opening. A truncation is by all of its client's.
-    pub fn may_tell_of_lost_writes(&self, read: &Call) -> bool {
+    /// Whether this read gave EIO, and such an opening's change to its file may have been lost. A truncation is by
+    /// all of its client's.
+    fn may_miss_change_by(&self, read: &Call, is_own: impl Fn(usize) -> bool) -> bool {
         let place = |call: &Call| (self.client_of(call), self.openings[call.opening].ino);
         let is_own_change = |call: &Call| match call.action {
-            Action::Write { .. } | Action::Allocate { .. } => call.opening == read.opening,
-            Action::Truncate(_) => place(call) == place(read),
+            Action::Write { .. } | Action::Allocate { .. } => is_own(call.opening),
+            Action::Truncate(_) => true,
             _ => false,
         };
-        matches!((&read.action, &read.result), (Action::Read(_), Some(Err(Errno::Io))))
-            && self.calls.iter().any(|call| call.began < read.ended && is_own_change(call))
+        let mut earlier =
+            self.calls.iter().filter(|call| call.began < read.ended && place(call) == place(read));
+        read.is_read_with_eio() && earlier.any(|call| is_own_change(call) && self.was_at_risk(call))
+    }
+
+    /// Whether this read may have failed because its own opening has lost writes.
+    pub fn may_tell_of_lost_writes(&self, read: &Call) -> bool {
+        self.may_miss_change_by(read, |opening| opening == read.opening)
+    }
+
+    /// Whether this read may have failed because its job had lost a change to the file, and no sync had told it of a
+    /// lost reply. That says nothing of the read's own opening.
+    pub fn may_be_refused_to_its_job(&self, read: &Call) -> bool {
+        let Opening { job, ino, .. } = self.openings[read.opening];
+        let is_untold = || {
+            self.lost_before(read, read.began).any(|(lost, syncs)| {
+                (lost.job == job || lost.other_jobs.contains(&job))
+                    && syncs.iter().all(|(_, by)| by.job != job)
+            })
+        };
+        let has_lost_here = || {
+            self.lost_before(read, read.began).any(|(lost, _)| (lost.job, lost.ino) == (job, ino))
+                || self.may_miss_change_by(read, |opening| self.openings[opening].job == job)
+        };
+        read.is_read_with_eio() && is_untold() && has_lost_here()
     }
 
     /// Whether its client's store had refused a write to this read's file, and the writer had yet to be told.

@@ -80,7 +80,8 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
     let mut failed_flush: Option<&Call> = None;
     for &call in calls {
         let opening = &record.openings[call.opening];
-        let tells_of_a_loss = !is_removed && record.may_tell_of_lost_writes(call);
+        let may_be_for_its_job = record.may_be_refused_to_its_job(call);
+        let tells_of_a_loss = !is_removed && !may_be_for_its_job && record.may_tell_of_lost_writes(call);
         let since = match call.action {
             // An evicted client cannot keep a file that has no name.
             Action::Read(_) if !is_removed && !tells_of_a_loss => NEVER,
@@ -96,6 +97,7 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
         let is_excused = || {
             record.had_trouble(opening.client, since..until)
                 || (is_a_change && record.may_be_refused(call))
+                || may_be_for_its_job
                 || record.may_meet_refused_write(call)
         };
         if let Some(flush) = failed_flush.filter(|_| {
