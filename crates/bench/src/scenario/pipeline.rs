@@ -9,6 +9,7 @@ use crate::{
 
 const CLIENTS: u32 = 128;
 const WARM_UP_S: f64 = 3.0;
+const FEWEST_OPERATIONS: u64 = 100;
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
     let jobs = start_usual(conductor)?;
@@ -42,7 +43,16 @@ pub fn start_at(conductor: &mut Conductor, pipeline: Pipeline, rate: Option<f64>
     Ok(jobs)
 }
 
-/// A short look at the load before a fault, to compare the takeover with.
+/// A short look at the load before a fault, to compare the takeover with. One stall of the store can fill the whole of
+/// that, so it lasts until there is something to compare with.
 pub fn measure_before_fault(conductor: &mut Conductor) -> Result<()> {
-    conductor.measure("steady", conductor.options.seconds(5.0))
+    conductor.measure_during("steady", |conductor| {
+        conductor.wait(conductor.options.seconds(5.0))?;
+        conductor.wait_until("the jobs get on", |conductor| {
+            let seen = conductor.seen();
+            let is_enough = seen.operations() >= FEWEST_OPERATIONS && seen.safe.count() > 0;
+            // A job that got a wrong answer has stopped.
+            Ok(is_enough || conductor.record.problems.wrong_answers > 0)
+        })
+    })
 }
