@@ -85,7 +85,7 @@ impl Draft<'_> {
         if self.slot(rank).holder.is_none() {
             return Err(format!("rank {rank} has no holder"));
         }
-        if self.standbys().next().is_none() {
+        if !self.expects_a_standby() {
             return Err(no_standby(rank));
         }
         self.note_mut(rank).handover = Some(Handover::Warming);

@@ -89,9 +89,13 @@ impl<'a> Draft<'a> {
 
     /// The servers that could take a rank now.
     fn standbys(&self) -> impl Iterator<Item = &'a Beacon> {
+        self.spares().filter(|beacon| is_fit(beacon))
+    }
+
+    /// The servers that have no rank, fit or not.
+    fn spares(&self) -> impl Iterator<Item = &'a Beacon> {
         self.survey.all_living().filter(|beacon| {
-            is_fit(beacon)
-                && matches!(beacon.standing.duty, Duty::Standby { .. })
+            matches!(beacon.standing.duty, Duty::Standby { .. })
                 && self.record.map.held_by(&beacon.server).is_none()
         })
     }

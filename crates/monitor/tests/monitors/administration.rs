@@ -2,7 +2,7 @@
 
 use rankfs_proto::{
     Role,
-    control::{Action, AdminRequest, AdminResponse, Cause, Control, Duty, Service},
+    control::{Action, AdminRequest, AdminResponse, Cause, Control, Duty, Reach, Service},
 };
 
 use crate::world::{
@@ -88,6 +88,21 @@ fn a_handover_waits_for_a_standby_to_be_warm() {
     world.server(2).slow = false;
     world.run_until(|world| !world.servers[&0].standing.duty.holds(0, 1));
     assert!(world.await_holder(0, 2) < 10);
+    assert_eq!((world.holder(0), world.last_cause()), (2, Cause::HandedOver));
+}
+
+#[test]
+fn a_handover_outlasts_a_stall_of_the_standbys_store() {
+    let mut world = World::new(2, 3);
+    world.server(2).slow = true;
+    done(&mut world, Action::HandOver { rank: 0, epoch: 1 });
+    world.server(2).standing.store = Reach::Faltering;
+    world.run(2000);
+    assert!(world.status().ranks[0].handing_over);
+
+    world.server(2).standing.store = Reach::Steady;
+    world.server(2).slow = false;
+    world.await_holder(0, 2);
     assert_eq!((world.holder(0), world.last_cause()), (2, Cause::HandedOver));
 }
 
