@@ -437,13 +437,12 @@ def confined_mount_loses_a_directory_that_leaves_its_path(cluster, a, b):
     return not error, f"making a file there gave {error}"
 
 
-@case("C83")
-@by_hand
-def a_slow_second_walk_gives_estale(cluster, a, b):
-    """Another node has moved directories out of a busy one. Jobs list them at their new place, while their mount keeps stalling for over a second."""
+def list_moved_directories_slowly(cluster, a, b, path):
+    """Another node has moved the directories of each `path` out of a busy one. Jobs list them at their new place, while their mount keeps stalling for over a second."""
     (a / "busy").mkdir(), (a / "new").mkdir()
-    inside = [((a / f"busy/{n}").mkdir(), os.open(a / f"busy/{n}", os.O_RDONLY))[1] for n in range(200)]
-    [os.rename(b / f"busy/{n}", b / f"new/{n}") for n in range(200)]
+    places = [Path("new", *(f"{name}{n}" for name in path[:depth + 1])) for n in range(200) for depth in range(len(path))]
+    inside = [((a / "busy" / place.name).mkdir(), os.open(a / "busy" / place.name, os.O_RDONLY))[1] for place in places]
+    [os.rename(b / "busy" / place.name, b / place) for place in places]
     said, mount = multiprocessing.SimpleQueue(), cluster.mounts[a].pid
 
     def churn(n):
@@ -452,12 +451,25 @@ def a_slow_second_walk_gives_estale(cluster, a, b):
 
     churners = [start(churn, n) for n in range(8)]
     time.sleep(0.5), os.kill(mount, signal.SIGSTOP)
-    jobs = [start(lambda n: said.put(error_of(os.listdir, a / f"new/{n}")), n) for n in range(200)]
+    jobs = [start(lambda place: said.put(error_of(os.listdir, a / place)), place) for place in places[len(path) - 1::len(path)]]
     for _ in range(12):
         os.kill(mount, signal.SIGSTOP), time.sleep(1.2), os.kill(mount, signal.SIGCONT), time.sleep(0.03)
     errors = collections.Counter(said.get() for _ in jobs)
     end(*churners), [os.close(dir) for dir in inside]
     return errors == {None: 200}, f"the listings gave {dict(errors)}"
+
+
+@case("C83")
+@by_hand
+def a_slow_second_walk_gives_estale(cluster, a, b):
+    return list_moved_directories_slowly(cluster, a, b, ["moved"])
+
+
+@case("C160")
+@expected_to_fail
+@by_hand
+def a_slow_walk_through_two_moved_directories_gives_estale(cluster, a, b):
+    return list_moved_directories_slowly(cluster, a, b, ["outer", "inner"])
 
 
 @case("C82")
