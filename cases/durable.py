@@ -177,6 +177,17 @@ def job_is_shown_the_length_of_a_file_without_its_lost_writes(cluster, a, b):
     return job_reads_a_closed_file_without_its_lost_writes(cluster, a, b, "stat -c %s list", b"8\n")
 
 
+@case("A124")
+def lost_truncation_fails_a_strangers_reads_for_good(cluster, a, b):
+    """A job empties a file that another has open only to read, and an eviction loses that. The reader has lost nothing, and must go on reading."""
+    (a / "table").write_text("rows\n"), sync(a / "table"), earn_early_replies(a)
+    reader = subprocess.Popen(["sh", "-ec", "exec 3< table; echo; read resumed; cat <&3"], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    reader.stdout.readline(), lose_early_replies(cluster, a, lambda: subprocess.run(["sh", "-c", ": > table"], cwd=a, process_group=0))
+    seen, _ = reader.communicate(b"\n", 120)
+    left = read(b / "table")
+    return (reader.returncode, seen) == (0, left), f"the file holds {left}, and its reader ended with {reader.returncode} and read {seen}"
+
+
 def small_data_pool(cluster):
     pool = cluster.folder / "cluster/store/data"
     pool.mkdir(parents=True)

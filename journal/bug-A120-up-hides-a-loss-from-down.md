@@ -13,3 +13,5 @@ State: mended
 **Cost.** None.
 
 **Review.** The program from before the mend exits 0 in this case, if the new mount is given time to start. If not, either program could give a wrong error: [C86](bug-C86-down-just-after-up-gives-a-wrong-error.md).
+
+**Review.** With C86 mended, the case passed ten times of ten on a busy machine.

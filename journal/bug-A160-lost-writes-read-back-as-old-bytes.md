@@ -18,8 +18,11 @@ The mount also fails the kernel's question for that descriptor's size, which com
 **Test.** The cases of A160. The simulator's judge let no read fail for an eviction, which left only this wrong answer. It now excuses EIO for a read whose own opening has changed the file and has met a fault,
 and demands that every later write, flush and `fsync` of that opening fails too.
 
-**Cost.** Such a descriptor cannot read even the sound parts of its file, and a fault in its mapping gives SIGBUS: open the file again. A lost `ftruncate` does that to all the file's descriptors on that mount, since it is not known which was used.
+**Cost.** Such a descriptor cannot read even the sound parts of its file, and a fault in its mapping gives SIGBUS: open the file again. A lost `ftruncate` does that to all the file's descriptors on that mount that are open for writing, since it is not known which was used.
 
 **Review.** The one who found it staged it again after the mend. The scratch file's read now fails, so no result is written, and so it does for a file with no name. `pread`, `sendfile`, `splice`, a seek to the end, a copy of the descriptor and the C library all gave EIO. So did a descriptor whose writes had been committed, and were lost as early replies. One that had synced its writes went on reading.
 A new opening by the same job still shows the old bytes while the writer is open, which is how a program hands a scratch file to a child by its name.
 The simulator's new excuse, by reading, needs a change by that opening, or a truncation by its client, and a fault since the opening began. It is what the mend needs, and the read then binds the opening's later calls.
+
+**Review.** A second reviewer found that a lost truncation failed other jobs' read-only descriptors: [A124](bug-A124-a-lost-truncation-fails-a-strangers-reads.md). Beside A161 on a real mount, the writing descriptor failed for good, and the job's read-only one only for a while.
+An error after an eviction is promised to be possible, so the simulator's excuse allows nothing that is forbidden. But any change by the opening sufficed, even one that had been refused or was long safe. It must now have been at risk ([A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md)).

@@ -18,3 +18,7 @@ It has been told once a sync has failed, or 5 s after a change was refused. The 
 **Test.** The other two cases of A161, and `reads_are_refused_only_to_the_job_that_has_yet_to_be_told`.
 
 **Cost.** Such a job cannot read a file that has lost only a change of mode or name, either. Each open and read looks at one more record; not measured.
+
+**Review.** One job lost writes and a link, while another on its mount had the same files open. The other read them all, by old descriptors and new. The loser was refused those two files and no other, and not 6 s later.
+The simulator's judge did not know these refusals, and failed a seed: [A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md).
+The judges of `chaos` excuse any error until 10 s after an eviction's fault, by reading, and these refusals end no later than those of the job's changes.

@@ -11,3 +11,5 @@ State: mended
 **Test.** `a_mount_that_never_served_is_no_error_and_hides_none`, and the case `down_is_silent_about_a_mount_that_was_started_again`.
 
 **Cost.** None.
+
+**Review.** The case passed ten times of ten on a busy machine. By reading, that error comes only from a mount's start.

@@ -13,3 +13,5 @@ State: mended
 **Cost.** None known.
 
 **Review.** The test passed without the mend, since the server that was turned out had the last name, and names break the tie. Now several servers take that part in turn, and it fails without the mend.
+
+**Review.** A second reviewer read the new test. Its first turn is the old test unchanged, with the same limit, and it adds two, so it is stricter.

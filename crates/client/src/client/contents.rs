@@ -88,10 +88,14 @@ impl Client {
         self.0.driver.read(|shell, _| look(&shell.contents.machine))
     }
 
-    pub(crate) fn open_contents(&self, caller: Caller, handle: Handle) -> OpeningId {
+    pub(crate) fn open_contents(&self, caller: Caller, handle: Handle, is_writable: bool) -> OpeningId {
         self.0.driver.read(|shell, _| {
             shell.contents.client = Arc::downgrade(&self.0);
-            shell.contents.machine.open(&mut shell.machine, caller, handle)
+            let opening = shell.contents.machine.open(&mut shell.machine, caller, handle);
+            if !is_writable {
+                shell.contents.machine.note_read_only(opening);
+            }
+            opening
         })
     }
 

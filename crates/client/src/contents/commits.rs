@@ -274,7 +274,7 @@ impl Contents {
         for id in writers {
             self.openings.entry(*id).and_modify(|opening| {
                 opening.failed.get_or_insert(errno);
-                opening.is_unreadable |= errno == Errno::Io;
+                opening.is_unreadable |= errno == Errno::Io && !opening.is_read_only;
             });
         }
     }

@@ -229,6 +229,8 @@ pub struct Opening {
     pub failed: Option<Errno>,
     /// They were lost to something other than a refusal. Its reads fail too, since they would show the file without them.
     pub is_unreadable: bool,
+    /// It counts among the writers of a truncation, but cannot have lost bytes of its own.
+    pub is_read_only: bool,
     /// The client's count of losses when it was opened, or last heard of one. Its `fsync` reports the file's later ones.
     pub heard: u64,
     /// The file has had a new version since it was opened, so its writes are known to follow any that were left before.

@@ -162,6 +162,7 @@ impl Contents {
             sealed: None,
             failed: None,
             is_unreadable: false,
+            is_read_only: false,
             heard: client.loss_count(),
             read_ahead,
             lock_losses,
@@ -179,6 +180,10 @@ impl Contents {
     /// For an opening that made its file, or emptied it.
     pub fn note_begun(&mut self, id: OpeningId) {
         self.openings.entry(id).and_modify(|opening| opening.has_begun = true);
+    }
+
+    pub fn note_read_only(&mut self, id: OpeningId) {
+        self.openings.entry(id).and_modify(|opening| opening.is_read_only = true);
     }
 
     /// Writes that it has not flushed are still committed, as late ones.

@@ -23,7 +23,7 @@ pub struct File {
 
 impl File {
     pub(super) fn new(inode: Arc<Inode>, caller: Caller, is_writable: bool) -> File {
-        let opening = inode.shared.client.open_contents(caller.clone(), inode.handle);
+        let opening = inode.shared.client.open_contents(caller.clone(), inode.handle, is_writable);
         let writing = is_writable.then(|| inode.shared.client.hold_for_writing(inode.handle.ino));
         File { inode, caller, locker: Locker::default(), opening, writing }
     }
