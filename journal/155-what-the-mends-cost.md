@@ -22,11 +22,19 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | A14, A17 | A mount with no loop device, and any before Linux 6.18, waits for the journal at each change, unless it has `-o async` | Loaded: 1,000 writes took 19 s, from 0.5 |
 | A45 | An append is committed before it returns | Loaded: 80 bytes took 1.9 ms, from 0.04 |
 | A7 | A job's removal, rename, truncation or overwrite waits until its changes at other ranks are safe | No |
-| A9 | A job with an exclusive lock on a rank that has been down for 30 s can change nothing on the others | |
+| A7 | Through a mount, its other changes wait for that too, unless such a rank is 100 ms late | Loaded: a job that alternates between two ranks ran at 28 to 61% of its rate on one, from 64% or more |
+| A9, C56 | A job with an exclusive lock on a rank that it has not reached for 30 s can change nothing on the others, unless most monitors say that nobody there could have evicted it | |
+| C56 | Nobody is evicted for silence while most monitors are down | |
+| A160, A161 | After an eviction, a job's reads of the files that lost its changes fail | |
+| A56 | The C library's first write waits for an attempt to connect to Ceph, and an exit handler's needs the program beside it | No |
+| B5 | A look at `/proc` at a file's first write, and the first after each commit | Loaded: that write took 356 µs, from 173 |
+| C14, H34 | A job's every call looks at each directory that it has open and has not listed | Loaded: with 200 of them a `stat` took 23 ms, from 0.12 |
+| C30 | On root's writable mounts, a `stat` in a sealed tree costs about what any other does | Loaded: 288 µs, from 168 |
+| H26 | A client's certificate ends after ten years | |
 | C13 | A refused lock takes a trip to its holder first, or 3 s if that is silent | No |
 | C15 | A relative path checks the directories above it, and waits up to 5 s while their rank is down | With rank 0 down, 1.3 s at most |
 | G1, H5, A81 | A living client that is deaf, or cut off from a holder, is not evicted. It holds up purges and seals until it is, by hand | |
-| E2 | Each busy rank makes up to ten more small writes a second | No |
+| E2 | A change is safe only after a second write to the store, and waits for the OSDs of two objects | Loaded: `mkdir` and `fsync` on a disk took 23 to 25 ms, from 10 to 11. Not on Ceph |
 | E15 | A table's keys are stored twice | 18% more space for tables |
 | E23 | Migrations wait on a store that is nearly full | |
 | F12 | A restore makes one small write for each block | No |
@@ -48,14 +56,15 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 The warm starts also made 2,125 requests of the ranks, where they had made 4. That is the price of B6: a client keeps a file's extents only while it is open, and the kernel's pages no longer serve a second reading. 100 openings and readings of one unchanged file made 100 requests, and 100 `stat`s or bare openings made none.
 
 The later mends, from `324734a` to `511461a`, took the whole run from 36.8 s (35.9 to 38.3) to 39.8 s (38.1 to 40.9), measured in the same way but at another time.
+Those from `8c7dbf9` to `754015a` made no difference that this could show: 43.0 s (37.7 to 43.2) before, and 38.0 s (37.0 to 43.1) after.
 
 ## Formats
 There is no upgrade from the earlier ones. An old store, peer or certificate gets an error that says so, and nothing of it is changed.
 
 | What | From | To |
 |---|---|---|
-| Messages | 2 | 4 |
+| Messages | 2 | 5 |
 | Journals, tables and manifests | 9 | 11 |
-| The rank map | 1 | 3 |
-| A backup's index | 1 | 2 |
+| The rank map | 1 | 4 |
+| A backup's index | 1 | 3 |
 | Certificates | | They name their cluster, so they must be issued again |

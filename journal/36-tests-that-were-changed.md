@@ -207,3 +207,14 @@ Most changes have their verdict in the **Review** of their bug's entry. These we
 | The test of clients' Ceph keys | The owner's key is refused too, so a daemon's does the damage | Stricter. The read of a damaged block is checked as before |
 | `a_stopping_holder_serves_…` | It must stay until it hears of a successor, and a second test bounds that | The old one demanded the exit that caused E24. As strict |
 | The case `waiting_drain_stops_all_freeing` | A session holds the drain up, since a lock no longer does | As strict, and it now asserts that the drain waited |
+
+## From `8c7dbf9`
+Again most verdicts are in the entries. These were read by somebody who did not make them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `up_starts_whatever_is_missing_and_down_keeps_the_data`, and the test of clients' Ceph keys | The mount is kept busy by a process of its own, and the other unmount waits until it is free | As strict. The first had failed with EBUSY among the other tests, whose children copy its descriptors, and passed 48 times in 48 alone |
+| The case `kernels_checks_wait_for_rank_0` | Its job has 120 s and not 5, while rank 0 stays stopped | It still fails if the job needs rank 0. The 5 s are kept by a twin, which CI does not run |
+| The cases beside a stalled rank, and those of B31, C19, E19, G8, G32, H11 and I2 | They wait for conditions where they slept, and another job keeps an intent alive | As strict: only the staging changed |
+| `failover_reports_its_stall_and_can_be_plotted` | The benchmark measures its load until there is some | The test is unchanged |
+| The simulator's judge of contents ([A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md)) | A read may give EIO to a job that has lost a change to that file, and has not been told | Accepted. It excuses what A161's mend does, and only after a loss |
