@@ -664,13 +664,21 @@ def save_objects(cluster, pattern):
 @case("E2")
 @by_hand
 def older_segment_after_every_daemon_has_died(cluster, a, b):
-    """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file."""
+    """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file.
+    The bookmark takes no write meanwhile, which draws out the instant before it moves. So the sync may also wait."""
+    (a / "early").mkdir(), sync(a), time.sleep(1)
     holder = cluster.status()["ranks"][0]["pid"]
     os.kill(holder, signal.SIGSTOP)
     put_back = save_objects(cluster, "rank.0.journal*")
+    [changes] = (cluster.folder / "cluster/store/metadata").glob("*/rank.0.bookmark.0~*")
+    subprocess.run(["mount", "--bind", "-o", "ro", changes, changes], check=True)
     os.kill(holder, signal.SIGCONT)
-    (a / "just before").mkdir(), sync(a)
-    (a / "late").mkdir(), sync(a)
+    synced = threading.Event()
+    threading.Thread(target=lambda: ((a / "late").mkdir(), sync(a), synced.set()), daemon=True).start()
+    waits, status = not synced.wait(5), says(cluster)
+    subprocess.run(["umount", "-l", changes], check=True)
+    if waits:
+        return synced.wait(60), f"the sync waited for the bookmark; status: {status}"
     # A monitor that outlived the holder would record how far that had come.
     [os.kill(int(record.read_text().split()[0]), signal.SIGSTOP) for record in (cluster.folder / "cluster/run").glob("*.pid")]
     stop_daemons(cluster), put_back(), start_daemons(cluster), time.sleep(3)

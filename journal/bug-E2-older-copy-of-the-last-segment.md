@@ -25,8 +25,8 @@ If the bookmark is put back or deleted together with the segment, the store is w
 `the_store_remembers_how_far_the_journal_had_come_when_every_daemon_died` and `the_store_remembers_a_change_from_the_instant_in_which_every_daemon_died`
 in `crates/sim/tests/sim/lost_history.rs`, and `crates/database/tests/database/bookmark.rs`. Three older tests had to change:
 - `each_change_of_a_series_takes_one_trip` in `slow_store.rs` is now `each_change_of_a_series_takes_two_trips`. Its ten changes may take 23 trips where they had 13, so the margin is still three. They take 20.3.
-- `tear` in the database's `damage.rs` made a torn append out of one that had been acknowledged. That is now noticed as an older copy, so it also removes the bookmark, which cannot cover an append that was torn.
-- The case `older_segment_after_every_daemon_has_died` put the bookmark back too, to stage a bookmark that lagged. It now puts back only the journal. It needs luck to fail without the mend, so it is run by hand.
+- `tear` in the database's `damage.rs` made a torn append out of one that had been acknowledged. That is now noticed as an older copy, so it also takes the bookmark back by as much as it tears off.
+- The case `older_segment_after_every_daemon_has_died` put the bookmark back too, to stage a bookmark that lagged. It now keeps the bookmark from being written, and the sync must wait. It fails without the mend, and is run by hand.
 
 **Cost.** Whatever waits for a durable record takes two trips to the store, where it took one: a safe reply, an `fsync`, another client's sight of a change, each step of a transaction, and an early reply whose witness has failed.
 On the local store the median `mkdir` and `fsync` took 22.8 and 24.5 ms where it took 10.2 and 11.4 on a disk, and 3.1 and 3.8 ms where it took 3.1 and 3.2 in memory. That is two runs each, on a very busy machine. Ceph and throughput were not measured.
@@ -34,6 +34,9 @@ There is one small write for each append with records, and a rank's changes wait
 
 **Review.** The test of a holder that stops fails when the manifest is not written at a handover. On a real cluster under load, holders were
 frozen, replaced and woken, a rank was drained and another added, and holders were killed. The bookmark stopped no rank, and `journal verify` passed throughout. That was before replies waited for the bookmark.
+Since then, three of the four tests in `bookmark.rs` were seen to fail when nothing waits for it. In the simulator a bookmark was silent for 200 s, with and without witnesses, through a kill, a handover and broken connections.
+No rank moved without cause and no change was lost, but it showed [E36](bug-E36-a-silent-bookmark-counts-as-the-clients-silence.md). A successor serves nothing until the bookmark answers, so do not hand over a rank that waits for it.
+Three runs of `rankfs chaos` on Ceph, with faults of OSDs and about 100 takeovers, lost nothing and stopped no rank. The machine was starved, so they say nothing about stalls. Restores and `journal abandon-tail` were only read.
 
 **Tried and failed.** To keep to one trip, a parallel second copy was built whole. Each frame with records also replaced the contents of one object, and was durable once both writes were back. A successor sealed that object, appended
 its frame if the journal lacked just that, and stopped if it lacked more. That closes the gap too: the last test of `lost_history.rs` above passed, as did 381 of the simulator's 382 tests and 81 of the database's 83. It was not kept, for what it broke:

@@ -12,3 +12,5 @@ under its own epoch. If it still gets one append in, it can keep its lease by th
 **Test.** `an_unreadable_fence_is_not_replaced_by_one_of_a_lower_epoch` in `crates/database/src/fences.rs`.
 
 **Cost.** None.
+
+**Review.** By reading only. The earlier successor now leaves the later one's fence in place, and its own seal of that fails. Nothing was found.

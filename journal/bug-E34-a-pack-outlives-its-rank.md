@@ -15,3 +15,5 @@ The rank map says whom it answers for, so the watch outlives a takeover and the 
 `a_pack_that_lands_after_its_rank_has_retired_is_deleted_by_the_last_heir` in `crates/sim/tests/sim/packs.rs`.
 
 **Cost.** An heir lists the metadata pool twice in ten minutes, where other ranks list it once. Not measured.
+
+**Review.** By reading only. A rank retires only once its catalog is empty, which includes the packs of its snapshots, so no marker of a retired rank stands for a pack in use. A number is given again only after a restore, and an heir from before that spares all that a later generation has written or sealed. Nothing was found.

@@ -11,3 +11,5 @@ State: mended
 **Test.** That test, unchanged, and `a_cycle_of_requests_is_sampled_evenly` in `crates/rank/src/background/balance.rs`.
 
 **Cost.** None.
+
+**Review.** By reading only. The thinning keeps about half of the samples, so they stay bounded and their weight stays right. Nothing was found.

@@ -12,3 +12,5 @@ files that the backup needs, and the restore would go on to erase a sound cluste
 **Test.** `a_backup_needs_a_packs_whole_length_though_part_of_it_is_dead` in `crates/database/src/inspect/backup.rs`.
 
 **Cost.** A pack that has lost only dead bytes now needs `--accept-lost-contents` too.
+
+**Review.** By reading only. The length is the one recorded when the pack was written, and a backup's recount keeps it. Nothing was found.

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use rankfs_proto::{Epoch, Instant, ids::Generation, machine::Job};
+use rankfs_proto::{Epoch, Instant, ids::Generation, machine::Job, time::Latency};
 use rankfs_store::StoreError;
 
 use crate::{
@@ -66,6 +66,7 @@ async fn raise(objects: &Objects, epoch: Epoch, volume: u64) -> Fallible<()> {
     }
 }
 
+#[derive(Default)]
 pub struct Bookmark {
     /// The last record that was inherited, or that it is known to cover.
     pub covered: Seq,
@@ -73,11 +74,14 @@ pub struct Bookmark {
     pub has_moved: bool,
     /// The record that each move under way will cover, and when it began.
     moves: BTreeMap<Seq, Instant>,
+    /// A move that another has overtaken holds nobody up, and one that fails does not end the wait.
+    pub waiting_since: Option<Instant>,
+    latency: Latency,
 }
 
 impl Bookmark {
     pub fn new(inherited: Seq) -> Bookmark {
-        Bookmark { covered: inherited, has_moved: false, moves: BTreeMap::new() }
+        Bookmark { covered: inherited, ..Bookmark::default() }
     }
 
     /// Begins a move, if one is due. The job returns the record that it was for.
@@ -93,12 +97,13 @@ impl Bookmark {
             return None;
         }
         self.moves.insert(to.seq, now);
+        self.waiting_since.get_or_insert(now);
         let objects = objects.clone();
         Some(Job::light(async move { (to.seq, raise(&objects, epoch, to.volume).await) }))
     }
 
-    pub fn moved(&mut self, to: Seq, result: Fallible<()>) -> Fallible<()> {
-        self.moves.remove(&to);
+    pub fn moved(&mut self, now: Instant, to: Seq, result: Fallible<()>) -> Fallible<()> {
+        let began = self.moves.remove(&to).unwrap_or(now);
         match result {
             // It is refused if it is further on already.
             Ok(()) | Err(Failure::Fenced) => (self.has_moved, self.covered) = (true, self.covered.max(to)),
@@ -106,11 +111,13 @@ impl Bookmark {
             // It can be made again, so no harm to it stops the rank.
             Err(harm) => return Err(Failure::Store(StoreError::Damaged(harm.to_string()))),
         }
+        self.latency.record(now - began);
+        self.waiting_since = self.moves.range(self.covered + 1..).next().map(|(_, &since)| since);
         Ok(())
     }
 
-    /// A move that another has overtaken holds nobody up.
-    pub fn waiting_since(&self) -> Option<Instant> {
-        self.moves.iter().find(|&(&to, _)| !self.has_moved || to > self.covered).map(|(_, &since)| since)
+    /// When the wait for it will have been twice as long as moves have lately taken.
+    pub fn overdue_at(&self) -> Instant {
+        self.waiting_since.map_or(Instant::NEVER, |since| since + 2 * self.latency.usual())
     }
 }

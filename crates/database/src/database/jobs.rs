@@ -185,7 +185,7 @@ impl<L: Ledger> Database<L> {
         let (lane, result) = match finished {
             Finished::Merged(merged) => return self.rows.recent.merged(merged, &mut self.rows.trash),
             Finished::Fence(renewal) => return self.fences.finish(renewal),
-            Finished::Bookmark(to, result) => (Lane::Bookmark, self.bookmark.moved(to, result)),
+            Finished::Bookmark(to, result) => (Lane::Bookmark, self.bookmark.moved(now, to, result)),
             Finished::Space(pool, result) => return self.space_measured(pool, result),
             Finished::Append(result) => (Lane::Append, self.appended(now, result)),
             Finished::Fetched(fetched) => {

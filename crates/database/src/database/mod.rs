@@ -309,9 +309,10 @@ impl<L: Ledger> Database<L> {
         }
     }
 
-    /// When the last append that has succeeded was sent, and how long appends have been taking.
+    /// When the last append that has succeeded was sent, and how long appends have been taking. Those since the
+    /// bookmark became overdue do not count, for they have made nothing durable.
     pub fn appends(&self) -> (Instant, Latency) {
-        (self.journal.lease_end.minus(HOLDER_LEASE), self.journal.latency)
+        (self.journal.lease_end.minus(HOLDER_LEASE).min(self.bookmark.overdue_at()), self.journal.latency)
     }
 
     /// Any predecessor's lease began before this. `None` if the rank is new, or was handed over.

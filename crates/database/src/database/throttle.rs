@@ -50,7 +50,7 @@ impl<L: Ledger> Database<L> {
         });
         let waits = [
             (self.journal.waiting_since(), "a journal append"),
-            (self.bookmark.waiting_since(), "a write of the journal's bookmark"),
+            (self.bookmark.waiting_since, "a write of the journal's bookmark"),
         ];
         let slow = waits.into_iter().find_map(|(since, what)| {
             let waited = Some(self.last_poll - since?).filter(|waited| *waited >= SLOW_APPEND)?;

@@ -62,11 +62,14 @@ fn one_segment() -> World {
     abandoned(Tuning { segment_bytes: 1 << 20, ..journal_only() }, 10)
 }
 
-/// As a store would leave it that committed only part of the last append. No bookmark can have covered that append.
+/// As a store would leave it that committed only part of the last append. The bookmark is as far on as it can be.
 fn tear(world: &World, name: &str, length: usize) {
     let store = &world.store;
-    store.delete("rank.3.bookmark.0").now_or_never().unwrap().unwrap();
     let (bytes, Guard { epoch, .. }) = store.load(name).now_or_never().unwrap().unwrap();
+    let bookmark = "rank.3.bookmark.0";
+    let volume = world.copy(bookmark).1.epoch - (bytes.len() - length) as u64;
+    store.delete(bookmark).now_or_never().unwrap().unwrap();
+    store.create(bookmark, volume, Default::default()).now_or_never().unwrap().unwrap();
     store.delete(name).now_or_never().unwrap().unwrap();
     store.create(name, epoch, Default::default()).now_or_never().unwrap().unwrap();
     store.append(name, Guard { epoch, position: 0 }, bytes.slice(..length)).now_or_never().unwrap().unwrap();

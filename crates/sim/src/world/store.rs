@@ -59,6 +59,8 @@ pub enum Objects {
     One(u64),
     /// Journal segments, but only their creation. No journal can roll over, and each can be appended to.
     NewSegments,
+    /// Bookmarks, but only their writes, as when a disk is silent that has a further copy of them.
+    BookmarkMoves,
 }
 
 impl Objects {
@@ -71,6 +73,7 @@ impl Objects {
         match self {
             Objects::One(_) => self == Objects::only(name),
             Objects::NewSegments => *verb == Verb::Create && name.contains("journal"),
+            Objects::BookmarkMoves => verb.writes() && name.contains("bookmark"),
             Objects::Named(part) => name.contains(part),
             Objects::OnDisk(disk) => FxBuildHasher.hash_one((disk, name)).is_multiple_of(3),
             Objects::JournalsFrom(node) => node == from && name.contains("journal"),
