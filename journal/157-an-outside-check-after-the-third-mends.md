@@ -3,7 +3,7 @@
 The check of [journal 156](156-an-outside-check-after-the-second-mends.md) again, against the same 61 promises, by someone who wrote none of the system and mended none of it.
 **O** is the recorder from outside this repository, unchanged. **X** is [`rankfs chaos`](../docs/chaos.md), with `--job-scale 25`.
 
-O finished 48 runs with 1,065 faults and 1,554,160 calls. X finished 35, with 1,029 faults and 2,181,268 calls, not counting those on file contents.
+O finished 50 runs with 1,088 faults and 1,631,430 calls. X finished 37, with 1,071 faults and 2,340,298 calls, not counting those on file contents.
 **31 promises are broken, at least in a corner, 18 held in these runs, 7 held only in the project's tests, and 5 were not checked.**
 No run lost data that was owed, showed a wrong byte or name, hung, or crashed a daemon, and none found a defect that a mend had brought. Most runs of X still failed, by their limit of 250 ms for bystanders.
 They found one wrong error, C160. Two wrong answers that both judges excuse were found by hand, and others have since mended most of each: A160 and A161.
@@ -62,6 +62,8 @@ Unless a row names faults, the run drew from all the usual ones. `KNOWN` is `shu
 | O | 157046 | RADOS | `0375573` | `--seconds 45 --faults handover,ceph,restart-holder,lose-changes` | 127 | 12 | 23,206 | Kept |
 | O | 157047 | Local | `9a3d3ec` | `--seconds 45 --faults evict,lose-changes,kill-mount,kill-holder` | 59 | 19 | 23,096 | Kept |
 | O | 157048 | RADOS | `9a3d3ec` | `--seconds 40` | 59 | 14 | 19,218 | Kept |
+| O | 157049 | Local | `9b86598` | `--seconds 35` | 93 | 15 | 39,199 | Kept |
+| O | 157050 | RADOS | `9b86598` | `--seconds 30 --faults ceph,kill-holder,evict,zombie` | 93 | 8 | 38,071 | Kept |
 | X | 157201 | Local | `830984c` | `--seconds 60` | 60 | 30 | 115,916 | Kept, but for 4 slow calls of bystanders, of up to 0.55 s |
 | X | 157202 | RADOS | `830984c` | `--seconds 60 --faults KNOWN` | 106 | 28 | 70,749 | Kept, but for 14 slow calls of bystanders, of up to 0.62 s |
 | X | 157203 | Local | `830984c` | `--seconds 50 --faults lose-changes,evict-by-hand,kill-client,kill-holder` | 164 | 34 | 21,296 | Kept, but for 24 slow calls of bystanders, of up to 0.71 s |
@@ -97,6 +99,8 @@ Unless a row names faults, the run drew from all the usual ones. `KNOWN` is `shu
 | X | 157233 | RADOS | `0375573` | `--seconds 40` | 122 | 29 | 61,314 | Kept, but for 1 slow call of bystanders, of up to 0.26 s |
 | X | 157234 | Local | `9a3d3ec` | `--seconds 35 --faults evict-by-hand,kill-holder,lose-changes` | 59 | 19 | 13,150 | Kept, but for 2 slow calls of bystanders, of up to 0.28 s |
 | X | 157235 | RADOS | `9a3d3ec` | `--seconds 35` | 59 | 23 | 59,729 | Kept, but for 15 slow calls of bystanders, of up to 0.55 s |
+| X | 157236 | RADOS | `9b86598` | `--seconds 30 --faults pause-osd,slow-store,cut-from-osd,kill-holder,evict-by-hand` | 93 | 19 | 63,356 | Kept, but for 4 slow calls of bystanders, of up to 0.38 s |
+| X | 157237 | Local | `9b86598` | `--seconds 30` | 93 | 23 | 95,674 | Kept |
 
 Before these mends, somebody else made two runs at `8c7dbf9`, with seed 158001 on the local store and 158002 on RADOS. They had 60 faults and 405,128 calls between them, and found nothing.
 
@@ -125,7 +129,7 @@ The same scripts and others, fifteen kinds of job in all, ran for 100 s at `8309
 
 ## Verdicts
 "Held" means only that these runs did not break it. "By tests only" means that the runs do not try it, and that the named tests of the project passed at `754015a`: 51 of 51, without those that are ignored.
-The last column names the defects whose entries were not marked as mended at `9b86598`. Each breaks its promise as that was first listed, whatever the runs saw, and most need an unusual call, an old kernel or a hostile client.
+The last column names the defects whose entries were not marked as mended at `10a9484`. Each breaks its promise as that was first listed, whatever the runs saw, and most need an unusual call, an old kernel or a hostile client.
 C84, C97, F6 and H34 are open too, and are waits for which no promise gives a limit. G34, I9 and I13 are defects of tests.
 
 | # | Promise | Verdict | In these runs | Open defects |
