@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `waits_that_were_given_up_wait_for_each_other`, and `only_a_request_that_was_given_up_is_refused_without_the_holders_answer` among the rank's tests.
 
 **Cost.** One new message.
+
+**Review.** A reading of the change found no fault, and its case passed eight times of eight. No other attack was staged.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `exit_handler_cannot_write_once_the_first_thread_has_ended`.
 
 **Cost.** None.
+
+**Review.** A reading of the change found no fault, and its case passed eight times of eight. No other attack was staged.

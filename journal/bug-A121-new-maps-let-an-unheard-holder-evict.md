@@ -12,3 +12,5 @@ and gave its lock to another, while the monitors told the client that it had no 
 **Test.** `new_maps_do_not_let_a_holder_that_no_monitor_hears_take_a_trusted_lock_away`, in the simulator.
 
 **Cost.** Such a holder keeps its old map, as one that is cut off both ways does.
+
+**Review.** A reading of the change found no fault, and its test passed once more. No other attack was staged.

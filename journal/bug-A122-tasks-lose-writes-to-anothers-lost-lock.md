@@ -12,3 +12,5 @@ If a writer's lineage is unknown, or there are over 1,024 processes, it still co
 **Test.** `a_commit_of_several_processes_writes_fails_for_a_lost_lock_only_if_one_of_them_is_in_its_holders_job`, and the case `tasks_that_share_a_file_lose_writes_to_anothers_lost_lock`.
 
 **Cost.** A small set for each file that is being written. Not measured.
+
+**Review.** A reading of the change found no fault, and its case passed eight times of eight. No other attack was staged.

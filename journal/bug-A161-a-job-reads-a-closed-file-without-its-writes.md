@@ -22,3 +22,4 @@ It has been told once a sync has failed, or 5 s after a change was refused. The 
 **Review.** One job lost writes and a link, while another on its mount had the same files open. The other read them all, by old descriptors and new. The loser was refused those two files and no other, and not 6 s later.
 The simulator's judge did not know these refusals, and failed a seed: [A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md).
 The judges of `chaos` excuse any error until 10 s after an eviction's fault, by reading, and these refusals end no later than those of the job's changes.
+Three runs of `chaos` with new seeds, jobs and 11 evictions in all gave no finding about an error.

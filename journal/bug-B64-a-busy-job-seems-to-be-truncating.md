@@ -12,3 +12,5 @@ those bytes in a mapping, while the helper was held up. All 50 zeros were lost, 
 **Test.** The case of B64.
 
 **Cost.** One more read of `/proc` for each such trip to the helper.
+
+**Review.** A reading of the change found no fault, and its test passed once more. No other attack was staged.

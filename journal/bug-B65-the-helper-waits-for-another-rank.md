@@ -15,3 +15,5 @@ Before the mend of [B62](bug-B62-a-late-helper-loses-stores.md) the store was lo
 **Test.** The cases of B65.
 
 **Cost.** That one page waits for the helper to start, for a second at most.
+
+**Review.** A reading of the change found no fault, and its test passed once more. No other attack was staged.

@@ -11,3 +11,5 @@ State: mended
 **Test.** The case `call_hangs_after_its_mount_was_at_the_limit_on_threads`, which failed before.
 
 **Cost.** Five threads, which each wake once a second. While the limit lasts, calls that need more threads may wait.
+
+**Review.** A reading of the change found no fault, and its test passed once more. No other attack was staged.

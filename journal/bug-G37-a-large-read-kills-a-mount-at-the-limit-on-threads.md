@@ -12,3 +12,5 @@ State: mended
 It could not start its helper meanwhile, and warned that the kernel might keep a file's old size. No wrong size was seen.
 
 **Cost.** As in G36.
+
+**Review.** A reading of the change found no fault, and its test passed once more. No other attack was staged.
