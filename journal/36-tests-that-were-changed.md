@@ -218,3 +218,5 @@ Again most verdicts are in the entries. These were read by somebody who did not 
 | The cases beside a stalled rank, and those of B31, C19, E19, G8, G32, H11 and I2 | They wait for conditions where they slept, and another job keeps an intent alive | As strict: only the staging changed |
 | `failover_reports_its_stall_and_can_be_plotted` | The benchmark measures its load until there is some | The test is unchanged |
 | The simulator's judge of contents ([A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md)) | A read may give EIO to a job that has lost a change to that file, and has not been told | Accepted. It excuses what A161's mend does, and only after a loss |
+| The short runs of chaos, as the review of [I21](bug-I21-short-runs-may-do-too-little.md) left them | Only a lack of what the draws decide leads to a longer run | Stricter than I21 first was. No broken promise is ever run again. A planted breach may be missed in a run that did very little, where that used to fail the test |
+| `tear` in the database's `damage.rs`, and the case `older_segment_after_every_daemon_has_died` | The bookmark goes back by the torn bytes. The case holds the bookmark, and accepts a sync that waits for it | As strict for E2's mend: nothing that was told to be safe may be missing |

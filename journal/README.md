@@ -142,6 +142,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 154 [An outside check after the first mends](154-an-outside-check-after-the-first-mends.md)
 - 155 [What the mends cost](155-what-the-mends-cost.md)
 - 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
+- 157 [An outside check after the third mends](157-an-outside-check-after-the-third-mends.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -196,10 +197,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A50 | [A census evicts an honest client that is only slow](bug-A50-slow-client-is-evicted-by-a-census.md) | mended |
 | A51 | [A census evicts a mount that cannot say what its kernel holds](bug-A51-stuck-mount-is-evicted-by-a-census.md) | mended |
 | A52 | [A credential that is confined to nothing keeps every deleted file](bug-A52-confined-credential-stops-all-purges.md) | mended |
-| A53 | [A hostile credential can keep deleted files from being freed](bug-A53-a-credential-keeps-deleted-files.md) | **open** |
+| A53 | [A hostile credential can keep deleted files from being freed](bug-A53-a-credential-keeps-deleted-files.md) | **no mend is possible** |
 | A54 | [`rankfs down` says nothing of a loss if the mount has ended before](bug-A54-down-forgets-a-loss.md) | mended |
-| A55 | [A script removes its input after a full store has lost its output](bug-A55-script-goes-on-after-a-lost-output.md) | mended |
-| A56 | [On RADOS, the library hangs when an exit handler writes](bug-A56-library-hangs-in-an-exit-handler.md) | **partly mended** |
+| A55 | [A script removes its input after a full store has lost its output](bug-A55-script-goes-on-after-a-lost-output.md) | **partly mended** |
+| A56 | [On RADOS, the library hangs when an exit handler writes](bug-A56-library-hangs-in-an-exit-handler.md) | mended |
 | A57 | [A commit of two jobs' writes counts for only one](bug-A57-a-shared-commit-counts-for-one-job.md) | mended |
 | A58 | [A refused truncation is sent again after its lock has gone](bug-A58-refused-truncation-ignores-its-lock.md) | mended |
 | A59 | [An append that a full store refuses counts twice in the file's size](bug-A59-refused-append-counts-twice.md) | mended |
@@ -212,8 +213,27 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A80 | [Two confined credentials together keep every deleted file](bug-A80-two-confined-credentials-keep-everything.md) | mended |
 | A81 | [A purge passes over a confined node that hears nothing](bug-A81-a-purge-passes-over-a-deaf-node.md) | mended |
 | A82 | [Renewals that waited through a takeover can count against a confined client](bug-A82-renewals-that-waited-count-against-a-client.md) | mended |
-| A100 | [A job that has been told of a loss is refused again at its first removal](bug-A100-a-told-job-is-refused-again.md) | **open** |
+| A100 | [A job that has been told of a loss is refused again at its first removal](bug-A100-a-told-job-is-refused-again.md) | **partly mended** |
 | A101 | [On a full store, a script's changes are refused with EIO](bug-A101-a-full-store-refuses-a-script-with-eio.md) | mended |
+| A102 | [`sync` can miss stores through a mapping, on root's mount too](bug-A102-sync-misses-mapped-stores.md) | mended |
+| A103 | [A shell's loop removes originals before their copies are safe](bug-A103-loop-removes-what-a-copier-names.md) | mended |
+| A104 | [A task that is told of another's copy by a file or by their parent does not wait for it](bug-A104-tasks-that-signal-are-not-ordered.md) | **partly mended** |
+| A105 | [The refused removal of a scratch file lets a later one destroy an original](bug-A105-scratch-file-uses-up-the-guard.md) | mended |
+| A106 | [On RADOS, an exit handler waits for ever for an upload that `exit` has ended](bug-A106-exit-handler-waits-for-an-ended-upload.md) | mended |
+| A107 | [On a full store, a buffered overwrite is given up with EIO](bug-A107-full-store-fails-an-overwrite-with-eio.md) | mended |
+| A108 | [On RADOS, a program crashes if it exits just after its first large write](bug-A108-exit-while-librados-starts.md) | **partly mended** |
+| A109 | [An exit handler can run a stranger's program](bug-A109-exit-handler-runs-a-strangers-program.md) | mended |
+| A110 | [The library loses its way if it was given relative paths](bug-A110-relative-paths-fail-the-library.md) | mended |
+| A111 | [The exit helper outlives its program](bug-A111-exit-helper-outlives-its-program.md) | mended |
+| A112 | [Two waits for locks that were given up wait for each other](bug-A112-given-up-waits-wait-for-each-other.md) | mended |
+| A113 | [The exit helper is not found once a program's first thread has ended](bug-A113-exit-helper-is-not-found-without-the-first-thread.md) | mended |
+| A120 | [`rankfs up` hides a mount's loss from the next `down`](bug-A120-up-hides-a-loss-from-down.md) | mended |
+| A121 | [New maps let a holder that no monitor hears take away a lock that is still trusted](bug-A121-new-maps-let-an-unheard-holder-evict.md) | mended |
+| A122 | [Tasks that share a file lose their writes to another task's lost lock](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md) | mended |
+| A123 | [The simulator's judge of contents fails a read that is rightly refused to its job](bug-A123-the-judge-of-contents-knows-no-refused-read.md) | mended |
+| A124 | [A lost truncation fails another job's reads for good](bug-A124-a-lost-truncation-fails-a-strangers-reads.md) | mended |
+| A160 | [Writes that an eviction has lost are read back as the old bytes, with no error](bug-A160-lost-writes-read-back-as-old-bytes.md) | **partly mended** |
+| A161 | [A job reads a file that it has closed without the writes that an eviction lost, and gets no error](bug-A161-a-job-reads-a-closed-file-without-its-writes.md) | **partly mended** |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -253,16 +273,21 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B33 | [On a mount that cannot see its callers, a failed write can still truncate the file](bug-B33-an-old-look-lets-a-write-truncate.md) | mended |
 | B34 | [Stored zeros are lost once a file has an earlier size again](bug-B34-zeros-are-lost-at-an-earlier-size.md) | mended |
 | B35 | [Renaming a file that was filled through a mapping takes minutes](bug-B35-renaming-a-mapped-file-takes-minutes.md) | **partly mended** |
-| B36 | [A write that a full store refused fails readers after room is back](bug-B36-a-refused-write-fails-readers-for-long.md) | **open** |
+| B36 | [A write that a full store refused fails readers after room is back](bug-B36-a-refused-write-fails-readers-for-long.md) | **partly mended** |
 | B40 | [On a full store, a write vanishes from its own mount before its writer is told](bug-B40-a-refused-write-vanishes-before-its-error.md) | mended |
 | B41 | [An append that ends early is held back, and outlives a truncation](bug-B41-a-short-append-is-held-back.md) | mended |
 | B42 | [Stores through a mapping land after a later `rename`, `link` or `chmod`](bug-B42-mapped-stores-come-after-a-rename.md) | mended |
 | B43 | [Storing the bytes that a file already has leaves its mtime](bug-B43-same-bytes-leave-the-time.md) | mended |
 | B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **open** |
-| B45 | [`read` and `write` give EFAULT for memory that cannot be pinned](bug-B45-memory-that-cannot-be-pinned.md) | **open** |
+| B45 | [`read` and `write` give EFAULT for memory that cannot be pinned](bug-B45-memory-that-cannot-be-pinned.md) | **partly mended** |
 | B46 | [Appends by io_uring are not in their file after `fsync`](bug-B46-appends-by-io-uring-are-held-back.md) | mended |
 | B47 | [Zeros that are stored over a write beyond an earlier end are lost](bug-B47-stored-zeros-are-lost.md) | mended |
 | B60 | [On a full store, readers of a shared log get EIO](bug-B60-a-full-store-fails-reads-with-eio.md) | mended |
+| B61 | [On a mount that cannot see its callers, emptying a busy log gives EINVAL](bug-B61-an-unseen-truncation-beside-a-writer.md) | mended |
+| B62 | [A store at the new end of a file is lost if the helper is late](bug-B62-a-late-helper-loses-stores.md) | **partly mended** |
+| B63 | [The helper overlooks a lease, and breaks it](bug-B63-the-helper-overlooks-a-lease.md) | **partly mended** |
+| B64 | [Stored zeros are lost because a job that computes seems to be truncating still](bug-B64-a-busy-job-seems-to-be-truncating.md) | mended |
+| B65 | [While rank 0 is down, a store to another rank's file is lost](bug-B65-the-helper-waits-for-another-rank.md) | **partly mended** |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -301,8 +326,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C35 | [Two renames of one file still both succeed for callers that the mount cannot see](bug-C35-unseen-callers-both-win-a-rename.md) | mended |
 | C36 | [`link` gives ENOENT for a file whose first write the kernel takes in late](bug-C36-late-write-spoils-a-link.md) | mended |
 | C37 | [A confined mount loses an open directory that leaves its path](bug-C37-confined-mount-loses-a-moved-directory.md) | **no mend is possible** |
-| C38 | [A directory cannot be moved to a place over 4,096 levels deep](bug-C38-move-to-a-very-deep-place-fails.md) | **open** |
-| C39 | [Without `default_permissions`, a new program's set-gid bit is judged by old attributes](bug-C39-set-gid-bit-by-old-attributes.md) | **partly mended** |
+| C38 | [A directory cannot be moved to a place over 4,096 levels deep](bug-C38-move-to-a-very-deep-place-fails.md) | **partly mended** |
+| C39 | [Without `default_permissions`, a new program's set-gid bit is judged by old attributes](bug-C39-set-gid-bit-by-old-attributes.md) | mended |
 | C40 | [A user can move a stranger's directory in the kernel's tree](bug-C40-an-alias-moves-a-strangers-directory.md) | mended |
 | C41 | [Unseen callers both win a rename where the helper cannot go](bug-C41-unseen-callers-both-win-out-of-reach.md) | mended |
 | C42 | [A change by a directory's alias misses the directory](bug-C42-changes-of-an-alias-miss-its-directory.md) | mended |
@@ -312,16 +337,32 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C53 | [Jobs that lock two directories in the same order wait for each other for ever](bug-C53-directories-locked-in-one-order-deadlock.md) | mended |
 | C54 | [A job waits for a directory that another job wants to lock](bug-C54-stranger-waits-for-a-directorys-lock.md) | mended |
 | C55 | [Locks that must not wait take 3 s each, when two nodes share a file](bug-C55-closes-and-refusals-wait-for-each-other.md) | mended |
-| C56 | [A lock on a dead rank stops jobs that never used that rank](bug-C56-a-dead-ranks-lock-stops-other-jobs.md) | **open** |
+| C56 | [A lock on a dead rank stops jobs that never used that rank](bug-C56-a-dead-ranks-lock-stops-other-jobs.md) | mended |
 | C60 | [A file that another process has moved is taken for the second half of a rename](bug-C60-a-moved-file-is-taken-for-a-rename.md) | **partly mended** |
 | C61 | [A directory that was opened with `O_PATH` during its rename seems to have gone](bug-C61-a-descriptor-of-a-renamed-directory-fails.md) | mended |
 | C62 | [A watched file that is deleted is never freed, and its watcher is not told](bug-C62-no-event-for-a-deleted-file.md) | **partly mended** |
 | C63 | [On one mount, an open file seems deleted after its rename](bug-C63-an-open-file-seems-deleted.md) | **partly mended** |
-| C64 | [An exchange of directories can give ESTALE while another node exchanges them too](bug-C64-an-exchange-gives-estale.md) | **open** |
+| C64 | [An exchange of directories can give ESTALE while another node exchanges them too](bug-C64-an-exchange-gives-estale.md) | mended |
 | C80 | [`mkdir` of a directory that another node has moved gives ESTALE](bug-C80-mkdir-of-a-moved-directory-gives-estale.md) | mended |
 | C81 | [A path gives ESTALE if its last directory moves and one above gets a new mode or owner](bug-C81-two-reasons-to-walk-again.md) | mended |
-| C82 | [A confined mount is refused a removed directory that it has open](bug-C82-confined-mount-loses-a-removed-directory.md) | **open** |
+| C82 | [A confined mount is refused a removed directory that it has open](bug-C82-confined-mount-loses-a-removed-directory.md) | **partly mended** |
 | C83 | [A failed move is tried again in a slow second walk, and gives ESTALE](bug-C83-a-slow-second-walk-gives-estale.md) | mended |
+| C84 | [An unlock waits for many seconds, to write back another job's stores](bug-C84-unlock-writes-back-a-strangers-stores.md) | **partly mended** |
+| C85 | [Locks that must not wait take 3 s each, when threads on two nodes share a file](bug-C85-threads-locks-take-three-seconds.md) | mended |
+| C86 | [`rankfs down` just after `up` fails with a wrong error, which hides a loss](bug-C86-down-just-after-up-gives-a-wrong-error.md) | mended |
+| C91 | [A change by an alias whose directory has gone hits whatever has its name now](bug-C91-a-dead-alias-changes-a-strangers-file.md) | mended |
+| C92 | [`link` is refused for a file that has a name, where the kernel would not walk again](bug-C92-links-are-refused-with-no-second-walk.md) | mended |
+| C93 | [One eviction can stop a rank while it forgets tombstones](bug-C93-forgetting-tombstones-stops-a-rank.md) | mended |
+| C94 | [A name can leave a directory before another rank's directory has counted it](bug-C94-directories-counts-disagree.md) | **open** |
+| C95 | [`rmdir` gives ESTALE if its directory has just been moved there, and is then replaced](bug-C95-rmdir-of-a-moved-directory-gives-estale.md) | mended |
+| C96 | [`access` refuses writing to an overlay that lies on a sealed tree](bug-C96-access-refuses-an-overlay-on-a-sealed-tree.md) | mended |
+| C97 | [A rename by a caller that the mount cannot see can wait 10 s for its own lock](bug-C97-an-unseen-rename-waits-for-its-own-lock.md) | **open** |
+| C110 | [A wait for a lock that was given up gets another caller refused](bug-C110-a-wait-that-was-given-up-gets-another-refused.md) | mended |
+| C150 | [A rename of a name to itself can give EBUSY](bug-C150-rename-to-its-own-name-gives-ebusy.md) | mended |
+| C151 | [A rename between two links of one file can give EACCES](bug-C151-rename-between-links-is-refused.md) | mended |
+| C152 | [`RENAME_NOREPLACE` can give ENOENT for what another node has just moved](bug-C152-rename-of-what-has-just-moved.md) | mended |
+| C160 | [A slow walk through two directories that have moved gives ESTALE](bug-C160-a-slow-walk-through-two-moves-gives-estale.md) | **open** |
+| C180 | [`getcwd` names a moved directory that its own node has removed](bug-C180-getcwd-names-a-removed-directory.md) | **open** |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -344,12 +385,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D16 | [One job's stuck changes stop its user's other jobs](bug-D16-one-jobs-stuck-changes-stop-its-users-others.md) | **partly mended** |
 | D17 | [Removing a spread tree takes dozens of transactions for each directory](bug-D17-a-spread-tree-takes-too-many-transactions.md) | mended |
 | D18 | [A sealed file's link count and ctime stand still](bug-D18-a-sealed-files-link-count-stands-still.md) | **open** |
+| D19 | [Before Linux 6.18, a deleted file is not freed if another node has looked at it](bug-D19-a-deleted-file-stays-on-an-older-kernel.md) | mended |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
 |---|---|---|
 | E1 | [A successor serves a journal that is known to have gone back](bug-E1-journal-that-went-back-is-served.md) | mended |
-| E2 | [A slightly older copy of the last segment is accepted](bug-E2-older-copy-of-the-last-segment.md) | **partly mended** |
+| E2 | [A slightly older copy of the last segment is accepted](bug-E2-older-copy-of-the-last-segment.md) | mended |
 | E3 | [An older manifest, put back with `rados put`, passes for the latest](bug-E3-older-manifest-by-rados-put.md) | mended |
 | E4 | [With its manifest and marker lost, a rank is formatted anew](bug-E4-lost-manifest-formats-the-rank.md) | mended |
 | E5 | [A lost rank map is made afresh](bug-E5-lost-rank-map-is-made-afresh.md) | mended |
@@ -366,7 +408,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E16 | [If the local store's folder vanishes for an instant, that is taken for damage](bug-E16-folder-that-blinks.md) | mended |
 | E17 | [A tool's sweep of old drafts can empty a live segment](bug-E17-sweep-of-drafts-empties-a-segment.md) | mended |
 | E18 | [`abandon-tail` undoes locks under living sessions](bug-E18-abandon-tail-undoes-locks.md) | mended |
-| E19 | [An older rank map passes for the latest if no daemon remembers better](bug-E19-older-rank-map-passes-for-the-latest.md) | **partly mended** |
+| E19 | [An older rank map passes for the latest if no daemon remembers better](bug-E19-older-rank-map-passes-for-the-latest.md) | mended |
 | E20 | [`check` passes a damaged store, and waits for ever on a stopped rank](bug-E20-check-misses-damage.md) | mended |
 | E21 | [An unreadable fence stops its rank, and an older manifest is blamed on another object](bug-E21-two-harms-cost-too-much.md) | mended |
 | E22 | [Running clients wait for ever after the rank map has gone back](bug-E22-clients-ignore-a-map-that-went-back.md) | mended |
@@ -378,6 +420,11 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E30 | [Beside a backup, a full Ceph cannot be emptied](bug-E30-full-ceph-beside-a-backup.md) | mended |
 | E31 | [A full store refuses to punch a hole](bug-E31-full-store-refuses-a-hole.md) | mended |
 | E32 | [On a full Ceph, writes are refused for 20 s or more after a removal](bug-E32-room-comes-back-late.md) | mended |
+| E33 | [A successor that has been overtaken can lower a fence](bug-E33-a-late-successor-lowers-a-fence.md) | mended |
+| E34 | [A pack that lands after its rank has retired stays for ever](bug-E34-a-pack-outlives-its-rank.md) | mended |
+| E35 | [The balancer misjudges a client that repeats a cycle of requests](bug-E35-the-balancer-misjudges-a-cycle.md) | mended |
+| E36 | [Time in which the bookmark is silent counts as the clients' silence](bug-E36-a-silent-bookmark-counts-as-the-clients-silence.md) | mended |
+| E50 | [A full store refuses to make a name that exists](bug-E50-a-full-store-hides-that-a-name-exists.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -400,6 +447,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F16 | [A rank waits for a catalog that was lost, and frees no more blocks](bug-F16-rank-waits-for-a-lost-catalog.md) | mended |
 | F17 | [A restore and `check` take a block that has lost its end for whole](bug-F17-restore-takes-a-cut-block-for-whole.md) | mended |
 | F18 | [With one small object lost, a restore gives inode numbers and block ids again](bug-F18-generation-comes-twice.md) | mended |
+| F19 | [A job's open directories cost each of its calls their square](bug-F19-open-directories-cost-their-square.md) | mended |
+| F20 | [A restore takes a pack that has lost its end for whole](bug-F20-restore-takes-a-cut-pack-for-whole.md) | mended |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -412,7 +461,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G6 | [If nobody reads the log, junk connections hang the servers](bug-G6-a-log-that-nobody-reads.md) | mended |
 | G7 | [With the first name server dead, no connection ever completes](bug-G7-a-dead-name-server.md) | mended |
 | G8 | [A clock at 1970 cuts a node or a holder off](bug-G8-a-clock-at-1970.md) | mended |
-| G9 | [At their limit of threads, idle servers abort](bug-G9-the-limit-on-threads.md) | **partly mended** |
+| G9 | [At their limit of threads, idle servers abort](bug-G9-the-limit-on-threads.md) | mended |
 | G10 | [An automount deadlocks](bug-G10-an-automount-deadlocks.md) | mended |
 | G11 | [The leading monitor's credential can be revoked](bug-G11-the-leader-can-be-revoked.md) | mended |
 | G12 | [A standby that wakes from a pause gets a healthy holder deposed](bug-G12-a-woken-standby.md) | mended |
@@ -427,7 +476,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G21 | [A revoked credential's appeals still count](bug-G21-a-revoked-credential-still-appeals.md) | mended |
 | G22 | [False appeals keep a dead client's session and locks for ever](bug-G22-false-appeals-stop-evictions.md) | mended |
 | G23 | [A request that crashes its holder uses up every standby](bug-G23-a-request-kills-every-holder.md) | **partly mended** |
-| G24 | [A rank goes back and forth every ten minutes](bug-G24-a-rank-moves-every-ten-minutes.md) | **partly mended** |
+| G24 | [A rank goes back and forth every ten minutes](bug-G24-a-rank-moves-every-ten-minutes.md) | mended |
 | G25 | [A name whose first address drops packets cannot be dialed by a monitor](bug-G25-one-dead-address-hides-the-others.md) | mended |
 | G26 | [A mount with an administrator's credential counts against a holder, and not for it](bug-G26-an-administrators-mount-appeals-and-is-not-counted.md) | mended |
 | G27 | [A verdict can land long after the holder is back](bug-G27-a-verdict-lands-late.md) | **no mend is possible** |
@@ -436,6 +485,11 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G30 | [After a takeover, a limited credential that only appeals stops seals for ever](bug-G30-a-successor-does-not-know-an-appellants-limits.md) | mended |
 | G31 | [A request that is set aside costs its node early replies, and fails other users' requests](bug-G31-innocent-requests-are-set-aside.md) | mended |
 | G32 | [A server ignores `kill -ABRT`](bug-G32-a-server-ignores-sigabrt.md) | mended |
+| G33 | [A server that clients have turned out is the next successor](bug-G33-a-turned-out-server-is-the-next-successor.md) | mended |
+| G34 | [The simulator strikes the new holder of a rank that it means to spare](bug-G34-the-simulator-strikes-a-spared-ranks-new-holder.md) | **partly mended** |
+| G35 | [The backup's index changed its layout and kept its version](bug-G35-the-backups-index-kept-its-version.md) | mended |
+| G36 | [A call hangs after its mount was at the limit on threads](bug-G36-a-call-hangs-after-the-limit-on-threads.md) | mended |
+| G37 | [A large read kills a mount that is at the limit on threads](bug-G37-a-large-read-kills-a-mount-at-the-limit-on-threads.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -465,11 +519,18 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H23 | [A credential keeps every file that it was ever shown](bug-H23-a-credential-keeps-what-it-was-shown.md) | **no mend is possible** |
 | H24 | [A credential can destroy the blocks that it once wrote](bug-H24-a-credential-destroys-its-blocks.md) | mended |
 | H25 | [The status shows paths to strangers and to confined credentials](bug-H25-the-status-shows-paths.md) | mended |
-| H26 | [Certificates never expire](bug-H26-certificates-never-expire.md) | **open** |
+| H26 | [Certificates never expire](bug-H26-certificates-never-expire.md) | mended |
 | H27 | [Revoking a server's credential names the wrong Ceph user](bug-H27-revoke-names-the-wrong-ceph-user.md) | mended |
-| H28 | [One user's open files slow the whole mount](bug-H28-open-files-slow-the-mount.md) | **partly mended** |
+| H28 | [One user's open files slow the whole mount](bug-H28-open-files-slow-the-mount.md) | mended |
 | H29 | [One credential makes a rank forget everybody's evictions](bug-H29-one-credential-flushes-evictions.md) | mended |
 | H30 | [An empty name above a path gives EINVAL, which fails the hostile client's run](bug-H30-an-empty-name-above-a-path.md) | mended |
+| H31 | [One user's open directories slow every call on the mount](bug-H31-open-directories-slow-every-call.md) | mended |
+| H32 | [One credential can shut out every other's appeals](bug-H32-one-credential-shuts-out-appeals.md) | mended |
+| H33 | [One credential can get others refused a lock that is free](bug-H33-one-credential-ends-all-asking-about-locks.md) | mended |
+| H34 | [A job's own open directories slow each of its calls](bug-H34-a-jobs-open-directories-slow-it.md) | **open** |
+| H35 | [A mount that outlives its credential hangs for ever](bug-H35-a-mount-outlives-its-credential.md) | mended |
+| H36 | [One monitor's wrong clock makes new mounts fail](bug-H36-one-monitors-clock-refuses-mounts.md) | mended |
+| H37 | [Files that were closed long ago slow every unlock](bug-H37-closed-files-slow-every-unlock.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
@@ -480,11 +541,15 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I5 | [The simulator lets a client's open files be purged for ever after one eviction](bug-I5-simulator-excuses-purged-files.md) | mended |
 | I6 | [The simulator's faults step round an unreachable holder](bug-I6-faults-that-stepped-round-g1.md) | mended |
 | I7 | [Chaos excuses any error near a full store](bug-I7-chaos-excuses-a-full-store.md) | mended |
-| I8 | [Three tests of faults prove little, or depend on luck](bug-I8-planted-breaches-that-prove-little.md) | **partly mended** |
+| I8 | [Three tests of faults prove little, or depend on luck](bug-I8-planted-breaches-that-prove-little.md) | mended |
 | I9 | [Some tests had become weaker](bug-I9-tests-that-had-become-weaker.md) | **partly mended** |
 | I10 | [The fuzzer of the rank map panics, by an overflow](bug-I10-rank-map-fuzzer-overflows.md) | mended |
 | I11 | [`rankfs chaos` fails on a busy machine, by its bystanders' waits](bug-I11-bystanders-wait-in-chaos.md) | **partly mended** |
 | I12 | [One test stalls the others for 45 s](bug-I12-one-test-stalls-the-others.md) | mended |
-| I13 | [A run of `bench programs` did not count, once](bug-I13-a-run-of-programs-did-not-count.md) | **open** |
+| I13 | [A run of `bench programs` did not count, once](bug-I13-a-run-of-programs-did-not-count.md) | **partly mended** |
 | I14 | [Chaos blames rankfs for an eviction that its client could not hear of sooner](bug-I14-chaos-blames-a-client-that-could-not-hear.md) | mended |
-| I15 | [Chaos can come to no verdict after many kills of all the clients](bug-I15-chaos-cannot-judge-many-dead-clients.md) | **open** |
+| I15 | [Chaos can come to no verdict after many kills of all the clients](bug-I15-chaos-cannot-judge-many-dead-clients.md) | mended |
+| I20 | [Chaos lets a full store or an eviction excuse too much in a sealed tree](bug-I20-faults-excuse-too-much-of-sealed-trees.md) | mended |
+| I21 | [The suite's short runs of chaos can fail by doing too little](bug-I21-short-runs-may-do-too-little.md) | mended |
+| I40 | [A short stall of the store calls a handover off, and its command waits on](bug-I40-a-stall-calls-a-handover-off.md) | mended |
+| I41 | [Tests that a slow disk or a neighbour could fail](bug-I41-tests-that-a-slow-disk-could-fail.md) | mended |
