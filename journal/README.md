@@ -531,6 +531,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H35 | [A mount that outlives its credential hangs for ever](bug-H35-a-mount-outlives-its-credential.md) | mended |
 | H36 | [One monitor's wrong clock makes new mounts fail](bug-H36-one-monitors-clock-refuses-mounts.md) | mended |
 | H37 | [Files that were closed long ago slow every unlock](bug-H37-closed-files-slow-every-unlock.md) | mended |
+| H38 | [A job on a healthy rank waits for a dead one at each level of its path](bug-H38-each-check-waits-for-a-dead-rank.md) | **open** |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
