@@ -1,7 +1,7 @@
 # A budget inside the view
 
 **Problem.** "Everything has a bound" was a rule that each piece of code had to remember. A turn ended after 4,096 rows
-([entry 38](38-who-runs-the-rank.md)), but that was checked between tasks, so one task could take any time. Tests from outside found four that did.
+([entry 38](38-an-engine-for-a-busy-rank.md)), but that was checked between tasks, so one task could take any time. Tests from outside found four that did.
 
 - A user's `while mkdir d; do cd d; done` deposed a holder every 3 s. The balancer's survey read every directory above each
   sampled one, and then walked the whole chain again for each of 2,000 samples.

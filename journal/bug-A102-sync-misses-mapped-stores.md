@@ -8,7 +8,7 @@ State: mended
 
 **Mend.** At SYNCFS the mount has every file that may have stores written back, and then syncs (`write_all_back` in `mount/src/kernel/originals.rs`).
 
-**Test.** The case `sync_of_the_machine_misses_mapped_stores`, which must run alone. It has been run only with `syncfs` in the place of `sync`, so it has not been seen to fail without the mend.
+**Test.** The case `sync_of_the_machine_misses_mapped_stores`, which must run alone. It passed once with the mend, and once without it. So it does not show this defect, and the mend still lacks a test.
 
 **Cost.** A call of the helper for each file that is mapped for writing, at each sync of the whole mount. Not measured.
 

@@ -22,3 +22,4 @@ Both cases now also require that the files were really opened.
 After H28 was mended the first case missed its limit twice more, with four to eight times as many busy threads as cores. It fails while it sets its scene, before the deletion, so its failure says nothing of this defect: the 240 s are a demand on the machine's speed.
 Nothing was found that grows with the open files. Up to 137,000 of them, a create cost a lightly optimised mount 0.65 to 0.95 ms of processor time, with no trend, while the machine gave time for only 210 to 500 a second. Whether it passes on an idle machine is still not known, and its limit is unchanged.
 The case that imports its files has as many of them, the same processes, the same deletion and the same two demands. It leaves out only the creates, and passed again, in 253 s: no connection was closed, and a bystander waited 0.2 s.
+The first case missed that limit once more with an optimised program, beside other cases, on a machine with about as many busy threads as cores.
