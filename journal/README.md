@@ -386,6 +386,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D17 | [Removing a spread tree takes dozens of transactions for each directory](bug-D17-a-spread-tree-takes-too-many-transactions.md) | mended |
 | D18 | [A sealed file's link count and ctime stand still](bug-D18-a-sealed-files-link-count-stands-still.md) | **open** |
 | D19 | [Before Linux 6.18, a deleted file is not freed if another node has looked at it](bug-D19-a-deleted-file-stays-on-an-older-kernel.md) | mended |
+| D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | **open** |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
