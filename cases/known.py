@@ -555,13 +555,3 @@ def record_locks_crossed_between_mounts_wait_for_ever(cluster, a, b):
     waiting = sum(job.is_alive() for job in jobs)
     [kill(job) for job in jobs]
     return waiting == 0, f"after 10 s, {waiting} of the two still wait"
-
-
-@case("D20")
-@expected_to_fail
-def sealed_files_ctime_changes(cluster, a, b):
-    """A seed of the simulator, which must lie beside the program. Two reads of a sealed file must show the same ctime."""
-    words = "run --jobs sealing --first 93200888 1".split()
-    ran = subprocess.run([Path(cluster.binary).with_name("rankfs-sim"), *words], capture_output=True, text=True)
-    broken = [line[:200] for line in (ran.stdout + ran.stderr).splitlines() if "broken promise" in line]
-    return "1 seeds passed" in ran.stdout + ran.stderr, broken[:1]

@@ -35,6 +35,8 @@ pub(super) struct OpenRead {
     ahead: Option<(Handle, Query)>,
     /// It is asking for these names of a sealed directory.
     sealed: Option<(Handle, Span)>,
+    /// It lists a sealed directory in the ordinary way. Any attributes that come with that are not those of the seal.
+    names_only: bool,
 }
 
 impl OpenRead {
@@ -113,6 +115,7 @@ impl ClientMachine {
                 diverted: false,
                 ahead,
                 sealed,
+                names_only: false,
             },
         );
     }
@@ -255,7 +258,10 @@ impl ClientMachine {
                 let entries = entries.value.into_iter().map(|listed| page_entry(rank, listed)).collect();
                 Ok(Value::Page(Page { entries, next }))
             }
-            Answer::Directory(Some(whole)) => Ok(Value::Page(whole_page(rank, *whole))),
+            Answer::Directory(Some(mut whole)) => {
+                whole.files.retain(|_| !open.names_only);
+                Ok(Value::Page(whole_page(rank, *whole)))
+            }
             Answer::Bytes(bytes) => Ok(Value::Bytes(bytes.value)),
             Answer::Names(names) => Ok(Value::Names(names)),
             Answer::Extents { core, extents, next_chunk } => {
@@ -304,6 +310,7 @@ impl ClientMachine {
                     Read::List { dir, after, limit, .. } => Read::List { dir, after, limit, attrs: false },
                     read => read,
                 };
+                open.names_only = true;
                 return self.ask(ticket, open);
             }
             (Answer::Error(Errno::Stale), _) if std::mem::take(&mut open.diverted) => {

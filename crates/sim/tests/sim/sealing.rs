@@ -633,6 +633,31 @@ fn a_sealed_name_does_not_wait_for_a_rank_that_has_only_its_neighbour() {
     assert!(matches!(listed, Ok(Value::Page(page)) if page.entries.len() == 2));
 }
 
+/// The rank leases a quiet directory whole, with its files as they are now, even to a client that asks only for names.
+#[test]
+fn a_sealed_listing_that_does_without_a_dead_rank_shows_no_later_counts() {
+    let mut scene = Scene::new(2, 0);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    let (top, linked) =
+        (scene.by(A).make(d0, "top", Kind::Directory), scene.by(A).make(d1, "linked", Kind::File));
+    let own = scene.by(A).make(top, "own", Kind::File);
+    scene.by(A).change(link(linked, top, "linked"));
+    seal(&mut scene, A, Caller::root(), top).unwrap();
+    scene.by(A).change(link(own, d0, "outside"));
+    scene.by(A).change(unlink(d0, "outside"));
+    scene.run_for(seconds(30));
+    scene.kill(1);
+    let sealed = sealed_lookup(&mut scene, C, top, "own").unwrap();
+    // The first listing only earns the read grant that a lease needs.
+    for _ in 0..2 {
+        let listed = scene.by(B).read(Read::SealedList { dir: top, after: Name::default() });
+        let Ok(Value::Page(page)) = listed else { panic!("a listing gave {listed:?}") };
+        assert_eq!(page.entries.len(), 2);
+        page.entries.iter().filter_map(|listed| listed.attr).for_each(|attr| assert_eq!(attr, sealed));
+        scene.run_for(millis(100));
+    }
+}
+
 #[test]
 fn a_rank_says_whom_a_seal_waits_for() {
     let (mut scene, tree) = scene_with_tree();
