@@ -308,6 +308,19 @@ def removed_tree_stays_for_a_file_last_found_outside_it(cluster, a, b):
     return took is not None, f"freed in {took} s" if took is not None else "still EPERM after 90 s"
 
 
+@case("D21")
+@by_hand
+def removed_tree_stays_for_a_file_renamed_into_it(cluster, a, b):
+    """The same, but the file was opened outside the tree and then moved in, so no look-up has ever found it there."""
+    (a / "tree/bin").mkdir(parents=True), (a / "new").write_bytes(b"x"), sync(a / "new"), os.link(b / "new", b / "cached")
+    tool = os.open(a / "new", os.O_RDONLY)
+    os.rename(a / "new", a / "tree/bin/tool")
+    cluster.run("seal", a / "tree").check_returncode(), cluster.run("seal", "--remove", a / "tree").check_returncode()
+    time.sleep(15), os.close(tool)
+    took = seconds_until(lambda: not fails(os.chmod, b / "cached", 0o600), 60)
+    return took is not None, f"freed in {took} s" if took is not None else "still EPERM after 60 s"
+
+
 OLDER_KERNEL = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -340,7 +353,7 @@ def removed_tree_stays_on_an_older_kernel(cluster, a, b):
 
 
 @case("D10")
-@expected_to_fail
+@by_hand
 def removed_tree_stays_on_an_older_kernel_that_may_not_list_it(cluster, a, b):
     """The same, but the mount's root is squashed, and the file's directory is private to its user."""
     def job():

@@ -6,7 +6,7 @@ use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Found, Kernel, Node, Place, SealedNode, Tree,
@@ -24,6 +24,8 @@ const SHARDS: usize = 64;
 /// The kernel forgets inodes only when the machine is short of memory, so beyond this many in a shard it is asked to.
 const MAX_KNOWN_IN_A_SHARD: usize = 12 << 10;
 const PRUNED_AT_ONCE: usize = 1 << 10;
+/// For one file. A kernel before Linux 6.18 may keep a removed tree for the sake of a name beyond these.
+const MAX_OTHER_PLACES: usize = 16 << 10;
 const MAX_LOGGED_DEPTH: usize = 64;
 
 pub(super) struct Inodes {
@@ -66,8 +68,8 @@ pub(super) struct Known {
     /// For a directory. See [`unseen`](super::unseen).
     pub free_of_renames_at: Option<Instant>,
     pub probe_failed_at: Option<Instant>,
-    /// It has been found elsewhere too, and the kernel may still have those names.
-    pub has_other_places: bool,
+    /// Where else a file has been found, or renamed to. The kernel may still have those names.
+    pub other_places: FxHashSet<(INodeNo, Name)>,
     pub pages: Pages,
     pub size: Size,
     pub truncations: Truncations,
@@ -154,6 +156,7 @@ impl Kernel {
             .map(|place| self.last_lookups.given_at(pid, place).or_else(|| self.inodes.directory_at(place)));
         let mut directories = self.inodes.directories.lock();
         for (id, place) in forth.zip(Some(to)).into_iter().chain(back.filter(|_| exchange).zip(Some(from))) {
+            self.inodes.with(id, |known| known.note_other_place(place.clone()));
             directories.rename(id, place);
         }
     }
@@ -214,6 +217,16 @@ impl Known {
             self.found_otherwise_at
         } else {
             Some(self.found_at)
+        }
+    }
+
+    pub fn has_unknown_places(&self) -> bool {
+        self.other_places.len() == MAX_OTHER_PLACES
+    }
+
+    fn note_other_place(&mut self, place: (INodeNo, Name)) {
+        if self.attr.core.kind != Kind::Directory && !self.has_unknown_places() {
+            self.other_places.insert(place);
         }
     }
 
@@ -292,7 +305,7 @@ impl Inodes {
             found_otherwise_at: None,
             free_of_renames_at: None,
             probe_failed_at: None,
-            has_other_places: false,
+            other_places: FxHashSet::default(),
             pages: Pages::default(),
             size: Size::new(core.size),
             truncations: Truncations::default(),
@@ -305,9 +318,11 @@ impl Inodes {
             renewing: None,
             writing: None,
         });
-        known.has_other_places |= known.lookups > 0 && known.found_as != found_as;
         known.lookups += 1;
         if found_as.0 != helper::DIRECTORY {
+            if known.found_as != found_as {
+                known.note_other_place(known.found_as.clone());
+            }
             known.found_otherwise_at = known.found_elsewhere_at((found_as.0, &found_as.1));
             (known.found_at, known.found_as) = (now, found_as);
         }

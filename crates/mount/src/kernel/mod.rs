@@ -69,7 +69,7 @@ pub use self::{
     moves::alias_of,
     pages::Version,
     programs::{PrivilegedProgram, Privileges},
-    sealed::{Role, SealedNode, Tree, UnknownNames},
+    sealed::{Role, SealedNode, Tree},
     sizes::PATIENCE_UNDER_A_LOCK,
 };
 

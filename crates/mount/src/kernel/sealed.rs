@@ -67,12 +67,6 @@ impl Tree {
     }
 }
 
-/// Before Linux 6.18 a file can be dropped only by its names. These files may have some in these directories of a tree.
-pub struct UnknownNames {
-    pub files: FxHashSet<Ino>,
-    pub dirs: Vec<(INodeNo, Handle)>,
-}
-
 pub struct SealedNode {
     pub tree: Arc<Tree>,
     /// As at sealing.
@@ -156,40 +150,33 @@ impl Kernel {
 
     /// Takes a tree's names out of the kernel's cache, so that it forgets each node as soon as nobody uses it.
     /// This waits for look-ups in the tree, so it must not run on a thread that answers them.
-    pub fn drop_names_of(&self, tree: &Arc<Tree>) -> Option<UnknownNames> {
-        let notifier = self.waiting_notifier()?;
+    pub fn drop_names_of(&self, tree: &Arc<Tree>) {
+        let Some(notifier) = self.waiting_notifier() else { return };
         self.adopt_directories(tree);
         let loose = mem::take(&mut *tree.loose_names.lock());
         let is_own = |known: &Known| known.tree.as_ref().is_some_and(|it| Arc::ptr_eq(it, tree));
         let own = self.inodes.places(is_own);
         // Files from before the seal, which keep their directories even when they have been closed.
         let inside: FxHashSet<_> = self.inodes.last_found(is_own).into_iter().map(|(id, _)| id).collect();
-        let files = self.inodes.last_found(|known| {
-            known.tree.is_none()
-                && known.attr.core.kind != Kind::Directory
-                && inside.contains(&known.found_as.0)
+        let is_loose_file = |known: &Known| known.tree.is_none() && known.attr.core.kind != Kind::Directory;
+        let files =
+            self.inodes.last_found(|known| is_loose_file(known) && inside.contains(&known.found_as.0));
+        let with_others =
+            self.inodes.last_found(|known| is_loose_file(known) && !known.other_places.is_empty());
+        let with_others: Vec<_> = with_others.into_iter().map(|(id, _)| id).collect();
+        let others = with_others.iter().flat_map(|&id| {
+            let is_inside = |(dir, _): &&(INodeNo, Name)| inside.contains(dir);
+            self.inodes.with(id, |known| Vec::from_iter(known.other_places.iter().filter(is_inside).cloned()))
         });
-        for (dir, name) in files.into_iter().chain(own).map(|(_, place)| place).chain(loose) {
+        for (dir, name) in files.into_iter().chain(own).map(|(_, place)| place).chain(others).chain(loose) {
             _ = notifier.inval_entry(dir, OsStr::from_bytes(&name));
         }
-        // Their earlier names are not known, and may be in the tree. The kernel drops only those that nobody uses.
-        let is_doubtful = |known: &Known| {
-            known.has_other_places && known.tree.is_none() && known.attr.core.kind != Kind::Directory
-        };
-        let doubtful: Vec<_> = self.inodes.last_found(is_doubtful).into_iter().map(|(id, _)| id).collect();
-        if doubtful.is_empty() || ask_to_forget(&notifier, &doubtful) {
-            return None;
+        // For any names that were too many to note. The kernel drops only those that nobody uses.
+        let crowded = |id: &INodeNo| self.inodes.with(*id, |known| known.has_unknown_places());
+        let crowded: Vec<_> = with_others.into_iter().filter(crowded).collect();
+        if !crowded.is_empty() {
+            ask_to_forget(&notifier, &crowded);
         }
-        Some(UnknownNames {
-            files: doubtful.into_iter().filter_map(|id| Some(self.handle(id).ok()?.ino)).collect(),
-            dirs: inside.into_iter().filter_map(|id| Some((id, self.directory(id)?.handle))).collect(),
-        })
-    }
-
-    /// This too waits for look-ups.
-    pub fn drop_names(&self, dir: INodeNo, names: &[Name]) {
-        let Some(notifier) = self.waiting_notifier() else { return };
-        names.iter().for_each(|name| _ = notifier.inval_entry(dir, OsStr::from_bytes(name)));
     }
 
     /// The kernel may have directories of the tree from before the seal, which no path has led through since. Once

@@ -9,13 +9,13 @@ use std::{
 use fuser::INodeNo;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rankfs_client::{Client, Error as ClientError, Held, Page};
-use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, Ino, Name, seal::Seal};
+use rankfs_client::{Client, Error as ClientError, Held};
+use rankfs_proto::{Attr, Caller, Core, Counts, Errno, Handle, Ino, seal::Seal};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Error, Options,
-    kernel::{Role, SealedNode, Tree, UnknownNames},
+    kernel::{Role, SealedNode, Tree},
     serve::{Call, Result, Shared},
 };
 
@@ -176,29 +176,11 @@ impl Shared {
                 Err(_) => continue,
             }
             let mount = self.clone();
-            let dropped = crate::readers::spawn_blocking(move || mount.kernel.drop_names_of(&tree)).await;
-            if let Ok(Some(UnknownNames { files, dirs })) = dropped {
-                for dir in dirs {
-                    self.drop_names_in(dir, &files).await;
-                }
-            }
+            _ = crate::readers::spawn_blocking(move || mount.kernel.drop_names_of(&tree)).await;
         }
         let mut trees = self.sealed.trees.0.lock();
         if trees.get(&top.ino).is_some_and(|known| known.strong_count() == 0) {
             trees.remove(&top.ino);
-        }
-    }
-
-    /// Has the kernel drop each name that one of these files has in a sealed directory.
-    async fn drop_names_in(self: &Arc<Self>, (id, dir): (INodeNo, Handle), files: &FxHashSet<Ino>) {
-        let mut after = Some(Name::default());
-        while let Some(from) = after
-            && let Ok(Page { entries, next }) = self.client.sealed_list(&Caller::root(), dir, &from).await
-        {
-            let theirs = entries.into_iter().filter(|it| files.contains(&it.entry.handle.ino));
-            let (mount, names) = (self.clone(), theirs.map(|it| it.name).collect::<Vec<_>>());
-            _ = crate::readers::spawn_blocking(move || mount.kernel.drop_names(id, &names)).await;
-            after = next;
         }
     }
 }

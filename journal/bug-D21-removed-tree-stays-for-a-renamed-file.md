@@ -1,0 +1,15 @@
+# D21. A removed tree is never freed, if an open file was renamed into it
+
+State: mended
+
+**How it showed.** A file was opened, moved into a tree, and closed after that tree had been sealed and removed. The tree stayed.
+
+**Found by.** The author of the last mend of [D10](bug-D10-removed-tree-stays.md), by reading.
+
+**Cause.** A rename moves the kernel's name with no look-up, so the mount did not know that the file had one in the tree.
+
+**Mend.** That of D10: the mount notes a rename's new name too.
+
+**Test.** The case `removed_tree_stays_for_a_file_renamed_into_it`.
+
+**Cost.** See D10.
