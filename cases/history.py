@@ -301,7 +301,7 @@ def snapshot_keeps_what_was_written_after_it(cluster, a, b):
 
 
 @case("F11")
-@expected_to_fail
+@by_hand
 def snapshot_keeps_what_was_written_after_it_and_moved(cluster, a, b):
     """The same, but the files move to another rank before they are deleted."""
     stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20

@@ -37,6 +37,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | E2 | A change is safe only after a second write to the store, and waits for the OSDs of two objects | Loaded: `mkdir` and `fsync` on a disk took 23 to 25 ms, from 10 to 11. Not on Ceph |
 | E15 | A table's keys are stored twice | 18% more space for tables |
 | E23 | Migrations wait on a store that is nearly full | |
+| D10 | A mount keeps every name by which its kernel may have a file | No |
 | F12 | A restore makes one small write for each block | No |
 | H18 | Nodes that share a credential can have 49,152 sessions at a rank, where they had 65,536 | |
 | H25 | The status page no longer shows the busiest subtrees | |
@@ -63,7 +64,7 @@ There is no upgrade from the earlier ones. An old store, peer or certificate get
 
 | What | From | To |
 |---|---|---|
-| Messages | 2 | 5 |
+| Messages | 2 | 6 |
 | Journals, tables and manifests | 9 | 11 |
 | The rank map | 1 | 4 |
 | A backup's index | 1 | 3 |

@@ -11,18 +11,24 @@
 //! takeover nor a jump of the wall clock upsets.
 //!
 //! A freed block stays for as long as a snapshot may have it: one that was taken after a file was given the block, and
-//! before the block was freed. Only the rank that issued the id knows the former, and the others go by its issue.
-//! Its row stays too, and is looked at again whenever a snapshot has been removed.
+//! before the block was freed. Only the rank that issued the id knows the former. Another goes by its issue until it has
+//! asked that one. The block's row stays too, and is looked at again whenever a snapshot has been removed.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use rankfs_database::{Database, Key as RawKey, Seq};
 use rankfs_namespace::rows::{self, BlockIds, Garbage, Key, LateUpload, Purge, Table};
-use rankfs_proto::{Instant, ids::Generation, machine::Job, mark, probe::Breach, snapshot::SnapshotId};
+use rankfs_proto::{
+    Instant, RankId, ids::Generation, machine::Job, mark, probe::Breach, snapshot::SnapshotId,
+};
 use rankfs_store::{SharedStore, Store, StoreError};
 
-use crate::ledger::{Catalog, Edit, Ledger};
+use crate::ledger::{Catalog, Edit, Ledger, issuer_of};
 
 /// A reader whose extents have just been replaced gets this long to finish, rather than start again.
 const GRACE: Duration = Duration::from_secs(4);
@@ -35,6 +41,7 @@ const OPERATIONS_PER_JOB: usize = 32;
 const DELETING_JOBS: usize = 4;
 const SWEEPING_JOBS: usize = 2;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 const SHORTEST_REST_SECONDS: u32 = 4;
 /// As long as TCP goes on resending.
@@ -67,11 +74,16 @@ pub struct Collector {
 /// The blocks that snapshots may have.
 #[derive(Default)]
 struct Holds {
+    rank: RankId,
     catalog: Arc<Catalog>,
     /// For each of its snapshots, this rank's last record in it. That is 0 if the rank is younger, and for
     /// the one that a restore has left, which also keeps what older backups need.
     cuts: Vec<Seq>,
-    unused: BTreeMap<SnapshotId, Arc<BlockIds>>,
+    /// The ids that each rank had issued by a snapshot's cut, and that no file had.
+    unused: BTreeMap<(RankId, SnapshotId), Arc<BlockIds>>,
+    /// Those of them that are wanted from other ranks. A successor asks again.
+    questions: BTreeSet<(RankId, SnapshotId)>,
+    ask_at: Instant,
     /// The record by which the catalog is durable.
     journaled: Seq,
     has_shrunk: bool,
@@ -88,14 +100,16 @@ impl Holds {
             };
             self.has_shrunk |= self.catalog.taken.iter().any(|taken| catalog.has_dropped(taken.snapshot.id));
             self.cuts = catalog.taken.iter().map(|taken| cut(taken.snapshot.id)).collect();
-            self.unused = unused_blocks.clone();
+            self.unused.retain(|&(_, id), _| !catalog.has_dropped(id));
+            self.unused.extend(unused_blocks.iter().map(|(&id, ids)| ((self.rank, id), ids.clone())));
+            self.questions.retain(|&(_, id)| !catalog.has_dropped(id));
             (self.catalog, self.journaled) = (catalog.clone(), db.submitted());
         }
         self.journaled <= db.durable() && catalog.attempt.is_none() && catalog.version >= *newest_snapshots
     }
 
     /// Takes the ids that must stay out of a row, and returns them.
-    fn take_from(&self, key: &Key, garbage: &mut Garbage) -> BlockIds {
+    fn take_from(&mut self, key: &Key, garbage: &mut Garbage) -> BlockIds {
         // An evicted session's ids were never used.
         let (&Key::Freed(freed, _), false) = (key, garbage.late == LateUpload::Evicted) else {
             return BlockIds::default();
@@ -103,7 +117,12 @@ impl Holds {
         // Of those that it was freed after, the newest has the most ids.
         let newest = self.catalog.taken.iter().zip(&self.cuts).rfind(|(_, cut)| **cut < freed);
         let Some((taken, _)) = newest else { return BlockIds::default() };
-        let was_unused = |id| self.unused.get(&taken.snapshot.id).is_some_and(|ids| ids.contains(id));
+        let mut was_unused = |id| {
+            let cut = (issuer_of(id), taken.snapshot.id);
+            let unused = self.unused.get(&cut);
+            self.questions.extend((unused.is_none() && cut.0 != self.rank).then_some(cut));
+            unused.is_some_and(|ids| ids.contains(id))
+        };
         let held: BlockIds = garbage.ids.iter().filter(|&id| taken.may_have(id) && !was_unused(id)).collect();
         held.iter().for_each(|id| garbage.ids.remove(id));
         held
@@ -123,7 +142,7 @@ impl Queue {
 
     /// The next rows, which may be none if there were only tombstones. `None` means that there is nothing to do
     /// until some event.
-    fn take(&mut self, db: &mut Database<Ledger>, holds: &Holds) -> Option<Rows> {
+    fn take(&mut self, db: &mut Database<Ledger>, holds: &mut Holds) -> Option<Rows> {
         if self.idle_jobs == 0 || self.due.is_empty() {
             return None;
         }
@@ -145,7 +164,13 @@ impl Queue {
 }
 
 impl Collector {
-    pub fn new(now: Instant, generation: Generation, store: SharedStore, ledger: &Ledger) -> Collector {
+    pub fn new(
+        now: Instant,
+        rank: RankId,
+        generation: Generation,
+        store: SharedStore,
+        ledger: &Ledger,
+    ) -> Collector {
         Collector {
             store,
             generation,
@@ -153,7 +178,7 @@ impl Collector {
             ripening: (0, now),
             watched: Queue::new(Table::Watched, SWEEPING_JOBS),
             began: (ledger.uptime_seconds, now),
-            holds: Holds::default(),
+            holds: Holds { rank, ..Holds::default() },
         }
     }
 
@@ -190,8 +215,9 @@ impl Collector {
         if self.holds.has_shrunk && self.freed.idle_jobs == DELETING_JOBS {
             (self.freed.due.start, self.holds.has_shrunk) = (Table::Freed.start(), false);
         }
-        let freed = if is_sure && !self.holds.has_shrunk { self.freed.take(db, &self.holds) } else { None };
-        let watched = self.watched.take(db, &self.holds);
+        let freed =
+            if is_sure && !self.holds.has_shrunk { self.freed.take(db, &mut self.holds) } else { None };
+        let watched = self.watched.take(db, &mut self.holds);
         let advanced = freed.is_some() || watched.is_some();
         if let Some(rows) = freed.filter(|rows| !rows.is_empty()) {
             run(Job::light(delete(self.store.clone(), self.generation, rows)));
@@ -200,6 +226,22 @@ impl Collector {
             run(Job::light(sweep(self.store.clone(), self.generation, rows)));
         }
         advanced
+    }
+
+    /// Which ranks to ask now for the ids that were unused at which snapshot.
+    pub fn questions(&mut self, now: Instant) -> Vec<(RankId, SnapshotId)> {
+        if self.holds.questions.is_empty() || now < self.holds.ask_at {
+            return Vec::new();
+        }
+        self.holds.ask_at = now + ASK_AGAIN_AFTER;
+        self.holds.questions.iter().copied().collect()
+    }
+
+    pub fn answered(&mut self, issuer: RankId, snapshot: SnapshotId, unused: &BlockIds) {
+        if self.holds.questions.remove(&(issuer, snapshot)) {
+            self.holds.has_shrunk |= !unused.is_empty();
+            self.holds.unused.insert((issuer, snapshot), Arc::new(unused.clone()));
+        }
     }
 
     /// Drops a job's rows, and schedules the next look for those that an upload may yet reach.

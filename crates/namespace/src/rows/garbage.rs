@@ -30,6 +30,11 @@ impl BlockIds {
         self.0.get(self.0.partition_point(|range| range.end <= id)).is_some_and(|range| range.start <= id)
     }
 
+    /// No more than this many of its ranges.
+    pub fn first_ranges(&self, count: usize) -> BlockIds {
+        BlockIds(self.0.iter().take(count).cloned().collect())
+    }
+
     pub fn union<'a>(sets: impl Iterator<Item = &'a BlockIds>) -> BlockIds {
         let mut ranges: Vec<_> = sets.flat_map(|set| set.0.iter().cloned()).collect();
         ranges.sort_unstable_by_key(|range| range.start);

@@ -16,7 +16,7 @@ use std::{
 use rankfs_database::Database;
 use rankfs_namespace::{
     FileLocks, Part, Plan, RemoteRows, TaskName, cost_of_row, import, maintenance,
-    rows::{self, Key, SessionNo, Table},
+    rows::{self, BlockIds, Key, SessionNo, Table},
 };
 use rankfs_proto::{
     Identity, Ino, Instant, RankId, Resource,
@@ -24,6 +24,7 @@ use rankfs_proto::{
     ids::Generation,
     machine::Conn,
     ops::Outcome,
+    snapshot::SnapshotId,
     token::{Access, OpenToken},
 };
 use rankfs_store::SharedStore;
@@ -42,7 +43,7 @@ use crate::{
     outbox::RankDone,
     sessions::Sessions,
     tasks::{BackgroundTask, DRAIN, Goal, PURGE, Progress, Task, Wait, Work},
-    txn::Transactions,
+    txn::{PeerMessage, SnapshotMessage, Transactions},
 };
 
 const ROWS_PER_LOOK: usize = 64;
@@ -72,7 +73,7 @@ pub struct Background {
 }
 
 impl Background {
-    pub fn new(now: Instant, epoch: u64, data: SharedStore, ledger: &Ledger) -> Background {
+    pub fn new(now: Instant, rank: RankId, epoch: u64, data: SharedStore, ledger: &Ledger) -> Background {
         Background {
             exports: RowScan::new(Table::Exports.start(), Table::Exports.end(), now),
             exporting: BTreeSet::new(),
@@ -81,7 +82,7 @@ impl Background {
             lock_sweeps: BTreeMap::new(),
             drain: Drain::new(now),
             purge: Purger::new(now, epoch),
-            collector: Collector::new(now, Generation::of(epoch), data, ledger),
+            collector: Collector::new(now, rank, Generation::of(epoch), data, ledger),
             balancer: Balancer::new(now),
             writers: WriterCensus::new(now, epoch),
             defiant: BTreeSet::new(),
@@ -113,6 +114,10 @@ impl Background {
     pub fn collected(&mut self, now: Instant, db: &mut Database<Ledger>, collected: Collected) {
         self.drain.progressed_at = Some(now);
         self.collector.finish(now, db, collected);
+    }
+
+    pub fn peers_unused_blocks(&mut self, issuer: RankId, snapshot: SnapshotId, ids: &BlockIds) {
+        self.collector.answered(issuer, snapshot, ids);
     }
 
     fn finished(&mut self, work: &Work) {
@@ -265,6 +270,9 @@ impl Background {
                 .collector
                 .poll(cx.now.instant, &mut cx.db, draining, |job| cx.outbox.run(job.map(RankDone::Blocks)));
         cx.quarantine.end();
+        for (issuer, snapshot) in self.collector.questions(cx.now.instant) {
+            txns.send_to_peer(cx, issuer, PeerMessage::Snapshot(SnapshotMessage::AskUnused(snapshot)));
+        }
         let vacating_due = coherence.vacate(cx);
         let Background { exports, shadows, drain, purge, .. } = self;
         let busy = [&*exports, shadows, &drain.scan, &purge.scan].into_iter().any(RowScan::is_in_stride);

@@ -1,7 +1,7 @@
 //! The list of snapshots. Rank 0's ledger has the original, and every other rank's has a copy, which may lag.
 
 use rankfs_proto::{
-    BlockId, Timestamp,
+    BlockId, RankId, Timestamp,
     ids::{Generation, MAX_RANKS},
     snapshot::{RESTORED, Schedule, Snapshot, SnapshotId},
 };
@@ -63,6 +63,10 @@ impl Catalog {
 impl Taken {
     /// Whether the block is old enough for a file in this snapshot to have it.
     pub fn may_have(&self, block: BlockId) -> bool {
-        self.next_blocks.get((block.0 >> RANK_SHIFT) as usize).is_some_and(|next| block < *next)
+        self.next_blocks.get(usize::from(issuer_of(block))).is_some_and(|next| block < *next)
     }
+}
+
+pub fn issuer_of(block: BlockId) -> RankId {
+    (block.0 >> RANK_SHIFT) as RankId
 }

@@ -13,8 +13,13 @@ use rankfs_proto::{
 
 use super::Rank;
 use crate::{
-    accounts::Cost, background::Heard, ledger::Edit, outbox::Link, sessions::Violation, tasks::Wait,
-    txn::PeerMessage,
+    accounts::Cost,
+    background::Heard,
+    ledger::Edit,
+    outbox::Link,
+    sessions::Violation,
+    tasks::Wait,
+    txn::{PeerMessage, SnapshotMessage},
 };
 
 impl Rank {
@@ -37,6 +42,9 @@ impl Rank {
                 match &message {
                     &PeerMessage::Load { requests_per_s, moving } => {
                         self.background.peer_load(rank, requests_per_s, moving, self.cx.now.instant)
+                    }
+                    PeerMessage::Snapshot(SnapshotMessage::Unused(id, ids)) => {
+                        self.background.peers_unused_blocks(rank, *id, ids)
                     }
                     PeerMessage::Snapshot(it) => self.snapshots.message(&mut self.cx, rank, conn, it.clone()),
                     _ => {}

@@ -146,7 +146,7 @@ impl Rank {
         let sessions = Sessions::inherit(&mut cx, &mut coherence);
         let mut rank = Rank {
             takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
-            background: Background::new(now.instant, epoch, data, cx.db.ledger()),
+            background: Background::new(now.instant, cx.id, epoch, data, cx.db.ledger()),
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),

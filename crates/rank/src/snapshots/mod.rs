@@ -32,6 +32,8 @@ use crate::{
 };
 
 const LEADER: RankId = 0;
+/// A session has one or two. Any beyond these would only cost room, and a message must have a bound.
+const MAX_RANGES_TOLD: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -86,6 +88,13 @@ impl Snapshots {
             SnapshotMessage::Knows(version) => self.leader.knows(from, version),
             SnapshotMessage::Order(id, order) => self.member.order(cx, Some(conn), id, order),
             SnapshotMessage::Report(id, report) => self.leader.report(from, id, report),
+            SnapshotMessage::AskUnused(id) => {
+                let unused = cx.db.ledger().unused_blocks.get(&id);
+                let unused = unused.map(|ids| ids.first_ranges(MAX_RANGES_TOLD)).unwrap_or_default();
+                cx.send(conn, PeerMessage::Snapshot(SnapshotMessage::Unused(id, unused)));
+            }
+            // It is for the collector.
+            SnapshotMessage::Unused(..) => {}
         }
     }
 

@@ -1,7 +1,8 @@
-//! What rank 0 and the others tell each other about snapshots. The `snapshots` module has the protocol.
+//! What ranks tell each other about snapshots. The `snapshots` module has the protocol.
 
 use std::sync::Arc;
 
+use rankfs_namespace::rows::BlockIds;
 use rankfs_proto::{BlockId, snapshot::SnapshotId};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,10 @@ pub enum SnapshotMessage {
     Knows(u64),
     Order(SnapshotId, Order),
     Report(SnapshotId, Report),
+    /// From any rank that keeps blocks for this snapshot whose ids the receiver has issued. It is repeated until answered.
+    AskUnused(SnapshotId),
+    /// Ids that the sender had issued by its cut, and that no file had been given.
+    Unused(SnapshotId, BlockIds),
 }
 
 /// Each is sent once. If one is lost, the attempt fails.

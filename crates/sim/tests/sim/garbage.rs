@@ -25,7 +25,7 @@ use crate::{
     scene::*,
 };
 
-fn reserve(scene: &mut Scene, client: ClientId, rank: RankId, count: u32) -> (Vec<BlockName>, SessionId) {
+pub fn reserve(scene: &mut Scene, client: ClientId, rank: RankId, count: u32) -> (Vec<BlockName>, SessionId) {
     let call = scene.begin(client, Change::ReserveBlocks { rank, count });
     let Ok(Value::Changed { outcome: Outcome::Blocks { first, place, .. }, session, .. }) =
         scene.answer(call)
@@ -59,14 +59,18 @@ fn begin_commit(scene: &mut Scene, session: SessionId, file: Handle, chunk: u64,
 pub fn make_file(scene: &mut Scene, dir: Handle, name: &str, chunks: u32) -> (Handle, Vec<BlockName>) {
     let file = scene.by(A).make(dir, name, Kind::File);
     let (names, session) = reserve(scene, A, dir.rank, chunks);
-    for (chunk, &name) in (0..).zip(&names) {
+    fill(scene, file, &names, session);
+    (file, names)
+}
+
+pub fn fill(scene: &mut Scene, file: Handle, names: &[BlockName], session: SessionId) {
+    for (chunk, &name) in (0..).zip(names) {
         upload(scene, name);
         assert!(matches!(
             commit(scene, session, file, chunk, Block::unreadable(name, 1)),
             Some(Outcome::Node(_))
         ));
     }
-    (file, names)
 }
 
 #[test]

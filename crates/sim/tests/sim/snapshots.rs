@@ -19,7 +19,7 @@ use rankfs_sim::{
 
 use crate::{
     bounds::has_retired,
-    garbage::{make_file, stored},
+    garbage::{fill, make_file, reserve, stored},
     scene::*,
 };
 
@@ -207,6 +207,36 @@ fn each_keeps_only_the_blocks_that_it_has_and_frees_them_when_it_is_removed() {
     let gone = tables_kept.iter().filter(|table| scene.copy_of(table).is_none()).count();
     assert!(gone > 0, "of {tables_kept:?}, after {tables_before} at first");
     scene.end();
+}
+
+#[test]
+fn none_keeps_a_later_block_whose_id_another_rank_had_reserved_before_it() {
+    let (mut scene, mut snapshotter) = with_snapshotter(3, 0);
+    let (dir, other) = (scene.dirs[1], scene.dirs[2]);
+    let (names, session) = reserve(&mut scene, A, 1, 1 + 2 + 4);
+    let mut ids = [&names[..1], &names[1..3], &names[3..]].into_iter();
+    let mut snapshots = Vec::new();
+    for name in ["in both", "in the second", "in neither"] {
+        let file = scene.by(A).make(dir, name, Kind::File);
+        fill(&mut scene, file, ids.next().unwrap(), session);
+        scene.by(A).change(rename((dir, name), (other, name)));
+        snapshots.extend((snapshots.len() < 2).then(|| snapshotter.take_one(&mut scene)));
+    }
+    for name in ["in both", "in the second", "in neither"] {
+        scene.by(A).change(unlink(other, name));
+    }
+    // Only the issuer can tell them apart, and the first questions to it are lost.
+    let killed = scene.kill(1);
+    scene.run_for(seconds(40));
+    assert_eq!(stored(&scene), 1 + 2 + 4);
+    scene.lift(killed);
+    scene.run_for(seconds(40));
+    assert_eq!(stored(&scene), 1 + 2);
+    snapshotter.taken.pop();
+    snapshotter.ask(&mut scene, SnapshotRequest::Remove(snapshots[1]));
+    scene.run_for(seconds(40));
+    assert_eq!(stored(&scene), 1);
+    end(scene, snapshotter);
 }
 
 #[test]
