@@ -20,6 +20,16 @@ pub async fn stored_map(store: &SharedStore) -> Result<Arc<RankMap>, String> {
     Ok(load(store).await?.map)
 }
 
+/// By whichever copies of the map can be read. A restore is often needed because one cannot.
+pub async fn stored_generation(store: &SharedStore) -> Option<Generation> {
+    let mut latest = None;
+    for name in [MAP_OBJECT, second_copy::OBJECT] {
+        let record = store.load(name).await.ok().and_then(|(bytes, _)| Record::decode(&bytes).ok());
+        latest = latest.max(record.and_then(|record| record.map.generation()));
+    }
+    latest
+}
+
 /// What is wrong with either copy of the map, in words. Running monitors have it in memory, and may not have noticed.
 pub async fn find_damage(store: &SharedStore) -> Option<String> {
     // The second copy is written second, so it is read first.

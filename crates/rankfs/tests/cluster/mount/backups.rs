@@ -251,6 +251,19 @@ fn no_generation_comes_twice_though_the_data_pool_has_lost_its_record_of_one() {
 }
 
 #[test]
+fn no_generation_comes_twice_though_the_rank_map_is_lost_too() {
+    let mounts = Mounts::start();
+    mounts.sh("$RANKFS backup copy");
+    for _ in 0..2 {
+        mounts.restore("copy");
+        mounts.sh("touch a/new; stat -c %i a/new >> inodes");
+        mounts.stop();
+        mounts.sh(&format!("cd {}; rm data/*/generation.* */*/rank-map", mounts.store_folder().display()));
+    }
+    assert_eq!(mounts.sh("sort inodes | uniq -d"), "");
+}
+
+#[test]
 fn a_backup_whose_pack_is_gone_is_refused() {
     let mounts = Mounts::start();
     mounts.sh("head -c 5000 /dev/urandom > a/small; $RANKFS backup copy");

@@ -1,0 +1,15 @@
+# F21. With the rank map lost too, a restore still gives inode numbers again
+
+State: mended
+
+**How it showed.** The data pool's record of the last restore and `rank-map` were both deleted. The next restore began the same generation again, and a new file got a number that another had had.
+
+**Found by.** A reviewer of [F18](bug-F18-generation-comes-twice.md), by reading, and then on real processes.
+
+**Cause.** The restore asked for the map as a monitor loads it, which fails if its first copy is lost. That is just when a restore is needed.
+
+**Mend.** It takes the later generation of whichever copies can be read.
+
+**Test.** `no_generation_comes_twice_though_the_rank_map_is_lost_too` in `crates/rankfs/tests/cluster/mount/backups.rs`.
+
+**Cost.** None.
