@@ -173,10 +173,10 @@ impl Link {
         self.conn.take()
     }
 
-    /// Leaves an older epoch at once, and dials if that is due. Returns whether it has.
+    /// Leaves another epoch at once, and dials if that is due. Returns whether it has.
     pub fn follow(&mut self, rank: RankId, slot: Option<&RankSlot>, env: &mut Env) -> bool {
         let Some(slot) = slot else { return false };
-        if slot.epoch > self.epoch {
+        if slot.epoch != self.epoch {
             self.close(env);
             *self = Link { epoch: slot.epoch, doubt_at: env.now + NEW_EPOCH_GRACE, ..Link::new(env) };
         }

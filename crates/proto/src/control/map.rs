@@ -70,10 +70,14 @@ impl RankMap {
     }
 
     /// Versions are given again if the stored map has gone back while every daemon was down. Epochs are not, or not
-    /// for long, since the store refuses a holder whose epoch it has seen.
+    /// for long, since the store refuses a holder whose epoch it has seen. One that it never saw is given
+    /// again, to another holder, and only the later of two such maps can still be heard of.
     pub fn supersedes(&self, known: &RankMap) -> bool {
-        self.version > known.version
-            || self.ranks.iter().zip(&known.ranks).any(|(new, old)| new.epoch > old.epoch)
+        let is_later = |(new, old): (&RankSlot, &RankSlot)| {
+            let holders = new.holder.as_ref().zip(old.holder.as_ref());
+            new.epoch > old.epoch || (new.epoch == old.epoch && holders.is_some_and(|(new, old)| new != old))
+        };
+        self.version > known.version || self.ranks.iter().zip(&known.ranks).any(is_later)
     }
 
     /// The list of revoked credentials may be long, and most who are sent the map have no use for it.

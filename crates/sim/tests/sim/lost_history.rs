@@ -18,7 +18,7 @@ use rankfs_rank::Edit;
 use rankfs_sim::{
     cluster::{Fault, FaultId, Shape},
     dice::{millis, seconds},
-    world::NodeId,
+    world::{NodeId, Objects},
 };
 use rankfs_store::Store;
 
@@ -238,6 +238,50 @@ fn clients_follow_a_rank_map_that_has_gone_back_past_takeovers_which_they_saw() 
     });
     scene.by(A).make(dir, "afterwards", Kind::File);
     assert!(scene.exists(B, dir, "i"));
+}
+
+/// Each rank gets so many holders that never reach its objects. Then the map goes back, and forgets them.
+fn clients_follow_a_map_without(unserved: [usize; 2]) -> bool {
+    let mut scene = Scene::new(2, 1);
+    let dirs = scene.dirs.clone();
+    put_back_an_older_map(&mut scene, |scene| {
+        for name in ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"] {
+            scene.add_server();
+            scene.run_for(seconds(1));
+            dirs.iter().for_each(|&dir| _ = scene.by(A).make(dir, name, Kind::File));
+        }
+        let silence = scene.inflict(Fault::StoreStall(Objects::Named("rank.")));
+        scene.run_for(millis(100));
+        let untouched = Vec::from_iter(scene.objects("rank.").into_iter().map(|it| (scene.copy_of(&it), it)));
+        for rank in (0..).zip(unserved).flat_map(|(rank, count)| vec![rank; count]) {
+            let killed = scene.kill(rank);
+            scene.run_for(seconds(2));
+            scene.lift(killed);
+        }
+        let everybody = [scene.servers.clone(), scene.monitors.clone()].concat();
+        let killed = kill_all(scene, everybody);
+        scene.lift(silence);
+        scene.run_for(seconds(1));
+        // What they had sent is lost.
+        untouched.into_iter().for_each(|(copy, name)| scene.metadata.put_back(&name, copy.unwrap()));
+        restart(scene, killed);
+    });
+    let calls = Vec::from_iter(dirs.into_iter().map(|dir| scene.begin(A, create(dir, "afterwards"))));
+    scene.run_for(seconds(10));
+    calls.into_iter().all(|call| scene.is_answered(call))
+}
+
+#[test]
+fn clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served() {
+    for unserved in [[1, 1], [0, 3], [3, 1]] {
+        assert!(clients_follow_a_map_without(unserved), "{unserved:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "E37 is open")]
+fn clients_follow_a_rank_map_that_has_gone_back_past_two_such_holders_of_every_rank() {
+    assert!(clients_follow_a_map_without([2, 2]), "E37 is open");
 }
 
 fn put_back_both_maps(actions: Vec<Action>, and_then: impl FnOnce(&Scene)) -> Scene {

@@ -1,0 +1,17 @@
+# E37. After the rank map has gone back, running clients wait for a holder that never served
+
+State: partly mended
+
+**How it showed.** Ranks were given to holders that never reached the store. Then every daemon died, and the map was replaced by an older copy. The cluster came up, and a client that had been running all along never found it.
+
+**Found by.** A reviewer of [E22](bug-E22-clients-ignore-a-map-that-went-back.md), in the simulator.
+
+**Cause.** E22's mend counts on the store to refuse an epoch that is given twice. The store had not seen these, so they were given again, and no rank's epoch was above the one that the client knew.
+
+**Mend.** A client also takes a map that gives an epoch which it knows to another holder. It then follows that map for every rank, even to a lower epoch.
+
+**What is left.** If every rank had two or more such holders in a row, the new map looks just like that of a monitor which lags, and a client must not follow those. It waits until a rank's epoch has caught up. Run `rankfs rank fail` on one rank until then, or mount again.
+
+**Test.** `clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served` in `crates/sim/tests/sim/lost_history.rs`. The one after it shows what is left, and is expected to fail.
+
+**Cost.** None.
