@@ -1,14 +1,14 @@
 # G34. The simulator strikes the new holder of a rank that it means to spare
 
-State: partly mended
+State: mended
 
 **How it showed.** Seed 77200081 of `outages` said that a healthy rank had stopped serving.
 
 **Cause.** The fault was the simulator's. It cut a peer from the spared rank's holder, and the monitors moved the spared rank, as they may. Only the first holder was spared, so the next was killed.
 
-**Mend.** The rank's present holder is spared too. The bystander's limit is the same, and holds through the move. A fault that was on the standby before it got the rank could still fail a seed in this way.
+**Mend.** The rank's present holder is spared too. The bystander's limit is the same, and holds through the move. A fault that was on the standby before it got the rank could still fail a seed in this way, so such faults now end at that moment. That came after the review below.
 
-**Test.** That seed, which failed before. Later changes may move it.
+**Test.** That seed, which failed before. Later changes may move it. And `a_standby_that_gets_the_spared_rank_is_rid_of_its_faults` in `sim/src/random/storm`.
 
 **Cost.** None.
 

@@ -217,6 +217,8 @@ fn create(path: &Path) -> io::Result<File> {
 
 #[cfg(test)]
 mod tests {
+    use rankfs_proto::control::{RankSlot, ServerId, Service};
+
     use super::*;
 
     /// The index has no names for its fields, so one with another layout could be misread.
@@ -228,5 +230,12 @@ mod tests {
             (&b"rankfs backup 3\n"[..], 6),
             "raise the version with the layout"
         );
+        let slot = RankSlot {
+            epoch: 1,
+            holder: Some(ServerId { name: String::new(), incarnation: 0, address: String::new() }),
+            service: Service::Retired { heir: 4 },
+        };
+        let slot = postcard::to_extend(&slot, Vec::new()).unwrap();
+        assert_eq!(slot, [1, 1, 0, 0, 0, 2, 4], "raise the version with the layout");
     }
 }

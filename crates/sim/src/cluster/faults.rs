@@ -123,6 +123,7 @@ impl Fault {
             Fault::StoreStall(
                 Objects::JournalsFrom(node)
                 | Objects::PacksFrom(node)
+                | Objects::BookmarksFrom(node)
                 | Objects::WritesFrom(node)
                 | Objects::BytesFrom(node),
             ) => vec![*node],
@@ -237,6 +238,11 @@ impl Cluster {
         }
         self.faults.active.insert(id, fault);
         id
+    }
+
+    pub fn lift_faults_of(&mut self, node: NodeId) {
+        let its = self.faults.active.iter().filter(|(_, fault)| fault.victims().contains(&node));
+        its.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.lift(id));
     }
 
     /// Does nothing if the fault has already ended.

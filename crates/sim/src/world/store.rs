@@ -51,6 +51,8 @@ pub enum Objects {
     JournalsFrom(NodeId),
     /// The same for the packs.
     PacksFrom(NodeId),
+    /// The same for the bookmarks.
+    BookmarksFrom(NodeId),
     /// All of them, but only as this node writes them.
     WritesFrom(NodeId),
     /// The same, but only the writes that carry bytes, as on a path that loses large packets.
@@ -78,6 +80,7 @@ impl Objects {
             Objects::OnDisk(disk) => FxBuildHasher.hash_one((disk, name)).is_multiple_of(3),
             Objects::JournalsFrom(node) => node == from && name.contains("journal"),
             Objects::PacksFrom(node) => node == from && name.contains("pack"),
+            Objects::BookmarksFrom(node) => node == from && name.contains("bookmark"),
             Objects::WritesFrom(node) => node == from && verb.writes(),
             Objects::BytesFrom(node) => {
                 node == from && matches!(verb, Verb::Create | Verb::Append | Verb::Swap)

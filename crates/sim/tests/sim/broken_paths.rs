@@ -28,6 +28,16 @@ fn a_holder_that_cannot_reach_its_journal_changes_places_with_a_standby_that_can
 }
 
 #[test]
+fn a_holder_that_cannot_reach_its_bookmark_changes_places_with_a_standby_that_can() {
+    let mut scene = Scene::new(1, 1);
+    let (dir, holder) = (scene.dirs[0], scene.server(0));
+    scene.inflict(Fault::StoreStall(Objects::BookmarksFrom(holder)));
+    scene.promptly(A, create(dir, "f"), seconds(12));
+    assert_eq!(scene.status().takeovers.pop().unwrap().cause, Cause::StoreUnreachable);
+    scene.end();
+}
+
+#[test]
 fn a_rank_does_not_go_back_and_forth_between_servers_that_are_both_cut_off() {
     let mut scene = Scene::new(1, 1);
     scene.run_for(seconds(5));

@@ -284,3 +284,23 @@ fn a_reader_whose_hellos_alone_arrive_holds_a_change_up_no_longer_than_a_dead_on
     assert!(took < seconds(2), "{took:?}");
     scene.end();
 }
+
+#[test]
+fn a_reader_whose_hellos_alone_arrive_at_two_successors_returns_to_no_stale_cache() {
+    let mut scene = Scene::new(1, 2);
+    let dir = scene.dirs[0];
+    let reads = ["f", "g"].map(|name| (name, cache_absence(&mut scene, A, dir, name)));
+    let (servers, from) = (scene.servers.clone(), vec![scene.clients[A]]);
+    for node in servers {
+        scene.inflict(Fault::Shut { node, from: from.clone(), barrier: Barrier::Truncates });
+    }
+    for (name, read) in &reads {
+        scene.fail_over(0);
+        let change = scene.begin(B, create(dir, name));
+        let took = read_throughout(&mut scene, read, change);
+        assert!(took < seconds(2), "{took:?}");
+    }
+    scene.heal();
+    assert!(scene.exists(A, dir, "f") && scene.exists(A, dir, "g"));
+    scene.end();
+}

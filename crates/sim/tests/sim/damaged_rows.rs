@@ -2,8 +2,8 @@
 
 use rankfs_database::Tuning;
 use rankfs_proto::{
-    Errno, Handle, Kind,
-    ops::{Change, Outcome},
+    Errno, Handle, Kind, Name,
+    ops::{Change, Expected, Outcome},
 };
 use rankfs_sim::{
     cluster::{Fault, Shape},
@@ -80,4 +80,24 @@ fn a_replay_that_meets_damage_is_lost_with_all_after_it_and_locks_nothing() {
     assert!(lost.into_iter().all(|call| scene.is_lost(call)));
     let lookup = scene.begin_lookup(B, own, "old");
     scene.expect("an answer", seconds(1), |cluster| cluster.history.records[lookup].reply.is_some());
+}
+
+#[test]
+fn no_removal_or_move_hangs_on_another_ranks_damaged_row() {
+    let mut scene = quiet(2);
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    scene.by(C).mkdir_on(d0, "empty", 1);
+    let there = scene.by(C).make(d1, "there", Kind::File);
+    scene.by(C).change(link(there, d0, "link"));
+    let above = scene.by(C).make(d0, "above", Kind::Directory);
+    scene.by(C).mkdir_on(above, "below", 1);
+    let here = scene.by(C).make(d0, "here", Kind::File);
+    write_tables(&mut scene);
+    lose_tables(&mut scene, 1);
+    gives_eio(&mut scene, Change::Rmdir { dir: d0, name: Name::new("empty"), expected: Expected::Anything });
+    gives_eio(&mut scene, unlink(d0, "link"));
+    gives_eio(&mut scene, rename((d0, "here"), (d0, "link")));
+    gives_eio(&mut scene, rename((d0, "above"), (d0, "empty")));
+    gives_eio(&mut scene, chmod(above, 0o700));
+    scene.promptly(A, link(here, d0, "sound"), seconds(1));
 }

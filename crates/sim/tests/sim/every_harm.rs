@@ -217,8 +217,10 @@ fn stage(name: &str, harm: Harm, then: Then) -> bool {
     }
     println!("{case}");
     // The empty ones hold nothing that could be lost, and an older second copy is only as old as it often is.
-    let is_expendable =
-        sound.0.is_empty() || (name == "map-copy" && matches!(harm, Harm::Older | Harm::OlderBytes));
+    // A sequel is needed only once both copies have gone back.
+    let is_expendable = sound.0.is_empty()
+        || name.starts_with("map-after.")
+        || (name == "map-copy" && matches!(harm, Harm::Older | Harm::OlderBytes));
     let findings = stage.findings();
     assert!(
         findings.contains(name) || (is_expendable && findings.is_empty()),
@@ -294,7 +296,7 @@ fn no_harm_to_a_table_a_ledger_or_a_pack_goes_unseen_or_outlasts_the_true_object
 
 #[test]
 fn no_harm_to_the_rank_map_goes_unseen_or_outlasts_the_true_object() {
-    harm_in_every_way(&["rank-map", "map-copy"]);
+    harm_in_every_way(&["rank-map", "map-copy", "map-after."]);
 }
 
 #[test]

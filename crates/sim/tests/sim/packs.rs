@@ -153,3 +153,25 @@ fn a_holder_that_cannot_reach_its_packs_is_replaced_only_by_a_standby_that_can()
         scene.end();
     }
 }
+
+#[test]
+fn of_two_standbys_the_one_that_reaches_the_packs_gets_the_rank() {
+    for sound in 0..2 {
+        let (mut scene, _, files) = with_packed_files();
+        scene.add_server();
+        scene.add_server();
+        scene.run_for(seconds(5));
+        scene.fail_over(1);
+        scene.run_for(seconds(5));
+        let (sound, epoch) = (scene.status().standbys[sound].pid as usize, scene.epoch(1));
+        for server in scene.servers.clone().into_iter().filter(|&server| server != sound) {
+            scene.inflict(Fault::StoreStall(Objects::PacksFrom(server)));
+        }
+        let read = scene.begin_read(C, Read::Extents { file: files[0], first_chunk: 0 });
+        scene.run_for(seconds(30));
+        assert!(scene.is_answered(read));
+        scene.run_for(seconds(100));
+        assert_eq!((scene.server(1), scene.epoch(1)), (sound, epoch + 1));
+        scene.end();
+    }
+}

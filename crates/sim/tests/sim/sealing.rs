@@ -619,6 +619,21 @@ fn a_confined_client_is_refused_the_writers_of_a_tree_outside_its_path_before_an
 }
 
 #[test]
+fn a_confined_client_begins_no_search_for_the_writers_of_a_tree_outside_its_path() {
+    let (mut scene, tree) = scene_with_tree();
+    let seal = mark_all(&mut scene, &tree);
+    let lab = Identity { path: Some("/d1".to_owned()), ..Identity::unrestricted(Role::Client, "lab") };
+    let stranger = scene.add_client_as(lab, 0);
+    for (rank, census) in
+        [0, 1].into_iter().flat_map(|rank| [None, Some(0), Some(u64::MAX)].map(|it| (rank, it)))
+    {
+        let search = census.map(|census| WriterSearch { rank, census, from: Ino(0) });
+        let answer = scene.by(stranger).read(Read::Raw { rank, query: Query::Writers { seal, search } });
+        assert_eq!(answer, Ok(Value::Raw(Answer::Error(Errno::Denied))), "{rank} {census:?}");
+    }
+}
+
+#[test]
 fn a_sealed_name_does_not_wait_for_a_rank_that_has_only_its_neighbour() {
     let mut scene = Scene::new(2, 0);
     let (d0, d1) = (scene.dirs[0], scene.dirs[1]);

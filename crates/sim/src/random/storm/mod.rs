@@ -109,6 +109,7 @@ impl Storm {
 
     /// Call after every step. Returns how many calls each worker should make now, at most.
     pub fn poll(&mut self, cluster: &mut Cluster) -> usize {
+        self.follow_the_spared_rank(cluster);
         let mut burst = 0;
         let raging = self.next_time() != Instant::NEVER;
         for cue in cluster.cues().iter().filter(|_| raging) {
@@ -149,6 +150,17 @@ impl Storm {
             }
         }
         burst
+    }
+
+    /// If a peer is cut from the spared holder, either rank may be the one that is moved. The spared one must stay healthy,
+    /// so whatever its new holder suffered as a standby ends.
+    fn follow_the_spared_rank(&mut self, cluster: &mut Cluster) {
+        if let Some(holder) = self.plan.spared.and_then(|rank| cluster.holder(rank))
+            && !self.spared.contains(&holder)
+        {
+            self.spared.push(holder);
+            cluster.lift_faults_of(holder);
+        }
     }
 
     fn lay_ambushes(&mut self, now: Instant) {
@@ -195,13 +207,38 @@ impl Storm {
 
     fn inflict(&mut self, cluster: &mut Cluster, fault: Fault, lasts: Duration) {
         let victims = fault.victims();
-        // If a peer is cut from the spared holder, either rank may be the one that is moved.
-        let holder = self.plan.spared.and_then(|rank| cluster.holder(rank));
         if !victims.is_empty()
             && cluster.can_suffer(&fault)
-            && !victims.iter().any(|node| self.spared.contains(node) || Some(*node) == holder)
+            && !victims.iter().any(|node| self.spared.contains(node))
         {
             self.agenda.add(cluster.now() + lasts, Due::Lift(cluster.inflict(fault)));
         }
     }
+}
+
+#[test]
+fn a_standby_that_gets_the_spared_rank_is_rid_of_its_faults() {
+    use super::{Jobs, bystander::Bystander};
+    use crate::{
+        cluster::{Shape, Ways},
+        world::Trace,
+    };
+
+    let mut dice = Dice::new(0);
+    let plan = Plan { spared: Some(0), episodes: 0, ..Plan::draw(&mut dice, Jobs::Outages) };
+    let mut cluster = Cluster::start(Shape::new(1, 1), 0, Trace::default());
+    let mut bystander = Bystander::set_up(&mut cluster, 0);
+    let (first, client) = (cluster.holder(0).unwrap(), cluster.clients[bystander.client]);
+    let standby = *cluster.servers.iter().find(|&&server| server != first).unwrap();
+    let mut storm = Storm::new(&cluster, &plan, dice, vec![first, client, STORE]);
+    let cut = Fault::Isolate { node: standby, from: vec![client], ways: Ways::Both };
+    storm.inflict(&mut cluster, cut, seconds(30));
+    cluster.order(Action::HandOver { rank: 0, epoch: cluster.epoch(0) });
+    let end = cluster.now() + seconds(10);
+    while cluster.now() < end {
+        cluster.step(bystander.next_time);
+        storm.poll(&mut cluster);
+        bystander.poll(&mut cluster);
+    }
+    assert_eq!(cluster.holder(0), Some(standby));
 }
