@@ -131,10 +131,19 @@ def bound_file_vanishes_after_it_is_replaced(cluster, a, b):
 
 
 @case("A29")
-@expected_to_fail
+@by_hand
 def bound_file_vanishes_on_an_older_kernel(cluster, a, b):
     """The same, on a mount that takes its kernel for one that cannot be asked to forget a file."""
     return bound_file_vanishes_after_it_is_replaced(cluster, mount_on_an_older_kernel(cluster), b)
+
+
+@case("A29")
+@expected_to_fail
+def file_that_is_held_by_its_path_vanishes_on_an_older_kernel(cluster, a, b):
+    """The same, for a file that a job has opened with `O_PATH`."""
+    data, held = stored(b / "config"), os.open(mount_on_an_older_kernel(cluster) / "config", os.O_PATH)
+    (b / "config").unlink(), time.sleep(30)
+    return reads(data, Path(f"/proc/self/fd/{held}").read_bytes)
 
 
 @case("A28")

@@ -12,6 +12,10 @@ State: partly mended
 
 **Cost.** A file that another node has looked at is freed one round later, which is about 4 s.
 
-**What is left.** Linux before 6.18 cannot be asked to forget an inode, and there the mount behaves as before. Dropping the name instead would hit the file that has it now, and detach what is mounted on that. No such kernel was at hand. The case `bound_file_vanishes_on_an_older_kernel` gives the mount an older version, and is expected to fail.
+**On older kernels.** Linux before 6.18 cannot be asked to forget an inode, and dropping the name instead would hit the file that has it now. There the mount searches every namespace's table for binds, and keeps the removed files that it last found under a name which is bound.
+That costs one more round for each removed file that the kernel has, and a search of `/proc` for each such round. Other removed files of the same name stay too, until the kernel forgets them.
+No such kernel was at hand. The case `bound_file_vanishes_on_an_older_kernel` gives the mount an older version.
+
+**What is left.** There, an `O_PATH` descriptor keeps nothing: `file_that_is_held_by_its_path_vanishes_on_an_older_kernel` is expected to fail. By reading, nor does a bind that the mount cannot see, or whose file was last found under another name.
 
 **Review.** The case passed, and failed with the old program. The mend let a stuck mount be evicted: see [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md).

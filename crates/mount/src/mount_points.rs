@@ -1,7 +1,8 @@
-//! Where other things are mounted inside this mount, in any namespace that has a process which the mount can see.
+//! Where other things are mounted inside this mount, and what is bound from it, in any namespace that has a process which the mount can see.
 
 use std::{
     fs,
+    os::unix::ffi::OsStrExt,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -36,16 +37,37 @@ impl MountPoints {
 }
 
 fn search(device: &str) -> Vec<PathBuf> {
+    tables().flat_map(|table| points_in(&table, device)).collect()
+}
+
+/// The last names of whatever is bound from the file system that has this device. It may take long.
+pub fn bound_names(device: &str) -> FxHashSet<Vec<u8>> {
+    tables().flat_map(|table| names_in(&table, device)).collect()
+}
+
+fn tables() -> impl Iterator<Item = Vec<u8>> {
     let (mut namespaces, processes) = (FxHashSet::default(), fs::read_dir("/proc").into_iter().flatten());
     (processes.flatten().map(|process| process.path()))
-        .filter(|process| fs::read_link(process.join("ns/mnt")).is_ok_and(|it| namespaces.insert(it)))
-        .flat_map(|process| points_in(&fs::read(process.join("mountinfo")).unwrap_or_default(), device))
-        .collect()
+        .filter(move |process| fs::read_link(process.join("ns/mnt")).is_ok_and(|it| namespaces.insert(it)))
+        .map(|process| fs::read(process.join("mountinfo")).unwrap_or_default())
+}
+
+/// Each mount's id, its parent's, its device, its root and its path.
+fn mounts_in(table: &[u8]) -> Vec<[&[u8]; 5]> {
+    let fields = |line| <[u8]>::split(line, |&byte| byte == b' ').take(5).collect::<Vec<_>>().try_into().ok();
+    table.split(|&byte| byte == b'\n').filter_map(fields).collect()
+}
+
+fn names_in(table: &[u8], device: &str) -> Vec<Vec<u8>> {
+    let ours = mounts_in(table).into_iter().filter(|[_, _, its, ..]| *its == device.as_bytes());
+    let name = |[_, _, _, root, _]: [&[u8]; 5]| {
+        Some(unescape(root.strip_suffix(b"//deleted").unwrap_or(root)).file_name()?.as_bytes().to_vec())
+    };
+    ours.filter_map(name).collect()
 }
 
 fn points_in(table: &[u8], device: &str) -> Vec<PathBuf> {
-    let fields = |line| <[u8]>::split(line, |&byte| byte == b' ').take(5).collect::<Vec<_>>().try_into().ok();
-    let mounts: Vec<[&[u8]; 5]> = table.split(|&byte| byte == b'\n').filter_map(fields).collect();
+    let mounts = mounts_in(table);
     let ours: FxHashMap<_, _> = (mounts.iter().filter(|[_, _, its, ..]| *its == device.as_bytes()))
         .map(|&[id, _, _, root, path]| (id, (unescape(root), unescape(path))))
         .collect();
@@ -61,4 +83,10 @@ fn a_mount_point_is_named_from_the_top_of_the_file_system_through_any_bind() {
     let table = b"41 1 0:52 /my\\040job /work rw - fuse.rankfs x rw\n\
         42 41 0:52 /ref /work/ref ro - fuse.rankfs x rw\n43 1 0:9 / /workshop rw - tmpfs x rw\n";
     assert_eq!(points_in(table, "0:52"), [PathBuf::from("my job/ref")]);
+}
+
+#[test]
+fn a_bound_file_is_named_whether_or_not_the_kernel_knows_it_to_be_deleted() {
+    let table = b"41 1 0:52 / /work rw\n42 1 0:52 /etc/my\\040config//deleted /a rw\n43 1 0:52 /key /b rw\n44 1 0:9 /x /c rw\n";
+    assert_eq!(names_in(table, "0:52"), [&b"my config"[..], b"key"]);
 }

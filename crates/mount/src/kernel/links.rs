@@ -125,6 +125,8 @@ impl Removal<'_> {
 pub(super) struct Links {
     /// It is known to have [no name left](super::unlinked).
     pub is_unlinked: bool,
+    /// When a census first named it, on a kernel that cannot be asked to forget it.
+    pub first_census: Option<Instant>,
     /// This mount has removed a name of it, and has yet to find out whether that was the last.
     pub has_lost_a_name: bool,
     /// The kernel holds the file's lock until it has counted an unlink, so only the latest can matter.

@@ -14,15 +14,18 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use fuser::{INodeNo, Notifier};
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use rankfs_proto::{Counts, Ino, Kind};
+use rustc_hash::FxHashSet;
 use tokio::{sync::Semaphore, time::sleep};
 
 use super::{Kernel, helper, links::with_spare_link};
+use crate::mount_points;
 
 /// Each takes a thread of the helper's.
 const LOOK_UPS_FOR_A_CENSUS: usize = 256;
@@ -33,6 +36,14 @@ const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);
 /// Before Linux 6.18 the kernel cannot be asked, and would keep deleted files for as long as it had memory to spare.
 #[derive(Default)]
 pub(super) struct CannotForget(Arc<AtomicBool>);
+
+/// Such a kernel's inodes are kept only if a bind mount has their name.
+#[derive(Default)]
+pub(super) struct Binds {
+    /// When the last search that has ended began, and the names that it found.
+    found: Mutex<(Option<Instant>, FxHashSet<Vec<u8>>)>,
+    is_searching: AtomicBool,
+}
 
 /// Asks the kernel to forget those that it is not using, and says whether it can be asked. `fuser` refuses by itself to
 /// ask an older one.
@@ -87,14 +98,15 @@ impl Kernel {
 
     fn unlinked_files_in_use(&self, unlinked: impl Iterator<Item = Ino>) -> Vec<Ino> {
         let cannot_forget = self.cannot_forget.0.clone();
-        let Some(notifier) = self.notifier.get().filter(|_| !cannot_forget.load(Relaxed)).cloned() else {
-            return Vec::new();
-        };
+        let Some(notifier) = self.notifier.get().cloned() else { return Vec::new() };
         let is_known = |&ino: &Ino| {
             self.inodes
                 .with(self.id(ino), |known| known.attr.core.kind != Kind::Directory && known.tree.is_none())
         };
         let known: Vec<_> = unlinked.filter(is_known).collect();
+        if cannot_forget.load(Relaxed) {
+            return self.bound_among(known);
+        }
         let ids: Vec<_> = known.iter().map(|&ino| self.id(ino)).collect();
         let has_stayed = |&&id: &&INodeNo| {
             self.inodes.with(id, |known| {
@@ -111,6 +123,26 @@ impl Kernel {
             });
         }
         known
+    }
+
+    /// Each counts as bound until a search that began after its first census has ended.
+    fn bound_among(&self, mut unlinked: Vec<Ino>) -> Vec<Ino> {
+        let (now, (began, names)) = (Instant::now(), self.binds.found.lock().clone());
+        unlinked.retain(|&ino| {
+            self.inodes.with(self.id(ino), |known| {
+                began < Some(*known.links.first_census.get_or_insert(now))
+                    || names.contains(&*known.found_as.1)
+            })
+        });
+        if !unlinked.is_empty() && !self.binds.is_searching.swap(true, Relaxed) {
+            let (binds, device) = (self.binds.clone(), self.device().to_owned());
+            crate::readers::spawn_blocking(move || {
+                let names = mount_points::bound_names(&device);
+                *binds.found.lock() = (Some(now), names);
+                binds.is_searching.store(false, Relaxed);
+            });
+        }
+        unlinked
     }
 
     /// The counts with which to answer a look-up in `dir`.
