@@ -976,9 +976,16 @@ def killed_umount_stays_while_another_waits(cluster, a, b):
 
 
 @case("A37")
-@expected_to_fail
+@by_hand
 def killed_umount_by_a_relative_path_stays_while_another_waits(cluster, a, b):
-    return killed_umount_ends_beside_another(a.name, cluster, a, b)
+    return killed_umount_ends_beside_another(f"./{a.name}/", cluster, a, b)
+
+
+@case("A37")
+@expected_to_fail
+def killed_umount_by_a_link_stays_while_another_waits(cluster, a, b):
+    (link := cluster.folder / "link").symlink_to(a)
+    return killed_umount_ends_beside_another(link, cluster, a, b)
 
 
 @case("B40")

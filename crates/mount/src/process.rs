@@ -9,9 +9,10 @@ mod reading;
 mod transfers;
 
 use std::{
+    ffi::{CStr, OsStr},
     fs::{self, File},
     io::{ErrorKind, Read},
-    os::unix::ffi::OsStrExt,
+    os::unix::{ffi::OsStrExt, fs::FileExt},
     path::Path,
     str::FromStr,
     sync::LazyLock,
@@ -264,15 +265,19 @@ pub async fn syncs_the_machine(pid: u32) -> bool {
 
 /// Whether it waits in an unmount that names this path, in our own mount namespace.
 pub async fn unmounts(pid: u32, path: &Path) -> bool {
-    let (call, wanted) =
-        (waiting_call(pid).await.unwrap_or_default(), [path.as_os_str().as_bytes(), b"\0"].concat());
+    let (call, wanted) = (waiting_call(pid).await.unwrap_or_default(), path.to_owned());
     let look = move || {
         let mut words = call.split_whitespace();
         words.next().filter(|number| number.parse() == Ok(libc::SYS_umount2))?;
         let address = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
         let is_here =
             fs::read_link(format!("/proc/{pid}/ns/mnt")).ok()? == fs::read_link("/proc/self/ns/mnt").ok()?;
-        Some(is_here && transfers::memory(pid, address, wanted.len() as u64)? == wanted)
+        let memory = File::open(format!("/proc/{pid}/mem")).ok()?;
+        // The read ends early at memory that is not there.
+        let mut bytes = vec![0; libc::PATH_MAX as usize];
+        memory.read_at(&mut bytes, address).ok()?;
+        let named = OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes());
+        Some(is_here && fs::read_link(format!("/proc/{pid}/cwd")).ok()?.join(named) == wanted)
     };
     matches!(spawn_blocking(look).await, Ok(Some(true)))
 }
