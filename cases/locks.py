@@ -2,6 +2,7 @@
 import ctypes, fcntl, mmap, signal, sqlite3, struct, sys, threading
 from multiprocessing.pool import ThreadPool
 
+from names import mount_apart
 from rig import *
 
 
@@ -433,19 +434,14 @@ def held_up_write_lands_beside_a_lost_lock(cluster, a, b):
 
 
 @case("A9")
-@expected_to_fail
+@by_hand
 @on(lambda _: ["--standbys", 0])
 def held_up_write_of_another_process_group_lands_beside_a_lost_lock(cluster, a, b):
     """The same, but the writer is the holder's child in a process group of its own, as under `timeout`."""
     return hold_up_a_write(cluster, a, b, lambda store: os.wait() if os.fork() else (os.setpgid(0, 0), store(), os._exit(0)))
 
 
-@case("A9")
-@expected_to_fail
-@on(lambda _: ["--ranks", 3, "--standbys", 0])
-def change_that_a_rank_has_lands_beside_a_lost_lock(cluster, a, b):
-    """A job locks a file on rank 1, and moves a draft on rank 0 into a directory on rank 2. That waits, since those ranks cannot reach each other. The node is
-    cut off from rank 1, which evicts it. Another node gets the lock, and lists that directory. While it has the lock, nothing may appear there."""
+def hold_up_a_rename(cluster, b, loses_its_rank):
     for name, rank in (("locks", 1), ("tables", 2)):
         (b / name).mkdir(), cluster.run("pin", f"/{name}", rank).check_returncode()
     (b / "draft").write_text("late"), sync(b / "draft")
@@ -459,9 +455,14 @@ def change_that_a_rank_has_lands_beside_a_lost_lock(cluster, a, b):
         there.send(outcome(os.rename, node / "draft", node / "tables/table"))
 
     first = start(job)
-    here.recv(), time.sleep(2), firewall(f"{apart}\nmeta skgid 7000 tcp dport {ports(status['ranks'][1], *status['monitors'])} drop")
+    cut = f"meta skgid 7000 tcp dport {ports(status['ranks'][1], *status['monitors'])} drop"
+    here.recv(), time.sleep(2), firewall(f"{apart}\n{cut}")
+    if loses_its_rank:
+        time.sleep(22), firewall(f"{apart}\n{(cut := 'meta skgid 7000 meta l4proto tcp drop')}")
     lock = create(other / "locks/table")
     before = within(90, lambda: fcntl.flock(lock, fcntl.LOCK_EX) or os.listdir(other / "tables"))
+    if loses_its_rank:
+        firewall(cut), time.sleep(15)
     firewall()
     said, after = here.recv() if here.poll(120) else "waits", os.listdir(other / "tables")
     end(first)
@@ -469,11 +470,28 @@ def change_that_a_rank_has_lands_beside_a_lost_lock(cluster, a, b):
 
 
 @case("A9")
-@expected_to_fail
+@by_hand
+@on(lambda _: ["--ranks", 3, "--standbys", 0])
+def change_that_a_rank_has_lands_beside_a_lost_lock(cluster, a, b):
+    """A job locks a file on rank 1, and moves a draft on rank 0 into a directory on rank 2. That waits, since those ranks cannot reach each other. The node is
+    cut off from rank 1, which evicts it. Another node gets the lock, and lists that directory. While it has the lock, nothing may appear there."""
+    return hold_up_a_rename(cluster, b, False)
+
+
+@case("A9")
+@by_hand
+@on(lambda _: ["--ranks", 3, "--standbys", 0])
+def change_that_cannot_be_withdrawn_lands_beside_a_lost_lock(cluster, a, b):
+    """The same, but before the node doubts its lock, it is cut off from rank 0 as well."""
+    return hold_up_a_rename(cluster, b, True)
+
+
+@case("A9")
+@by_hand
 @on(lambda _: ["--standbys", 0])
 def job_changes_a_rank_that_an_eviction_has_missed(cluster, a, b):
-    """A job locks a file on rank 1, to guard one on rank 0. Its node is cut off from rank 1, and an administrator evicts it while rank 0 hangs. Another node
-    gets the lock, and writes and syncs. The first job's write must now wait or fail."""
+    """A job locks a file on rank 1, to guard one on rank 0. Its node is cut off from rank 1, and an administrator evicts it while rank 0 hangs, and again
+    if that has left the lock. Another node gets the lock, and writes and syncs. The first job's write must now wait or fail."""
     (b / "locks").mkdir(), (b / "table").write_text("none"), cluster.run("pin", "/locks", 1).check_returncode()
     node, (here, there) = mount_in_group(cluster, "node", 7000), multiprocessing.Pipe()
 
@@ -486,6 +504,8 @@ def job_changes_a_rank_that_an_eviction_has_missed(cluster, a, b):
     client = next(line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {cluster.mounts[node].pid} " in line)
     firewall(f"meta skgid 7000 tcp dport {ranks[1]['address'].split(':')[1]} drop")
     os.kill(ranks[0]["pid"], signal.SIGSTOP), cluster.run("client", "evict", client), os.kill(ranks[0]["pid"], signal.SIGCONT)
+    if not is_free(b / "locks/table"):
+        cluster.run("client", "evict", client).check_returncode()
     fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), store(b, b"mine")
     here.send(None), time.sleep(5), firewall()
     said, left = here.recv() if here.poll(60) else "waits", (a / "table").read_text()
@@ -493,20 +513,31 @@ def job_changes_a_rank_that_an_eviction_has_missed(cluster, a, b):
     return left == "mine", f"the first job's write and fsync: {said}, and the file holds {left}"
 
 
-@case("A9")
-@expected_to_fail
-def detached_worker_changes_files_beside_a_lost_lock(cluster, a, b):
-    """A job takes a lock, and starts a worker through a shell that exits at once, with a session of its own and no descriptor of the lock. The mount is
-    evicted. The worker's change should be refused, as the job's own is."""
+def detach_a_worker(cluster, a, shell, start_new_session):
     go, lock = cluster.folder / "go", create(a / "lock")
     fcntl.flock(lock, fcntl.LOCK_EX)
     script = f"(until [ -e {go} ]; do sleep .1; done; mkdir {a}/new; echo $?) &"
-    worker = subprocess.Popen(script, shell=True, start_new_session=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    worker = subprocess.Popen([*shell, "-c", script], start_new_session=start_new_session, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     evict(cluster, a), time.sleep(5)
     own = outcome(os.mkdir, a / "own")
     go.touch()
     status = worker.stdout.read().strip()
     return status != "0", f"the job's own mkdir: {own}; its worker's exited with {status}"
+
+
+@case("A9")
+@by_hand
+def detached_worker_changes_files_beside_a_lost_lock(cluster, a, b):
+    """A job takes a lock, and starts a worker through a shell that exits at once, with a session of its own and no descriptor of the lock. The mount is
+    evicted. The worker's change should be refused, as the job's own is."""
+    return detach_a_worker(cluster, a, ["sh"], True)
+
+
+@case("A9")
+@expected_to_fail
+def worker_that_detaches_later_changes_files_beside_a_lost_lock(cluster, a, b):
+    """The same, but the shell gets its session only after it has closed the lock's descriptor."""
+    return detach_a_worker(cluster, a, ["setsid", "sh"], False)
 
 
 @case("A122")
@@ -741,10 +772,17 @@ def unlock_writes_back_a_strangers_stores(cluster, a, b):
 
 
 @case("C84")
-@expected_to_fail
+@by_hand
 def unlock_by_a_vast_job_writes_back_a_strangers_stores(cluster, a, b):
     """The same, but its mappings take over 2 s to read."""
     return unlock_beside_a_stranger(a, b, 200)
+
+
+@case("C84")
+@expected_to_fail
+def unlock_by_an_unseen_job_writes_back_a_strangers_stores(cluster, a, b):
+    """The same for a small job, on a mount that cannot see its callers."""
+    return unlock_beside_a_stranger(mount_apart(cluster, "c"), b, 0)
 
 
 @case("C56")

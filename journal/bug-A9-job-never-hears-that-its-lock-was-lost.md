@@ -19,15 +19,23 @@ A process stays in the job when its parent exits. If the parent had the lock's d
 
 **A change that was held up.** One that had been accepted before the doubt began was still sent, or sent again, after the lock had gone. A buffered write undid the next holder's synced one, and its `fsync` succeeded.
 Now the client looks at the lock whenever such a change could leave (`client/src/machine/locks.rs`). If the lock is in doubt or lost, a change that may have been sent before goes only to learn what became of it. If its rank does not have it, it waits for the doubt to pass, or fails.
-That holds for the holder and its descendants in its process group, and for all of a connection of the C library. The tests are `a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_or_once_that_is_lost` and the case `held_up_write_lands_beside_a_lost_lock`.
+A mount names the job's locks in each change, whatever the caller's process group. In the C library it holds for all of a connection. The tests are `a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_or_once_that_is_lost` and the case `held_up_write_lands_beside_a_lost_lock`.
 
 A commit goes whole or not at all. So whoever else has uncommitted writes to the same file on that node waits with the holder's job, or loses them with EIO.
 
-**What is left.** Only the locked file itself is guarded by its rank. So a change to another rank's file still lands if it was accepted before the doubt began and is then held up for 15 s inside that rank, or anywhere if it comes from another process group.
-It also lands if an administrator evicts a client that is cut off from the lock's rank and the other rank does not evict it, as when that does not answer the command.
-The cases `change_that_a_rank_has_lands_beside_a_lost_lock`, `held_up_write_of_another_process_group_lands_beside_a_lost_lock` and `job_changes_a_rank_that_an_eviction_has_missed` show these three, and are expected to fail.
-Guarding all those would make each such change a transaction with the lock's rank. And a process that has left the holder's process group, whose parent has exited and never had the descriptor, is a stranger: nothing in `/proc` ties it to the job.
-The case `detached_worker_changes_files_beside_a_lost_lock` shows that, and is expected to fail.
+**A change that its rank has.** It may wait there, as for a third rank, until the lock has gone. So when the doubt begins, the client withdraws it with a new message, and the rank refuses it unless it has committed it.
+A client that is cut off cannot say so. So a change that has waited for 8 s goes on only if its client has been heard in the last 8 s, on the connection that sent it (`rank/src/sessions/requests.rs`).
+The tests are the two `outages::a_change_that_its_rank_holds_up_…` in the simulator, `a_commit_fails_for_a_lost_lock_that_any_of_its_writers_in_another_process_group_has_named`, and the cases `change_that_a_rank_has_…`, `change_that_cannot_be_withdrawn_…` and `held_up_write_of_another_process_group_…`.
+The wire's version went to 6. While a mount has any lock, each change looks through all of them, which was not measured.
+
+**An eviction that misses a rank.** `client evict` now evicts nobody while some rank does not answer, unless it is given `--partly`. So a dead node's locks then stay for their 45 s.
+The case `job_changes_a_rank_that_an_eviction_has_missed` now evicts again once the rank is back, if the lock has stayed. `rankfs chaos` gives `--partly`, so that it evicts just as before.
+
+**A worker that detaches.** A process of the job that closes the lock's descriptor from a process group of its own becomes a holder, so that its orphans count. The case is `detached_worker_changes_files_beside_a_lost_lock`.
+
+**What is left.** A process that closes the descriptor first and leaves the group afterwards, as under the `setsid` program, makes no call in between. Its orphans are strangers: nothing in `/proc` ties them to the job.
+The case `worker_that_detaches_later_changes_files_beside_a_lost_lock` shows that, and is expected to fail. By reading, a change also lands if its rank fails between answering `client evict` and evicting, in which case the command does not succeed,
+or if the change takes 7 s or more to get from the client to the rank's first look at it. Only the locked file itself is guarded by its rank. To guard all others would make each such change a transaction with that rank.
 
 **Tried and failed.** On paper, for that worker: `/proc` shows the same parent, session and process group for it as for a daemon that somebody else started at that moment. To refuse both would fail the rerun of an evicted job, for as long as the old one hangs.
 The kernel's feed of forks would tell them apart, but it is not given to a mount in a container.

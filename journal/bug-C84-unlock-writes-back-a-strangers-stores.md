@@ -7,12 +7,13 @@ State: partly mended
 **Cause.** An unlock passes on the files that its job has mapped. If reading those from `/proc` took over 100 ms, it took all of its user's mapped files instead, with the stall of [C50](bug-C50-lock-calls-stall-together.md).
 The limit was that short because a process's mappings cannot be read while `execve` closes its locked file.
 
-**Mend.** By then such a process has no mappings and no code, which `/proc/PID/statm` shows without blocking. So it is left out, and the others get 2 s, as they do for a grant.
+**Mend.** By then such a process has no mappings and no code, which `/proc/PID/statm` shows without blocking. So it is left out, and each of the others gets 2 s, as for a grant. At first they had 2 s between them, which a job of 200 processes used up.
 
-**Test.** The case `unlock_writes_back_a_strangers_stores`.
+**Test.** The cases `unlock_writes_back_a_strangers_stores` and `unlock_by_a_vast_job_writes_back_a_strangers_stores`.
 
-**Cost.** One more small read of `/proc` for each of the job's processes, and only while another job has a file mapped. Not measured.
+**Cost.** One more small read of `/proc` for each of the job's processes, and only while another job has a file mapped. Not measured. A vast job's lock or unlock then takes as long as reading all its mappings does.
 
-**What is left.** After 2 s the mount still guesses, since it must not lose the job's own stores. The case `unlock_by_a_vast_job_writes_back_a_strangers_stores` shows that, and is expected to fail.
+**What is left.** The mount still guesses if it cannot read a process's mappings, or if one alone takes over 2 s, since it must not lose the job's own stores. `unlock_by_an_unseen_job_writes_back_a_strangers_stores` shows the first, and is expected to fail.
+The vast job's case failed in one run of five on an overloaded machine. The cause of that was not found.
 
-**Review.** The first case fails on the program from before the mend. With the mend it failed in one run of four, on an overloaded machine, so what is left was staged with more mappings.
+**Review.** This is of the first mend. The first case fails on the program from before the mend. With the mend it failed in one run of four, on an overloaded machine, so what is left was staged with more mappings.

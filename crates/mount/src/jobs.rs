@@ -6,16 +6,20 @@
 //!
 //! A process whose parent exits no longer shows where it came from. It stays in the job if that parent had the lock's
 //! descriptor, since the mount hears of its `close` while it still has its children, or if it is in a holder's process group.
+//! A process of the job that closes that descriptor from a process group of its own becomes a holder for that reason.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
+use rankfs_client::file::File;
 use rankfs_proto::{
     Ino,
+    access::JobLocks,
     lock::{FileLock, LockFamily},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -63,6 +67,10 @@ impl Process {
 
     pub fn id(&self) -> Option<u32> {
         self.lineage.first().map(|own| own.id)
+    }
+
+    fn group(&self) -> Option<u32> {
+        self.lineage.first().map(|own| own.group)
     }
 
     pub fn is(&self, other: &Process) -> bool {
@@ -123,6 +131,8 @@ pub struct Tenure {
     pub opening: FileHandle,
     /// It names the owner and the family.
     pub lock: FileLock,
+    /// What the client calls that owner.
+    true_owner: u64,
     /// Who took it, and for an `flock` who opened its file.
     pub takers: Vec<Process>,
     /// Those, and any who may have to do without a parent in the job.
@@ -136,10 +146,11 @@ pub struct Tenure {
 }
 
 impl Tenure {
-    pub fn new(opening: FileHandle, lock: FileLock, takers: Vec<Process>) -> Tenure {
+    pub fn new(opening: FileHandle, file: &File, lock: FileLock, takers: Vec<Process>) -> Tenure {
         Tenure {
             opening,
             lock,
+            true_owner: file.with_true_owner(lock).owner,
             holders: takers.clone(),
             takers,
             departed: Vec::new(),
@@ -275,6 +286,9 @@ impl Jobs {
                     continue;
                 }
                 tenure.admit(&closer);
+            } else if !tenure.holders.iter().any(|holder| holder.group() == closer.group()) {
+                // Only its new process group will tie the orphans that it leaves to the job.
+                tenure.admit(&closer);
             }
             children.iter().for_each(|child| tenure.admit(child));
             let has_gone =
@@ -292,6 +306,18 @@ impl Jobs {
         change: impl Fn(&mut Tenure),
     ) {
         self.tenures.lock().get_mut(&file).into_iter().flatten().filter(|it| is_meant(it)).for_each(change);
+    }
+
+    /// The locks that speak for a caller, who is looked for only if there are any.
+    pub fn locks_of(&self, caller: impl FnOnce() -> Process) -> Option<JobLocks> {
+        if self.tenures.lock().is_empty() {
+            return None;
+        }
+        let (caller, mut locks) = (caller(), BTreeSet::new());
+        for (&file, tenures) in self.tenures.lock().iter() {
+            locks.extend(tenures.iter().filter(|it| it.speaks_for(&caller)).map(|it| (file, it.true_owner)));
+        }
+        (!locks.is_empty()).then(|| locks.into())
     }
 
     pub fn all_tenures(&self) -> Vec<Tenure> {

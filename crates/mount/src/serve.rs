@@ -204,7 +204,7 @@ impl Shared {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.serve(request, reply, async move |call| {
+        self.serve(request, reply, async move |mut call| {
             call.check_job().await?;
             call.with_groups(groups, operation).await
         });

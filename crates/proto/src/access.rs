@@ -1,6 +1,7 @@
 //! Who is asking: the machine's credential, and the user on that machine.
 
 use std::{
+    collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},
     net::IpAddr,
     sync::Arc,
@@ -9,7 +10,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Core, Errno, Kind, attr::STICKY, token::OpenToken};
+use crate::{Core, Errno, Ino, Kind, attr::STICKY, token::OpenToken};
 
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
@@ -119,7 +120,13 @@ pub struct Caller {
     /// Where in its job the call comes from, if that is known. It is never sent.
     #[serde(skip)]
     pub lineage: Option<Lineage>,
+    /// For a change, the locks in whose jobs its process is, whatever its process group. It is never sent.
+    #[serde(skip)]
+    pub locks: Option<JobLocks>,
 }
+
+/// Each lock's file and owner.
+pub type JobLocks = Arc<BTreeSet<(Ino, u64)>>;
 
 /// A process, and then its ancestors up to the first that is outside its process group.
 pub type Lineage = Arc<[u32]>;

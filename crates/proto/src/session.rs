@@ -142,7 +142,7 @@ pub enum Proviso {
     #[default]
     None,
     /// Its caller has gone and the job may have been run again, or its job may have lost a lock. It is sent only to learn what became of an earlier
-    /// sending, so a rank that has none refuses it.
+    /// sending, so a rank that has not committed one refuses it.
     Abandoned,
     /// It fails with `LockLost` unless the client still has these locks on the change's file. They were taken through
     /// other sessions, which may have ended while this one lives. A list of the greatest length may have been cut
@@ -218,6 +218,8 @@ pub enum ToRank {
         file: Ino,
         request: RequestId,
     },
+    /// If this change is still waiting at the rank, it is refused as if it had come [abandoned](Proviso::Abandoned).
+    Withdraw(RequestId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

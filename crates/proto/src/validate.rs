@@ -68,6 +68,7 @@ impl ToRank {
             | ToRank::Revoked { .. }
             | ToRank::LocksKept { .. }
             | ToRank::LockGivenUp { .. }
+            | ToRank::Withdraw(_)
             | ToRank::Goodbye
             | ToRank::Flush => Ok(0),
         }

@@ -53,7 +53,8 @@ impl<'a> Injector<'a> {
             .filter(|(label, _)| label.rsplit_once("pid ").is_some_and(|(_, pid)| pids.contains(&pid.into())))
             .map(|(_, client)| client)
             .collect();
-        try_join_all(victims.into_iter().map(async |client| rankfs(&["evict", client]).await)).await?;
+        try_join_all(victims.into_iter().map(async |client| rankfs(&["evict", "--partly", client]).await))
+            .await?;
         Ok(true)
     }
 

@@ -46,10 +46,16 @@ impl Contents {
         file.users.extend([opener, caller.uid]);
         // A commit with the writes of several processes is of no one's alone.
         let is_alone = file.backlog.is_empty() || file.writer.lineage == caller.lineage;
+        // It waits or fails with a lock of any of them.
+        let locks = match (file.writer.locks.take().filter(|_| !file.backlog.is_empty()), &caller.locks) {
+            (Some(earlier), Some(own)) if earlier != *own => Some((&*earlier | own).into()),
+            (earlier, own) => earlier.or_else(|| own.clone()),
+        };
         // Root's write keeps set-id bits, and must not keep them for somebody else's.
         if file.backlog.is_empty() || file.writer.is_root() {
             file.writer = Caller { process: None, ..caller.clone() };
         }
+        file.writer.locks = locks;
         file.writer.lineage.take_if(|_| !is_alone);
         (file.share, file.written) = (share, now.wall);
         if file.due.is_none() {

@@ -286,7 +286,8 @@ impl File {
         Files(self.inode.shared.clone())
     }
 
-    fn with_true_owner(&self, lock: FileLock) -> FileLock {
+    /// As the client and the rank know it.
+    pub fn with_true_owner(&self, lock: FileLock) -> FileLock {
         if lock.family == LockFamily::Flock { FileLock { owner: self.locker.id, ..lock } } else { lock }
     }
 

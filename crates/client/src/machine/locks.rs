@@ -5,7 +5,8 @@
 //! One that has not been sent when the loss is learnt fails with [`Error::SessionEnded`](crate::Error::SessionEnded).
 //!
 //! A lock also guards other files, whose ranks know nothing of it. Its job's calls are checked before they are accepted,
-//! but one may then be held up for any time. So its [`Standing`] is looked at again whenever it could be sent.
+//! but one may then be held up for any time. So its [`Standing`] is looked at again whenever it could be sent, and
+//! one that waits at its rank is withdrawn.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -103,8 +104,7 @@ impl Opener {
         let job = self.process_group.map(|process_group| Job { uid: self.uid, process_group });
         let is_holder =
             |&id: &u32| id == lock.pid || (lock.family == LockFamily::Flock && Some(id) == self.process);
-        order.alters_files()
-            && order.jobs().any(|its| Some(its) == job)
+        order.jobs().any(|its| Some(its) == job)
             && match &order.caller.lineage {
                 Some(lineage) => lineage.iter().any(is_holder),
                 None => order.processes.as_ref().is_none_or(|all| all.iter().any(is_holder)),
@@ -121,7 +121,11 @@ struct Trouble {
 }
 
 fn standing_of(order: &Order, troubles: &[Trouble]) -> Standing {
-    let its = troubles.iter().filter(|it| it.opener.guards(it.lock, order));
+    let is_named =
+        |it: &Trouble| order.caller.locks.as_ref().is_some_and(|all| all.contains(&(it.file, it.lock.owner)));
+    let its = troubles
+        .iter()
+        .filter(|it| order.alters_files() && (is_named(it) || it.opener.guards(it.lock, order)));
     its.map(|it| it.standing).fold(order.standing, Standing::max)
 }
 
@@ -285,7 +289,17 @@ impl ClientMachine {
             return;
         }
         let review = |order: &mut Order| order.standing = standing_of(order, &troubles);
-        self.sessions.values_mut().for_each(|session| session.window.change_unanswered(review));
+        for session in self.sessions.values_mut() {
+            // Its rank may be holding it up. On a new connection, its proviso says the same.
+            for (id, sent) in session.window.unanswered().filter(|_| session.link.is_welcomed()) {
+                if sent.order.standing == Standing::Sure
+                    && standing_of(&sent.order, &troubles) != Standing::Sure
+                {
+                    session.link.send(ToRank::Withdraw(id), &mut self.env);
+                }
+            }
+            session.window.change_unanswered(review);
+        }
         self.resting.iter_mut().for_each(|(_, order)| review(order));
     }
 

@@ -1,5 +1,7 @@
 //! What becomes of changes whose file lock, or whose caller, has gone.
 
+use std::sync::Arc;
+
 use rankfs_client::{
     Error, Lost,
     contents::{Contents, Op, OpeningId, Output, Settings},
@@ -312,6 +314,26 @@ fn a_commit_of_several_processes_writes_fails_for_a_lost_lock_only_if_one_of_the
 
         let opening = node.open(7, log);
         for caller in [process(&[13, 10]), process(&[14, parent, 10])] {
+            node.submit(Op::Write { opening, caller, offset: None, data: "x".into() });
+            node.show(log);
+        }
+        node.submit(Op::Flush { opening });
+        assert_eq!(next_commit(&mut node).is_none(), is_refused);
+        assert_eq!(node.results.contains(&Err(Errno::Io)), is_refused);
+    }
+}
+
+#[test]
+fn a_commit_fails_for_a_lost_lock_that_any_of_its_writers_in_another_process_group_has_named() {
+    for (owners, is_refused) in [([2, 3], false), ([1, 2], true), ([2, 1], true)] {
+        let (mut node, locked, log) = (Node::new(), handle(6, 0), file(5, 0));
+        node.stage.machine.hold(locked.ino);
+        lock(&mut node.stage, 8, locked, LockMode::Exclusive);
+        node.evict();
+
+        let opening = node.open(7, log);
+        for owner in owners {
+            let caller = Caller { locks: Some(Arc::new([(locked.ino, owner)].into())), ..job(7, 20) };
             node.submit(Op::Write { opening, caller, offset: None, data: "x".into() });
             node.show(log);
         }

@@ -54,7 +54,7 @@ impl Call {
         if set.size.is_some() || set.uid.is_some() {
             self.learn_groups_if_set_gid(id);
         }
-        let (kernel, handle) = (&self.mount.kernel, self.handle(id)?);
+        let (kernel, handle) = (&self.mount.kernel.clone(), self.handle(id)?);
         if kernel.is_touch(&set) {
             let turn = if kernel.may_have_pages(id) { Some(kernel.size_turn(id).await) } else { None };
             let core = self.core_with_own_writes(handle).await?;

@@ -156,7 +156,13 @@ impl Call {
             || self.mount.reading(self.pid).await == Reading::Plain
     }
 
-    pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
+    pub async fn create(
+        mut self,
+        dir: INodeNo,
+        name: Name,
+        mode: u16,
+        flags: i32,
+    ) -> Result<(Found, OpenFile)> {
         self.check_job().await?;
         let losses = self.mount.files.losses();
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
@@ -291,9 +297,9 @@ impl Call {
         let zero = if flags.intersects(zeroing) { range } else { 0..0 };
         let open = self.mount.open_files.get(file)?;
         self.learn_groups_if_set_gid(open.id);
-        let kernel = &self.mount.kernel;
-        kernel.use_look_for_capabilities(open.id, self.pid);
+        self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
         self.check_job().await?;
+        let kernel = &self.mount.kernel;
         let turn = kernel.turn_to_write(open.id).await;
         open.file.allocate(&self.caller, min_size, zero.clone()).await?;
         drop(turn);

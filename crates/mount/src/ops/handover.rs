@@ -21,7 +21,7 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashSet;
 use tokio::{
-    sync::broadcast::error::RecvError,
+    sync::{broadcast::error::RecvError, mpsc},
     time::{sleep, timeout},
 };
 
@@ -195,8 +195,9 @@ impl Call {
     }
 
     /// Refuses a change by a job that believes in an exclusive lock which has gone, whatever file that lock is on.
-    /// It waits while the mount cannot know.
-    pub async fn check_job(&self) -> Result<()> {
+    /// It waits while the mount cannot know. The change then names the job's locks, since it may be held up later.
+    pub async fn check_job(&mut self) -> Result<()> {
+        self.caller.locks = self.mount.jobs.locks_of(|| self.process());
         let is_callers = |locks| self.mount.tenures_of(locks).iter().any(|it| it.speaks_for(&self.process()));
         loop {
             let LockTroubles { lost, doubted } = self.mount.client.lock_troubles();
@@ -303,18 +304,23 @@ impl OpenFile {
     }
 }
 
-/// What `look` finds in each of the job's processes. None if that cannot be had from all of them in time.
+/// What `look` finds in each of the job's processes. None if that cannot be had from one of them in time, however many
+/// they are.
 async fn look_at_job<T: Send + 'static>(
     holders: &[Process],
     patience: Duration,
     look: impl Fn(u32) -> Option<Vec<T>> + Send + 'static,
 ) -> Option<Vec<T>> {
     let holders = holders.to_vec();
+    let (tell, mut told) = mpsc::unbounded_channel();
     let looking = spawn_blocking(move || {
-        let found: Option<Vec<_>> = jobs::members(&holders)?.into_iter().map(look).collect();
-        Some(found?.into_iter().flatten().collect())
+        jobs::members(&holders)?.into_iter().try_for_each(|pid| tell.send(look(pid)?).ok())
     });
-    timeout(patience, looking).await.ok()?.ok()?
+    let mut found = Vec::new();
+    while let Some(more) = timeout(patience, told.recv()).await.ok()? {
+        found.extend(more);
+    }
+    looking.await.ok()?.map(|()| found)
 }
 
 impl Shared {
@@ -355,7 +361,8 @@ impl Shared {
         let others = openings.iter().filter(|it| !Arc::ptr_eq(it, &open) && is_jobs(it)).count();
         let (device, shown) = (self.kernel.device().to_owned(), self.kernel.id(open.file.handle().ino).0);
         let count = move |pid| Some(vec![process::uses_of(pid, &device, shown)?]);
-        let uses = look_at_job(&tenure.all_holders().collect::<Vec<_>>(), PROC_PATIENCE, count).await;
+        let holders: Vec<_> = tenure.all_holders().collect();
+        let uses = timeout(PROC_PATIENCE, look_at_job(&holders, PROC_PATIENCE, count)).await.ok().flatten();
         uses.into_iter().flatten().any(|uses| uses > others)
     }
 

@@ -1,5 +1,7 @@
 //! From a request for a change to a plan that nothing stands in the way of.
 
+use std::time::Duration;
+
 use rankfs_database::{ChangesRoom, ContentsRoom};
 use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
@@ -27,6 +29,7 @@ use crate::{
 
 /// A write of up to this much costs the journal little more than any other change.
 const BYTES_LIKE_METADATA: usize = 1024;
+const LOOK_FOR_ITS_CLIENT_EVERY: Duration = Duration::from_millis(250);
 
 impl Rank {
     pub(super) fn attempt_change(
@@ -35,6 +38,11 @@ impl Rank {
         began: Instant,
         remote: &mut RemoteRows,
     ) -> Progress<Option<Proposal>> {
+        if self.sessions.is_withdrawn(task) {
+            task.request.proviso = Proviso::Abandoned;
+        } else if self.sessions.may_be_withdrawn(task, began, self.cx.now.instant) {
+            return Err(Wait::Until(self.cx.now.instant + LOOK_FOR_ITS_CLIENT_EVERY).into());
+        }
         let ChangeTask { session: no, ref request, replay, .. } = *task;
         let ledger = self.cx.db.ledger();
         let Some(record) = ledger.sessions.get(&no) else { return Ok(None) };

@@ -105,11 +105,17 @@ impl Rank {
         let (now, born) = (self.cx.now.wall, task.born);
         let waited_ms =
             (now.seconds - born.seconds) * 1000 + (i64::from(now.nanos) - i64::from(born.nanos)) / 1_000_000;
+        let awaits_its_client = matches!((wait, &task.goal), (Wait::Until(_), Goal::Change(change))
+            if self.sessions.may_be_withdrawn(change, task.began, self.cx.now.instant));
         Some(BlockedRequest {
             from: self.cx.name_of(session),
             request,
             waited_ms: waited_ms.max(0) as u64,
-            waits_for: self.explain(wait),
+            waits_for: if awaits_its_client {
+                "its own client to be heard again".into()
+            } else {
+                self.explain(wait)
+            },
         })
     }
 

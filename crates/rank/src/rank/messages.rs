@@ -185,6 +185,7 @@ impl Rank {
             }
             ToRank::LocksKept { file, number } => self.lock_holders.note_kept(file, no, number),
             ToRank::LockGivenUp { file, request } => self.lock_holders.note_given_up(file, no, request),
+            ToRank::Withdraw(request) => sessions.withdraw(no, request),
             ToRank::Flush => sessions.hurry(cx, no),
             ToRank::Goodbye => {
                 takeover.reconnected(no);

@@ -102,7 +102,11 @@ impl Rank {
                 txns.prepare(cx, coherence, txn, background.is_closed())?;
             }
             Goal::Commit(txn) => {
-                if let Some((goal, proposal, rows)) = txns.decide(cx, txn)? {
+                let now = cx.now.instant;
+                let is_unwanted = |change: &_, began| {
+                    sessions.is_withdrawn(change) || sessions.may_be_withdrawn(change, began, now)
+                };
+                if let Some((goal, proposal, rows)) = txns.decide(cx, txn, is_unwanted)? {
                     let seq = self.conclude(goal, proposal, rows);
                     self.cx.hold(seq, Held::Decided(txn));
                 }

@@ -14,7 +14,7 @@ use rankfs_database::Seq;
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Identity, Instant, RankId, Role, Timestamp,
-    hash::HashMap,
+    hash::{HashMap, HashSet},
     machine::Conn,
     session::{Acked, Request, RequestId, ToClient},
     time::outwait,
@@ -55,12 +55,16 @@ struct Session {
     identity: Arc<Identity>,
     account: Account,
     heard: Instant,
+    /// The same, with no silence excused.
+    last_message_at: Instant,
     /// Until when it is known to live by its appeals, and not by what this holder has heard.
     vouched_until: Instant,
     /// How long it was silent to predecessors, until this holder first hears it.
     inherited_silence: Option<Absence>,
     /// Changes that have no result yet, and where to send it.
     running: HashMap<RequestId, Conn>,
+    /// Those of them that the client has taken back.
+    withdrawn: HashSet<RequestId>,
     open_queries: u64,
     /// The record that gave it its newest range of inode numbers.
     range_journaled: Seq,
@@ -95,9 +99,11 @@ impl Session {
             identity: Arc::new(Identity::unrestricted(Role::Client, "")),
             account,
             heard: now,
+            last_message_at: now,
             vouched_until: Instant(0),
             inherited_silence: None,
             running: HashMap::default(),
+            withdrawn: HashSet::default(),
             open_queries: 0,
             range_journaled: 0,
             last_early: 0,

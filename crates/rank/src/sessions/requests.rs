@@ -1,25 +1,30 @@
 //! Taking requests in, and running each change exactly once: a retry finds its result or its task, and only a new
 //! request gets a task.
 
+use std::time::Duration;
+
 use rankfs_database::Seq;
 use rankfs_namespace::{access::authority, rows::SessionNo};
 use rankfs_proto::{
-    Caller, Timestamp,
+    Caller, Instant, Timestamp,
     machine::Conn,
     mark,
     ops::Query,
     probe::Breach,
-    session::{Deferred, Request, RequestId, ToClient, WINDOW},
+    session::{Deferred, Proviso, Request, RequestId, ToClient, WINDOW},
     snapshot::SnapshotId,
 };
 
-use super::{Sessions, Violation, tokens};
+use super::{Session, Sessions, Violation, tokens};
 use crate::{
     accounts::{Charge, Cost},
     context::Context,
     ledger::Edit,
     tasks::{ChangeTask, Goal, QueryTask},
 };
+
+/// More than two renewals, and well within the 15 s between a client's doubt of a lock and the lock's end.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(8);
 
 impl Sessions {
     pub fn accept_query(
@@ -83,6 +88,9 @@ impl Sessions {
         }
         if session.running.insert(id, conn).is_some() {
             mark!("rank: a retry finds the original still running");
+            if request.proviso == Proviso::Abandoned {
+                self.withdraw(no, id);
+            }
             return Ok(());
         }
         let identity = session.identity.clone();
@@ -129,9 +137,34 @@ impl Sessions {
             .and_modify(|session| session.open_queries = session.open_queries.saturating_sub(1));
     }
 
+    pub fn withdraw(&mut self, no: SessionNo, id: RequestId) {
+        if let Some(session) = self.sessions.get_mut(&no).filter(|it| it.running.contains_key(&id)) {
+            session.withdrawn.insert(id);
+        }
+    }
+
+    /// A replay's result has been promised, so it cannot be taken back.
+    pub fn is_withdrawn(&self, change: &ChangeTask) -> bool {
+        change.replay.is_none()
+            && self.sessions.get(&change.session).is_some_and(|it| it.withdrawn.contains(&change.request.id))
+    }
+
+    /// Whether the change has been held up, and its client could have withdrawn it unheard. It must then wait for
+    /// that client to be back, or to be evicted.
+    pub fn may_be_withdrawn(&self, change: &ChangeTask, began: Instant, now: Instant) -> bool {
+        let is_out_of_touch = |session: &Session| {
+            now - session.last_message_at > IN_TOUCH_FOR
+                || session.running.get(&change.request.id) != session.conn.as_ref()
+        };
+        change.replay.is_none()
+            && now - began > IN_TOUCH_FOR
+            && self.sessions.get(&change.session).is_some_and(is_out_of_touch)
+    }
+
     /// The change is no longer running. Returns the connection that waits for its result, if any does.
     pub fn change_ended(&mut self, no: SessionNo, id: RequestId) -> Option<Conn> {
         let session = self.sessions.get_mut(&no)?;
+        session.withdrawn.remove(&id);
         session.running.remove(&id).filter(|&conn| session.is_welcomed_on(conn))
     }
 

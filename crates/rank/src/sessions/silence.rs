@@ -78,6 +78,7 @@ impl Session {
 
     /// Returns whether it is a straggler, as each is that follows a takeover.
     pub fn hear(&mut self, now: Instant) -> bool {
+        self.last_message_at = now;
         let silence = now - std::mem::replace(&mut self.heard, now);
         self.inherited_silence.take().is_some() || silence >= STRAGGLING
     }

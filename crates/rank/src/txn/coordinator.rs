@@ -6,7 +6,7 @@ use rankfs_namespace::{
     rows::{self, Key, SessionNo, StoredCounts},
 };
 use rankfs_proto::{
-    RankId, Resource, TxnId,
+    Instant, RankId, Resource, TxnId,
     machine::Conn,
     mark,
     ops::Outcome,
@@ -18,7 +18,7 @@ use super::{PeerMessage, Transactions, name_locks};
 use crate::{
     context::{Context, Proposal},
     ledger::{Decision, Edit, Ledger, Share},
-    tasks::{Goal, Progress, Task, Wait},
+    tasks::{ChangeTask, Goal, Progress, Task, Wait},
 };
 
 /// Background tasks begin no more transactions while theirs that are open have sent this much.
@@ -123,7 +123,12 @@ impl Transactions {
     }
 
     /// Returns the commit point's record, unless it aborts. Once that is durable, `announce_commit` must follow.
-    pub fn decide(&mut self, cx: &mut Context, txn: TxnId) -> Progress<Option<(Goal, Proposal, Rows)>> {
+    pub fn decide(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        is_unwanted: impl Fn(&ChangeTask, Instant) -> bool,
+    ) -> Progress<Option<(Goal, Proposal, Rows)>> {
         let Some(undecided) = self.undecided.get(&txn) else { return Ok(None) };
         if matches!(&undecided.task.goal, Goal::Change(change) if !cx.db.ledger().sessions.contains_key(&change.session))
         {
@@ -131,7 +136,9 @@ impl Transactions {
             self.abort(cx, txn);
             return Ok(None);
         }
-        if !has_its_blocks(&undecided.proposal, cx.db.ledger()) {
+        if matches!(&undecided.task.goal, Goal::Change(change) if is_unwanted(change, undecided.task.began))
+            || !has_its_blocks(&undecided.proposal, cx.db.ledger())
+        {
             self.abort(cx, txn);
             return Ok(None);
         }

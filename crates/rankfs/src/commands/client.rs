@@ -30,6 +30,10 @@ pub enum Args {
         /// Succeed even if no rank knows one of the names, as for a node that had nothing mounted
         #[arg(long)]
         missing_ok: bool,
+        /// Go on though some rank does not answer. A client that is alive could then change files there, beside whoever
+        /// gets its locks
+        #[arg(long)]
+        partly: bool,
     },
 }
 
@@ -40,7 +44,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         match args {
             Args::List(Format { json: true }) => say(as_json(&survey)?),
             Args::List(_) => say(as_table(survey)),
-            Args::Evict { names, missing_ok } => evict(paths.client(), survey, &names, missing_ok).await,
+            Args::Evict { names, missing_ok, partly } => {
+                ensure!(
+                    partly || survey.silent_ranks.is_empty(),
+                    "nobody was evicted, since a client could go on changing files at a rank that does not answer, after its locks had gone. Try again, or give --partly if it is surely dead"
+                );
+                evict(paths.client(), survey, &names, missing_ok).await
+            }
         }
     })
     .await
