@@ -201,7 +201,7 @@ Most changes have their verdict in the **Review** of their bug's entry. These we
 
 | Test | Change | Verdict |
 |---|---|---|
-| `appends_that_a_full_store_refused_are_not_read_as_zeros` | Accepts ENOSPC or EIO at the refused place until the writer has been told, and makes three more reads | Stricter about zeros, but **weaker in one way:** the old read had to succeed. It did so by hiding a write that had been accepted, which is B40. The case of [B36](README.md#bugs) holds what is wrong with the error |
+| `appends_that_a_full_store_refused_are_not_read_as_zeros` | Accepts ENOSPC or EIO at the refused place until the writer has been told, and makes three more reads | Stricter about zeros, but **weaker in one way:** the old read had to succeed. It did so by hiding a write that had been accepted, which is B40. That has been undone since, and no read may fail again. The case of [B36](README.md#bugs) holds what is wrong with the error |
 | The simulator's judge of such reads | Excuses only ENOSPC, and no read beyond the refused write | Stricter than the excuse that came with B40 |
 | Three scripts of G1 | One is left, which demands that no purge passes over a client | It demands what the expected failure did. The other two demanded a purge without proof. The wait that they bounded is open again, under H5 |
 | The test of clients' Ceph keys | The owner's key is refused too, so a daemon's does the damage | Stricter. The read of a damaged block is checked as before |

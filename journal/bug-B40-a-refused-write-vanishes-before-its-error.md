@@ -16,6 +16,6 @@ The simulator's judge let no read fail. It now lets one fail only on a client th
 **Cost.** On that mount, reads of the range from the first refused byte to the last fail for as long as the writer makes no call, though older bytes there may be sound.
 
 **Review.** Someone who did not write it found that readers go on failing after room is back, which is [B36](bug-B36-a-refused-write-fails-readers-for-long.md). The judge excused any error of any read of the file.
-It now excuses only ENOSPC, and no read that begins beyond the writes. `appends_that_a_full_store_refused_are_not_read_as_zeros` let no read fail, which left only the answer that this bug was. It now accepts an error for the
-refused place while a writer is open. It also demands that earlier bytes can be read throughout, and that place once the writers have closed, with no zeros in any read.
-Since an append gets its own error ([A45](bug-A45-killed-jobs-appends-land-late.md)), that test excuses a read only until the other appender's first failure has returned, and only if there is one.
+It now excuses only ENOSPC, and no read that begins beyond the writes. `appends_that_a_full_store_refused_are_not_read_as_zeros` let no read fail, which left only the answer that this bug was. For a time it accepted an error for the
+refused place while a writer was open. It also demands that earlier bytes can be read throughout, and that place once the writers have closed, with no zeros in any read.
+Since an append gets its own error ([A45](bug-A45-killed-jobs-appends-land-late.md)), nobody believes in one that a full store refuses, and its place no longer fails reads. So that test again lets no read fail.

@@ -72,6 +72,11 @@ impl Piece {
         start + first.map_or(0, |first| first.offset)..start + last.map_or(0, Extent::end)
     }
 
+    /// Then it was never acknowledged.
+    pub fn is_conditional(&self) -> bool {
+        self.late.is_some_and(|seen| !seen.late)
+    }
+
     /// The session that its blocks belong to.
     fn session(&self) -> Option<SessionId> {
         match self.stage {

@@ -241,7 +241,12 @@ impl Contents {
             return;
         }
         if errno == Errno::NoSpace {
-            self.woken(ino).note_refused(&pieces);
+            // Nobody believes in an append that has not returned, so readers need not be kept from its place.
+            let waiting = self.files[&ino].waiting.iter().filter_map(|op| self.ops.get(op));
+            let appends: Vec<_> = waiting.filter_map(|running| running.unplaced_append()).collect();
+            let acknowledged =
+                pieces.iter().filter(|it| !it.is_conditional() && !appends.contains(&it.serial));
+            self.woken(ino).note_refused(acknowledged);
         }
         let writers = self.discard(ino, pieces);
         // The kernel would take ESTALE as a reason to look the name up again.

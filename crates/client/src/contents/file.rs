@@ -173,7 +173,7 @@ impl File {
     }
 
     /// For pieces that have left the backlog, since a full store refused the first of them.
-    pub fn note_refused(&mut self, pieces: &[Piece]) {
+    pub fn note_refused<'a>(&mut self, pieces: impl Iterator<Item = &'a Piece>) {
         // Those that were refused before may have been written after these, and then their end has these already.
         let older_end = self.size_with_own_writes(self.seen.size);
         let mut size = older_end;

@@ -1,14 +1,12 @@
 //! A store that is full, out of reach or damaged.
 
 use std::{
-    cell::Cell,
     cmp::Reverse,
     fs,
     io::{self, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
 };
 
@@ -274,30 +272,19 @@ async fn appends_that_a_full_store_refused_are_not_read_as_zeros() {
         let reader = fs::File::open(log).unwrap();
         let has_zeros_at = |offset| {
             let mut bytes = [0; 4096];
-            let length = reader.read_at(&mut bytes, offset)?;
+            let length = reader.read_at(&mut bytes, offset).unwrap();
             assert!(length >= 1000);
-            io::Result::Ok(bytes[..length].contains(&0))
-        };
-        // A small append can be refused along with the large one. Its place gives an error only until that call returns.
-        let (busy_has_failed, was_excused) = (AtomicBool::new(false), Cell::new(false));
-        let has_zeros_meanwhile = || match (busy_has_failed.load(SeqCst), has_zeros_at(69_000)) {
-            (false, Err(error)) if matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EIO)) => {
-                was_excused.set(true);
-                false
-            }
-            (_, read) => read.unwrap(),
+            bytes[..length].contains(&0)
         };
         let had_zeros = thread::scope(|scope| {
-            let mut append = || busy_has_failed.fetch_or(busy.write(&[2; 8]).is_err(), SeqCst);
             // The kernel takes a short read for the end of the file only if no write overlaps it.
-            scope.spawn(move || (0..20).for_each(|_| _ = append()));
+            scope.spawn(move || (0..20).for_each(|_| _ = busy.write(&[2; 8])));
             _ = lost.write(&[3; 100_000]);
-            let before = has_zeros_meanwhile() | has_zeros_at(60_000).unwrap();
+            let before = has_zeros_at(69_000) | has_zeros_at(60_000);
             drop(lost);
-            before | has_zeros_meanwhile()
+            before | has_zeros_at(69_000)
         });
-        assert!(busy_has_failed.into_inner() || !was_excused.get(), "a read failed beside no failing append");
-        had_zeros | has_zeros_at(69_000).unwrap()
+        had_zeros | has_zeros_at(69_000)
     };
     assert_eq!(logs.iter().filter(shows_zeros).count(), 0);
 }
