@@ -2,7 +2,7 @@
 import contextlib, ctypes, fcntl, functools, itertools, mmap, random, signal, struct, threading
 
 from durable import lost_writes_are_read_back_as_the_old_bytes, servers
-from known import own_mounts
+from known import own_mounts, small_data_pool
 from mount import READ, WRITE, libc, start, submit
 from names import end
 from outside import appender, shrinker, side_by_side
@@ -675,7 +675,7 @@ def a_mount_that_is_killed_while_it_drops_pages_stays(cluster, a, b):
 
 
 @case("B29")
-def a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b):
+def a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b, kills_helper=False):
     """On kernels where that thread cannot be killed, it keeps the mount's descriptors open. Here the case holds them instead. Callers must be let go."""
     (a / "f").write_bytes(bytes(4096))
     job, pid = start(store_and_wait, a / "f", stored := multiprocessing.Event()), cluster.mounts[a].pid
@@ -684,10 +684,19 @@ def a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b):
     is_dead = multiprocessing.Event()
     caller = start(lambda: (is_dead.wait(), fails(os.stat, a / "f")))
     held = [libc.syscall(438, os.pidfd_open(pid), int(number), 0) for number in os.listdir(f"/proc/{pid}/fd")]
+    if kills_helper:
+        os.kill(helper_below(pid), signal.SIGKILL)
     os.kill(pid, signal.SIGKILL), is_dead.set(), caller.join(20)
     has_ended = caller.exitcode is not None
     caller.kill(), [fails(os.close, file) for file in held]
     return has_ended, f"the call {'ended' if has_ended else 'waited'}"
+
+
+@case("B29")
+@expected_to_fail
+def a_mount_that_is_killed_with_its_helper_hangs_its_callers(cluster, a, b):
+    """The same if the helper is killed too, as when a whole control group is."""
+    return a_killed_mount_whose_descriptors_stay_open_hangs_its_callers(cluster, a, b, True)
 
 
 @case("B30")
@@ -843,6 +852,11 @@ def a_store_during_an_unseen_truncation_zeroes_anothers_append(cluster, a, b):
     return a_store_during_a_truncation_zeroes_anothers_append(cluster, mount_under(cluster, *OWN_PROCESSES), b)
 
 
+def helper_below(pid):
+    child = int(subprocess.check_output(["pgrep", "-P", str(pid), "-f", "mount"]))
+    return child if b"mount-helper" in Path(f"/proc/{child}/cmdline").read_bytes() else helper_below(child)
+
+
 def helper_holder(cluster, mount, seconds=3):
     """Returns a call that holds the mount's helper up. Make it before a file is mapped, since its process's exit would write the pages back."""
     def hold():
@@ -850,10 +864,6 @@ def helper_holder(cluster, mount, seconds=3):
         seize, interrupt, helper = 0x4206, 0x4207, helper_below(cluster.mounts[mount].pid)
         assert libc.ptrace(seize, helper, None, None) == 0 == libc.ptrace(interrupt, helper, None, None)
         os.waitpid(helper, 0), is_held.set(), time.sleep(seconds)
-
-    def helper_below(pid):
-        child = int(subprocess.check_output(["pgrep", "-P", str(pid), "-f", "mount"]))
-        return child if b"mount-helper" in Path(f"/proc/{child}/cmdline").read_bytes() else helper_below(child)
 
     def begin():
         may_hold.set()
@@ -886,15 +896,141 @@ def a_store_at_the_new_end_is_lost_if_the_helper_is_late(cluster, a, b, seconds=
 
 
 @case("B62")
-@expected_to_fail
 def a_store_at_the_new_end_is_lost_if_the_helper_is_held(cluster, a, b):
-    """The same for longer than the mount waits."""
+    """The same for far longer."""
     return a_store_at_the_new_end_is_lost_if_the_helper_is_late(cluster, a, b, 40)
 
 
-def clear_after_a_truncation(cluster, ours, b):
+def store_at_new_ends(ours, theirs, learn_size):
+    """Both descriptors are of one empty file. Another node adds to it again and again, and a job stores to the last bytes that it knows of."""
+    os.write(theirs, model := bytearray(b"a" * 100)), os.fsync(theirs), os.fstat(ours)
+    libc.mmap.restype = ctypes.c_void_p
+    mapped = libc.mmap(None, ctypes.c_size_t(MIB), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, ours, ctypes.c_long(0))
+    for size in (150, 200, 4096, 4097, 9000, 9050):
+        learn_size(), ctypes.memset(mapped, size % 251, 1)
+        os.write(theirs, added := b"b" * (size - len(model))), os.fsync(theirs), model.extend(added)
+        assert learn_size() == size
+        ctypes.memmove(mapped + size - 2, b"\0y", 2), os.fsync(ours)
+        model[0], model[-2:] = size % 251, b"\0y"
+        if (found := os.pread(theirs, MIB, 0)) != model or ctypes.string_at(mapped, size) != model:
+            return False, f"at {size} bytes the file ends with {found[-3:]}, and the mapping with {ctypes.string_at(mapped + size - 3, 3)}"
+    return True, "every store was kept"
+
+
+@case("B66")
+def a_detached_mount_loses_stores_at_the_new_end(cluster, a, b):
+    """After `umount -l` its helper cannot reach a mount. The job learns each size by fstat."""
+    ours = create(a / "f")
+    subprocess.run(["umount", "-lc", a], check=True)
+    return store_at_new_ends(ours, create(b / "f"), lambda: os.fstat(ours).st_size)
+
+
+@case("B67")
+def a_store_to_bytes_that_a_read_has_shown_is_lost(cluster, a, b):
+    """The job learns each size by reading to the end."""
+    ours = create(a / "f")
+    return store_at_new_ends(ours, create(b / "f"), lambda: len(os.pread(ours, MIB, 0)))
+
+
+def sent(file, offset, count):
+    with open(os.memfd_create("copy"), "rb") as copy:
+        os.sendfile(copy.fileno(), file, offset, count)
+        return os.pread(copy.fileno(), count, 0)
+
+
+def send_last_bytes(a, b, learn_size, lookers):
+    """Another node adds to 40 files, 25 times each. A reader learns each size, and sends its last byte, which ends at the kernel's size as a mapping does."""
+    def look():
+        while True:
+            fails(os.stat, a / str(current.value))
+
+    def grow():
+        for name in range(40):
+            is_open.acquire()
+            file = os.open(b / str(name), os.O_WRONLY | os.O_APPEND)
+            [os.write(file, b"x" * 4096) for _ in range(25)], os.close(file)
+
+    current, is_open, missed = multiprocessing.RawValue("i"), multiprocessing.Semaphore(0), 0
+    others = [start(work) for work in [grow, *[look] * lookers]]
+    for name in range(40):
+        (b / str(name)).touch()
+        current.value, file = name, os.open(a / str(name), os.O_RDONLY)
+        is_open.release()
+        while (size := learn_size(file)) < 25 * 4096:
+            pass
+        missed += sent(file, size - 1, 1) != b"x"
+    end(*others)
+    return not missed, f"{missed} of 40 files ended before the size that their reader had been shown"
+
+
+@case("B67")
+def sendfile_ends_before_bytes_that_a_read_has_shown(cluster, a, b):
+    return send_last_bytes(a, b, lambda file: len(os.pread(file, MIB, 0)), 0)
+
+
+@case("B68")
+def sendfile_ends_before_the_size_that_fstat_has_shown(cluster, a, b):
+    """Others look at the file too, so the kernel discards some answers."""
+    return send_last_bytes(a, b, lambda file: os.fstat(file).st_size, 3)
+
+
+@case("B6")
+@expected_to_fail
+def sendfile_beside_a_lengthening_shows_zeros(cluster, a, b):
+    """A file's last page is cached, and another node adds to it. A job with a dirty first page lengthens the file. A follower by sendfile should get the added bytes."""
+    def follow():
+        while not (news := sent(file, 5000, 50)):
+            pass
+        zeros.value += news.count(0)
+
+    zeros = multiprocessing.Value("l")
+    for name in map(str, range(20)):
+        os.write(file := create(a / name), b"a" * 5000), os.fsync(file)
+        follower, other, page = start(follow), create(b / name), first_page_of(file)
+        sent(file, 4096, 1), os.pwrite(other, b"b" * 50, 5000), os.fsync(other)
+        ctypes.memset(page, ord("A"), 1), os.ftruncate(file, 20_000), follower.join()
+    return not zeros.value, f"{zeros.value} of 1000 added bytes were sent as zeros"
+
+
+def send_what_has_shrunk(cluster, a, shrink):
+    """shrink(file) leaves it with 70,000 bytes and the kernel with more. The mount's helper is held up, and a neighbour keeps writing the first byte."""
+    def write_beside():
+        while True:
+            os.pwrite(neighbours, b"x", 0), time.sleep(0.05)
+
+    hold_helper = helper_holder(cluster, a, 10)
+    os.write(file := create(a / "f"), b"x" * 70_000), os.fsync(file), sent(file, 0, 1)
+    neighbours = create(a / "f")
+    shrink(file), hold_helper()
+    neighbour = start(write_beside)
+    zeros = sent(neighbours, 69_700, 1000).count(0)
+    end(neighbour)
+    return not zeros, f"{zeros} zeros were sent, which the file never had"
+
+
+@case("B7")
+@expected_to_fail
+@on(small_data_pool)
+def sendfile_of_a_refused_write_shows_zeros_if_the_helper_is_late(cluster, a, b):
+    """A full store refuses a write at the end, and its writer is told."""
+    def shrink(file):
+        subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
+        os.write(file, b"x" * 100_000)
+        assert fails(os.fsync, file)
+
+    return send_what_has_shrunk(cluster, a, shrink)
+
+
+@case("B8")
+@expected_to_fail
+def sendfile_after_a_truncation_shows_zeros_if_the_helper_is_late(cluster, a, b):
+    """Another node cuts a file back."""
+    return send_what_has_shrunk(cluster, a, lambda file: (os.write(file, b"x" * 100_000), os.fsync(file), os.truncate(b / "f", 70_000)))
+
+
+def clear_after_a_truncation(cluster, ours, b, seconds=3):
     """A job lengthens a header, and another node writes after it. The job clears those bytes in a mapping, while its mount's helper is held up."""
-    hold_helper, file, other = helper_holder(cluster, ours), create(ours / "f"), create(b / "f")
+    hold_helper, file, other = helper_holder(cluster, ours, seconds), create(ours / "f"), create(b / "f")
     os.write(other, b"a" * 100), os.fsync(other), os.close(create(ours / "f"))
     page = first_page_of(file)
     ctypes.string_at(page, 1), os.ftruncate(file, 8192), os.pwrite(other, b"b" * 50, 100), os.fsync(other)
@@ -909,9 +1045,16 @@ def zeros_are_lost_after_a_truncation_if_the_helper_is_late(cluster, a, b):
 
 
 @case("B25")
-@expected_to_fail
+@by_hand
 def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_late(cluster, a, b):
     return clear_after_a_truncation(cluster, mount_under(cluster, *OWN_PROCESSES), b)
+
+
+@case("B25")
+@expected_to_fail
+def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_held(cluster, a, b):
+    """For longer than the mount waits."""
+    return clear_after_a_truncation(cluster, mount_under(cluster, *OWN_PROCESSES), b, 40)
 
 
 @case("B61")
@@ -988,7 +1131,7 @@ def a_store_is_lost_while_another_rank_is_down(cluster, a, b):
 
 
 @case("B65")
-@expected_to_fail
+@by_hand
 def a_store_to_a_mounts_first_mapping_is_lost_while_another_rank_is_down(cluster, a, b):
     """The same if the mount has had no mapping before the mkdir."""
     return store_beside_a_locked_top(cluster, a, b, False)

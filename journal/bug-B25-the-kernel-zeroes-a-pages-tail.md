@@ -17,14 +17,15 @@ A truncation can have no turn. If that page is read before the truncating thread
 throughout, so the helper finds that out by taking the lock, even where the mount cannot see the thread. A look-up by the helper counts as its turn for as long as it goes on, and an `open` with `O_CREAT` that finds a file
 with pages takes a turn.
 
-**What is left.** It takes a helper that is held up for over a second, or that waits so long for the file's lock. After a truncation by a thread that the mount cannot see, the mount must then guess, and keeps the other node's bytes: zeros that are stored over
-those are lost. `zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_late` stages that, and is expected to fail. And a touch that stops for so long between taking a size and cutting the pages can still zero another node's bytes.
+**What is left.** After a truncation by a thread that the mount cannot see, only the helper can tell when that has ended. The mount waits up to 30 s for the helper to run, and then a second for it to get the file's lock. After that it must guess,
+and keeps the other node's bytes: zeros that are stored over those are lost. The wait needs a bound, since the reader may hold a lock that the helper needs. `zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_held` stages that, and is
+expected to fail. And a call of the helper's that stops for over a second between taking a size and cutting the pages can still spoil the last page.
 
 **Test.** The cases of B25. `stores_at_the_end_of_a_growing_log` had no wrong byte in four runs. The unseen truncation spoilt 3 of 15 files before the helper took the lock, and none after.
 No case reaches the rules for `O_CREAT` and for a late look-up: each needs a thread to stop between two steps of the kernel.
 
 **Cost.** That of B6. On a file that has cached pages, a `chmod` or the like holds the next `stat` or `write` back for a millisecond or two, and for up to a second if its caller goes on computing. The first read of a page that a truncation has
-lengthened, and that another node has written to since, takes a trip to the helper, or a second if the truncation waits for it. Not measured.
+lengthened, and that another node has written to since, takes a trip to the helper, or a second if the truncation waits for it, or up to 30 s if the truncation was unseen and the helper is held up. Not measured.
 
 **Tried and failed.** With only the first rule, the growing log still had 1,219 and 3,139 zeros. With the turns too, but not the last rule, it had from 123 to 1,771.
 

@@ -9,8 +9,8 @@ State: partly mended
 
 **Mend.** The helper is started before any such notice. If the mount's first thread has ended and the helper's pipe is still open, it aborts the connection (`mount/src/kernel/watchdog.rs`).
 
-**What is left.** On those older kernels, the helper may be killed along with the mount, and an ordinary user's helper needs `/sys/fs/fuse/connections` to be mounted. Then use `umount -f`. No case can show that on this kernel.
+**What is left.** On those older kernels, the helper may be killed along with the mount, and an ordinary user's helper needs `/sys/fs/fuse/connections` to be mounted. Then use `umount -f`.
 
-**Test.** `a_killed_mount_whose_descriptors_stay_open_hangs_its_callers` holds the descriptors as the waiting thread would. The other case of B29 stages the real thing, and passed before the mend.
+**Test.** `a_killed_mount_whose_descriptors_stay_open_hangs_its_callers` holds the descriptors as the waiting thread would. `a_mount_that_is_killed_with_its_helper_hangs_its_callers` does so too, and is expected to fail. The third case of B29 stages the real thing, and passed before the mend.
 
 **Cost.** The helper runs on more mounts than before, and reads one file of `/proc` each second.

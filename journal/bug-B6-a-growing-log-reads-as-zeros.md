@@ -22,7 +22,7 @@ drops the padded page. That makes the kernel discard the answer, so the helper t
 of neither step. Filling the page in place does not help, since `fuse_notify_store` raises the size before it copies. So no whole mend is possible for what goes through the cache, which before Linux 6.6 is every read. The answer to
 a truncation that lengthens the file is not ordered either.
 
-**Test.** The cases of B6. What is left has a case under B8.
+**Test.** The cases of B6. `sendfile_beside_a_lengthening_shows_zeros` is expected to fail: 650 of 1,000 bytes were sent as zeros. The read that is held up has a case under B8.
 
 **Cost.** Reading again is served by the mount, not the kernel, and each `mmap` drops the pages of its file. Medians of three runs, before and after, on the local store and a machine that was overloaded three times:
 32 MiB again in 47 and 64 ms, 512 MiB again in 0.64 and 3.0 s, 2,000 random reads of 4 KiB in 48 and 224 ms within 32 MiB, and in 34 and 877 ms within 512 MiB.

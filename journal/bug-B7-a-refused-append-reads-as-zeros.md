@@ -11,6 +11,6 @@ After that the file has shrunk, as in [B8](bug-B8-a-read-beside-a-truncation-sho
 
 **What is left.** What is left of B8.
 
-**Test.** The case of B7.
+**Test.** The cases of B7. `sendfile_of_a_refused_write_shows_zeros_if_the_helper_is_late` is expected to fail.
 
 **Cost.** That of B6.

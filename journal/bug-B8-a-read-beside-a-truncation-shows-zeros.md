@@ -9,9 +9,9 @@ State: partly mended
 **Mend.** That of [B6](bug-B6-a-growing-log-reads-as-zeros.md): `read` goes round the cache. Before a short answer into the cache, the mount has the helper give the kernel the smaller size, and waits up to 2 s to see that taken
 (`shrink_to` in `mount/src/kernel/sizes.rs`). Reads by `io_submit` had zeros in 7 of 5,173 before that, and in none of 4,966 after.
 
-**What is left.** As there: a read through the cache that is held up while the file grows again. `sendfile` also copies from its pages later, and a truncation may have put zeros into the last.
+**What is left.** As there: a read through the cache that is held up while the file grows again. `sendfile` also copies from its pages later, and a truncation may have put zeros into the last. And only the helper can lower the kernel's size, so a read gets zeros if that is held up for over 2 s.
 
 **Test.** The cases of B8. `sendfile_beside_a_truncation_shows_zeros` is expected to fail. It had come to pass, because its copiers opened the file anew each time and made only a few hundred copies. They now keep it open, and
-two are on the writer's mount. 38 of 121,919 copies then had zeros, and none of 90,457 on a local disk.
+two are on the writer's mount. 38 of 121,919 copies then had zeros, and none of 90,457 on a local disk. That is a race, which a run can miss. `sendfile_after_a_truncation_shows_zeros_if_the_helper_is_late` holds the helper up instead, and is expected to fail too.
 
 **Cost.** That of B6, and some trips to the helper for a short read into the cache once the file has shrunk. Not measured.

@@ -194,14 +194,17 @@ impl Helper {
 
     /// Has it find its directory, which the first time needs the lock of the mount's top. A later `rename` may hold that.
     pub fn prepare(&self) {
-        drop(self.walk(self.directory_name.clone().into()));
+        drop(self.find_directory());
+    }
+
+    pub fn find_directory(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        self.walk(self.directory_name.clone().into())
     }
 
     /// The same, only the first time. It waits a while, so that the walk does not keep the mount busy after its caller has ended.
     pub async fn prepare_once(&self) {
         if !self.is_prepared.swap(true, Relaxed) {
-            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.walk(self.directory_name.clone().into()))
-                .await;
+            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.find_directory()).await;
         }
     }
 

@@ -42,6 +42,7 @@ mod unseen;
 mod watchdog;
 
 use std::{
+    os::fd::OwnedFd,
     path::PathBuf,
     sync::{
         Arc, OnceLock,
@@ -90,6 +91,8 @@ pub struct Kernel {
     helper: Helper,
     originals: Arc<Mutex<Originals>>,
     notifier: OnceLock<Notifier>,
+    /// For the one notice that the library cannot send.
+    connection: OnceLock<Arc<OwnedFd>>,
     /// A file that is opened to go round the page cache can still have a shared mapping.
     maps_direct_files: AtomicBool,
 }
@@ -151,12 +154,14 @@ impl Kernel {
             helper: Helper::new(mount_point),
             originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
             notifier: OnceLock::new(),
+            connection: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),
         }
     }
 
     /// Must be called before the first request is served.
-    pub fn connect(&self, notifier: Notifier) {
+    pub fn connect(&self, notifier: Notifier, connection: OwnedFd) {
+        self.connection.get_or_init(|| connection.into());
         self.notifier.get_or_init(|| notifier);
     }
 

@@ -106,7 +106,7 @@ impl Kernel {
         if !had_many && self.may_have_many_stores(id) {
             self.helper.prepare();
         }
-        // Only the helper can give such a file a new size, and by then a call that waits for another rank may have locked the top.
+        // The helper is to give such a file its new sizes, and by then a call that waits for another rank may have locked the top.
         if self.may_have_stores(id) {
             self.helper.prepare_once().await;
         }

@@ -7,11 +7,18 @@
 //! After it has taken a size, the kernel cuts the file's pages to it, under no lock. If it has taken a larger one by then,
 //! that puts zeros over bytes of the file, or throws stores away. So a file that has pages gets one new size at a time, each in
 //! its [turn](SizeTurn), and by a call of the helper's, whose end we hear of.
+//!
+//! A mapping and `sendfile` end at the kernel's size too, and ask nothing first. So before a reader is shown a larger one, the kernel
+//! must have it. A [notice](Kernel::raise_size) sees to that if the file has no pages, or if the helper is late or cannot reach the mount.
 
 use std::{
     io,
     ops::{Range, RangeInclusive},
-    sync::{Arc, Weak},
+    os::fd::{AsRawFd, OwnedFd},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -33,8 +40,8 @@ const LOOK_UPS_IN_A_TURN: usize = 3;
 const LOOK_AT_THREAD_EVERY: Duration = Duration::from_millis(1);
 /// Two, since the first may be all but over.
 const TICKS_TO_FINISH_A_CALL: u64 = 2;
-/// Each takes up to [`PATIENCE_UNDER_A_LOCK`].
-const TURNS_FOR_A_LATE_HELPER: usize = 30;
+/// For an errand that needs no lock of the file's.
+const PATIENCE_WITH_A_LATE_HELPER: Duration = Duration::from_secs(30);
 
 /// What is known of the size that the kernel has for one file.
 pub(super) struct Size {
@@ -51,10 +58,12 @@ pub(super) struct Size {
     pub settled: u64,
     /// The size that it took in the last turn, unless it has been offered another since.
     taken: Option<u64>,
+    /// A notice has raised it to this, and it has been offered none below that since.
+    raised: u64,
     /// The last truncation, until the kernel has surely made it.
     lengthening: Option<Lengthening>,
     /// Its size before the helper's look-ups that are under way, if any are.
-    before_look_ups: Weak<u64>,
+    before_look_ups: Weak<AtomicU64>,
     renewal: Renewal,
     /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
     /// others' writes can come in between.
@@ -89,9 +98,36 @@ impl Kernel {
         least..=most
     }
 
+    /// Whether the kernel's size may be smaller than this.
+    pub fn may_end_before(&self, id: INodeNo, end: u64) -> bool {
+        self.inodes.with(id, |known| {
+            let it = &known.size;
+            it.least.max(it.raised).max(it.taken.filter(|_| !it.is_looked_up()).unwrap_or(0)) < end
+        })
+    }
+
+    /// Gives the kernel at least this size, which was found within the turn.
+    pub async fn show_growth(self: &Arc<Self>, turn: &SizeTurn, id: INodeNo, size: u64) {
+        if self.may_have_pages(id) {
+            self.show_size_in(turn, id, size).await;
+        } else if self.may_end_before(id, size) {
+            self.inodes.with(id, |known| known.size.offer(size));
+            self.raise_size(turn, id, size).await;
+        }
+    }
+
+    /// Between a truncation and its answer, so that no notice brings the older size back. With pages, a turn may be waiting for
+    /// a write-back, which the truncation holds up.
+    pub async fn outwait_notices(&self, id: INodeNo) {
+        let turns = self.inodes.with(id, |known| known.size.turns.clone());
+        if let Some(turns) = turns.filter(|_| !self.may_have_pages(id)) {
+            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, turns.lock()).await;
+        }
+    }
+
     /// The caller has the file's [turn](Kernel::turn_to_renew). `size` may be out of date by now: that costs another
     /// renewal at worst.
-    pub async fn renew_size(&self, id: INodeNo, size: u64) {
+    pub async fn renew_size(self: &Arc<Self>, id: INodeNo, size: u64) {
         if self.has_size(id, size) {
             return;
         }
@@ -101,6 +137,9 @@ impl Kernel {
         self.inodes.with(id, |known| known.size.end_renewal(renewed.is_ok()));
         if let Err(error) = renewed {
             tracing::warn!("the kernel may keep a file's old size. Has the mount been detached? {error}");
+            if self.may_have_pages(id) {
+                self.raise_size(&self.size_turn(id).await, id, size).await;
+            }
         }
     }
 
@@ -120,18 +159,6 @@ impl Kernel {
     /// program that has the file mapped. The kernel then has this size or a later one, and no padding within it.
     pub async fn show_size(self: &Arc<Self>, id: INodeNo, size: u64) {
         self.show_size_in(&self.size_turn(id).await, id, size).await;
-    }
-
-    /// The same for a `stat` or a seek. Its caller may store up to this size at once, and the kernel throws away what is
-    /// stored beyond its own. So it waits for a helper that is late, and lets others have their turns meanwhile.
-    pub async fn insist_on_size(self: &Arc<Self>, id: INodeNo, size: u64) {
-        for _ in 0..TURNS_FOR_A_LATE_HELPER {
-            self.show_size(id, size).await;
-            let lacks_it = |it: &Size| it.is_looked_up() && it.settled < size;
-            if !self.may_have_stores(id) || !self.inodes.with(id, |known| lacks_it(&known.size)) {
-                return;
-            }
-        }
     }
 
     /// Returns the kernel's size, as far as is known.
@@ -154,7 +181,7 @@ impl Kernel {
         self.give_size(&self.size_turn(id).await, id, size).await;
     }
 
-    async fn give_size(self: &Arc<Self>, _: &SizeTurn, id: INodeNo, size: u64) -> u64 {
+    async fn give_size(self: &Arc<Self>, turn: &SizeTurn, id: INodeNo, size: u64) -> u64 {
         _ = self.make_way_for(id, size).await;
         // Before the look-ups, so that any other size which the kernel gets meanwhile cancels it.
         self.inodes.with(id, |known| known.size.taken = Some(size));
@@ -164,10 +191,12 @@ impl Kernel {
                 Ok(Ok(Ok(found))) => taken = found,
                 Ok(_) => {
                     self.note_zeroing_from(id, self.inodes.with(id, |known| known.size.settled));
+                    self.raise_size(turn, id, size).await;
                     break;
                 }
                 Err(_) => {
                     self.inodes.with(id, |known| known.size.taken = None);
+                    self.raise_size(turn, id, size).await;
                     return size;
                 }
             }
@@ -182,12 +211,39 @@ impl Kernel {
         taken.max(size)
     }
 
+    /// Gives the kernel at least this size without the helper. Whoever is shown it may store up to it at once, and the kernel
+    /// throws away what is stored beyond its own.
+    async fn raise_size(&self, _: &SizeTurn, id: INodeNo, size: u64) {
+        _ = self.drop_padding_within(id, size).await;
+        let Some(connection) = self.connection.get().cloned() else { return };
+        // A truncation has no turn, and may have made the size wrong while the helper was waited for.
+        let is_wanted = |it: &Size| (1..=it.most).contains(&size);
+        if !self.inodes.with(id, |known| is_wanted(&known.size)) {
+            return;
+        }
+        self.helper.stand_by();
+        let before = self.inodes.with(id, |known| known.size.settled);
+        _ = crate::readers::spawn_blocking(move || begin_to_store(&connection, id, size - 1)).await;
+        // A write-back at the old size has put zeros beyond that.
+        if before < size {
+            _ = self.drop_overwritten_pages(id, before..before + 1).await;
+        }
+        self.inodes.with(id, |known| {
+            let it = &mut known.size;
+            if is_wanted(it) {
+                (it.settled, it.raised) = (it.settled.max(size), size);
+                it.before_look_ups.upgrade().inspect(|before| _ = before.fetch_max(size, Relaxed));
+            }
+            it.offer(size);
+        });
+    }
+
     /// It outlasts the turn if the helper is late or the caller is killed. Until it ends, the kernel may still put zeros
     /// beyond its old size.
     fn look_up_in_turn(self: &Arc<Self>, id: INodeNo) -> JoinHandle<io::Result<u64>> {
         let before = self.inodes.with(id, |known| {
             let size = &mut known.size;
-            let before = size.before_look_ups.upgrade().unwrap_or_else(|| Arc::new(size.settled));
+            let before = size.before_look_ups.upgrade().unwrap_or_else(|| Arc::new(size.settled.into()));
             size.before_look_ups = Arc::downgrade(&before);
             before
         });
@@ -226,6 +282,10 @@ impl Kernel {
         if !self.may_have_stores(id) || at_risk.all(|&byte| byte == 0) {
             return;
         }
+        // Of a thread that we cannot see, only the helper can tell. So its second begins once it has shown that it is running.
+        if thread == process::UNSEEN {
+            _ = tokio::time::timeout(PATIENCE_WITH_A_LATE_HELPER, self.helper.find_directory()).await;
+        }
         // It may be waiting for this very page. Or the helper may be late, and then only the thread can tell.
         let ticks = process::ticks_used(thread);
         let outwaited = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.helper.outwait(id)).await;
@@ -250,7 +310,7 @@ impl Kernel {
         self.inodes.with(id, |known| {
             let Size { turns, settled, before_look_ups, .. } = &known.size;
             let in_turn = || turns.as_ref()?.try_lock().is_err().then_some(*settled);
-            before_look_ups.upgrade().map(|size| *size).or_else(in_turn)
+            before_look_ups.upgrade().map(|size| size.load(Relaxed)).or_else(in_turn)
         })
     }
 
@@ -360,6 +420,28 @@ impl Kernel {
     }
 }
 
+/// Sends the notice that stores a byte at this offset, but with no address for the byte. The kernel raises its size to cover
+/// the byte before it fails to copy that, so nothing that a program has stored there is overwritten. It waits for the page's lock.
+#[allow(unsafe_code, reason = "no slice can stand for bytes that cannot be read")]
+fn begin_to_store(connection: &OwnedFd, id: INodeNo, offset: u64) {
+    const FUSE_NOTIFY_STORE: u32 = 4;
+    const HEAD_BYTES: u32 = 40;
+    let head = [
+        [HEAD_BYTES + 1, FUSE_NOTIFY_STORE].map(u32::to_ne_bytes).concat(),
+        // A notice answers no request.
+        [0, id.0, offset].map(u64::to_ne_bytes).concat(),
+        // The count of bytes, and padding.
+        [1, 0].map(u32::to_ne_bytes).concat(),
+    ]
+    .concat();
+    let parts = [
+        libc::iovec { iov_base: head.as_ptr().cast_mut().cast(), iov_len: head.len() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: the kernel only reads the parts, and checks their addresses.
+    unsafe { libc::writev(connection.as_raw_fd(), parts.as_ptr(), 2) };
+}
+
 fn keep_turn_while(turn: SizeTurn, is_busy: impl Fn() -> bool + Send + 'static) {
     tokio::spawn(tokio::time::timeout(PATIENCE_UNDER_A_LOCK, async move {
         let _turn = turn;
@@ -383,6 +465,7 @@ impl Size {
             at_look: None,
             settled: size,
             taken: None,
+            raised: 0,
             lengthening: None,
             before_look_ups: Weak::new(),
             renewal: Renewal::Idle,
@@ -428,6 +511,7 @@ impl Size {
 
     fn allow(&mut self, size: u64) {
         self.taken.take_if(|taken| *taken != size);
+        self.raised = self.raised.min(size);
         (self.least, self.most) = (self.least.min(size), self.most.max(size));
         self.since_look = size.min(*self.since_look.start())..=size.max(*self.since_look.end());
     }

@@ -34,10 +34,13 @@ impl Call {
         let purpose = if kernel.has_readers(id) { SizeFor::Reading } else { SizeFor::Showing };
         let found = self.mount.files.getattr_for(&self.caller, self.handle(id)?, purpose).await;
         if let Ok(attr) = &found
-            && (for_opening || kernel.may_have_pages(id))
             && attr.core.kind == Kind::File
         {
-            kernel.insist_on_size(id, attr.core.size).await;
+            if for_opening || kernel.may_have_pages(id) {
+                kernel.show_size(id, attr.core.size).await;
+            } else if kernel.has_readers(id) {
+                self.show_reader(id, attr.handle, attr.core.size).await?;
+            }
         }
         if found.as_ref().is_ok_and(|attr| self.mount.core_to_keep(attr.core) != attr.core) {
             kernel.drop_pending_answers(id);
@@ -72,6 +75,7 @@ impl Call {
         }
         let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
         if set.size.is_some() {
+            kernel.outwait_notices(id).await;
             return Ok(kernel.answer_truncation(id, self.pid, attr));
         }
         if kernel.may_have_pages(id) {

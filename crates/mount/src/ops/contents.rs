@@ -210,6 +210,7 @@ impl Call {
             open.program = self.mount.kernel.begin_program(id, program).await?;
         }
         if access.truncate {
+            self.mount.kernel.outwait_notices(id).await;
             open.is_emptying.store(true, Relaxed);
             self.mount.kernel.begin_emptying(id);
             self.mount.kernel.note_open_that_truncates(id, self.pid);
@@ -233,6 +234,9 @@ impl Call {
         } else {
             self.copy_directory_locks().await?;
             let bytes = self.read_file(open.id, &open.file, offset, length).await?;
+            if !bytes.is_empty() && !open.is_sealed {
+                self.show_reader(open.id, open.file.handle(), offset + bytes.len() as u64).await?;
+            }
             self.store_if_read_into_mappings(open.id, offset, &bytes).await?;
             if (1..length as usize).contains(&bytes.len()) {
                 self.note_read_to_the_end(&open).await;

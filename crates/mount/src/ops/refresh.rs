@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_proto::{Caller, Core, Handle};
 use rustc_hash::FxHashSet;
@@ -89,6 +90,16 @@ impl Call {
         if self.mount.reading(self.pid).await == Reading::Asynchronous {
             self.mount.begin_following(open);
         }
+    }
+
+    /// Before an answer which shows that the file reaches `end`. Its reader may then map or send that much with no further question.
+    pub(super) async fn show_reader(&self, id: INodeNo, file: Handle, end: u64) -> Result<()> {
+        let kernel = &self.mount.kernel;
+        if kernel.may_end_before(id, end) {
+            let turn = kernel.size_turn(id).await;
+            kernel.show_growth(&turn, id, self.core_with_own_writes(file).await?.size).await;
+        }
+        Ok(())
     }
 
     /// For a lock.
