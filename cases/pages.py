@@ -974,6 +974,39 @@ def sendfile_ends_before_the_size_that_fstat_has_shown(cluster, a, b):
     return send_last_bytes(a, b, lambda file: os.fstat(file).st_size, 3)
 
 
+@case("B69")
+def a_write_back_lands_after_an_open_that_truncates(cluster, a, b):
+    """A job stores through a mapping, opens the file with O_TRUNC, and writes anew. A neighbour keeps starting write-backs. Only the new bytes may stay."""
+    def write_back():
+        while True:
+            libc.sync_file_range(old, ctypes.c_long(0), ctypes.c_long(0), 2), time.sleep(random.random() / 500)
+
+    old, wrong = create(a / "f"), 0
+    neighbour = start(write_back)
+    for _ in range(200):
+        os.ftruncate(old, 65536)
+        with mmap.mmap(old, 0) as mapping:
+            mapping[-3:] = b"old"
+            new = os.open(a / "f", os.O_WRONLY | os.O_TRUNC)
+        os.write(new, b"new"), os.close(new)
+        wrong += (b / "f").read_bytes() != b"new"
+    end(neighbour)
+    return not wrong, f"{wrong} of 200 emptied files had their old bytes back"
+
+
+@case("B69")
+def a_refused_open_that_truncates_loses_stores(cluster, a, b):
+    """Stores from before an open that fails must stay, and so must those after one that succeeds."""
+    os.ftruncate(file := create(a / "f"), 4096)
+    page = first_page_of(file)
+    ctypes.memset(page, ord("a"), 1), as_user(fails, os.open, a / "f", os.O_WRONLY | os.O_TRUNC).join(), os.fsync(file)
+    first = (b / "f").read_bytes()[:2]
+    ctypes.memset(page, ord("b"), 1), os.open(a / "f", os.O_WRONLY | os.O_TRUNC), os.ftruncate(file, 2)
+    ctypes.memset(page + 1, ord("c"), 1), os.fsync(file)
+    second = (b / "f").read_bytes()
+    return (first, second) == (b"a\0", b"\0c"), f"the file had {first}, and then {second}"
+
+
 @case("B6")
 @expected_to_fail
 def sendfile_beside_a_lengthening_shows_zeros(cluster, a, b):

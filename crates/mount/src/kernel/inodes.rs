@@ -84,6 +84,8 @@ pub(super) struct Known {
     writing: Option<Arc<tokio::sync::Mutex<()>>>,
 }
 
+pub type WriteTurn = tokio::sync::OwnedMutexGuard<()>;
+
 impl Kernel {
     pub fn id(&self, ino: Ino) -> INodeNo {
         if ino == self.inodes.root { INodeNo::ROOT } else { INodeNo(ino.0) }
@@ -205,7 +207,7 @@ impl Kernel {
     }
 
     /// For one request at a time to change a file's bytes, since a write-back may read some and write them again.
-    pub async fn turn_to_write(&self, id: INodeNo) -> impl Drop + use<> {
+    pub async fn turn_to_write(&self, id: INodeNo) -> WriteTurn {
         self.inodes.with(id, |known| known.writing.get_or_insert_default().clone()).lock_owned().await
     }
 }

@@ -16,7 +16,7 @@ use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Kernel, PATIENCE_UNDER_A_LOCK, pages};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, inodes::WriteTurn, pages};
 
 const MAX_BYTES: usize = 256 << 20;
 const DROPPED_AT_ONCE: usize = 8 << 20;
@@ -57,6 +57,8 @@ struct Mappable {
     written_to: u64,
     /// It is alive while the helper has the file's pages written back.
     errand: Weak<()>,
+    /// It is alive while the kernel drops the pages that it had when an `open` emptied the file.
+    emptying: Weak<()>,
 }
 
 struct Original {
@@ -149,7 +151,23 @@ impl Kernel {
         if self.may_have_stores(id) { self.drop_all_pages(id).await } else { Ok(()) }
     }
 
-    /// The same for every file, for a sync of the whole mount. The pages stay, unless the helper cannot reach them.
+    /// For an `open` that has emptied the file. Unlike `ftruncate`, that does not stop the kernel's write-backs, which would bring old
+    /// bytes back. So the pages go now, and what is written back meanwhile is thrown away. `turn` has kept that waiting so far.
+    pub async fn discard_stores(self: &Arc<Self>, id: INodeNo, turn: Option<WriteTurn>) {
+        let emptying = self.originals.lock().begin_emptying(id);
+        drop(turn);
+        if let Some(emptying) = emptying {
+            // In a task, since the caller may be killed.
+            let kernel = self.clone();
+            _ = tokio::spawn(async move { (kernel.drop_all_pages(id).await, drop(emptying)) }).await;
+        }
+    }
+
+    pub fn discards_stores(&self, id: INodeNo) -> bool {
+        self.originals.lock().files.get(&id).is_some_and(|file| file.emptying.strong_count() > 0)
+    }
+
+    /// [Writes back](Kernel::write_back) every file, for a sync of the whole mount. The pages stay, unless the helper cannot reach them.
     pub async fn write_all_back(&self) {
         let files: Vec<_> = self.originals.lock().files.keys().copied().collect();
         for id in files.into_iter().filter(|&id| self.may_have_stores(id)) {
@@ -226,6 +244,14 @@ impl Originals {
             self.with_pages.remove(&id);
             pages.values().for_each(|original| self.stop_counting(original));
         }
+    }
+
+    /// Returns something to keep until the file's pages are dropped, if it may have any with stores.
+    fn begin_emptying(&mut self, id: INodeNo) -> Option<Arc<()>> {
+        let file = self.files.get_mut(&id).filter(|file| !file.pages.is_empty())?;
+        let emptying = file.emptying.upgrade().unwrap_or_default();
+        file.emptying = Arc::downgrade(&emptying);
+        Some(emptying)
     }
 
     /// Returns something to keep while the helper has the rest written back, if it should.

@@ -171,7 +171,9 @@ impl Call {
             Ok((file, mut attr)) => {
                 // Another client may just have moved a file here that the kernel has pages of.
                 let id = self.mount.kernel.id(attr.handle.ino);
-                if !access.truncate && self.mount.kernel.may_have_pages(id) {
+                if access.truncate {
+                    self.mount.kernel.discard_stores(id, None).await;
+                } else if self.mount.kernel.may_have_pages(id) {
                     attr.core.size = self.mount.kernel.size_for_change(id, self.pid, attr.core.size).await;
                 }
                 let open =
@@ -200,7 +202,13 @@ impl Call {
             return Err(Errno::Stale);
         }
         let is_direct = self.goes_round_cache(Some(id), flags).await;
+        let holds_write_backs = access.truncate && self.mount.kernel.may_have_stores(id);
+        let turn = if holds_write_backs { Some(self.mount.kernel.turn_to_write(id).await) } else { None };
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
+        if access.truncate {
+            self.mount.kernel.discard_stores(id, turn).await;
+            self.mount.kernel.outwait_notices(id).await;
+        }
         if !access.write && !access.execute {
             self.mount.tasks.note_reading(file.handle().ino, &self.caller);
         }
@@ -210,7 +218,6 @@ impl Call {
             open.program = self.mount.kernel.begin_program(id, program).await?;
         }
         if access.truncate {
-            self.mount.kernel.outwait_notices(id).await;
             open.is_emptying.store(true, Relaxed);
             self.mount.kernel.begin_emptying(id);
             self.mount.kernel.note_open_that_truncates(id, self.pid);

@@ -103,6 +103,9 @@ impl Call {
             self.mount.files.setattr(&self.caller, open.file.handle(), now).await?;
         }
         let turn = kernel.turn_to_write(open.id).await;
+        if kernel.discards_stores(open.id) {
+            return Ok(());
+        }
         if stored.len() <= MAX_SEPARATE_PARTS
             || !self.write_joined(&open.file, offset, &pages, &stored).await?
         {
