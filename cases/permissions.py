@@ -174,22 +174,36 @@ def new_owner_cannot_fchmod(cluster, a, b):
     return owner.exitcode == 0, f"fchmod {'failed' if owner.exitcode else 'succeeded'}"
 
 
-@case("H38")
-@expected_to_fail
-@on(lambda _: ["--ranks", 2, "--standbys", 0])
-def a_call_waits_for_a_dead_rank_at_each_check(cluster, a, b):
-    """A job makes a file on rank 1 every 20 ms, eight levels below the top, while rank 0's holder is killed. No call may take over 250 ms."""
-    (job := a / "a/b/c/d/e/f/g/job").mkdir(parents=True)
-    cluster.run("pin", "/a/b/c/d/e/f/g/job", 1).check_returncode()
+def deep_job_beside(cluster, mount, fault):
+    """A job makes a file on rank 1 every 20 ms, sixteen levels below the top, while rank 0's holder gets a signal. No call may take over 250 ms."""
+    path = "a/" * 15 + "job"
+    (job := mount / path).mkdir(parents=True)
+    cluster.run("pin", f"/{path}", 1).check_returncode()
 
     def waits(prefix):
-        for number in range(100):
+        for number in range(200):
             began = time.monotonic()
             os.close(os.open(job / f"{prefix}{number}", os.O_CREAT | os.O_WRONLY))
             yield time.monotonic() - began
             time.sleep(0.02)
 
     before = max(waits("before"))
-    os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
+    os.kill(cluster.status()["ranks"][0]["pid"], fault)
     during = list(waits("during"))
     return max(during) < 0.25, f"the longest took {before:.2f} s before, and then {[round(it, 2) for it in during if it > 0.04]}"
+
+
+@case("H38")
+@by_hand
+@on(lambda _: ["--ranks", 2, "--standbys", 0])
+def a_call_waits_for_a_dead_rank_at_each_check(cluster, a, b):
+    """Rank 0's holder is killed, above a job on rank 1."""
+    return deep_job_beside(cluster, a, signal.SIGKILL)
+
+
+@case("H38")
+@by_hand
+@on(lambda _: ["--ranks", 2, "--standbys", 0])
+def a_call_waits_for_a_stopped_rank_at_each_check(cluster, a, b):
+    """The same, but its connections stand."""
+    return deep_job_beside(cluster, a, signal.SIGSTOP)

@@ -15,7 +15,7 @@ The client does not know which rank, if any, has a subtree below the directory t
 (Scripted ranks: `a_rank_that_is_merely_slow_…`.) The second rule first gave 4, then 3: two comparisons of
 times were strict, so a read that began in the same instant as the dial, or as the last false alarm, did not
 count. An owner whose connection has broken gets no wait at all. The price of the rule is that a rank which
-is slow and then falls silent delays an uncached path step by up to 800 ms.
+is slow and then falls silent delays an uncached path step by up to 800 ms. That broke the limit for bystanders, so the wait now ends at 160 ms ([H38](bug-H38-each-check-waits-for-a-dead-rank.md)).
 
 New sessions are the expensive part: if every stalled client tried every rank, a takeover of a rank with 6,000
 clients would cause 90,000 handshakes. A running job already has a session with the rank that it needs. So

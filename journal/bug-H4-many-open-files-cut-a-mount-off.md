@@ -23,3 +23,5 @@ After H28 was mended the first case missed its limit twice more, with four to ei
 Nothing was found that grows with the open files. Up to 137,000 of them, a create cost a lightly optimised mount 0.65 to 0.95 ms of processor time, with no trend, while the machine gave time for only 210 to 500 a second. Whether it passes on an idle machine is still not known, and its limit is unchanged.
 The case that imports its files has as many of them, the same processes, the same deletion and the same two demands. It leaves out only the creates, and passed again, in 253 s: no connection was closed, and a bystander waited 0.2 s.
 The first case missed that limit once more with an optimised program, beside other cases, on a machine with about as many busy threads as cores.
+It then passed, unchanged, with an optimised program on a machine that had cores to spare: no connection was closed, and a bystander waited 0.1 s. Its processes have no directory open, so [H34](bug-H34-a-jobs-open-directories-slow-it.md) is not what slows them.
+It has little time to spare: on a busy machine, four such processes made 1,700 files a second with that program, and 4,200 with the one from before all mends, in one run each.

@@ -22,7 +22,8 @@ use super::{
 
 /// How long a connected owner may serve nothing before shadows are asked for.
 const FIRST_PATIENCE: Duration = Duration::from_millis(50);
-const LONGEST_PATIENCE: Duration = Duration::from_millis(800);
+/// A slow owner may yet fall silent, and a job on another rank must then not wait for as long as 250 ms.
+const LONGEST_PATIENCE: Duration = Duration::from_millis(160);
 /// How long an owner's slowness is remembered.
 const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(10);
 /// How long an owner may serve nothing before sessions are opened for the sake of shadows. Most takeovers

@@ -133,6 +133,21 @@ fn a_rank_that_is_merely_slow_sets_off_few_shadow_queries_and_no_sessions() {
 }
 
 #[test]
+fn a_rank_that_was_slow_and_then_falls_silent_holds_a_path_up_for_under_200_ms() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    for n in 0..6 {
+        stage.read(step(&n.to_string()));
+        stage.pass(900);
+        stage.answer(1, Answer::NoShadow);
+        stage.answer(0, absent());
+    }
+    let ticket = stage.read(step("a"));
+    stage.pass(190);
+    stage.answer(1, found(subtree()));
+    assert!(matches!(stage.result(ticket), Some(Ok(_))));
+}
+
+#[test]
 fn a_rank_that_gets_slower_and_slower_sets_off_no_sessions() {
     let mut stage = Stage::new(8).joined(&[0]);
     for seconds in [2, 5, 12, 20] {

@@ -48,6 +48,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use fuser::{INodeNo, InitFlags, Notifier};
@@ -86,6 +87,8 @@ pub struct Kernel {
     /// The threads whose look-ups may have failed to [move](moves) a directory.
     moving: ToldStale,
     obstacles: Obstacles,
+    /// When a check last gave up waiting for a directory's own rank.
+    waited_in_vain_at: Mutex<Option<Instant>>,
     cannot_forget: CannotForget,
     binds: Arc<unlinked::Binds>,
     helper: Helper,
@@ -142,6 +145,7 @@ impl Kernel {
         Kernel {
             inodes: Inodes::new(root),
             last_lookups: LastLookups::new(),
+            waited_in_vain_at: Mutex::default(),
             stand_ins: StandIns::default(),
             probes: Arc::default(),
             departures: Departures::default(),

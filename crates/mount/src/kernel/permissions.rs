@@ -94,8 +94,16 @@ impl Kernel {
         self.told_to_walk.add(pid);
     }
 
+    /// A rank has not given a directory's counts in time. The rest of the path must not wait for it again at each step.
+    pub fn note_wait_in_vain(&self) {
+        *self.waited_in_vain_at.lock() = Some(Instant::now());
+    }
+
     /// Whether to ask the rank for a directory's counts before it is known that anybody will see them.
     pub fn is_time_to_ask(&self, id: INodeNo) -> bool {
+        if self.waited_in_vain_at.lock().is_some_and(|at| at.elapsed() < ASK_EVERY) {
+            return false;
+        }
         self.inodes.with(id, |known| {
             let is_time = known.permissions.asked_at.is_none_or(|at| at.elapsed() >= ASK_EVERY);
             if is_time {
@@ -120,4 +128,14 @@ fn a_thread_that_may_be_walking_again_after_a_failed_move_is_not_told_to_walk_on
     };
     // The attempt is remembered for only a second, which a busy machine may take between two lines.
     assert!(is_spared() || is_spared());
+}
+
+#[test]
+fn after_one_check_has_waited_in_vain_the_next_does_not_wait() {
+    use rankfs_proto::{Handle, Ino};
+    let kernel = || Kernel::new(Handle { ino: Ino::ROOT, rank: 0 }, "/".into());
+    assert!(kernel().is_time_to_ask(INodeNo::ROOT));
+    let (kernel, began) = (kernel(), Instant::now());
+    kernel.note_wait_in_vain();
+    assert!(!kernel.is_time_to_ask(INodeNo::ROOT) || began.elapsed() >= ASK_EVERY);
 }

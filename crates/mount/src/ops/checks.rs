@@ -18,7 +18,7 @@ use crate::{
     serve::{Call, Result, Shared},
 };
 
-const PATIENCE: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_millis(25);
 /// Functions of the kernel.
 const CHECK: &str = "fuse_permission";
 const WALK: &str = "link_path_walk";
@@ -88,13 +88,12 @@ impl Call {
         let (client, kernel, node) = (&self.mount.client, &self.mount.kernel, self.handle(id)?);
         let mut whole = pin!(self.clone().getattr(id, false));
         let mut is_damaged = false;
-        if (client.cached(&self.caller, &Read::GetAttr { node }).is_some() || kernel.is_time_to_ask(id))
-            && let Ok(attr) = timeout(PATIENCE, &mut whole).await
-        {
-            // Damage may have taken only the counts, which a check does without.
-            is_damaged = matches!(attr, Err(Errno::Io));
-            if !is_damaged {
-                return attr;
+        if client.cached(&self.caller, &Read::GetAttr { node }).is_some() || kernel.is_time_to_ask(id) {
+            match timeout(PATIENCE, &mut whole).await {
+                // Damage may have taken only the counts, which a check does without.
+                Ok(Err(Errno::Io)) => is_damaged = true,
+                Ok(attr) => return attr,
+                Err(_) => kernel.note_wait_in_vain(),
             }
         }
         if process::waits_in(self.pid, CHECK).await

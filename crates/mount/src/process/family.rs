@@ -1,11 +1,20 @@
 //! A process's children, and the files that it uses. All of this may block, or take long.
 
-use std::{fs, io::ErrorKind, os::unix::fs::MetadataExt};
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    os::unix::fs::{FileExt, MetadataExt},
+    sync::{Arc, LazyLock},
+};
 
+use parking_lot::Mutex;
 use rankfs_proto::lock::LockMode;
 use rustc_hash::FxHashMap;
 
 use super::{Mapping, field, read, read_shared_mappings};
+
+/// Each takes one of the mount's own descriptors, of which it may have only 1,024.
+const MAX_KEPT: usize = 256;
 
 /// Those of all its threads.
 pub fn children(pid: u32) -> Vec<u32> {
@@ -24,6 +33,28 @@ impl Descriptor {
     /// Empty if it has been closed.
     fn info(self) -> String {
         read(self.pid, &format!("fdinfo/{}", self.number))
+    }
+
+    /// The same, for one that is read again and again. Opening its file costs several times as much as reading that, so
+    /// the file is kept. It shows whatever has this number at the time, and fails once the process has gone.
+    fn info_again(self) -> String {
+        static KEPT: LazyLock<Mutex<FxHashMap<Descriptor, Arc<File>>>> = LazyLock::new(Mutex::default);
+        let known = KEPT.lock().get(&self).cloned();
+        let open = || File::open(format!("/proc/{}/fdinfo/{}", self.pid, self.number)).ok().map(Arc::new);
+        let Some(file) = known.clone().or_else(open) else { return String::new() };
+        let mut bytes = [0; 512];
+        let Some(length) = file.read_at(&mut bytes, 0).ok().filter(|&length| length < bytes.len()) else {
+            KEPT.lock().remove(&self);
+            return self.info();
+        };
+        if known.is_none() {
+            let mut kept = KEPT.lock();
+            if kept.len() == MAX_KEPT {
+                kept.clear();
+            }
+            kept.insert(self, file);
+        }
+        String::from_utf8_lossy(&bytes[..length]).into_owned()
     }
 }
 
@@ -53,7 +84,7 @@ impl Look {
 
     fn info(&mut self, descriptor: Descriptor) -> &(Option<u64>, Vec<String>) {
         self.infos.entry(descriptor).or_insert_with(|| {
-            let info = descriptor.info();
+            let info = descriptor.info_again();
             let locks = info.lines().filter_map(|line| line.strip_prefix("lock:"));
             (ino_in(&info), locks.map(str::to_owned).collect())
         })
@@ -123,4 +154,21 @@ fn numbers_in(pid: u32, folder: &str) -> Option<Vec<u32>> {
         Ok(names) => Some(names.filter_map(|name| name.ok()?.file_name().to_str()?.parse().ok()).collect()),
         Err(error) => (error.kind() != ErrorKind::PermissionDenied).then(Vec::new),
     }
+}
+
+#[test]
+fn a_descriptor_that_is_read_again_shows_its_present_lock_and_file() {
+    use std::os::fd::{AsRawFd, OwnedFd};
+    let new = || File::from(rustix::fs::memfd_create("test", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+    let (first, other) = (new(), new());
+    let descriptor = Descriptor { pid: std::process::id(), number: first.as_raw_fd() as u32 };
+    let is_locked = || descriptor.info_again().contains("FLOCK");
+    assert!(!is_locked());
+    first.lock().unwrap();
+    assert!(is_locked());
+    first.unlock().unwrap();
+    assert!(!is_locked());
+    let mut reused = OwnedFd::from(first);
+    rustix::io::dup2(&other, &mut reused).unwrap();
+    assert_eq!(descriptor.info_again(), descriptor.info());
 }
