@@ -769,7 +769,27 @@ def sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it(cluster, a, b):
 
 
 @case("A16")
-@by_hand
+def sync_mount_answers_while_the_journal_stalls(cluster, a, b):
+    """No change on a mount with `-o sync` may return while the journal takes nothing."""
+    node = mount_with(cluster, "node", "sync")
+    calls = {
+        "rename": lambda old: old.rename(old.with_name("new")),
+        "mkdir": lambda old: old.with_name("made").mkdir(),
+        "unlink": Path.unlink,
+        "truncate": lambda old: os.truncate(old, 0),
+    }
+    for name in calls:
+        (node / name).mkdir(), (node / name / "old").write_text("data")
+    earn_early_replies(*(node / name for name in calls))
+    mend = jam(cluster, 0)
+    jobs = {name: multiprocessing.Process(target=call, args=[node / name / "old"], daemon=True) for name, call in calls.items()}
+    [job.start() for job in jobs.values()], time.sleep(2)
+    ended = [name for name, job in jobs.items() if not job.is_alive()]
+    mend(), [job.join(120) for job in jobs.values()]
+    return not ended, f"these returned during the stall: {ended}"
+
+
+@case("A16")
 def fallocate_under_o_sync_waits(cluster, a, b):
     """While the journal stalls, `fallocate` through a descriptor with O_SYNC must not return."""
     (a / "job").mkdir()

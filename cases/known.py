@@ -444,7 +444,6 @@ def removed_tree_goes_from_under_a_job_that_was_moved_into_it(cluster, a, b):
 
 
 @case("D4")
-@by_hand
 def removed_tree_goes_from_under_a_job(cluster, a, b):
     """A job works in a directory of a tree, which another node then seals and removes. The tree should last until the job has left it. (promise S5)"""
     (a / "tree/lib").mkdir(parents=True), (a / "tree/lib/module").write_text("code")

@@ -100,7 +100,6 @@ def direct_write_after_an_eviction_truncates(cluster, a, b):
 
 
 @case("B1")
-@by_hand
 def direct_write_with_a_bad_buffer_truncates(cluster, a, b):
     """The same, but the write fails with EFAULT, of which the mount never hears."""
     libc.pwrite(shared_output(a, b), ctypes.c_void_p(4096), ctypes.c_size_t(4096), ctypes.c_int64(0))

@@ -770,3 +770,14 @@ def beside_a_fatal_request(cluster, a, b, crash):
     subprocess.run(["timeout", "15", *cluster.command, "fs", "mv", "/outer", "/outer/inner/outer"], stderr=subprocess.DEVNULL)
     said = within(10, save, b / "bystander")
     return said == "worked", f"{sum(it.poll() is not None for it in servers)} of 4 servers died, and another job's fsync {said}"
+
+
+@case("I42")
+@on(lambda _: ["--standbys", 1])
+def handover_that_is_called_off_waits_on(cluster, a, b):
+    """The only standby hangs and then dies, while it should catch up with a rank. The command must not wait out its two minutes."""
+    (standby,) = cluster.status()["standbys"]
+    os.kill(standby["pid"], signal.SIGSTOP)
+    threading.Timer(0.7, os.kill, [standby["pid"], signal.SIGKILL]).start()
+    said = cluster.run("rank", "handover", int(standby["following"] == 0), timeout=300).stderr
+    return "gave up" not in said, said.partition("\n")[0]

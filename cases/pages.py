@@ -9,17 +9,32 @@ from outside import appender, shrinker, side_by_side
 from rig import *
 
 
+def submit_a_bad_buffer(file):
+    libc.syscall(206, ctypes.c_long(1), ctypes.byref(context := ctypes.c_ulong()))
+    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, 0, 1, 0, file, 4096, 4096, 0, 0, 0, 0))
+    libc.syscall(209, context, ctypes.c_long(1), ctypes.byref(ctypes.pointer(block)))
+
+
+@case("I43")
+def bad_buffer_after_a_look_for_capabilities_truncates(cluster, a, b):
+    """A program asks for a file's capabilities, as the kernel does before a truncation. Its next write is asynchronous, and fails. Another node's bytes must stay."""
+    ours = os.open(a / "f", os.O_RDWR | os.O_CREAT | os.O_DIRECT)
+    libc.fgetxattr(ours, b"security.capability", None, ctypes.c_size_t(0))
+    other = os.open(b / "f", os.O_WRONLY)
+    os.write(other, b"b" * 100), os.fsync(other)
+    submit_a_bad_buffer(ours)
+    kept = len((b / "f").read_bytes())
+    return kept == 100, f"{kept} of the other node's 100 bytes were left"
+
+
 @case("B1")
-@by_hand
 def bad_buffer_after_an_open_that_truncates(cluster, a, b):
     """The kernel looks for capabilities after an open with O_TRUNC, as it does before an ftruncate. That must not pass for one. A real one must work."""
     (a / "f").write_bytes(b"old")
     ours = os.open(a / "f", os.O_RDWR | os.O_TRUNC | os.O_DIRECT)
     other = os.open(b / "f", os.O_WRONLY)
     os.write(other, b"b" * 100), os.fsync(other)
-    libc.syscall(206, ctypes.c_long(1), ctypes.byref(context := ctypes.c_ulong()))
-    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, 0, 1, 0, ours, 4096, 4096, 0, 0, 0, 0))
-    libc.syscall(209, context, ctypes.c_long(1), ctypes.byref(ctypes.pointer(block)))
+    submit_a_bad_buffer(ours)
     kept = len((b / "f").read_bytes())
     os.ftruncate(os.open(a / "f", os.O_RDWR | os.O_TRUNC), 7)
     size = (b / "f").stat().st_size

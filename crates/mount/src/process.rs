@@ -289,6 +289,18 @@ pub async fn truncates(pid: u32) -> bool {
     matches!(number, Some(libc::SYS_truncate | libc::SYS_ftruncate))
 }
 
+/// Whether it waits in a call that writes. io_uring truncates only in its workers.
+pub async fn writes(pid: u32) -> bool {
+    use libc::{
+        SYS_io_submit, SYS_io_uring_enter, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev,
+    };
+    let call = waiting_call(pid).await.unwrap_or_default();
+    let number = call.split_whitespace().next().and_then(|number| number.parse().ok());
+    let calls =
+        [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_io_submit, SYS_io_uring_enter];
+    number.is_some_and(|number| calls.contains(&number))
+}
+
 /// Whether it is closing a descriptor by some other call than `close`, such as `exit` or `dup2`. Those drop the error.
 pub async fn closes_in_passing(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();

@@ -5,7 +5,7 @@ use rankfs_proto::RankId;
 use super::{Evidence, Finding, Promise, calls::Call, timeline::Timeline};
 use crate::{
     faults::Kind,
-    history::{Answer, Event, Fate, NEVER, SECOND, Time},
+    history::{Answer, Event, Fate, Log, NEVER, SECOND, Time},
     layout::Cell,
 };
 
@@ -29,7 +29,7 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
     for (log, time, event) in history.events() {
         let what = match event {
             // A client may learn of an eviction only when it next needs the rank.
-            Event::Evicted(rank) if !timeline.may_be_evicted(log, 0, time) => {
+            Event::Evicted(rank) if !timeline.may_be_evicted(log, last_eviction(log, *rank, time), time) => {
                 format!("was evicted by rank {rank}")
             }
             Event::Synced { began, error: Some(error) }
@@ -44,6 +44,13 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
     }
     findings.extend(deposals(timeline));
     findings.extend(false_health(evidence));
+}
+
+/// The fault that explains one eviction does not explain those of the sessions that the client opens after it.
+fn last_eviction(log: &Log, rank: RankId, before: Time) -> Time {
+    let is_earlier =
+        |(time, event): &&(Time, Event)| *time < before && matches!(event, Event::Evicted(by) if *by == rank);
+    log.events.iter().rfind(is_earlier).map_or(0, |(time, _)| *time)
 }
 
 fn false_health(Evidence { history, timeline, clock, calls }: &Evidence<'_>) -> Vec<Finding> {

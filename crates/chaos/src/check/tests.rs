@@ -250,6 +250,13 @@ fn errors_and_evictions_need_a_cause() {
 }
 
 #[test]
+fn one_silence_excuses_one_eviction_by_each_rank() {
+    let evicted = || Story::new().fault(10..60, "", &[0]).event(0, 90, Event::Evicted(0));
+    evicted().event(0, 200, Event::Evicted(1)).breaks(&[]);
+    evicted().event(0, 200, Event::Evicted(0)).breaks(&[LiveClients]);
+}
+
+#[test]
 fn only_a_harmed_server_may_stall_or_be_deposed() {
     let probe = |until| Story { cell: Cell::Probe(0), ..Story::new() }.call(0, 10..until, Make(0), SAFE);
     probe(20).serving(9, 1).serving(21, 1).fault(10..20, "s2", &[]).breaks(&[OtherRanks]);

@@ -12,7 +12,7 @@ use rankfs_proto::{
 };
 
 use crate::{
-    process::UNSEEN,
+    process::{self, UNSEEN},
     sealed::control,
     serve::{Call, Result, Shared},
 };
@@ -54,6 +54,13 @@ impl Call {
     }
 
     pub async fn setattr(mut self, id: INodeNo, set: SetAttr) -> Result<Attr> {
+        // A program can itself make the look that marks a truncation as a caller's, and then write.
+        if let Some(size) = set.size.filter(|_| set.opened && self.pid != UNSEEN)
+            && self.mount.kernel.possible_sizes(id).contains(&size)
+            && process::writes(self.pid).await
+        {
+            return self.refuse_truncation(id, size).await;
+        }
         if set.size.is_some() || set.uid.is_some() {
             self.learn_groups_if_set_gid(id);
         }

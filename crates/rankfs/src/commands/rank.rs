@@ -1,6 +1,9 @@
 //! `rankfs rank`: adds, drains, hands over and fails ranks, and resumes their background tasks.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use rankfs_admin::{Admin, output::say, snapshots};
@@ -15,6 +18,8 @@ use rankfs_proto::{
 use super::{session, survey};
 
 const TAKEOVER_PATIENCE: Duration = Duration::from_secs(120);
+/// While the leader is slow, the status comes from a monitor that may not have heard of an order yet.
+const MONITORS_AGREE_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -51,6 +56,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Args::Handover { rank } => {
             let epoch = find(&status, rank)?.epoch;
             admin.act(Action::HandOver { rank, epoch }).await?;
+            await_release(&admin, rank, epoch).await?;
             await_successor(&admin, rank, epoch).await
         }
         Args::Fail { rank } => {
@@ -115,6 +121,25 @@ async fn resume(dir: &Path, admin: &Admin, before: &RankInfo) -> Result<()> {
     };
     admin.wait_for(TAKEOVER_PATIENCE, resumed).await?;
     tasks.iter().try_for_each(|task| say(format_args!("rank {rank} has taken up {task} again")))
+}
+
+/// Until the holder has let go. The monitors call a handover off if no standby is left for it.
+async fn await_release(admin: &Admin, rank: RankId, old: Epoch) -> Result<()> {
+    let mut called_off = None;
+    let has_let_go = |status: &ClusterStatus| {
+        let now = find(status, rank)?;
+        if now.epoch > old {
+            return Ok(Some(()));
+        }
+        let stays = !now.handing_over && now.phase == Some(Phase::Active);
+        called_off = stays.then(|| called_off.unwrap_or_else(Instant::now));
+        ensure!(
+            called_off.is_none_or(|since| since.elapsed() < MONITORS_AGREE_WITHIN),
+            "the handover was called off, and rank {rank} stays where it is: see `rankfs status` for its standbys"
+        );
+        Ok(None)
+    };
+    admin.wait_for(TAKEOVER_PATIENCE, has_let_go).await
 }
 
 async fn await_successor(admin: &Admin, rank: RankId, old: Epoch) -> Result<()> {

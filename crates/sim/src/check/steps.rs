@@ -69,6 +69,16 @@ fn steps(history: &History) -> Vec<Step> {
                     && bears_on(lost, fact)
             })
         };
+        // A change that names no session can be parted from one only by an eviction.
+        if let (Call::Change { session: None, .. }, Some(Err(Error::SessionEnded))) =
+            (&record.call, record.result())
+        {
+            promise!(
+                history.was_ever_evicted(record.client),
+                "no eviction explains {}",
+                history.describe(call)
+            );
+        }
         for (claim, rank) in claims(record) {
             let context = Context {
                 client: record.client,
