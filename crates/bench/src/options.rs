@@ -15,9 +15,13 @@ pub struct Options {
     pub target: Target,
     #[command(flatten)]
     pub store: StoreArgs,
+    // Off by default, so that CephFS runs as it is shipped. With it, CephFS's takeover stalled for 8 to 14 s,
+    // against 20 to 30. Turn it on to compare with CephFS at its best. See journals 20 and 33.
     /// Give CephFS a 3 s beacon grace and standbys that follow the journals
     #[arg(long)]
     pub tuned: bool,
+    // Off by default, because other file systems cannot seal, and nor does a site until it is told to. It cut a
+    // pipeline from 124 s to 70 and 82, before the mends. Turn it on to measure what a seal gains. See journal 111.
     /// On rankfs, seal the software tree and, through mounts, make the names above it permanent. The command
     /// scenario's program does its own sealing, and imports has no upgrade
     #[arg(long)]
@@ -62,12 +66,18 @@ pub struct Options {
     /// Import this many files into the busiest rank, for its jobs to read. They stay, for later runs
     #[arg(long, help_heading = "Sizes")]
     pub files: Option<u64>,
+    // Off by default, because it takes the store as many times the room as there are ranks. It gains no speed: it
+    // gives the brief's size of namespace. Turn it on for a run at full scale. It has no journal entry:
+    // docs/scale.md has the run.
     /// Import as many into every other rank
     #[arg(long, help_heading = "Sizes", requires = "files")]
     pub everywhere: bool,
     /// The median size of the files of small-files and flood. None is over 64 KiB
     #[arg(long, help_heading = "Sizes", default_value_t = 3000, value_parser = clap::value_parser!(u32).range(1..))]
     pub file_bytes: u32,
+    // Off by default, because real jobs are skewed over the ranks. With it, no one rank limits the rate, a gain that
+    // was not measured by itself. Turn it on to see how the rate grows with the ranks. It has no journal entry:
+    // docs/scale.md has the runs.
     /// Give every rank the same share of the pipeline's jobs, to measure how throughput scales
     #[arg(long, help_heading = "Sizes")]
     pub even: bool,
@@ -101,6 +111,8 @@ pub struct Options {
     /// Where a cluster that is started keeps its data [default: the temporary folder]
     #[arg(long, help_heading = "Generator", value_name = "DIR")]
     pub scratch: Option<PathBuf>,
+    // Off by default, because runs would fill the disk. It leaves what a later run or a look at the logs needs, so
+    // turn it on for those. It has no gain to measure, and no journal entry.
     /// Leave the files behind, or the folder and logs of a cluster that was started
     #[arg(long, help_heading = "Generator")]
     pub keep: bool,

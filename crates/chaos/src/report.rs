@@ -21,6 +21,9 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long, global = true)]
     json: bool,
+    // Off by default. It lets a busy machine judge the promises of safety, where six of seven runs had a call over
+    // the bystanders' limit of 250 ms. It is off because a real stall then passes too. Turn it on when there are
+    // more runnable processes than cores. See journal 80.
     /// The machine is short of processors: report stalls and needless takeovers, but do not fail on them
     #[arg(long, global = true)]
     starved: bool,

@@ -37,15 +37,24 @@ pub struct LoadArgs {
     /// How many more use mounts
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(0..=16))]
     mounts: Seat,
+    // Off by default, because jobs mostly keep to their own directories. It tests clients that share one. How many
+    // more defects that finds was not measured. Turn it on for some of the runs after a change to intents or
+    // caching. See journals 66 and 141.
     /// Put every client's own names in one directory, rather than in one each
     #[arg(long)]
     together: bool,
+    // Off by default, because it is a load aimed at intents, unlike a pipeline's. It gave 5, 22 and 90 findings for
+    // three planted breaches, where a load without it gave none. Turn it on after a change to intents or witnesses.
+    // See journal 141.
     /// Also have the library's clients wander over many directories, so that they keep earning intents, and race under them
     #[arg(long)]
     wandering: bool,
     /// Run only these jobs on file contents and sealed trees, on each mount and in two clients of the C library [default: all]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     jobs: Vec<JobKind>,
+    // Off by default, because no promise about contents or sealed trees is then checked. It leaves the processors
+    // to the load on names, a gain that was not measured. Turn it on to follow up a finding about names. See
+    // journal 80.
     /// Run no such jobs
     #[arg(long, conflicts_with = "jobs")]
     no_jobs: bool,

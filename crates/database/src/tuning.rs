@@ -57,6 +57,9 @@ pub struct Tuning {
     pub tidy_after: Duration,
     /// The scrub reads every table once in this time.
     pub scrub_within: Duration,
+    // Off by default. It gains a user nothing: it lets `rankfs bench long-journal` build a journal of about 5 GiB,
+    // which took 10 to 11 s to take over. It is off because the journal, and so a takeover, then grows without
+    // limit. Turn it on only to measure a replay. See journals 07 and 33, and docs/benchmarks.md for the runs.
     /// Take no checkpoint and let the journal grow without bound, to measure a long replay.
     pub hold_checkpoints: bool,
 }

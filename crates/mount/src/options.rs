@@ -14,14 +14,27 @@ pub struct Options {
     pub source: String,
     /// The directory of the file system that appears at the mount point.
     pub root: String,
+    // Off unless root mounts. It lets all the node's users share one mount, and has no gain in speed to measure. It
+    // is off because an ordinary user's mount would then be open to everybody, without the kernel's checks. Turn it
+    // on to share such a mount, along with `default_permissions`. See journal bug-H7.
     /// Lets every user in, each with their own permissions.
     pub allow_other: bool,
+    // Off by default. The kernel then asks nothing about what it has read before: a warm start of Python took 105
+    // ms, against 132 from the same sealed tree in a whole mount and 323 unsealed, before the mends. It is off
+    // because such a mount shows just one tree, read-only. Turn it on for software that jobs start often. See
+    // journals 108 and 111.
     /// The root is a sealed tree, mounted by itself and read-only.
     pub sealed: bool,
     /// Serves a busy program on its own core, if the mount has the privilege that this takes.
     pub follow_callers: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,
+    // `nodefault_permissions` is off by default. It saves a trip for each step of a path: starting Python took 1.54
+    // s against 2.20, and `tar -x` 2.88 against 3.48, before the mends. It is off because a stranger can then watch
+    // a closed directory, or write to a pipe that it may only read. Turn it on for a node with one user.
+    // `default_permissions` itself is off where the mount has one user, who gains nothing from it, or was made by
+    // an ordinary user, whose helper the kernel would refuse. Turn it on if such a mount is shared. See journals 95
+    // and bug-H7.
     /// `default_permissions` or its opposite, if either was given.
     default_permissions: Option<bool>,
     flags: Vec<MountOption>,
@@ -74,11 +87,18 @@ impl Options {
         self.sealed || self.flags.contains(&MountOption::Dev) || self.default_permissions.unwrap_or(is_shared)
     }
 
+    // `sync` is off by default. With it, every change is safe once it returns, so an eviction loses none. It is off
+    // because each then waits for the journal: on a loaded machine 1,000 writes took 19 s, from 0.5. Turn it on for
+    // programs that never call `fsync` and must lose nothing. See journals bug-A16 and 155.
     /// The kernel syncs such a mount's writes, and leaves its other changes to us.
     pub(crate) fn is_synchronous(&self) -> bool {
         self.flags.contains(&MountOption::Sync)
     }
 
+    // `async` is off by default. It matters only on a mount that the kernel does not tell of those two calls, which
+    // otherwise works as with `sync`: on a loaded machine 1,000 writes took 0.5 s, against 19. It is off because
+    // `umount` can then drop closed files. Turn it on for scratch data, or if every job calls `fsync`. See journals
+    // bug-A14, bug-A17 and 155.
     /// Only `async`, given in so many words, accepts that `syncfs` and `umount` may succeed with nothing saved.
     pub(crate) fn accepts_unsaved_syncs(&self) -> bool {
         self.flags.contains(&MountOption::Async)
@@ -113,6 +133,9 @@ fn flag(name: &str) -> Option<(MountOption, MountOption)> {
     Some(match name {
         "ro" => (RO, RW),
         "rw" => (RW, RO),
+        // `dev` and `suid` are off by default. They make device files and set-id programs work, and have no gain in
+        // speed to measure. They are off because root on any other node could then make itself root here. Turn them
+        // on only if you trust every credential that may write as root. See journals 95 and bug-H12.
         "dev" => (Dev, NoDev),
         "nodev" => (NoDev, Dev),
         "suid" => (Suid, NoSuid),

@@ -42,6 +42,9 @@ struct Args {
     server_threads: usize,
     #[arg(long, default_value_t = 4)]
     client_threads: usize,
+    // Off by default, as in the daemons. With 256 clients it served 285,000 to 325,000 requests a second, against
+    // 252,000 to 309,000. It is off because with 16 it served 124,000 to 152,000, against 160,000 to 231,000. Turn
+    // it on to repeat that comparison. See journal 10.
     /// Give each process one work-stealing runtime, instead of a runtime for each thread
     #[arg(long)]
     stealing: bool,

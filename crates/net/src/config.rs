@@ -51,6 +51,8 @@ pub struct Tuning {
     pub checkpoint_bytes: Option<usize>,
     /// The size of one journal object.
     pub segment_bytes: Option<usize>,
+    // Off by default, since a takeover then has ever more to replay. It gains only a long journal to measure, so
+    // turn it on for nothing else. The database's `Tuning` has the figures. See journals 07 and 33.
     /// Lets the journal grow without limit, to measure a long replay.
     pub hold_checkpoints: Option<bool>,
     /// Threads for clients' connections.

@@ -35,6 +35,9 @@ macro_rules! mark {
 /// Set by a process whose log may lag, so that a planned crash comes last there.
 pub static FLUSH_LOG: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
 
+// These are off by default, and absent from release builds, because they kill the process. They put a crash at an
+// exact branch, which has no gain to measure. Turn one on to test what follows such a crash. See journals 11 and
+// 61.
 /// `RANKFS_DIE_AT` names a mark at which a real process crashes. `RANKFS_PANIC_AT`, `RANKFS_HANG_AT` and
 /// `RANKFS_OVERFLOW_AT`, which overflows the stack, are alike.
 #[cfg(debug_assertions)]
@@ -64,6 +67,8 @@ pub fn die_if_asked(mark: &str) {
     }
 }
 
+// Each is off by default, and absent from release builds, because it loses data or gives wrong answers. They gain
+// proof that a check can fail, and no speed that was measured. Turn one on only to test a check. See journal 26.
 /// A safeguard that a test can take out, to show that its checks would notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Breach {

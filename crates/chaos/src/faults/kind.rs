@@ -67,6 +67,9 @@ pub enum Kind {
     JumpClock,
     /// Turn a standby into a further rank, move directories there, and drain it until it retires
     AddAndDrain,
+    // Off by default, for the reason at `usual`. It makes early replies really get lost, and so tests what a sync
+    // covers. What it finds beyond the other faults was not measured. Turn it on with `--faults` after a change to
+    // syncs or evictions. Journals 156 and 157 have such runs.
     /// Cut the holders off from the store, then kill them, their witnesses and every client, so that nobody replays what they lose
     LoseChanges,
     /// Cut a holder off from all the clients, all the other servers or both, one way or both ways, with packets dropped or refused, until it is replaced

@@ -56,6 +56,9 @@ pub struct Args {
     /// How many sessions the attacker has connected at most. 0 shows how the bystanders fare without it
     #[arg(long, value_name = "N", default_value_t = SCALE.sessions)]
     sessions: usize,
+    // Off by default, because a client that stalls others would then pass. It lets a busy machine judge everything
+    // else, a gain that was not measured. Turn it on when there are more runnable processes than cores. See journal
+    // 88.
     /// The machine is too busy for timing: report waits and takeovers, and do not fail for them
     #[arg(long)]
     starved: bool,

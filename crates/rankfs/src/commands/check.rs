@@ -12,6 +12,9 @@ use super::{Format, session};
 
 #[derive(clap::Args)]
 pub struct Args {
+    // Off by default. It saves reading all contents, a gain that was not measured. It is off because a flipped byte
+    // in a block then goes unseen. Turn it on for frequent checks of a large store, between whole ones. See journal
+    // bug-E20.
     /// Only look whether the blocks of large files are there and long enough, without reading them
     #[arg(long)]
     skim: bool,

@@ -27,6 +27,9 @@ pub enum Args {
         /// A client's id, as `client list` and `blocked` show it, or a host's name for every client on that host
         #[arg(required = true, value_name = "CLIENT|HOST")]
         names: Vec<String>,
+        // Off by default. It lets a scheduler's hook name any node, and has no gain to measure. It is off so that a
+        // mistyped name is an error. Turn it on in scripts such as deploy/slurm/evict-down-nodes. It has no journal
+        // entry of its own: journal 125 says who waits for a dead node.
         /// Succeed even if no rank knows one of the names, as for a node that had nothing mounted
         #[arg(long)]
         missing_ok: bool,

@@ -46,9 +46,14 @@ pub struct Issue {
     /// Confine a client to this directory of the file system
     #[arg(long, value_parser = plain_path)]
     path: Option<String>,
+    // Off by default, because most nodes run jobs that write. With it, a stolen credential can change nothing. That
+    // is no gain in speed, and none was measured. Turn it on for nodes that only read. See journal 27.
     /// Let a client change nothing
     #[arg(long)]
     read_only: bool,
+    // Off by default, because root then cannot manage files from that node, or run root's programs that it may not
+    // read. With it, the node's root gets no right to root's files. That is no gain in speed, and none was
+    // measured. Turn it on for nodes whose root you do not trust. See journals 27 and bug-H10.
     /// Treat a client's root as the user nobody
     #[arg(long)]
     root_squash: bool,

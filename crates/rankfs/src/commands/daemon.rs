@@ -19,6 +19,8 @@ const USUAL_THREADS: usize = 12;
 
 #[derive(clap::Args)]
 pub struct DaemonArgs {
+    // Off by default, because a service's standard input ends at once. With it, a test that crashes leaves no
+    // daemon behind. Turn it on only in tests. It has no gain to measure, and no journal entry.
     /// Exit when standard input ends, so as not to outlive a test
     #[arg(long, hide = true)]
     exit_with_stdin: bool,

@@ -27,9 +27,15 @@ pub enum Args {
     /// Give up a journal's last append, which is damaged and cannot be restored, so that the rank can start
     AbandonTail {
         rank: RankId,
+        // Off by default, and the command does nothing without it. It lets a rank with a damaged journal start, so
+        // there is no gain to measure. It is off because it breaks the promise of a safe reply. Turn it on only
+        // when the store cannot repair the object. See journal 55.
         /// Accept that changes which clients were told are safe may be lost
         #[arg(long)]
         lose_safe_changes: bool,
+        // Off by default. It lets that rank start however much of the end is damaged, so there is no gain to
+        // measure. It is off because many safe changes can then go at once. Turn it on when the refusal has said
+        // how much that is, and you accept it. See journal bug-E7.
         /// Go on even if the damaged end may be more than one append
         #[arg(long)]
         any_length: bool,

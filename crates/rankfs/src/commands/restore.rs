@@ -20,6 +20,9 @@ use tokio::task::spawn_blocking;
 pub struct Args {
     /// A folder that `rankfs backup` has filled
     folder: PathBuf,
+    // Off by default. It brings back the names and the whole files of a backup that would be refused, so there is
+    // no gain to measure. It is off because such a backup would otherwise replace a healthy cluster unnoticed. Turn
+    // it on when no better backup is left. See journal bug-F2.
     /// Go on though the data pool has lost some of the files' contents. Those files will give EIO
     #[arg(long)]
     accept_lost_contents: bool,

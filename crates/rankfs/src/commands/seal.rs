@@ -25,6 +25,9 @@ pub struct Args {
     /// Delete a sealed tree; its space is freed once no mount has it
     #[arg(long, conflicts_with = "name")]
     remove: bool,
+    // Off by default. The kernel may keep permanent names, which saves the trips for the path above a sealed tree.
+    // That gain was not timed by itself. It is off because it cannot be undone. Turn it on for directories such as
+    // /software, which will never move or change hands. See journals 108 and 111.
     /// Make just this directory's name, owner and mode permanent, which cannot be undone (for administrators)
     #[arg(long)]
     name: bool,

@@ -30,6 +30,10 @@ pub enum Args {
         #[arg(long, default_value = "client", value_name = "NAME")]
         credential: String,
     },
+    // A new cluster has no schedule. With one, what was deleted by mistake can be brought back. It is off because
+    // snapshots keep deleted data in the store, and slow calls: with one every 2 s, the p99 of reads was 98 to 134
+    // ms, against 26 to 35. Turn it on, at an interval such as an hour, if the store has room for what is deleted
+    // in that time. See journals 145 and 146.
     /// Have the cluster take one at intervals, and remove the oldest of those
     Schedule {
         /// Such as 15m, 6h or 1d

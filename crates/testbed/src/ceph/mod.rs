@@ -42,6 +42,10 @@ pub struct Options {
     pub host: Ipv4Addr,
     /// Of each OSD's sparse file. The pools can hold a little less than this together.
     pub osd_bytes: u64,
+    // Off by default, and `--store rados-ec` turns it on. Contents then take 1.5 times their size in place of 3, by
+    // arithmetic: the two were not measured side by side. It is off because three copies are what the README's
+    // figures and the comparison with CephFS use. Turn it on to test a site that has such a pool. See journals 137
+    // and 138.
     /// The data pool keeps two halves and their parity, in place of three copies.
     pub erasure_coded: bool,
     /// Lines for the end of `ceph.conf`, in `[global]` unless they say otherwise.
