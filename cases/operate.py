@@ -772,7 +772,7 @@ def beside_a_fatal_request(cluster, a, b, crash):
     return said == "worked", f"{sum(it.poll() is not None for it in servers)} of 4 servers died, and another job's fsync {said}"
 
 
-@case("I42")
+@case("G50")
 @on(lambda _: ["--standbys", 1])
 def handover_that_is_called_off_waits_on(cluster, a, b):
     """The only standby hangs and then dies, while it should catch up with a rank. The command must not wait out its two minutes."""

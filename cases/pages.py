@@ -15,7 +15,7 @@ def submit_a_bad_buffer(file):
     libc.syscall(209, context, ctypes.c_long(1), ctypes.byref(ctypes.pointer(block)))
 
 
-@case("I43")
+@case("B86")
 def bad_buffer_after_a_look_for_capabilities_truncates(cluster, a, b):
     """A program asks for a file's capabilities, as the kernel does before a truncation. Its next write is asynchronous, and fails. Another node's bytes must stay."""
     ours = os.open(a / "f", os.O_RDWR | os.O_CREAT | os.O_DIRECT)

@@ -288,6 +288,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B63 | [The helper overlooks a lease, and breaks it](bug-B63-the-helper-overlooks-a-lease.md) | **partly mended** |
 | B64 | [Stored zeros are lost because a job that computes seems to be truncating still](bug-B64-a-busy-job-seems-to-be-truncating.md) | mended |
 | B65 | [While rank 0 is down, a store to another rank's file is lost](bug-B65-the-helper-waits-for-another-rank.md) | **partly mended** |
+| B86 | [A program's own look for capabilities lets a failed write truncate the file](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -386,7 +387,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D17 | [Removing a spread tree takes dozens of transactions for each directory](bug-D17-a-spread-tree-takes-too-many-transactions.md) | mended |
 | D18 | [A sealed file's link count and ctime stand still](bug-D18-a-sealed-files-link-count-stands-still.md) | **open** |
 | D19 | [Before Linux 6.18, a deleted file is not freed if another node has looked at it](bug-D19-a-deleted-file-stays-on-an-older-kernel.md) | mended |
-| D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | **open** |
+| D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | mended |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
@@ -491,6 +492,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G35 | [The backup's index changed its layout and kept its version](bug-G35-the-backups-index-kept-its-version.md) | mended |
 | G36 | [A call hangs after its mount was at the limit on threads](bug-G36-a-call-hangs-after-the-limit-on-threads.md) | mended |
 | G37 | [A large read kills a mount that is at the limit on threads](bug-G37-a-large-read-kills-a-mount-at-the-limit-on-threads.md) | mended |
+| G50 | [`rank handover` waits two minutes for a handover that was called off](bug-G50-a-handover-that-is-called-off-waits-on.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -528,11 +530,11 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H31 | [One user's open directories slow every call on the mount](bug-H31-open-directories-slow-every-call.md) | mended |
 | H32 | [One credential can shut out every other's appeals](bug-H32-one-credential-shuts-out-appeals.md) | mended |
 | H33 | [One credential can get others refused a lock that is free](bug-H33-one-credential-ends-all-asking-about-locks.md) | mended |
-| H34 | [A job's own open directories slow each of its calls](bug-H34-a-jobs-open-directories-slow-it.md) | **open** |
+| H34 | [A job's own open directories slow each of its calls](bug-H34-a-jobs-open-directories-slow-it.md) | **partly mended** |
 | H35 | [A mount that outlives its credential hangs for ever](bug-H35-a-mount-outlives-its-credential.md) | mended |
 | H36 | [One monitor's wrong clock makes new mounts fail](bug-H36-one-monitors-clock-refuses-mounts.md) | mended |
 | H37 | [Files that were closed long ago slow every unlock](bug-H37-closed-files-slow-every-unlock.md) | mended |
-| H38 | [A job on a healthy rank waits for a dead one at each level of its path](bug-H38-each-check-waits-for-a-dead-rank.md) | **open** |
+| H38 | [A job on a healthy rank waits for a dead one at each level of its path](bug-H38-each-check-waits-for-a-dead-rank.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
@@ -555,3 +557,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I21 | [The suite's short runs of chaos can fail by doing too little](bug-I21-short-runs-may-do-too-little.md) | mended |
 | I40 | [A short stall of the store calls a handover off, and its command waits on](bug-I40-a-stall-calls-a-handover-off.md) | mended |
 | I41 | [Tests that a slow disk or a neighbour could fail](bug-I41-tests-that-a-slow-disk-could-fail.md) | mended |
+| I42 | [Two judges excuse an ended session that no fault explains](bug-I42-judges-excuse-ended-sessions.md) | mended |

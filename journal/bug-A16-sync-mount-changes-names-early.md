@@ -8,7 +8,7 @@ State: mended
 
 **Mend.** Such a mount's client waits until each change is safe. `fallocate` syncs on such a mount, and through a descriptor that was opened with `O_SYNC` or `O_DSYNC`.
 
-**Test.** The cases `sync_mount_changes_names_early` and `fallocate_under_o_sync_waits`.
+**Test.** The cases `sync_mount_changes_names_early`, `sync_mount_answers_while_the_journal_stalls` and `fallocate_under_o_sync_waits`.
 
 **Cost.** A write to the journal for each change on such a mount; not measured.
 

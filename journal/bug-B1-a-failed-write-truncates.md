@@ -11,8 +11,7 @@ obeyed.
 use it up, and refuses a truncation by descriptor that has none (`mount/src/kernel/truncations.rs`). The look that follows an `open` with `O_TRUNC` does not count.
 `FUSE_HANDLE_KILLPRIV_V2`, which spares the look, is off.
 
-**What is left.** Before Linux 6.6 an `O_DIRECT` write makes that look too, so one that fails with EFAULT, unheard by the mount, still truncates. So it does if the
-thread's last call on the file was that very `getxattr`.
+Before Linux 6.6 an `O_DIRECT` write makes that look too, and so can a program: see [B86](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md).
 
 **Test.** The five cases of B1.
 

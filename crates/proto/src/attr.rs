@@ -78,10 +78,11 @@ pub struct Counts {
 impl Counts {
     /// Stamps a write with the time when the program made it, so that `close` moves no time that `fstat` has shown.
     /// If the file has changed since, or the writer's clock is behind, the times still move, but never backwards.
-    /// They always move, so that no two contents have the same times.
+    /// They always move, so that no two contents have the same times. An mtime beyond the ctime was set by hand, and
+    /// does not outlast a write.
     pub fn note_write(&mut self, at: Timestamp) {
-        let after = |time: Timestamp| if time < at { at } else { time.next() };
-        self.mtime = if self.ctime < at { at } else { after(self.mtime) };
+        let after = |time: Timestamp| if time < at { at } else { time.later_by(1) };
+        self.mtime = if self.ctime < at { at } else { after(self.mtime.min(self.ctime)) };
         self.ctime = after(self.ctime);
     }
 }
@@ -98,6 +99,14 @@ pub struct Attr {
 pub struct Entry {
     pub handle: Handle,
     pub kind: Kind,
+}
+
+#[test]
+fn a_write_that_arrives_late_still_replaces_an_mtime_in_the_future() {
+    let [written, changed, next_year] = [9, 10, 31_536_000].map(|seconds| Timestamp { seconds, nanos: 0 });
+    let mut counts = Counts { mtime: next_year, ctime: changed, ..Counts::default() };
+    counts.note_write(written);
+    assert_eq!((counts.mtime, counts.ctime), (changed.later_by(1), changed.later_by(1)));
 }
 
 #[test]

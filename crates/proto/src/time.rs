@@ -98,11 +98,11 @@ impl Timestamp {
         }
     }
 
-    /// A nanosecond later.
-    pub fn next(self) -> Timestamp {
-        match self.nanos {
-            ..999_999_999 => Timestamp { nanos: self.nanos + 1, ..self },
-            _ => Timestamp { seconds: self.seconds.saturating_add(1), nanos: 0 },
+    /// By less than a second.
+    pub fn later_by(self, nanos: u32) -> Timestamp {
+        match self.nanos.saturating_add(nanos) {
+            nanos @ ..1_000_000_000 => Timestamp { nanos, ..self },
+            nanos => Timestamp { seconds: self.seconds.saturating_add(1), nanos: nanos % 1_000_000_000 },
         }
     }
 }

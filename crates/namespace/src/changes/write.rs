@@ -73,7 +73,13 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     let had_privileges = drop_privileges(view, author.caller, &mut file)?;
     match (&write.kind, write.mtime) {
         (WriteKind::Compact { .. }, None) => require(!had_privileges, Errno::NotPermitted)?,
-        (_, Some(SetTime::To(time))) => view.adjust(file.rank, Adjust::written(file.ino, time, view.time))?,
+        (_, Some(SetTime::To(time))) => {
+            // A write never takes the ctime back, so it would keep one that an import or a wrong clock left.
+            if Adjust::is_far_ahead(view.attr(&file)?.counts.ctime, view.time) {
+                view.adjust(file.rank, Adjust::touch(file.ino, view.time))?;
+            }
+            view.adjust(file.rank, Adjust::written(file.ino, time, view.time))?
+        }
         _ => view
             .adjust(file.rank, Adjust { mtime: Some(SetTime::Now), ..Adjust::touch(file.ino, view.time) })?,
     }

@@ -151,6 +151,9 @@ pub struct Adjust {
 
 /// Times from other ranks, and from transactions that took a while, may arrive this far out of order.
 const CLOCK_SLACK_SECONDS: i64 = 60;
+/// Programs that keep times as floats, as Python does, cannot see a much smaller step. With a much larger one, the
+/// times of a busy directory would run ahead of the clock.
+const LEAST_STEP_NANOS: u32 = 1000;
 
 impl Adjust {
     /// Moves the ctime alone.
@@ -160,8 +163,13 @@ impl Adjust {
 
     /// For a write that its client says was made `at`, which is believed as far as clocks may differ.
     pub fn written(ino: Ino, at: Timestamp, now: Timestamp) -> Adjust {
-        let at = if at.seconds < now.seconds.saturating_add(CLOCK_SLACK_SECONDS) { at } else { now };
+        let at = if Adjust::is_far_ahead(at, now) { now } else { at };
         Adjust { at: None, written: Some(at), ..Adjust::touch(ino, now) }
+    }
+
+    /// By more than clocks may differ.
+    pub fn is_far_ahead(time: Timestamp, now: Timestamp) -> bool {
+        time.seconds.saturating_sub(now.seconds) >= CLOCK_SLACK_SECONDS
     }
 
     pub fn apply(&self, counts: &mut Counts) {
@@ -171,8 +179,10 @@ impl Adjust {
             counts.note_write(at);
         }
         let Some(at) = self.at else { return };
-        let slightly_late = counts.ctime.seconds.saturating_sub(at.seconds) < CLOCK_SLACK_SECONDS;
-        let now = if slightly_late { at.max(counts.ctime) } else { at };
+        // A time that is a little late must not take the times back, nor leave them as they were: programs tell by them
+        // whether anything has changed.
+        let slightly_late = at < counts.ctime && !Adjust::is_far_ahead(counts.ctime, at);
+        let now = if slightly_late { counts.ctime.later_by(LEAST_STEP_NANOS) } else { at };
         counts.ctime = now;
         for (set, time) in [(self.mtime, &mut counts.mtime), (self.atime, &mut counts.atime)] {
             match set {

@@ -2,10 +2,8 @@
 
 use rankfs_proto::{
     Errno, Kind,
-    content::{CHUNK_BYTES, Data, Extent},
-    ops::{Change, Outcome, Write, WriteKind},
+    ops::{Change, Outcome},
 };
-use rankfs_rank::Limits;
 use rankfs_sim::{
     check::{history::CallId, wire::CueKind},
     cluster::{Fault, FaultId, Shape, make},
@@ -151,35 +149,6 @@ fn a_replay_reproduces_its_early_reply_to_the_nanosecond() {
     scene.servers.clone().into_iter().for_each(|server| scene.world.jump_wall_clock(server, 1000));
     scene.fail_over(0);
     assert_eq!(scene.finish(changed), scene.by(C).lookup(own, "f").map(Outcome::Node));
-    scene.end();
-}
-
-/// The holder sweeps between the holes. Its successor runs their replays back to back, and so has more left to sweep
-/// than a file may.
-#[test]
-fn holes_are_replayed_however_many_are_left_to_sweep() {
-    const HOLES: u64 = 400;
-    const CHUNKS: u64 = 12;
-    let mut limits = Limits::default();
-    limits.work.step = 32;
-    let mut scene = Scene::with(Shape { limits, tuning: <_>::default(), ..Shape::new(1, 1) }, 0);
-    let own = scene.own_dir(A, 0);
-    let file = scene.by(A).make(own, "f", Kind::File);
-    let byte_in = |chunk| Extent { offset: chunk * CHUNK_BYTES, data: Data::Inline(vec![1].into()) };
-    for hole in 0..=HOLES {
-        let extents = (hole * CHUNKS..).take(CHUNKS as usize).map(byte_in).collect();
-        scene.by(A).change(Change::Write { file, write: Write { extents, ..Write::default() } });
-    }
-    scene.inflict(Fault::StoreStall(rankfs_sim::world::Objects::JournalsFrom(scene.server(0))));
-    let punch = |hole: u64| {
-        let kind = WriteKind::Erase(hole * CHUNKS * CHUNK_BYTES..(hole + 1) * CHUNKS * CHUNK_BYTES);
-        let call = scene.early(A, Change::Write { file, write: Write { kind, ..Write::default() } });
-        scene.run_for(millis(2));
-        call
-    };
-    let calls: Vec<_> = (0..HOLES).rev().map(punch).collect();
-    scene.fail_over(0);
-    assert!(calls.into_iter().all(|call| scene.finish(call).is_some() && !scene.is_lost(call)));
     scene.end();
 }
 

@@ -1,0 +1,17 @@
+# B86. A program's own look for capabilities lets a failed write truncate the file
+
+State: mended
+
+**How it showed.** A program asked for the length of a file's `security.capability`, and then made an asynchronous `O_DIRECT` write with a bad buffer. None of the 100 bytes that another node had synced were left.
+
+**Found by.** A reader of the journal who wrote none of the mends. [B1](bug-B1-a-failed-write-truncates.md) was marked as mended, though its entry admitted this.
+
+**Cause.** The mend of B1 takes that look for the sign of a caller's truncation, since the kernel makes it before one.
+
+**Mend.** A truncation by descriptor, to a size that the kernel may believe, is also refused if its thread waits in a call that writes (`mount/src/ops/attributes.rs`).
+
+**What is left.** A mount that cannot trace the caller has only the look to go by.
+
+**Test.** The case `bad_buffer_after_a_look_for_capabilities_truncates`, which fails without the mend.
+
+**Cost.** One reading of `/proc` for each such truncation. Not measured.
