@@ -119,7 +119,6 @@ def access_allows_a_squashed_root_to_read_a_sealed_file(cluster, a, b):
 
 
 @case("C30")
-@expected_to_fail
 def access_allows_a_squashed_root_to_read_a_sealed_file_on_a_read_only_mount(cluster, a, b):
     return squashed_root_asks_about_a_sealed_file(cluster, a, "ro")
 

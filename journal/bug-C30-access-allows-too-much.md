@@ -10,9 +10,9 @@ State: partly mended
 
 In a sealed tree on a writable mount, the kernel now keeps no attributes, and the mount refuses the request for them if that is for `access` with `W_OK` (`mount/src/sealed/names.rs`). It reads the caller's call only if the mode would let the caller write.
 That needs the right to read stacks, and Linux 5.7. This was once undone for its cost.
+A read-only mount that squashes root now keeps no such attributes either, so that root can be refused there. `access_allows_a_squashed_root_to_read_a_sealed_file_on_a_read_only_mount` fails without that.
 
 **What is left.** A sealed file's names outside its tree. Only a rank can tell there whether the seal is published, and to ask it voids one that is not. `access_allows_writing_to_a_sealed_file_by_a_name_outside` is expected to fail.
-Also a squashed root's questions about a sealed file on a read-only mount, whose kernel keeps the attributes and asks nothing. `access_allows_a_squashed_root_to_read_a_sealed_file_on_a_read_only_mount` is expected to fail.
 
 **Tried and failed.** To show modes with no right to write would falsify `stat`, and not stop root.
 
@@ -20,7 +20,7 @@ Also a squashed root's questions about a sealed file on a read-only mount, whose
 
 **Cost.** A trip out of the kernel for each name of a path in a sealed tree, and for root and the owner a look at `/proc` too. On a machine that was overloaded ten times, the median `stat` of a path of three names went from 168 to 288 µs for root, and from 157 to 183 for a stranger. Unsealed it took 147 to 291.
 So a seal now saves little on such a mount, and the benchmarks' figures for it are out of date.
-A tree's own mount, a read-only mount and `-o nodefault_permissions` pay nothing. On a mount that squashes root, each of root's checks and `stat`s costs a look at `/proc`, which was not measured.
+A tree's own mount and a read-only mount pay nothing unless they squash root, and `-o nodefault_permissions` never does. On a mount that squashes root, each of root's checks and `stat`s costs a look at `/proc`, which was not measured.
 
 **Review.** Somebody else stopped every daemon, and used a warm sealed tree from inside on a writable mount. `stat`, `access`, an absent name, a listing, a read and a program's start all went on, since the mount answers from memory. So the mend costs only speed there.
 They found that it broke overlays ([C96](bug-C96-access-refuses-an-overlay-on-a-sealed-tree.md)), and that a squashed root was still told that it may read any sealed file. That is now refused on a writable mount, which `access_allows_a_squashed_root_to_read_a_sealed_file` tests.

@@ -83,8 +83,9 @@ impl Mount {
         // The kernel answers `access` by itself if it checks permissions, so it must know.
         let writing = client.may(&Caller::root(), WRITE, &Core::new(Kind::Directory, 0o777));
         let is_read_only = options.is_read_only() || writing == Err(Errno::ReadOnly);
-        let guards_access =
-            options.kernel_checks_permissions() && !is_read_only && process::can_see_every_check();
+        let guards_access = options.kernel_checks_permissions()
+            && !(is_read_only && root_reads_all)
+            && process::can_see_every_check();
         let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
         let shared =
             Arc::new(Shared::new(client, root, path.to_owned(), options.kernel_checks_permissions(), sealed));
