@@ -9,9 +9,10 @@ The program from before the second mends does the same.
 
 **Mend.** A mount keeps each removed directory that its kernel has above an open one from being purged (`mount/src/kernel/unlinked.rs`). If the way up is lost all the same, the rank answers as it does for a directory that has been purged, and so shows nothing new.
 
-**What is left.** That second answer, if the directory was moved before its removal, or is open only through the library. `fstat` and look-ups are then right, but a listing or `listxattr` gives ESTALE.
-To take that error for an empty listing would also empty a directory whose making was lost.
+An open directory takes that answer for an empty listing (`client/src/file/directory.rs`). A directory whose making was lost gives the same one, so it stays an error if the client has lost anything since the opening. `listxattr` is answered as in [C181](bug-C181-xattrs-of-a-purged-directory.md).
 
-**Test.** The cases `confined_mount_is_refused_a_removed_directory_after_a_takeover` and `limited_mount_is_refused_a_directory_that_was_moved_and_removed`, which fail without the mend. `directory_that_was_moved_and_removed_cannot_be_listed` is expected to fail.
+**What is left.** ESTALE after such a loss, and for the extended attributes of a directory that had some, as in C181.
+
+**Test.** The cases `confined_mount_is_refused_a_removed_directory_after_a_takeover`, `limited_mount_is_refused_a_directory_that_was_moved_and_removed` and `directory_that_was_moved_and_removed_cannot_be_listed`, which fail without the mend. `directory_that_was_moved_and_removed_loses_its_extended_attributes` is expected to fail.
 
 **Cost.** A pass over the open directories and their parents at each census. Not measured.

@@ -141,7 +141,10 @@ extern "C" fn rankfs_chdir(fs: Fs, path: Text) -> i32 {
         if entry.kind != Kind::Directory {
             return Err(Errno::NotDirectory.into());
         }
-        *connected(fs)?.paths.lock() = paths.at(entry.handle);
+        let paths = paths.at(entry.handle);
+        // It takes the right to search the directory itself.
+        paths.resolve(".", true).await?;
+        *connected(fs)?.paths.lock() = paths;
         Ok(())
     })
 }

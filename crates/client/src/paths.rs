@@ -112,7 +112,7 @@ impl Paths {
                 match self.client.mkdir(&self.caller, dir, name, mode).await {
                     // Somebody else made it first, unless it is a link to nowhere.
                     Err(error) if error.errno() == Errno::Exists && !self.is_symlink(dir, name).await => {}
-                    made => break made?.outcome.handle,
+                    made => break gone_if_stale(made)?.outcome.handle,
                 }
             };
         }

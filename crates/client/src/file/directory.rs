@@ -13,7 +13,7 @@ use std::{
 use rankfs_proto::{Caller, Entry, Errno, Handle, Kind, Name, access::READ, ops::MAX_PAGE_ENTRIES};
 
 use super::Result;
-use crate::{Client, Held, PageEntry};
+use crate::{Client, Error, Held, PageEntry};
 
 /// An offset is a page's number and a place in it. Page 0 has the two dots.
 const PLACE_BITS: u32 = u16::BITS;
@@ -45,6 +45,7 @@ pub struct Directory {
     charged_bytes: usize,
     /// The client's count of losses when it was opened, or last heard of one.
     heard: u64,
+    losses_at_opening: u64,
     _held: Held,
 }
 
@@ -111,6 +112,7 @@ impl Directory {
             share: ListingShare::default(),
             charged_bytes: 0,
             heard,
+            losses_at_opening: heard,
             _held,
         })
     }
@@ -228,19 +230,32 @@ impl Directory {
     async fn list(&self, after: &Name, attrs: bool) -> Result<crate::Page> {
         let limit =
             if self.share.used_bytes() < SHORT_PAGES_AT { MAX_PAGE_ENTRIES } else { SHORT_PAGE_ENTRIES };
-        match self.client.list(&self.caller, self.handle, after, limit, attrs).await.map_err(Errno::from) {
-            Err(Errno::Denied) => {
-                Ok(self.client.list(&Caller::root(), self.handle, after, limit, false).await?)
+        let listed = match self.client.list(&self.caller, self.handle, after, limit, attrs).await {
+            Err(Error::Errno(Errno::Denied)) => {
+                self.client.list(&Caller::root(), self.handle, after, limit, false).await
             }
             listed => listed,
+        };
+        match listed {
+            Err(error) if self.shows_removal(&error) => Ok(crate::Page { entries: Vec::new(), next: None }),
+            listed => Ok(listed?),
         }
+    }
+
+    /// Only a removed directory is purged. But the same error comes if its making was lost, or its snapshot has gone.
+    fn shows_removal(&self, error: &Error) -> bool {
+        matches!(error, Error::Errno(Errno::Stale))
+            && self.client.snapshot().is_none()
+            && self.client.loss_count() == self.losses_at_opening
     }
 
     async fn dots(&self) -> Result<Entries> {
         let itself = Entry { handle: self.handle, kind: Kind::Directory };
-        let parent = match self.client.parent(&self.caller, self.handle).await.map_err(Errno::from) {
+        let parent = match self.client.parent(&self.caller, self.handle).await {
             // A removed directory has not even these.
-            Err(Errno::NotFound) => return Ok(Entries::default()),
+            Err(error) if error.errno() == Errno::NotFound || self.shows_removal(&error) => {
+                return Ok(Entries::default());
+            }
             // A credential may not see above its own path.
             parent => parent.unwrap_or(itself),
         };

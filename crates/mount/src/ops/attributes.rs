@@ -138,16 +138,29 @@ impl Call {
         if (self.pid, &**name, room) == (UNSEEN, CAPABILITIES, 0) && self.mount.files.is_open(handle.ino) {
             self.mount.kernel.answer_unseen_look(id, self.core_with_own_writes(handle).await?.size).await;
         }
-        let bytes = self.mount.files.getxattr(&self.caller, handle, name).await?;
-        Ok(Xattr { bytes, room })
+        match self.mount.files.getxattr(&self.caller, handle, name).await {
+            Err(errno) if self.is_purged_without_xattrs(id, errno) => Err(Errno::NoAttribute),
+            bytes => Ok(Xattr { bytes: bytes?, room }),
+        }
     }
 
     pub async fn listxattrs(self, id: INodeNo, room: u32) -> Result<Xattr> {
         if self.is_sealed_without_xattrs(id) {
             return Ok(Xattr { bytes: Bytes::new(), room });
         }
-        let names = self.mount.files.listxattrs(&self.caller, self.handle(id)?).await?;
+        let names = match self.mount.files.listxattrs(&self.caller, self.handle(id)?).await {
+            Err(errno) if self.is_purged_without_xattrs(id, errno) => Vec::new(),
+            names => names?,
+        };
         Ok(Xattr { bytes: names.iter().flat_map(|name| name.iter().copied().chain([0])).collect(), room })
+    }
+
+    /// Nothing keeps a working directory from being purged, and no second walk would find another. It goes by its
+    /// last attributes, as a `stat` does.
+    fn is_purged_without_xattrs(&self, id: INodeNo, error: Errno) -> bool {
+        error == Errno::Stale
+            && self.mount.client.snapshot().is_none()
+            && self.mount.kernel.directory(id).is_some_and(|attr| !attr.core.has_xattrs)
     }
 
     /// `ls -l` and `cp -a` ask this of every file, and the client caches a sealed file's attributes only by name.

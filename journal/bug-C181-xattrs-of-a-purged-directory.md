@@ -1,0 +1,16 @@
+# C181. `listxattr` and `getxattr` give ESTALE in a removed working directory
+
+State: partly mended
+
+**How it showed.** In a search for calls that a second walk does not help. Another node removed a job's working directory. Once that was purged, both calls on `.` gave ESTALE.
+That may be the one ESTALE in the review of [C42](bug-C42-changes-of-an-alias-miss-its-directory.md), of which no record was kept.
+
+**Cause.** Nothing keeps a working directory from being purged, and the second walk finds the same one.
+
+**Mend.** If its last attributes show that it had no extended ones, the mount says so (`mount/src/ops/attributes.rs`).
+
+**What is left.** If it had some, they have gone with it, and the calls still give ESTALE. So do changes of its attributes.
+
+**Test.** The case `extended_attributes_of_a_purged_working_directory_give_estale`, which fails without the mend. `directory_that_was_moved_and_removed_loses_its_extended_attributes` is expected to fail.
+
+**Cost.** None.
