@@ -411,19 +411,29 @@ def getcwd_alone_gives_the_old_path(cluster, a, b):
     return name == "moved", f"getcwd ended in {name!r}"
 
 
-@case("C6")
-@expected_to_fail
-def getcwd_fails_after_an_exchange_on_its_own_node(cluster, a, b):
+def getcwd_after_exchanges(a, first):
     """A process's working directory is exchanged with another on the same mount, while other processes look at its old name."""
     (a / "0").mkdir(), (a / "1").mkdir(), os.chdir(a / "0")
     at, failed = multiprocessing.Value("i", 0, lock=False), 0
     watchers = [start(lambda: [os.path.exists(a / str(at.value)) and None for _ in iter(int, 1)]) for _ in range(2)]
     for _ in range(300):
-        time.sleep(0.002), exchange(a / "0", a / "1"), time.sleep(0.002)
+        time.sleep(0.002), exchange(a / "0", a / "1"), time.sleep(0.002), first()
         failed += fails(os.getcwd)
         at.value ^= 1
     end(*watchers), os.chdir("/")
     return not failed, f"getcwd failed with ENOENT after {failed} of 300 exchanges"
+
+
+@case("C6")
+@expected_to_fail
+def getcwd_fails_after_an_exchange_on_its_own_node(cluster, a, b):
+    return getcwd_after_exchanges(a, lambda: None)
+
+
+@case("C6")
+@by_hand
+def getcwd_fails_after_an_exchange_and_a_relative_path(cluster, a, b):
+    return getcwd_after_exchanges(a, lambda: os.path.exists("name"))
 
 
 @case("C37")
@@ -466,7 +476,6 @@ def a_slow_second_walk_gives_estale(cluster, a, b):
 
 
 @case("C160")
-@expected_to_fail
 @by_hand
 def a_slow_walk_through_two_moved_directories_gives_estale(cluster, a, b):
     return list_moved_directories_slowly(cluster, a, b, ["outer", "inner"])
@@ -483,9 +492,9 @@ def confined_mount_is_refused_a_removed_directory_after_a_takeover(cluster, a, b
     return not any(errors), f"fstat, a listing and listxattr gave {errors}"
 
 
-def use_after_a_move_and_removals(cluster, a, *calls):
+def use_after_a_move_and_removals(cluster, a, *calls, prepare=lambda job: None):
     """The mount does not know the directory's last parent, so that is purged. Its root is squashed, so the directory itself stays."""
-    (a / "job").mkdir(), (a / "parent").mkdir(), issue(cluster, "squashed", "--root-squash")
+    (a / "job").mkdir(), prepare(a / "job"), (a / "parent").mkdir(), issue(cluster, "squashed", "--root-squash")
     job = os.open(mount_with(cluster, "theirs", "credential=squashed") / "job", os.O_RDONLY)
     os.rename(a / "job", a / "parent/job"), os.rmdir(a / "parent/job"), os.rmdir(a / "parent"), sync(a)
     until = time.monotonic() + 120
@@ -503,10 +512,16 @@ def limited_mount_is_refused_a_directory_that_was_moved_and_removed(cluster, a, 
 
 
 @case("C82")
-@expected_to_fail
 def directory_that_was_moved_and_removed_cannot_be_listed(cluster, a, b):
     errors = use_after_a_move_and_removals(cluster, a, os.listdir, os.listxattr)
     return not any(errors), f"a listing and listxattr gave {errors}"
+
+
+@case("C82")
+@expected_to_fail
+def directory_that_was_moved_and_removed_loses_its_extended_attributes(cluster, a, b):
+    errors = use_after_a_move_and_removals(cluster, a, os.listxattr, prepare=lambda job: os.setxattr(job, "user.name", b"value"))
+    return not any(errors), f"listxattr gave {errors}"
 
 
 @case("C38")
@@ -838,27 +853,98 @@ def rmdir_of_a_moved_directory_that_is_replaced_gives_estale(cluster, a, b):
 
 
 @case("C180")
-@expected_to_fail
 def getcwd_names_a_moved_directory_that_was_removed_here(cluster, a, b):
     """Another node moves a job's directory to another parent, and the job's own node removes it there."""
     (a / "old/dir").mkdir(parents=True), (a / "new").mkdir()
     os.chdir(a / "old/dir")
     os.rename(b / "old/dir", b / "new/dir"), os.rmdir(a / "new/dir")
+    # The removal waits only a second for the helper.
+    until = time.monotonic() + 20
+    while (said := "ENOENT" if fails(os.getcwd) else os.path.relpath(os.getcwd(), a)) != "ENOENT" and time.monotonic() < until:
+        time.sleep(0.05)
     assert fails(os.mkdir, "inside")
-    said = "ENOENT" if fails(os.getcwd) else os.path.relpath(os.getcwd(), a)
     os.chdir("/")
     return said == "ENOENT", f"getcwd gave {said}"
 
 
-@case("C97")
+@case("C180")
+def getcwd_names_a_directory_that_another_node_removed(cluster, a, b):
+    """Another node removes a job's directory, alone or with its parent. Once the job has used a relative path, `getcwd` must fail.
+    That of a job in the directory which has the name by now must not."""
+    seen = {}
+    for gone in (["parent/dir"], ["parent/dir", "parent"]):
+        top = str(len(gone))
+        (a / top / "parent/dir").mkdir(parents=True)
+        old = os.open(a / top / "parent/dir", os.O_RDONLY)
+        [os.rmdir(b / top / name) for name in gone], (b / top / "parent/dir").mkdir(parents=True)
+        os.chdir(old), os.path.exists("name")
+        said = error_of(os.getcwd)
+        os.chdir(a / top / "parent/dir"), os.path.exists(f"/proc/self/fd/{old}/name")
+        seen[gone[-1]] = said, error_of(os.getcwd)
+    os.chdir("/")
+    return set(seen.values()) == {("ENOENT", None)}, f"by the top of what was removed, getcwd gave {seen}"
+
+
+@case("C180")
 @expected_to_fail
+def getcwd_alone_names_a_directory_that_another_node_removed(cluster, a, b):
+    """Another node removes a job's directory, and the job's very next call is `getcwd`."""
+    (a / "job").mkdir(), os.chdir(a / "job"), (b / "job").rmdir()
+    error = error_of(os.getcwd)
+    os.chdir("/")
+    return error == "ENOENT", f"getcwd gave {error or 'the old path'}"
+
+
+@case("C181")
+def extended_attributes_of_a_purged_working_directory_give_estale(cluster, a, b):
+    """Another node has removed the working directory, and it has been purged. On a disk it has no attributes, and says so."""
+    (a / "dir").mkdir(), os.chdir(a / "dir"), await_inodes(cluster, 2), (b / "dir").rmdir(), await_inodes(cluster, 1)
+    errors = [error_of(os.listxattr, "."), error_of(os.getxattr, ".", "user.name")]
+    os.chdir("/")
+    return errors == [None, "ENODATA"], f"listxattr and getxattr gave {errors}"
+
+
+@case("C182")
+def library_gives_wrong_answers_about_working_directories(cluster, a, b):
+    """A user may not enter a directory that it may not search. In one that has been purged, `rankfs_mkdirs` must give -ENOENT."""
+    (a / "closed").mkdir(0o744), (a / "dir").mkdir(), await_inodes(cluster, 3)
+    library, (users, fs) = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), [ctypes.c_void_p() for _ in range(2)]
+    connect = lambda fs: library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs))
+    assert connect(fs) == 0 and library.rankfs_chdir(fs, b"/dir") == 0
+    (b / "dir").rmdir(), await_inodes(cluster, 2)
+    said = [library.rankfs_mkdirs(fs, b"one/two", 0o755)]
+    subprocess.run(["chmod", "-R", "a+rX", cluster.folder / "cluster"]), os.seteuid(1234)
+    connected = connect(users)
+    os.seteuid(0)
+    assert connected == 0
+    said.append(library.rankfs_chdir(users, b"/closed"))
+    return said == [-errno.ENOENT, -errno.EACCES], f"mkdirs and chdir gave {[errno.errorcode.get(-it, it) for it in said]}"
+
+
+@case("C183")
+def getcwd_fails_for_good_after_a_name_has_come_back(cluster, a, b):
+    """Another node renames a job's directory, and renames it back. Meanwhile somebody on the job's node has looked for it."""
+    (a / "job").mkdir(), os.chdir(a / "job")
+    os.rename(b / "job", b / "away"), (a / "job").exists(), os.rename(b / "away", b / "job")
+    os.path.exists("name")
+    error = error_of(os.getcwd)
+    os.chdir("/")
+    return not error, f"after a relative path, getcwd gave {error or 'the path'}"
+
+
+@case("C97")
+@by_hand
 def an_unseen_callers_rename_waits_for_its_own_lock(cluster, a, b):
-    """A job renames a file into a directory that it has open. Another node has renamed that, and has linked the file there."""
-    here = mount_apart(cluster, "c")
-    (here / "dir").mkdir(), (here / "file").touch()
-    dir = os.open(here / "dir", os.O_RDONLY)
-    os.rename(b / "dir", b / "renamed"), os.link(b / "file", b / "renamed/file")
-    began = time.monotonic()
-    os.rename(here / "file", "file", dst_dir_fd=dir)
-    seconds = time.monotonic() - began
-    return seconds < 4, f"the rename took {seconds:.1f} s"
+    """A job renames a file into a directory that it has open. Another node has renamed that, and has linked the file there.
+    Or it has given the directory its name back, after the job's kernel had dropped it."""
+    here, seconds = mount_apart(cluster, "c"), []
+    for name in ("away", "back"):
+        (here / name).mkdir(), (here / f"{name}.file").touch()
+        dir = os.open(here / name, os.O_RDONLY)
+        os.rename(b / name, b / f"{name}.new"), os.link(b / f"{name}.file", b / f"{name}.new/file")
+        if name == "back":
+            (here / name).exists(), os.rename(b / f"{name}.new", b / name)
+        began = time.monotonic()
+        os.rename(here / f"{name}.file", "file", dst_dir_fd=dir)
+        seconds.append(round(time.monotonic() - began, 1))
+    return max(seconds) < 4, f"the renames took {seconds} s"

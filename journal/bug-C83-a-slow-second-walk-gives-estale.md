@@ -6,7 +6,7 @@ State: mended
 
 **Cause.** If the kernel cannot move its entry ([C15](bug-C15-rename-sees-an-old-ancestor.md)), it walks the path once more. The mount remembers that of a thread for only a second, so after a longer wait it tried the move again, with no walk left.
 
-**Mend.** A look-up that finds that the last move of this directory has failed tries no other (`mount/src/ops/moves.rs`). The pairs of [C81](bug-C81-two-reasons-to-walk-again.md) still go by that second. No failure of theirs in a slow walk has been seen, or looked for.
+**Mend.** A look-up that finds that the last move of this directory has failed tries no other (`mount/src/ops/moves.rs`). The second itself gave way to a condition with [C160](bug-C160-a-slow-walk-through-two-moves-gives-estale.md).
 
 **Test.** The case `a_slow_second_walk_gives_estale`. Without the mend 115 of its 200 listings failed.
 

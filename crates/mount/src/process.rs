@@ -320,6 +320,29 @@ pub async fn waiting_call(pid: u32) -> Option<String> {
     None
 }
 
+/// What tells the call in which a thread waits from its later ones.
+#[derive(Clone)]
+pub struct CallMark {
+    call: String,
+    sleeps: u64,
+}
+
+impl CallMark {
+    /// A thread sleeps once for each request, and two walks along a path make fewer than this.
+    const MOST_SLEEPS: u64 = 256;
+
+    pub async fn of(pid: u32) -> Option<CallMark> {
+        let call = waiting_call(pid).await?;
+        Some(CallMark { call, sleeps: field(&read(pid, "status"), "voluntary_ctxt_switches:").parse().ok()? })
+    }
+
+    /// The calls of a loop can all look the same, and only the count of its sleeps ends that doubt.
+    pub async fn may_go_on(&self, pid: u32) -> bool {
+        let now = CallMark::of(pid).await;
+        now.is_some_and(|now| now.call == self.call && now.sleeps.abs_diff(self.sleeps) < Self::MOST_SLEEPS)
+    }
+}
+
 /// A worker of io_uring has no stack, and shows for good the call that its program was in when it began.
 fn can_be_believed(call: &str) -> bool {
     stack_of(call).is_some_and(|stack| stack != 0)

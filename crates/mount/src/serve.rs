@@ -3,6 +3,7 @@
 //! thread: that reads the rank's answer and replies to the kernel.
 
 use std::{
+    future::ready,
     path::PathBuf,
     pin::Pin,
     sync::{
@@ -253,6 +254,12 @@ impl Shared {
         let caller = Caller { process_group: Some(group), lineage: self.tasks.lineage(pid, group), ..caller };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
+            Some(Err(Errno::Stale)) => drop(tokio::spawn(self.clone().wait(
+                pid,
+                if_killed,
+                reply,
+                Box::pin(ready(Err(Errno::Stale))),
+            ))),
             Some(result) => {
                 let mount = self.clone();
                 self.reply(pid, move || {
@@ -288,7 +295,12 @@ impl Shared {
     ) {
         tokio::select! {
             biased;
-            result = &mut work => return self.finish(pid, reply, result),
+            result = &mut work => {
+                if matches!(result, Err(Errno::Stale)) {
+                    self.kernel.note_stale(pid).await;
+                }
+                return self.finish(pid, reply, result);
+            }
             () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => {}
             never = self.tasks.ask_for_looks() => match never {}
         }

@@ -201,6 +201,12 @@ impl Directories {
         }
     }
 
+    pub fn note_dropped(&mut self, id: INodeNo) {
+        if self.positions.contains_key(&id) {
+            self.moves.entry(id).or_default().is_dropped = true;
+        }
+    }
+
     pub fn forget(&mut self, id: INodeNo) {
         self.vacate(id);
         self.moves.remove(&id);
@@ -214,6 +220,8 @@ impl Directories {
     pub(super) fn put(&mut self, id: INodeNo, position: Position) {
         if self.positions.get(&id) != Some(&position) {
             self.forget(id);
+        } else if let Some(moves) = self.moves.get_mut(&id) {
+            moves.is_dropped = false;
         }
         if aliased(&position.name) != Some(id) {
             self.latest.insert(position.ino, id);

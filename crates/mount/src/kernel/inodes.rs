@@ -160,6 +160,10 @@ impl Kernel {
         for (id, place) in forth.zip(Some(to)).into_iter().chain(back.filter(|_| exchange).zip(Some(from))) {
             self.inodes.with(id, |known| known.note_other_place(place.clone()));
             directories.rename(id, place);
+            // A look-up that overlaps an exchange has no answer that is sure to leave the entry alone.
+            if exchange {
+                directories.note_dropped(id);
+            }
         }
     }
 

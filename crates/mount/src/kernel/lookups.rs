@@ -193,7 +193,7 @@ impl Kernel {
         };
         match since {
             Since::Misled(given, call) if given == id && call == process::waiting_call(pid).await => {
-                Err(if self.has_a_second_walk(pid) { Errno::Stale } else { Errno::NotFound })
+                Err(if self.has_a_second_walk(pid).await { Errno::Stale } else { Errno::NotFound })
             }
             _ => Ok(()),
         }
@@ -250,7 +250,7 @@ mod tests {
         };
         assert_eq!(answer().await, Err(Errno::Stale));
         let on_second_walk = async || {
-            kernel.note_second_walk(UNSEEN);
+            kernel.note_second_walk(UNSEEN).await;
             answer().await == Err(Errno::NotFound)
         };
         // A walk is remembered for only a second, which a busy machine may take between two lines.

@@ -1,8 +1,10 @@
 //! What is known of the kernel's own moves of its entries, which [follow other clients' renames](crate::ops).
 
 use std::{
+    ffi::OsStr,
     hash::{BuildHasher, RandomState},
     io,
+    os::unix::ffi::OsStrExt,
     path::PathBuf,
     sync::LazyLock,
     time::{Duration, Instant},
@@ -33,6 +35,8 @@ pub(super) struct Moves {
     pub came_from: Option<Position>,
     /// The kernel does not say whether it has moved an entry.
     pub is_in_doubt: bool,
+    /// The kernel may have dropped its entry, as when a look-up has not found it here. The next one that does brings that back.
+    pub is_dropped: bool,
     /// If it is here under an alias.
     true_name: Option<Name>,
     /// Until then nobody asks whether it has left.
@@ -103,6 +107,25 @@ impl Kernel {
         self.inodes.directories.lock().moves.get(&id).is_some_and(|moves| moves.is_in_doubt)
     }
 
+    /// For a look-up that is told that the directory no longer has this name.
+    pub fn note_dropped(&self, id: INodeNo, place: Place) {
+        let mut directories = self.inodes.directories.lock();
+        if directories.position(id).is_some_and(|at| (at.parent, &*at.name) == place) {
+            directories.note_dropped(id);
+        }
+    }
+
+    /// This waits for the directory's lock, so it must not run on a thread that answers requests.
+    pub fn drop_name(&self, (dir, name): Place) {
+        if let Some(notifier) = self.waiting_notifier() {
+            _ = notifier.inval_entry(dir, OsStr::from_bytes(name));
+        }
+    }
+
+    pub fn has_dropped(&self, id: INodeNo) -> bool {
+        self.inodes.directories.lock().moves.get(&id).is_some_and(|moves| moves.is_dropped)
+    }
+
     /// Whether the directory has been given another id since this one.
     pub fn is_overtaken(&self, id: INodeNo) -> bool {
         let directories = self.inodes.directories.lock();
@@ -110,8 +133,14 @@ impl Kernel {
     }
 
     /// The thread is about to be given a directory that the kernel must move. If that fails, it walks again unannounced.
-    pub fn note_attempt(&self, pid: u32) {
-        self.moving.add(pid);
+    pub async fn note_attempt(&self, pid: u32) {
+        self.moving.add(pid).await;
+    }
+
+    /// The thread looks up a directory whose place is in doubt. If its own attempt has just failed, this is its second walk,
+    /// even if the helper has moved the entry since.
+    pub async fn note_doubtful_look_up(&self, pid: u32) {
+        self.told_stale.add_if_among(&self.moving, pid).await;
     }
 
     /// The thread asks about the directory that it has just looked up at this place, so the kernel has it there.
@@ -130,11 +159,8 @@ impl Kernel {
         }
     }
 
-    /// For the thread's look-up, which has shown that the kernel does not have it where it was last put.
-    pub fn undo_move(&self, id: INodeNo, pid: u32) {
-        if self.moving.has(pid) {
-            self.told_stale.add(pid);
-        }
+    /// For a look-up which has shown that the kernel does not have it where it was last put.
+    pub fn undo_move(&self, id: INodeNo) {
         let mut directories = self.inodes.directories.lock();
         if directories.position(id).is_none() {
             return;
@@ -147,8 +173,8 @@ impl Kernel {
     }
 
     /// Whether the kernel would walk again after ESTALE.
-    pub fn has_a_second_walk(&self, pid: u32) -> bool {
-        !self.told_stale.has(pid) && !self.told_to_walk.has(pid) && !self.moving.has(pid)
+    pub async fn has_a_second_walk(&self, pid: u32) -> bool {
+        !(self.told_stale.has(pid).await || self.told_to_walk.has(pid).await || self.moving.has(pid).await)
     }
 
     pub fn walk(&self, path: PathBuf) -> impl Future<Output = io::Result<()>> + use<> {

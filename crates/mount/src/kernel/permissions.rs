@@ -75,9 +75,9 @@ impl Kernel {
     }
 
     /// Whether the kernel may drop this thread's answer for an older one, and would walk again if it were told ESTALE.
-    pub fn may_judge_by_old_permissions(&self, id: INodeNo, pid: u32) -> bool {
+    pub async fn may_judge_by_old_permissions(&self, id: INodeNo, pid: u32) -> bool {
         let told_others_at = self.inodes.with(id, |known| known.permissions.told_others_at);
-        told_others_at.is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN) && self.has_a_second_walk(pid)
+        told_others_at.is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN) && self.has_a_second_walk(pid).await
     }
 
     /// The attributes with which to answer a check. It shows them to nobody, so the counts may be old.
@@ -90,8 +90,8 @@ impl Kernel {
     }
 
     /// The thread is about to be told ESTALE within a walk. The kernel repeats that walk, and can still repeat the call.
-    pub fn note_second_walk(&self, pid: u32) {
-        self.told_to_walk.add(pid);
+    pub async fn note_second_walk(&self, pid: u32) {
+        self.told_to_walk.add(pid).await;
     }
 
     /// A rank has not given a directory's counts in time. The rest of the path must not wait for it again at each step.
@@ -114,20 +114,22 @@ impl Kernel {
     }
 }
 
-#[test]
-fn a_thread_that_may_be_walking_again_after_a_failed_move_is_not_told_to_walk_once_more() {
+#[tokio::test]
+async fn a_thread_that_may_be_walking_again_after_a_failed_move_is_not_told_to_walk_once_more() {
     use rankfs_proto::{Handle, Ino};
+
+    use crate::process::UNSEEN;
     let kernel = Kernel::new(Handle { ino: Ino::ROOT, rank: 0 }, "/".into());
     // That keeps the doubt alive, however slowly the test runs.
     let told_others_at = Some(Instant::now() + Duration::from_secs(3600));
     kernel.inodes.with(INodeNo::ROOT, |known| known.permissions.told_others_at = told_others_at);
-    assert!(kernel.may_judge_by_old_permissions(INodeNo::ROOT, 5));
-    let is_spared = || {
-        kernel.note_attempt(5);
-        !kernel.may_judge_by_old_permissions(INodeNo::ROOT, 5)
+    assert!(kernel.may_judge_by_old_permissions(INodeNo::ROOT, UNSEEN).await);
+    let is_spared = async || {
+        kernel.note_attempt(UNSEEN).await;
+        !kernel.may_judge_by_old_permissions(INodeNo::ROOT, UNSEEN).await
     };
     // The attempt is remembered for only a second, which a busy machine may take between two lines.
-    assert!(is_spared() || is_spared());
+    assert!(is_spared().await || is_spared().await);
 }
 
 #[test]

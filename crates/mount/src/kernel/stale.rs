@@ -12,30 +12,77 @@ use parking_lot::Mutex;
 use rankfs_client::{Held, Step};
 use rankfs_proto::{Attr, Counts, Errno, Kind, Name};
 use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 
 use super::{Kernel, Place};
-use crate::{convert, process::UNSEEN};
+use crate::{
+    convert,
+    process::{self, CallMark, UNSEEN},
+};
 
 /// The kernel goes on from one request of a call to the next well within this.
 pub(super) const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(1);
 
-/// The threads that were just told ESTALE.
+/// A look at a thread waits for its `execve`, which may be waiting for this very answer.
+const LOOK_PATIENCE: Duration = Duration::from_secs(2);
+const SWEEP_EVERY: usize = 256;
+
+/// The threads that have been told ESTALE, and may still be in that call. The kernel does not say when a call ends.
 #[derive(Default)]
-pub(super) struct ToldStale(Mutex<FxHashMap<u32, Instant>>);
+pub(super) struct ToldStale(Mutex<FxHashMap<u32, Told>>);
+
+#[derive(Clone)]
+struct Told {
+    at: Instant,
+    /// A second walk can wait for any time, so this decides after [`NEXT_REQUEST_WITHIN`].
+    call: Option<CallMark>,
+}
+
+impl Told {
+    fn is_recent(&self) -> bool {
+        self.at.elapsed() < NEXT_REQUEST_WITHIN
+    }
+}
 
 impl ToldStale {
-    pub fn add(&self, pid: u32) {
+    /// The thread must be waiting for its answer.
+    pub async fn add(&self, pid: u32) {
+        let call = timeout(LOOK_PATIENCE, CallMark::of(pid)).await.ok().flatten();
+        self.insert(pid, call);
+    }
+
+    fn insert(&self, pid: u32, call: Option<CallMark>) {
         let mut told = self.0.lock();
-        told.retain(|_, at| at.elapsed() < NEXT_REQUEST_WITHIN);
-        told.insert(pid, Instant::now());
+        if told.len().is_multiple_of(SWEEP_EVERY) {
+            told.retain(|&pid, told| told.is_recent() || told.call.is_some() && process::exists(pid));
+        }
+        told.insert(pid, Told { at: Instant::now(), call });
+    }
+
+    pub async fn add_if_among(&self, others: &ToldStale, pid: u32) {
+        if let Some(told) = others.get(pid).await {
+            self.insert(pid, told.call);
+        }
     }
 
     pub fn remove(&self, pid: u32) {
         self.0.lock().remove(&pid);
     }
 
-    pub fn has(&self, pid: u32) -> bool {
-        self.0.lock().get(&pid).is_some_and(|at| at.elapsed() < NEXT_REQUEST_WITHIN)
+    pub async fn has(&self, pid: u32) -> bool {
+        self.get(pid).await.is_some()
+    }
+
+    async fn get(&self, pid: u32) -> Option<Told> {
+        let told = self.0.lock().get(&pid).cloned()?;
+        if told.is_recent() {
+            return Some(told);
+        }
+        if timeout(LOOK_PATIENCE, told.call.as_ref()?.may_go_on(pid)).await == Ok(false) {
+            self.remove(pid);
+            return None;
+        }
+        Some(told)
     }
 }
 
@@ -71,11 +118,13 @@ impl Kernel {
     /// The error with which to fail a request of this thread.
     pub fn answer_error(&self, pid: u32, errno: Errno) -> fuser::Errno {
         self.stand_ins.note_error(pid);
-        if errno == Errno::Stale {
-            self.note_no_rename(pid);
-            self.told_stale.add(pid);
-        }
         convert::errno(errno)
+    }
+
+    /// Must come before the thread is given ESTALE.
+    pub async fn note_stale(&self, pid: u32) {
+        self.note_no_rename(pid);
+        self.told_stale.add(pid).await;
     }
 
     /// What to show of a purged inode to a `stat` that came at `asked_at`: the attributes that were last seen,
@@ -109,4 +158,29 @@ fn a_purged_inode_shows_its_last_attributes_unless_the_kernel_may_find_another_b
     assert_eq!(links(7, Kind::Fifo, Duration::ZERO), Some(0));
     assert_eq!(links(8, Kind::File, Duration::ZERO), None);
     assert_eq!(links(8, Kind::File, NEXT_REQUEST_WITHIN), Some(0));
+}
+
+#[tokio::test]
+async fn a_thread_that_was_told_estale_is_remembered_for_as_long_as_it_stays_in_that_call() {
+    use std::io::Read;
+    let ((mut first, end_first), (mut second, _end_second)) =
+        (std::io::pipe().unwrap(), std::io::pipe().unwrap());
+    let (tell, hear) = std::sync::mpsc::channel();
+    let wanted = format!("{} {:#x} ", libc::SYS_read, std::os::fd::AsRawFd::as_raw_fd(&first));
+    std::thread::spawn(move || {
+        tell.send(rustix::thread::gettid().as_raw_nonzero().get() as u32).unwrap();
+        _ = (first.read(&mut [0]), second.read(&mut [0]));
+    });
+    let (pid, told) = (hear.recv().unwrap(), ToldStale::default());
+    let pause = || tokio::time::sleep(Duration::from_millis(1));
+    while !process::waiting_call(pid).await.is_some_and(|call| call.starts_with(&wanted)) {
+        pause().await;
+    }
+    let call = CallMark::of(pid).await;
+    told.0.lock().insert(pid, Told { at: Instant::now() - NEXT_REQUEST_WITHIN, call });
+    assert!(told.has(pid).await);
+    drop(end_first);
+    while told.has(pid).await {
+        pause().await;
+    }
 }

@@ -7,6 +7,8 @@
 //! all but an `open`, which is made to walk again.
 
 use std::{
+    path::PathBuf,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -28,11 +30,13 @@ impl Kernel {
     }
 
     /// Whether this may be the second look-up of a rename whose first found the same inode.
-    pub async fn may_end_a_rename(
+    /// `has_a_way` says whether the helper can get to the directory with no lock, of which the rename may have two.
+    pub async fn may_end_a_rename<F: Future<Output = bool>>(
         self: &Arc<Self>,
         place: Place<'_>,
         found: Entry,
         asked_at: Instant,
+        has_a_way: impl Fn() -> F,
     ) -> bool {
         let id = match found.kind {
             Kind::Directory => self.inodes.directories.lock().id_under(place.0, found.handle.ino),
@@ -51,9 +55,10 @@ impl Kernel {
         };
         if is_in_doubt(self) {
             // The way there shows how slow the helper is just now.
-            let (path, began) = (self.directory_path(dir), Instant::now());
-            if let Some(path) = path.clone() {
-                _ = timeout(HELPER_PATIENCE, self.helper.walk(path.join("."))).await;
+            let (mut path, began) = (self.directory_path(dir), Instant::now());
+            if let Some(way) = path.clone() {
+                let walk = timeout(HELPER_PATIENCE, self.walk_while(way.join("."), has_a_way)).await;
+                path = path.filter(|_| walk != Ok(false));
             }
             let patience = PROBE_PATIENCE + began.elapsed();
             let (kernel, _probing) = (self.clone(), self.probes.clone().try_read_owned());
@@ -73,6 +78,17 @@ impl Kernel {
             _ = timeout(patience, probe).await;
         }
         is_in_doubt(self)
+    }
+
+    /// Waits for the helper's walk. False if there is no way, or no longer.
+    async fn walk_while<F: Future<Output = bool>>(&self, path: PathBuf, has_a_way: impl Fn() -> F) -> bool {
+        let mut walk = pin!(async { self.helper.walk(path).await });
+        while has_a_way().await {
+            if timeout(PROBE_PATIENCE, &mut walk).await.is_ok() {
+                return true;
+            }
+        }
+        false
     }
 
     /// For a call that has been given a private inode and needs the shared one. The kernel walks again only once, so the doubt

@@ -63,8 +63,8 @@ impl Call {
             self.check_not_asked_to_write(&attr.core).await?;
         }
         self.check_squashed(&attr.core).await?;
-        if kernel.may_judge_by_old_permissions(id, pid) && process::waits_in(pid, WALK).await {
-            kernel.note_second_walk(pid);
+        if kernel.may_judge_by_old_permissions(id, pid).await && process::waits_in(pid, WALK).await {
+            kernel.note_second_walk(pid).await;
             return Ok(None);
         }
         Ok(Some(attr))

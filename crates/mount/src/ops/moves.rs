@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     kernel::{Found, Node, Place, Position, alias_of},
     process::{self, Stack, UNSEEN},
+    readers::spawn_blocking,
     serve::{Call, Result, Shared},
 };
 
@@ -58,6 +59,7 @@ impl Call {
         let stack = process::stack(self.pid).await;
         let revalidates = stack.as_ref().is_some_and(Stack::revalidates);
         if let Some(id) = doubtful {
+            kernel.note_doubtful_look_up(self.pid).await;
             if revalidates || stack.is_none() {
                 // No check will follow, to show that the entry is this directory's.
                 if !self.mount.kernel_checks_permissions {
@@ -66,7 +68,7 @@ impl Call {
                 return Node::Shared;
             }
             // The kernel has no entry here, so it could not take the locks.
-            kernel.undo_move(id, self.pid);
+            kernel.undo_move(id);
         }
         let Some(id) = kernel.movable_to(place.0, ino) else { return Node::Shared };
         // The entry is another's. The kernel drops it, and asks again.
@@ -84,9 +86,9 @@ impl Call {
         // After a failure this may be the second walk, however long that has taken.
         let may_try = doubtful.is_none()
             && stack.is_some_and(|stack| !stack.is_locked_for_rename())
-            && kernel.has_a_second_walk(self.pid);
+            && kernel.has_a_second_walk(self.pid).await;
         if may_try || self.must_keep_its_id(id).await {
-            kernel.note_attempt(self.pid);
+            kernel.note_attempt(self.pid).await;
             return Node::Moved(id);
         }
         Node::Shared
@@ -157,21 +159,16 @@ impl Call {
 
     /// On the way up. The helper's walk to its new place passes all that is above.
     async fn first_that_has_left(&self, mut id: INodeNo) -> Option<(INodeNo, Position)> {
-        let Shared { client, kernel, .. } = &*self.mount;
+        let kernel = &self.mount.kernel;
         for _ in 0..MAX_CHECKED_DEPTH {
             let position = kernel.position(id).filter(|_| kernel.fixed(id).is_none())?;
             kernel.directory(id).filter(|attr| attr.core.seal != Seal::Permanent)?;
-            if !kernel.is_resting(id) {
-                let step = client
-                    .step(&Caller::root(), self.handle(position.parent).ok()?, &kernel.true_name(id)?)
-                    .await;
-                let has_left = match step.map_err(Errno::from) {
-                    Ok(step) => step.entry.handle.ino != position.ino,
-                    Err(errno) => matches!(errno, Errno::NotFound | Errno::Stale),
-                };
-                if has_left || kernel.is_in_doubt(id) {
-                    return Some((id, position));
-                }
+            if !kernel.is_resting(id)
+                && (self.mount.has_left(id, &position).await?
+                    || kernel.is_in_doubt(id)
+                    || kernel.has_dropped(id))
+            {
+                return Some((id, position));
             }
             id = position.parent;
         }
@@ -203,7 +200,7 @@ impl Call {
             }
         }
         let asks_again = self.mount.kernel_checks_permissions
-            && (is_empty || kernel.has_a_second_walk(self.pid))
+            && (is_empty || kernel.has_a_second_walk(self.pid).await)
             && self.asks_for_attributes_next(stack.as_ref()).await;
         if !asks_again {
             return OldName::Interrupt;
@@ -233,6 +230,7 @@ impl Shared {
                 Ok(path) => path,
                 Err(Errno::Again) => continue,
                 Err(_) => {
+                    self.drop_entry_if_removed(id).await;
                     rest = REST_IF_OUT_OF_REACH;
                     break;
                 }
@@ -253,6 +251,52 @@ impl Shared {
         }
         kernel.rest_from(id, 1, rest);
         false
+    }
+
+    /// `getcwd` names a directory until the kernel has looked its name up in vain, so the helper does that.
+    pub(super) async fn drop_entry_if_removed(&self, id: INodeNo) {
+        let Some(Position { parent, name, .. }) = self.kernel.position(id) else { return };
+        // A directory that has left it alive would lose its mounts too.
+        if !self.is_removed(id).await || self.has_mounts_inside(id).await {
+            return;
+        }
+        if self.is_removed(parent).await {
+            // No path leads there. A notice drops whatever has the name by then, but here nothing else can.
+            let kernel = self.kernel.clone();
+            _ = spawn_blocking(move || kernel.drop_name((parent, &name))).await;
+        } else if self.is_way_to(parent).await
+            && let Some(path) = self.kernel.directory_path(id)
+        {
+            _ = self.kernel.walk(path).await;
+        }
+    }
+
+    async fn is_removed(&self, dir: INodeNo) -> bool {
+        let Ok(dir) = self.kernel.handle(dir) else { return false };
+        let parent = self.client.parent(&Caller::root(), dir).await;
+        matches!(parent.map_err(Errno::from), Err(Errno::NotFound | Errno::Stale))
+    }
+
+    /// Whether each name is still good by which the kernel has this directory. A walk along any other has the kernel
+    /// drop an entry that may be in use, and wait for the lock of its parent.
+    pub(super) async fn is_way_to(&self, mut id: INodeNo) -> bool {
+        for _ in 0..MAX_CHECKED_DEPTH {
+            let Some(position) = self.kernel.position(id) else { break };
+            if self.kernel.has_dropped(id) || self.has_left(id, &position).await == Some(true) {
+                return false;
+            }
+            id = position.parent;
+        }
+        true
+    }
+
+    /// None if the kernel has forgotten it.
+    async fn has_left(&self, id: INodeNo, position: &Position) -> Option<bool> {
+        let (parent, name) = (self.kernel.handle(position.parent).ok()?, self.kernel.true_name(id)?);
+        Some(match self.client.step(&Caller::root(), parent, &name).await.map_err(Errno::from) {
+            Ok(step) => step.entry.handle.ino != position.ino,
+            Err(errno) => matches!(errno, Errno::NotFound | Errno::Stale),
+        })
     }
 
     /// Whether the kernel surely has this node id at that path, once the helper has walked there.

@@ -124,7 +124,8 @@ impl Call {
             return None;
         }
         if self.pid == UNSEEN {
-            return kernel.may_end_a_rename(place, found, asked_at).await.then_some(place.0);
+            let has_a_way = || self.mount.is_way_to(place.0);
+            return kernel.may_end_a_rename(place, found, asked_at, has_a_way).await.then_some(place.0);
         }
         let (from, old) = kernel.same_inode_at(self.pid, place, found)?;
         (!self.are_links([(from, &old), place]).await).then_some(from)

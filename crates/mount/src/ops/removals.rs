@@ -5,7 +5,7 @@ use std::time::Instant;
 use fuser::{INodeNo, RenameFlags};
 use rankfs_client::{Read, Step, Value};
 use rankfs_proto::{
-    Errno, Handle, Ino, Kind, Name,
+    Caller, Errno, Handle, Ino, Kind, Name,
     access::WRITE,
     ops::{Change, Expected, RenameMode},
 };
@@ -32,8 +32,17 @@ impl Call {
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
         let (handle, name) = (self.handle(dir)?, self.behind_alias(dir, &name).await?);
-        self.unlinking((dir, &name), |expected| Change::Rmdir { dir: handle, name: name.clone(), expected })
-            .await
+        let found = self.mount.client.step(&Caller::root(), handle, &name).await;
+        let rmdir = |expected| Change::Rmdir { dir: handle, name: name.clone(), expected };
+        let unlinked = self.unlinking((dir, &name), rmdir).await?;
+        // The kernel may have it under an earlier parent too, where a job's `getcwd` would still find it.
+        if let (Unlinked::Yes, Ok(found)) = (&unlinked, found)
+            && let Some(id) = self.mount.kernel.movable_to(dir, found.entry.handle.ino)
+        {
+            let dropping = tokio::spawn(async move { self.mount.drop_entry_if_removed(id).await });
+            _ = timeout(PATIENCE_UNDER_A_LOCK, dropping).await;
+        }
+        Ok(unlinked)
     }
 
     pub async fn rename(
@@ -128,7 +137,7 @@ impl Call {
             Some(self.mount.client.step(&self.caller, self.handle(place.0).ok()?, place.1).await.ok()?.entry)
         };
         let removal = kernel.begin_removal(self.pid, place, look_up).await;
-        if let Some(victim) = removal.victim_in_doubt()
+        if let Some(victim) = removal.victim_in_doubt().await
             && self.check_remove(place.0, victim).await.is_ok()
         {
             removal.repeat_with_stand_in();

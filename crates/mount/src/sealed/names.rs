@@ -45,7 +45,7 @@ impl Call {
             && found.as_ref().map_or_else(|errno| *errno == Errno::NotFound, |found| found.handle.ino != ino)
         {
             match self.answer_old_name(id, (dir, &name), found.is_err()).await {
-                OldName::Truth => {}
+                OldName::Truth => self.mount.kernel.note_dropped(id, (dir, &name)),
                 OldName::Mislead(found) => return Ok(Lookup::Ordinary(found)),
                 OldName::Interrupt => return Ok(Lookup::Interrupted),
             }

@@ -1,0 +1,14 @@
+# C183. `getcwd` goes on failing in a directory that has its name back
+
+State: mended
+
+**How it showed.** By reading, and then staged. Another node renamed a job's directory, and renamed it back. In between, a process on the job's node looked for it. From then on the job's `getcwd` gave ENOENT, though its relative paths worked.
+
+**Cause.** That look-up made the kernel drop its entry. A relative path has the helper bring an entry back only if the directory has left its place ([C15](bug-C15-rename-sees-an-old-ancestor.md)), and this one was in its place again.
+
+**Mend.** The mount notes which entries the kernel may have dropped, and a relative path brings those back too (`mount/src/kernel/moves.rs`). Both directories of an exchange are noted so, which shortens what is left of [C6](bug-C6-getcwd-fails-after-own-rename.md).
+As there, `getcwd` alone sends no request, and the mend needs `default_permissions` and the right to read stacks.
+
+**Test.** The case `getcwd_fails_for_good_after_a_name_has_come_back`, which fails without the mend. By hand, `getcwd_fails_after_an_exchange_and_a_relative_path` went from 215 failures in 300 to none.
+
+**Cost.** Two walks of the helper's for the first relative path after an exchange. Not measured.
