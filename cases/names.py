@@ -496,6 +496,8 @@ def use_after_a_move_and_removals(cluster, a, *calls, prepare=lambda job: None):
     """The mount does not know the directory's last parent, so that is purged. Its root is squashed, so the directory itself stays."""
     (a / "job").mkdir(), prepare(a / "job"), (a / "parent").mkdir(), issue(cluster, "squashed", "--root-squash")
     job = os.open(mount_with(cluster, "theirs", "credential=squashed") / "job", os.O_RDONLY)
+    # Else a report from before the directories were made would pass for one from after the purge.
+    await_inodes(cluster, 3)
     os.rename(a / "job", a / "parent/job"), os.rmdir(a / "parent/job"), os.rmdir(a / "parent"), sync(a)
     until = time.monotonic() + 120
     while not (status := cluster.status()) or status["ranks"][0]["status"]["counters"]["inodes"] > 2:

@@ -14,5 +14,6 @@ An open directory takes that answer for an empty listing (`client/src/file/direc
 **What is left.** ESTALE after such a loss, and for the extended attributes of a directory that had some, as in C181.
 
 **Test.** The cases `confined_mount_is_refused_a_removed_directory_after_a_takeover`, `limited_mount_is_refused_a_directory_that_was_moved_and_removed` and `directory_that_was_moved_and_removed_cannot_be_listed`, which fail without the mend. `directory_that_was_moved_and_removed_loses_its_extended_attributes` is expected to fail.
+Those that move the directory could take an early count of inodes for the purge, and so pass without the mend. They now first wait until the count has risen.
 
 **Cost.** A pass over the open directories and their parents at each census. Not measured.
