@@ -2,6 +2,7 @@
 import shutil, signal, threading
 
 from access import STRANGER, issue, mount_with
+from names import mount_apart
 from rig import *
 
 
@@ -140,12 +141,39 @@ def access_refuses_writing_to_an_overlay_on_a_sealed_tree(cluster, a, b):
 
 
 @case("C30")
-@expected_to_fail
 def access_allows_writing_to_a_sealed_file_by_a_name_outside(cluster, a, b):
-    (a / "tree").mkdir(), (a / "tree/file").touch(), os.link(a / "tree/file", a / "outside")
+    """On each kind of mount. A pipe in the tree, and a file whose seal has failed, can still be written to."""
+    (a / "lab").mkdir(), issue(cluster, "lab", "--path", "/lab")
+    for tree in ("tree", "failed"):
+        (a / tree).mkdir(), (a / tree / "file").touch(), os.link(a / tree / "file", a / "lab" / tree)
+    os.mkfifo(a / "tree/pipe"), os.link(a / "tree/pipe", a / "lab/pipe")
     cluster.run("seal", "/tree").check_returncode()
-    assert fails(os.open, a / "outside", os.O_WRONLY)
-    said = os.access(a / "outside", os.W_OK)
+    with open(a / "failed/file", "w"):
+        assert cluster.run("seal", "/failed").returncode != 0
+    assert fails(os.open, a / "lab/tree", os.O_WRONLY)
+    labs = [a / "lab", b / "lab", mount_with(cluster, "c", "nodefault_permissions") / "lab", mount_with(cluster, "d", "credential=lab")]
+    said = [[os.access(lab / name, os.W_OK) for name in ("tree", "pipe", "failed")] + [os.access(lab / "tree", os.R_OK)] for lab in labs]
+    return said == [[False, True, True, True]] * 4, f"of writing to the sealed file, the pipe and the other file, and of reading the first, access said {said}"
+
+
+@case("C30")
+def access_allows_writing_to_a_directory_that_was_entered_before_its_seal(cluster, a, b):
+    (a / "tree/dir").mkdir(parents=True), os.chdir(a / "tree/dir")
+    cluster.run("seal", "/tree").check_returncode()
+    assert fails(os.mkdir, "inside")
+    said = [os.access(".", right) for right in (os.W_OK, os.R_OK)]
+    os.chdir("/")
+    return said == [False, True], f"of writing and of reading, access said {said}"
+
+
+@case("C30")
+@expected_to_fail
+def access_allows_an_unseen_caller_to_write_to_a_sealed_file(cluster, a, b):
+    (a / "tree").mkdir(), (a / "tree/file").touch()
+    cluster.run("seal", "/tree").check_returncode()
+    file = mount_apart(cluster, "c") / "tree/file"
+    assert fails(os.open, file, os.O_WRONLY)
+    said = os.access(file, os.W_OK)
     return not said, f"access said {'yes' if said else 'no'}, and the open was refused"
 
 

@@ -49,6 +49,7 @@ impl Judge {
             | Query::ReadLink { node: ino }
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
+            | Query::IsSealed { node: ino }
             | Query::Extents { file: ino, .. }
             | Query::AwaitLock { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),

@@ -120,6 +120,10 @@ pub enum Query {
         mark: WaitMark,
         hops: u8,
     },
+    /// Whether a published seal has marked the inode. Unlike a change, this leaves an unfinished one alone.
+    IsSealed {
+        node: Ino,
+    },
 }
 
 /// A value, and whether a capability comes with it.
@@ -221,6 +225,7 @@ pub enum Answer {
     },
     Writers(Writers),
     Snapshots(Box<SnapshotList>),
+    IsSealed(bool),
 }
 
 /// A change goes to the rank of [`Change::home`], which involves other ranks as needed.
@@ -326,9 +331,11 @@ impl Query {
             | Directory { dir, .. }
             | Sealed { dir, .. }
             | Outermost { dir } => Some(dir),
-            GetAttr { node, .. } | ReadLink { node } | GetXattr { node, .. } | ListXattrs { node } => {
-                Some(node)
-            }
+            GetAttr { node, .. }
+            | ReadLink { node }
+            | GetXattr { node, .. }
+            | ListXattrs { node }
+            | IsSealed { node } => Some(node),
             Extents { file, .. } | TestLock { file, .. } => Some(file),
             Layouts { ref files } => files.first().copied(),
             _ => None,

@@ -122,6 +122,7 @@ impl Query {
             | Query::Directory { .. }
             | Query::ReadLink { .. }
             | Query::ListXattrs { .. }
+            | Query::IsSealed { .. }
             | Query::Extents { .. }
             | Query::TestLock { .. }
             | Query::AwaitLock { .. }

@@ -120,6 +120,11 @@ impl Client {
         read!(self, caller, Read::ListXattrs { node }, Names)
     }
 
+    /// For an inode that has been reached by a name which does not show that.
+    pub async fn is_sealed(&self, caller: &Caller, node: Handle) -> Result<bool> {
+        read!(self, caller, Read::IsSealed { node }, IsSealed)
+    }
+
     pub async fn extents(&self, caller: &Caller, file: Handle, first_chunk: u64) -> Result<Extents> {
         read!(self, caller, Read::Extents { file, first_chunk }, Extents)
     }

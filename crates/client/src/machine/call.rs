@@ -111,6 +111,8 @@ pub enum Read {
     GetXattr { node: Handle, name: Name },
     /// `Names`.
     ListXattrs { node: Handle },
+    /// `IsSealed`. Never cached, since publishing a seal recalls only its top.
+    IsSealed { node: Handle },
     /// `Extents`. Never cached here: they hold for as long as the file's version does.
     Extents { file: Handle, first_chunk: u64 },
     /// `Lock`.
@@ -133,6 +135,7 @@ pub enum Value {
     Extents(Extents),
     /// A lock that is in the way, if any.
     Lock(Option<FileLock>),
+    IsSealed(bool),
     Usage(Usage),
     Raw(Answer),
     /// `outcome` may be an `Error`, but is never `Moved`. If `early`, a [`Notice::Settled`] follows.

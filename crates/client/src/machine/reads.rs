@@ -64,6 +64,7 @@ impl OpenRead {
             Read::ReadLink { node } => (node, Query::ReadLink { node: node.ino }),
             Read::GetXattr { node, name } => (node, Query::GetXattr { node: node.ino, name }),
             Read::ListXattrs { node } => (node, Query::ListXattrs { node: node.ino }),
+            Read::IsSealed { node } => (node, Query::IsSealed { node: node.ino }),
             Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
             Read::TestLock { file, lock } => (file, Query::TestLock { file: file.ino, lock }),
             Read::Raw { rank, query } => (Handle { ino: Ino::ROOT, rank }, query),
@@ -267,6 +268,7 @@ impl ClientMachine {
             Answer::Extents { core, extents, next_chunk } => {
                 Ok(Value::Extents(Extents { core: core.value, extents, next_chunk }))
             }
+            Answer::IsSealed(is_sealed) => Ok(Value::IsSealed(is_sealed)),
             Answer::Lock(lock) => Ok(Value::Lock(lock)),
             _ => Err(Errno::Io.into()),
         };

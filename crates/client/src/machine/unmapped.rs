@@ -62,6 +62,7 @@ fn highest_rank(call: &Call) -> RankId {
             | Read::Core { node }
             | Read::ReadLink { node }
             | Read::GetXattr { node, .. }
+            | Read::IsSealed { node }
             | Read::ListXattrs { node } => node.rank,
             Read::Extents { file, .. } | Read::TestLock { file, .. } => file.rank,
             Read::Raw { rank, .. } => *rank,

@@ -7,6 +7,7 @@ use fuser::{INodeNo, XattrFlags};
 use rankfs_client::{StatFs, contents::SizeFor, file::CAPABILITIES};
 use rankfs_proto::{
     Attr, Core, Errno, Kind, Name,
+    access::WRITE,
     attr::{SET_GID, SET_UID},
     ops::{SetAttr, XattrMode},
 };
@@ -109,8 +110,10 @@ impl Call {
         if let Some(node) = self.mount.kernel.sealed(id) {
             return self.access_sealed(&node, wanted);
         }
-        let client = &self.mount.client;
-        client.may(&self.caller, wanted, &client.core(&self.caller, self.handle(id)?).await?)
+        let (client, handle) = (&self.mount.client, self.handle(id)?);
+        let core = client.core(&self.caller, handle).await?;
+        client.may(&self.caller, wanted, &core)?;
+        if wanted & WRITE == 0 { Ok(()) } else { self.check_not_sealed(handle, &core).await }
     }
 
     pub async fn statfs(self) -> Result<StatFs> {

@@ -41,6 +41,9 @@ impl Call {
             }) {
                 return Err(Errno::Io);
             }
+            if file.is_none() {
+                self.check_not_asked_to_write(&attr).await?;
+            }
             self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
             if self.mount.kernel_checks_permissions
@@ -59,9 +62,7 @@ impl Call {
             self.follow_moves_above(id).await;
         }
         let attr = self.directory_attr(id).await?;
-        if attr.core.seal.is_top() {
-            self.check_not_asked_to_write(&attr.core).await?;
-        }
+        self.check_not_asked_to_write(&attr).await?;
         self.check_squashed(&attr.core).await?;
         if kernel.may_judge_by_old_permissions(id, pid).await && process::waits_in(pid, WALK).await {
             kernel.note_second_walk(pid).await;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use fuser::{INodeNo, ReplyAttr, ReplyEntry};
-use rankfs_proto::{Attr, Core, Counts, Errno, Kind, Name, access::WRITE, seal::Seal};
+use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Kind, Name, access::WRITE, seal::Seal};
 
 use super::FOR_GOOD;
 use crate::{
@@ -99,26 +99,44 @@ impl Call {
 
     pub async fn getattr_sealed(self, node: Arc<SealedNode>, for_opening: bool) -> Result<Arc<SealedNode>> {
         if !for_opening {
-            self.check_not_asked_to_write(&node.attr.core).await?;
+            if self.is_asked_to_write(&node.attr.core).await {
+                return Err(Errno::NotPermitted);
+            }
             self.check_squashed(&node.attr.core).await?;
         }
         Ok(node)
     }
 
-    /// For the attributes of anything sealed. If the kernel wants them to answer `access`, this is our only chance to refuse.
-    pub async fn check_not_asked_to_write(&self, core: &Core) -> Result<()> {
-        let caller = &self.caller;
-        let may_be_allowed = caller.may(WRITE, core).is_ok()
-            || caller.has_unknown_groups() && core.mode & WRITABLE_BY_OTHERS != 0;
-        if self.mount.sealed.guards_access
-            && may_be_allowed
-            && process::may_ask_about_rights(self.pid)
-            && process::rights_asked_about(self.pid).await.is_some_and(|wanted| wanted & WRITE != 0)
-        {
-            return Err(Errno::NotPermitted);
+    /// For what was not reached through a sealed tree. It may still be in one, by another name or since it was reached.
+    pub async fn check_not_sealed(&self, handle: Handle, core: &Core) -> Result<()> {
+        let is_sealed = may_be_sealed(core)
+            && (core.seal.is_top() || self.mount.client.is_sealed(&self.caller, handle).await?);
+        if is_sealed { Err(Errno::NotPermitted) } else { Ok(()) }
+    }
+
+    /// For the attributes of such an inode.
+    pub async fn check_not_asked_to_write(&self, attr: &Attr) -> Result<()> {
+        if may_be_sealed(&attr.core) && self.is_asked_to_write(&attr.core).await {
+            self.check_not_sealed(attr.handle, &attr.core).await?;
         }
         Ok(())
     }
+
+    /// Whether the kernel wants these attributes to answer `access` for writing. Then this is our only chance to refuse.
+    async fn is_asked_to_write(&self, core: &Core) -> bool {
+        let caller = &self.caller;
+        let may_be_allowed = caller.may(WRITE, core).is_ok()
+            || caller.has_unknown_groups() && core.mode & WRITABLE_BY_OTHERS != 0;
+        self.mount.sealed.guards_access
+            && may_be_allowed
+            && process::may_ask_about_rights(self.pid)
+            && process::rights_asked_about(self.pid).await.is_some_and(|wanted| wanted & WRITE != 0)
+    }
+}
+
+/// A pipe, a socket or a device can be written to even if it is.
+fn may_be_sealed(core: &Core) -> bool {
+    core.seal.has_marks() && matches!(core.kind, Kind::File | Kind::Directory)
 }
 
 impl Shared {

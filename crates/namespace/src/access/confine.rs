@@ -60,6 +60,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::ReadLink { node }
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node }
+        | Query::IsSealed { node }
         | Query::Extents { file: node, .. }
         | Query::AwaitLock { file: node, .. }
         | Query::TestLock { file: node, .. } => {

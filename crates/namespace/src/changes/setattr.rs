@@ -19,7 +19,7 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
     let mut node = view.home(ino)?;
     // Anyone may ask for no change. It moves only the ctime, which a sealed tree does not show.
     if (set.mode, set.uid, set.gid, set.size, set.atime, set.mtime) == (None, None, None, None, None, None) {
-        view.check_not_sealed(&node)?;
+        require(!view.is_sealed(&node)?, Errno::NotPermitted)?;
     } else {
         view.unmark(&mut node)?;
     }

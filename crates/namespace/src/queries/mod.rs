@@ -46,6 +46,7 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
             contents::test_lock(view, reader.client, *file, lock)
         }
         Query::Sealed { dir, span } => sealed::read(view, ready, caller, *dir, span),
+        Query::IsSealed { node } => sealed::is_sealed(view, *node),
         Query::Writers { .. }
         | Query::Usage
         | Query::Rows { .. }

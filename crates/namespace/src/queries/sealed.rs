@@ -138,6 +138,11 @@ fn describe(view: &mut View, seal: SealId, name: Name, entry: Entry) -> Step<Sea
     Ok(SealedEntry { name, attr: Attr { handle: node.handle(), core: *node.core(), counts }, target })
 }
 
+pub fn is_sealed(view: &mut View, ino: Ino) -> Step<Answer> {
+    let node = view.home(ino)?;
+    Ok(Answer::IsSealed(view.is_sealed(&node)?))
+}
+
 /// Goes on through the files of a census, if that has ended. Those that have left this rank are followed, since
 /// their writers may have no session where they are now.
 pub fn find_writer(

@@ -12,7 +12,7 @@ use rankfs_proto::{
 use super::{Node, View};
 use crate::{
     rows::{Key, Mark},
-    stop::{Step, Stop, require},
+    stop::{Step, Stop},
 };
 
 pub enum Standing {
@@ -72,12 +72,14 @@ impl View<'_> {
     }
 
     /// Unlike [`unmark`](Self::unmark), it leaves attempts to seal the inode alone.
-    pub fn check_not_sealed(&mut self, node: &Node) -> Step<()> {
+    pub fn is_sealed(&mut self, node: &Node) -> Step<bool> {
         for Mark { seal, .. } in self.marks(node)? {
             (self.plan.safe_only, self.plan.earns_no_intent) = (true, true);
-            require(!matches!(self.standing(seal)?, Standing::Published), Errno::NotPermitted)?;
+            if matches!(self.standing(seal)?, Standing::Published) {
+                return Ok(true);
+            }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Must come with every change to what a tree would show of this inode. It fails if the inode is sealed, and

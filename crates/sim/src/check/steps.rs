@@ -196,7 +196,7 @@ fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
         (Read::TestLock { file, lock }, Value::Lock(found)) => {
             Fact::Locked { file: file.ino, against: lock, is: found.is_some() }
         }
-        (Read::Usage | Read::Raw { .. }, _) => return facts,
+        (Read::Usage | Read::Raw { .. } | Read::IsSealed { .. }, _) => return facts,
         _ => panic!("broken promise: {read:?} cannot give {value:?}"),
     };
     facts.push((main, None));
@@ -221,7 +221,11 @@ fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
         Read::ListXattrs { node } => Query::ListXattrs { node: node.ino },
         Read::Extents { file, first_chunk } => Query::Extents { file: file.ino, first_chunk },
         Read::TestLock { file, lock } => Query::TestLock { file: file.ino, lock },
-        Read::Usage | Read::Raw { .. } | Read::SealedLookup { .. } | Read::SealedList { .. } => return None,
+        Read::Usage
+        | Read::Raw { .. }
+        | Read::IsSealed { .. }
+        | Read::SealedLookup { .. }
+        | Read::SealedList { .. } => return None,
     };
     Some(Fact::Refused(query, errno))
 }

@@ -163,6 +163,23 @@ fn assert_immutable(scene: &mut Scene, &Tree { top, lib, file, shared }: &Tree) 
 }
 
 #[test]
+fn asking_whether_an_inode_is_sealed_voids_no_seal_and_counts_only_a_published_one() {
+    let (mut scene, tree) = scene_with_tree();
+    let assert_sealed = |scene: &mut Scene, wanted| {
+        for node in [tree.lib, tree.file, tree.shared] {
+            let said = scene.by(B).read(Read::IsSealed { node });
+            assert!(matches!(said, Ok(Value::IsSealed(is_sealed)) if is_sealed == wanted), "{said:?}");
+        }
+    };
+    assert_sealed(&mut scene, false);
+    let seal = mark_all(&mut scene, &tree);
+    assert_sealed(&mut scene, false);
+    assert_eq!(scene.by(A).change(step(tree.top, SealStep::Publish(seal))), Outcome::Done);
+    assert_sealed(&mut scene, true);
+    assert_eq!(end(scene), 1);
+}
+
+#[test]
 fn nothing_changes_a_sealed_tree_through_takeovers_migrations_and_a_drain() {
     let (mut scene, tree) = scene_with_tree();
     seal(&mut scene, B, Caller::root(), tree.top).unwrap();
