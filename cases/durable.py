@@ -1,5 +1,5 @@
 """What survives a loss of power, an eviction, an unmount or a stop. They need `chattr`. One needs git, and one a network namespace of its own and `nft`."""
-import ctypes, fcntl, itertools, signal, sys, threading, types
+import ctypes, errno, fcntl, itertools, signal, sys, threading, types
 
 from rig import *
 
@@ -144,6 +144,24 @@ def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, before_opening=lam
     return set(seen) <= {b"nnn", "Input/output error"}, f"where it had written nnn, the job read {seen}"
 
 
+@case("A160")
+def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
+    """Its read, its seek to the end and its `stat` must fail, or show the writes. Once the writer is closed, the file must be readable."""
+    (b / "old").write_bytes(b"old"), sync(b / "old")
+    library, fs, room = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p(), ctypes.create_string_buffer(256)
+    assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+    writer, reader = [library.rankfs_open(fs, b"/old", flags, 0) for flags in (os.O_WRONLY, os.O_RDONLY)]
+    first_bytes = lambda: library.rankfs_read(fs, reader, room, ctypes.c_size_t(3), ctypes.c_int64(0))
+    assert library.rankfs_write(fs, writer, b"n" * 8 * MIB, ctypes.c_size_t(8 * MIB), ctypes.c_int64(0)) == 8 * MIB
+    time.sleep(0.5), evict(cluster, os.getpid()), time.sleep(3)
+    count, text = first_bytes(), room.value
+    end, stat = library.rankfs_lseek(fs, reader, ctypes.c_int64(0), os.SEEK_END), library.rankfs_stat(fs, b"/old", room)
+    size = int.from_bytes(room[48:56], sys.byteorder)
+    is_right = (count == -errno.EIO or text == b"nnn") and end in (-errno.EIO, 8 * MIB) and (stat == -errno.EIO or size == 8 * MIB)
+    library.rankfs_fsync(fs, writer), library.rankfs_close(fs, writer)
+    return is_right and first_bytes() == 3, f"the read gave {count} and {text}, the seek {end}, and stat {stat} and {size}"
+
+
 @case("A161")
 def job_reads_a_closed_file_without_its_lost_writes(cluster, a, b, look="cat list", whole=b"one\ntwo\n"):
     """A script adds a line to a file, and an eviction loses that after the `close`. Its `cat` of the file must then fail, or show the line."""
@@ -172,9 +190,38 @@ def job_reads_files_without_its_lost_changes_in_other_ways(cluster, a, b):
 
 
 @case("A161")
-@expected_to_fail
 def job_is_shown_the_length_of_a_file_without_its_lost_writes(cluster, a, b):
     return job_reads_a_closed_file_without_its_lost_writes(cluster, a, b, "stat -c %s list", b"8\n")
+
+
+def lost_name_is_missed_by(look, cluster, a):
+    """A script makes a file, and an eviction loses it. A look for that name must then find it, or give EIO."""
+    earn_early_replies(a)
+    script = f"read begun; touch made; echo; read resumed; {look}"
+    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0, env=os.environ | {"LC_ALL": "C"})
+    lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    seen, _ = job.communicate(b"\n", 120)
+    return seen == b"made\n" or b"Input/output error" in seen, f"`{look}` gave {seen}"
+
+
+@case("A161")
+def job_is_shown_a_listing_without_its_lost_file(cluster, a, b):
+    return lost_name_is_missed_by("ls", cluster, a)
+
+
+@case("A161")
+def job_is_told_that_its_lost_file_does_not_exist(cluster, a, b):
+    return lost_name_is_missed_by("ls other 2>&1 | grep -q 'No such file'; ls made", cluster, a)
+
+
+@case("A161")
+@expected_to_fail
+def job_finds_a_directory_whose_removal_was_lost(cluster, a, b):
+    (a / "removed").mkdir(), sync(a), earn_early_replies(a)
+    job = subprocess.Popen(["sh", "-ec", "read begun; rmdir removed; echo; read resumed; test ! -d removed"], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    job.communicate(b"\n", 120)
+    return job.returncode == 0, f"the script ended with {job.returncode}"
 
 
 @case("A124")
@@ -245,11 +292,27 @@ def script_removes_its_input_after_another_process_group_lost_the_output(cluster
 
 
 @case("A55")
-@expected_to_fail
 @on(small_data_pool)
 def script_removes_its_input_after_another_process_group_lost_what_it_had_opened(cluster, a, b):
     """The same, but that program opens its output itself."""
-    return input_outlives(cluster, a, b, "setsid -w python3 -c 'import os; os.write(os.open(\"output\", os.O_WRONLY | os.O_CREAT), bytes(200_000))'")
+    return input_outlives(cluster, a, b, f"setsid -w {OPENS_ITS_OUTPUT}")
+
+
+OPENS_ITS_OUTPUT = "python3 -c 'import os; os.write(os.open(\"output\", os.O_WRONLY | os.O_CREAT), bytes(200_000))'"
+
+
+@case("A55")
+@on(small_data_pool)
+def script_removes_its_input_after_a_program_two_groups_below_lost_its_output(cluster, a, b):
+    return input_outlives(cluster, a, b, f"timeout 100 setsid -w {OPENS_ITS_OUTPUT}")
+
+
+@case("A55")
+@expected_to_fail
+@on(small_data_pool)
+def script_that_polls_removes_its_input_after_another_process_group_lost_the_output(cluster, a, b):
+    """The script waits for the program as a scheduler would."""
+    return input_outlives(cluster, a, b, f"read ended < <(exec setsid {OPENS_ITS_OUTPUT}) || wait $!")
 
 
 @case("A7")
@@ -391,9 +454,40 @@ def task_that_is_told_by_a_file_empties_an_original_too_soon(cluster, a, b):
 
 
 @case("A104")
-@expected_to_fail
 def task_removes_an_original_that_the_copiers_parent_has_read(cluster, a, b):
     return told_task_waits(cluster, a, "rm zero/old", "echo $text > one/copy", "read text < zero/old;")
+
+
+@case("A104")
+def task_removes_an_original_that_an_earlier_task_has_read(cluster, a, b):
+    """That one had it open to write too."""
+    return told_task_waits(cluster, a, "rm zero/old", "echo $text > one/copy", "text=$(cat <> zero/old);")
+
+
+@case("A104")
+def task_removes_a_symbolic_link_that_another_has_copied(cluster, a, b):
+    return told_task_waits(cluster, a, "rm zero/link", "cp -P zero/link one/copy", "ln -s old zero/link;")
+
+
+@case("A104")
+@expected_to_fail
+def task_removes_an_original_that_another_job_has_read_for_the_copier(cluster, a, b):
+    return told_task_waits(cluster, a, "rm zero/old", "echo $text > one/copy", "text=$(setsid -w cat zero/old);")
+
+
+@case("A60")
+def task_removes_what_only_it_has_read_beside_a_dead_rank(cluster, a, b):
+    first, second = "mkdir one/made; touch $FLAG; sleep 120", "until [ -e $FLAG ]; do sleep 0.1; done; cat zero/old > /dev/null; rm zero/old; true"
+    return ends_beside_a_stalled_rank(f"({first}) & ({second}) & wait $!", cluster, a)
+
+
+@case("A60")
+def later_step_on_another_thread_of_a_pool_still_waits(cluster, a, b):
+    """What a mend for threads must keep. A program awaits each step on some thread of a pool: it writes a new version, and removes the old."""
+    program = ("import os; from concurrent.futures import ThreadPoolExecutor as Pool; first, second = Pool(1), Pool(1); "
+               "first.submit(lambda: open('one/new', 'w').close()).result(); second.submit(os.unlink, 'zero/old').result()")
+    ends, seen = ends_beside_a_stalled_rank(f'python3 -c "{program}"', cluster, a, 5)
+    return not ends, seen
 
 
 @case("A60")
@@ -884,6 +978,26 @@ def syncfs_without_a_loop_device_misses_mapped_stores(cluster, a, b):
 @case("A17")
 def syncfs_misses_mapped_stores(cluster, a, b):
     return mapped_store_is_saved_by("ctypes.CDLL(None).syncfs(file)", cluster, a, b)
+
+
+@case("A102")
+def sync_that_comes_before_the_dirty_pages_misses_them(cluster, a, b):
+    """That is the order in which `sync` may send them. Here the store is made while the request of a `syncfs` waits for a stopped mount."""
+    (b / "mapped").write_bytes(b"old"), sync(b / "mapped")
+    steps = f"""if True:
+        import ctypes, mmap, os, signal, threading, time
+        file = os.open('mapped', os.O_RDWR); pages = mmap.mmap(file, 3); pages[0]
+        mount, syncer = {cluster.mounts[a].pid}, threading.Thread(target=ctypes.CDLL(None).syncfs, args=[file])
+        is_in = lambda thread, name, text: text in open(f'/proc/{{thread}}/{{name}}').read()
+        os.kill(mount, signal.SIGSTOP)
+        while not all(is_in(f'{{mount}}/task/{{thread}}', 'status', 'T (stopped)') for thread in os.listdir(f'/proc/{{mount}}/task')): time.sleep(0.01)
+        syncer.start()
+        while not is_in(syncer.native_id, 'stack', 'fuse_sync_fs'): time.sleep(0.01)
+        pages[:] = b'new'
+        os.kill(mount, signal.SIGCONT), syncer.join(), os.kill(mount, signal.SIGKILL)"""
+    subprocess.run([sys.executable, "-c", steps], cwd=a, timeout=120, check=True)
+    evict(cluster, cluster.mounts[a].pid)
+    return read(b / "mapped") == b"new", f"the file holds {read(b / 'mapped')}"
 
 
 @case("A102")

@@ -550,14 +550,14 @@ def exit_handler_waits_for_an_upload_that_exit_has_ended(cluster, a, b):
     return is_whole and said == f"0 {MIB} x", f"the handler said {said!r}, and the file is {'whole' if is_whole else 'not whole'}"
 
 
-def exits_as_librados_starts(cluster, b, first=""):
+def exits_as_librados_starts(cluster, b, first="", end=""):
     """The same program makes its first large writes, and returns just after librados has been loaded."""
     save(b / "input", b"x" * MIB)
     said, wait = [], 'while (part == 9 && !dlopen("librados.so.2", RTLD_NOLOAD | RTLD_LAZY)) usleep(500);'
     for pause in (0, 5000, 20_000):
-        source = CLOSE_AT_EXIT.replace("if (part == 0) rankfs_fsync(fs, file);", f"{wait} if (part == 9) usleep({pause});").replace("part = 0", "part = 8")
+        source = CLOSE_AT_EXIT.replace("if (part == 0) rankfs_fsync(fs, file);", f"{wait} if (part == 9) usleep({pause}); {end}").replace("part = 0", "part = 8")
         try:
-            said.append(save_at_exit(cluster, "#include <dlfcn.h>" + source.replace("for (long part", first + "for (long part")))
+            said.append(save_at_exit(cluster, "#include <dlfcn.h>\n#include <pthread.h>" + source.replace("for (long part", first + "for (long part")))
         except subprocess.CalledProcessError as error:
             said.append(error.returncode)
     return said == [f"0 {MIB} x"] * 3, f"the handler said, or the program ended with, {said}"
@@ -571,11 +571,27 @@ def program_exits_while_librados_starts(cluster, a, b):
 
 
 @case("A108")
+@by_hand
+@on(ceph_of_its_own)
+def program_exits_during_a_second_attempt_to_connect(cluster, a, b, end=""):
+    conf = cluster.ceph / "ceph.conf"
+    return exits_as_librados_starts(cluster, b, f'rename("{conf}", "{conf}.away"), rankfs_write(fs, file, bytes, 1L, 0L), rename("{conf}.away", "{conf}");', end)
+
+
+@case("A108")
 @expected_to_fail
 @on(ceph_of_its_own)
-def program_exits_during_a_second_attempt_to_connect(cluster, a, b):
-    conf = cluster.ceph / "ceph.conf"
-    return exits_as_librados_starts(cluster, b, f'rename("{conf}", "{conf}.away"), rankfs_write(fs, file, bytes, 1L, 0L), rename("{conf}.away", "{conf}");')
+def another_thread_exits_during_a_second_attempt_to_connect(cluster, a, b):
+    return program_exits_during_a_second_attempt_to_connect(cluster, a, b, "if (part == 9) pthread_create(bytes, NULL, exit, NULL), pause();")
+
+
+@case("A108")
+@by_hand
+@on(ceph_of_its_own)
+def program_exits_as_cephs_monitor_comes_back(cluster, a, b):
+    """The first attempt has met a silent monitor."""
+    monitor = int(next(cluster.ceph.glob("run/mon.*.pid")).read_text())
+    return exits_as_librados_starts(cluster, b, f"kill({monitor}, {signal.SIGSTOP:d}), rankfs_write(fs, file, bytes, 1L, 0L), kill({monitor}, {signal.SIGCONT:d});")
 
 
 @case("A14")

@@ -1,5 +1,5 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
-import contextlib, ctypes, fcntl, functools, itertools, mmap, random, signal, struct, threading
+import contextlib, ctypes, fcntl, functools, itertools, mmap, random, signal, struct, sys, threading
 
 from durable import lost_writes_are_read_back_as_the_old_bytes, servers
 from known import own_mounts, small_data_pool
@@ -1188,11 +1188,18 @@ def a_store_to_a_mounts_first_mapping_is_lost_while_another_rank_is_down(cluster
 @case("A160")
 def lost_writes_are_read_back_through_the_cache(cluster, a, b):
     """The job has a ring for asynchronous calls, so its reads go through the page cache. A stat has told the kernel that the new file is empty."""
-    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, (a / "new").stat)
+    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: subprocess.run(["stat", a / "new"], process_group=0, stdout=subprocess.DEVNULL, check=True))
+
+
+@case("A160")
+def lost_writes_are_read_back_from_another_openings_pages(cluster, a, b):
+    """The same once the job has tried to fill that cache by a new opening."""
+    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: fails((a / "old").read_bytes))
 
 
 @case("A160")
 @expected_to_fail
-def lost_writes_are_read_back_from_another_openings_pages(cluster, a, b):
-    """The same once a new opening has filled that cache."""
-    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, (a / "old").read_bytes)
+def lost_writes_are_read_back_from_another_jobs_pages(cluster, a, b):
+    """Another job fills it, through a mapping."""
+    fill = "import mmap, os; mmap.mmap(os.open('old', os.O_RDONLY), 0, prot=mmap.PROT_READ).read()"
+    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: subprocess.run([sys.executable, "-c", fill], cwd=a, process_group=0, check=True))

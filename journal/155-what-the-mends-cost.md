@@ -27,7 +27,10 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | A9 | `client evict` refuses while a rank does not answer, unless it has `--partly`. A change that has waited 8 s at its rank goes on only while its client is heard. While a mount has any lock, each change looks through all of them | No |
 | A9, C56 | A job with an exclusive lock on a rank that it has not reached for 30 s can change nothing on the others, unless most monitors say that nobody there could have evicted it | |
 | C56 | Nobody is evicted for silence while most monitors are down | |
-| A160, A161 | After an eviction, a job's reads of the files that lost its changes fail | |
+| A160, A161 | After an eviction, a job's reads, `stat`s, listings and look-ups of what lost its changes fail | |
+| A55 | A script's changes fail for a while if a program that it waited for has lost its output unawares | |
+| A104 | A task waits for a neighbour's dead rank to destroy a file that its job has read elsewhere, or a link that has been followed | |
+| A108 | A program of the C library that has never reached Ceph tries once more as it exits | No |
 | A56 | The C library's first write waits for an attempt to connect to Ceph, and an exit handler's needs the program beside it | No |
 | B5 | A look at `/proc` at a file's first write, and the first after each commit | Loaded: that write took 356 µs, from 173 |
 | C14, H34 | A job's every call looks at each directory that it has open and has not listed | Loaded: with 200 of them a `stat` took 23 ms, from 0.12 |

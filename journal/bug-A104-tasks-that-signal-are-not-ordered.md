@@ -6,13 +6,15 @@ State: partly mended
 
 **Cause.** The mend of [A60](bug-A60-tasks-wait-for-each-others-rank.md) lets such tasks go on after 20 ms, which brings back that much of [A7](bug-A7-second-half-of-a-lost-sequence.md). The copy is lost only if its rank's holder and witnesses die, and the node then dies or is evicted.
 
-**Mend.** The mount remembers which tasks have opened each file only to read it. A change that would remove, replace, empty or overwrite a file waits for the steps of every task that has read it, however the two are placed (`mount/src/tasks.rs`).
+**Mend.** The mount remembers which tasks of a job have opened each file to read it. A change that would remove, replace, empty or overwrite a file waits for all its job's steps, if the file was read anywhere outside the change's own task (`mount/src/tasks.rs`).
+At first it waited only for the task that had read the file, which missed a copy of what a parent or an earlier task had read. The kernel keeps the target of a symbolic link, so one that anybody has read or followed counts as read by all.
 
-**Still open.** The task that wrote the copy may not be the one that opened the original, as when its parent read it. To wait for every task whose ancestor has read the file would stop a workflow engine's tasks for each other's dead rank, which is A60.
-Nor is a copy noticed if it was read through a descriptor that can also write, or by `readlink`, or if some tens of thousands of other files have been opened on that mount since. Have the task that copies sync its copy before it tells anybody.
+**Still open.** A copy is not noticed if the job got the original's bytes from another job or another node, or if some tens of thousands of other files have been opened on that mount since. The calls that are left are those of unrelated tasks, which must go on.
+Have the task that copies sync its copy before it tells anybody.
 
-**Test.** The case `task_that_is_told_by_a_file_removes_an_original_too_soon`, and its two fellows that replace and empty one. `task_removes_an_original_that_the_copiers_parent_has_read` is expected to fail.
+**Test.** The cases of A104. The three in which the copier is not seen to read failed with the first mend. `task_removes_what_only_it_has_read_beside_a_dead_rank` shows what still goes on.
+`task_removes_an_original_that_another_job_has_read_for_the_copier` is expected to fail.
 
-**Cost.** Up to 131,072 pairs of numbers for each mount. A task that destroys a file which a neighbour has read waits for that neighbour's dead rank, even if it made no copy.
+**Cost.** Up to 131,072 records for each mount. A task that destroys a file which its job has read elsewhere, or a link that has been followed, waits for any neighbour's dead rank, even if no copy was made.
 
 **Review.** Seven more ways to destroy the original all waited: `dd conv=notrunc`, `truncate`, `fallocate -p`, `rm -r`, `sed -i`, `ln -sf` and `shred`. The copies were made by `cp`, `cat`, `tar` and `gzip`. Nothing was found beyond what is said above.

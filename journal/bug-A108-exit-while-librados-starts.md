@@ -7,11 +7,14 @@ State: partly mended
 **Cause.** The first upload connected to Ceph in the background, and `exit` destroyed librados under it. The handler that ends a connection first is registered only once that has been made.
 
 **Mend.** A client's first `rankfs_write` waits for one attempt to connect (`capi/src/client.rs`). A read waits for its connection anyway.
+If that attempt fails, as in an outage of Ceph, later ones are made in the background. `exit` destroys its thread's variables before it runs any handler, so one of the main thread's waits for the attempt that is under way, or makes a last one.
+If that fails too, no more are allowed (`capi/src/threads.rs`, and `finish_connecting` in `store/src/rados`).
 
-**Still open.** The old race is left if that attempt fails, as in an outage of Ceph, and the program exits during a later one.
+**Still open.** After a failed attempt the race is left if another thread calls `exit`, or if the main thread has never called the library. Another thread's variables also end when only that thread does, so their end says nothing.
+An exit handler cannot do it: librados registers its own during the attempt, and those run first.
 
-**Test.** The case `program_exits_while_librados_starts`. `program_exits_during_a_second_attempt_to_connect` is expected to fail.
+**Test.** The cases `program_exits_while_librados_starts`, `program_exits_during_a_second_attempt_to_connect` and `program_exits_as_cephs_monitor_comes_back`. Without the second mend, the last two crashed in all three tries. `another_thread_exits_during_a_second_attempt_to_connect` is expected to fail.
 
-**Cost.** A program that writes only small files now connects to Ceph too. That takes tens of milliseconds and a dozen threads, or 10 s once if Ceph's monitors are silent. Not measured.
+**Cost.** A program that writes only small files now connects to Ceph too. That takes tens of milliseconds and a dozen threads, or 10 s once if Ceph's monitors are silent. A program that has never reached Ceph can wait for two more attempts as it exits. Not measured.
 
 **Review.** A program that had written only small files, and so now had librados running, forked twelve children. Each connected for itself, wrote a small or a large file, and exited well.

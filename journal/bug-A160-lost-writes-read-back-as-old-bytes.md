@@ -12,13 +12,17 @@ The loss is allowed, but the answer is not: a client is promised that it sees it
 **Mend.** Once a descriptor has lost writes with EIO, each of its reads gives EIO, as its writes do (`is_unreadable` in `client/src/contents`). That is for good, since nothing says which of its copies has heard.
 The mount also fails the kernel's question for that descriptor's size, which comes before a cached read at the end of the file and before a seek to the end.
 
-**What is left.** The file's other descriptors show it as it is, as does `fstat`. So do pages that another opening has put into the cache since, to a mapping or to a program whose reads go through the cache.
-`lost_writes_are_read_back_from_another_openings_pages` is expected to fail.
+Until the writer has had an error from a write, a sync or a close, its job cannot open the file to read, read it by another descriptor or `stat` it on that mount either (`check_own_writes` in `mount/src/ops/contents.rs`).
+The C library refuses that file's reads, `stat`s and seeks to the end until the writer is closed.
 
-**Test.** The cases of A160. The simulator's judge let no read fail for an eviction, which left only this wrong answer. It now excuses EIO for a read whose own opening has changed the file and has met a fault,
+**What is left.** Pages that another job has put into the cache since reach a mapping, or a program whose reads go through the cache, with no request.
+`lost_writes_are_read_back_from_another_jobs_pages` is expected to fail.
+
+**Test.** The cases of A160. In `lost_writes_are_read_back_through_the_cache` another job now makes the `stat` that tells the kernel the size, since the job's own is refused. Its verdict is the same.
+The simulator's judge let no read fail for an eviction, which left only this wrong answer. It now excuses EIO for a read whose own opening has changed the file and has met a fault,
 and demands that every later write, flush and `fsync` of that opening fails too.
 
-**Cost.** Such a descriptor cannot read even the sound parts of its file, and a fault in its mapping gives SIGBUS: open the file again. A lost `ftruncate` does that to all the file's descriptors on that mount that are open for writing, since it is not known which was used.
+**Cost.** Such a descriptor cannot read even the sound parts of its file, and a fault in its mapping gives SIGBUS: close the file and open it again. A lost `ftruncate` does that to all the file's descriptors on that mount that are open for writing, since it is not known which was used.
 
 **Review.** The one who found it staged it again after the mend. The scratch file's read now fails, so no result is written, and so it does for a file with no name. `pread`, `sendfile`, `splice`, a seek to the end, a copy of the descriptor and the C library all gave EIO. So did a descriptor whose writes had been committed, and were lost as early replies. One that had synced its writes went on reading.
 A new opening by the same job still shows the old bytes while the writer is open, which is how a program hands a scratch file to a child by its name.

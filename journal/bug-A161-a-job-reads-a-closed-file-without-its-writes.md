@@ -10,14 +10,16 @@ But it can send it elsewhere, or end with success, and it was promised that it s
 **Cause.** A loss refuses changes and fails syncs ([A7](bug-A7-second-half-of-a-lost-sequence.md)), and never an `open` or a read.
 
 **Mend.** Until a job has been told of a loss, its reads of each file that the loss touched give EIO, and so does opening one to read (`check_read` in `client/src/machine/losses.rs`).
+So does a `stat` of such a file, a listing of such a directory, and a look-up that finds nothing where the job had made a name (`check_absence`). Each directory has 128 bits for those names, so other missing names there can be refused too.
 It has been told once a sync has failed, or 5 s after a change was refused. The refusals for one file also end 5 s after the first, and use up none of those for changes. Other jobs are never refused.
 
-**What is left.** `stat` and listings show names and attributes as they are, so a new file that was lost is just missing. Pages that are in the cache reach a descriptor from before the loss, as in [A160](bug-A160-lost-writes-read-back-as-old-bytes.md).
-`job_is_shown_the_length_of_a_file_without_its_lost_writes` is expected to fail.
+**What is left.** A directory or symbolic link whose removal was lost is found again, and a directory's attributes are shown as they are. Paths lead through those, and a refused look-up would make the kernel detach what is mounted there.
+Pages that are in the cache reach a descriptor from before the loss, as in [A160](bug-A160-lost-writes-read-back-as-old-bytes.md).
+`job_finds_a_directory_whose_removal_was_lost` is expected to fail.
 
-**Test.** The other two cases of A161, and `reads_are_refused_only_to_the_job_that_has_yet_to_be_told`.
+**Test.** The other five cases of A161, and `reads_are_refused_only_to_the_job_that_has_yet_to_be_told`.
 
-**Cost.** Such a job cannot read a file that has lost only a change of mode or name, either. Each open and read looks at one more record; not measured.
+**Cost.** Such a job cannot read a file that has lost only a change of mode or name, either. A job that looks before each change can be refused for 5 s at each such file or directory, and then for 5 s more at the change. Each open, read, `stat` and failed look-up looks at one more record; not measured.
 
 **Review.** One job lost writes and a link, while another on its mount had the same files open. The other read them all, by old descriptors and new. The loser was refused those two files and no other, and not 6 s later.
 The simulator's judge did not know these refusals, and failed a seed: [A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md).

@@ -36,7 +36,15 @@ pub fn truncation(size: i64, opened: bool) -> Result<SetAttr> {
 }
 
 async fn stat(fs: Fs<'_>, path: Text, follow: bool) -> Result<Attr> {
-    Ok(connected(fs)?.files.stat(&paths(fs)?, path.bytes()?, follow).await?)
+    let attr = connected(fs)?.files.stat(&paths(fs)?, path.bytes()?, follow).await?;
+    shown(fs, attr)
+}
+
+/// Refuses attributes that lack what this client has lost.
+pub fn shown(fs: Fs, attr: Attr) -> Result<Attr> {
+    let fs = connected(fs)?;
+    fs.files.check_no_opening_has_lost(attr.handle.ino)?;
+    Ok(fs.files.check_shown(&fs.caller, &attr).map(|()| attr)?)
 }
 
 #[unsafe(no_mangle)]

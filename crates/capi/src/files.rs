@@ -15,7 +15,7 @@ use slab::Slab;
 
 use crate::{
     Failure, Result,
-    attributes::{fill_stat, permissions, truncation},
+    attributes::{fill_stat, permissions, shown, truncation},
     client::{Fs, connected, paths},
     count,
     pointers::{Input, Out, Output, Text},
@@ -157,6 +157,7 @@ extern "C" fn rankfs_read(fs: Fs, fd: i32, buffer: Output, size: usize, offset: 
             let mut done = 0;
             loop {
                 let bytes = open.file.read(start + done as u64, READ_BYTES.min(size - done)).await?;
+                connected(fs)?.files.check_no_opening_has_lost(open.file.handle().ino)?;
                 done += buffer.after(done).fill(size - done, &bytes)? as usize;
                 if bytes.len() < READ_BYTES {
                     return Ok(done as u64);
@@ -197,7 +198,7 @@ extern "C" fn rankfs_lseek(fs: Fs, fd: i32, offset: i64, whence: i32) -> i64 {
         let from = match whence {
             libc::SEEK_SET => 0,
             libc::SEEK_CUR => *position,
-            libc::SEEK_END => open.attr(fs).await?.core.size,
+            libc::SEEK_END => shown(fs, open.attr(fs).await?)?.core.size,
             _ => return Err(Errno::Invalid.into()),
         };
         *position =
@@ -208,7 +209,7 @@ extern "C" fn rankfs_lseek(fs: Fs, fd: i32, offset: i64, whence: i32) -> i64 {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_fstat(fs: Fs, fd: i32, out: Out<libc::stat>) -> i32 {
-    status(async { fill_stat(out, opened(fs, fd)?.attr(fs).await?) })
+    status(async { fill_stat(out, shown(fs, opened(fs, fd)?.attr(fs).await?)?) })
 }
 
 #[unsafe(no_mangle)]

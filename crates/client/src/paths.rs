@@ -180,7 +180,8 @@ impl Paths {
     async fn attributes(&self, path: &[u8], follow: bool) -> Result<Attr> {
         let place = self.place(path).await?;
         if place.is_name() && !place.slash {
-            let attr = gone_if_stale(self.client.lookup(&self.caller, place.dir, place.name).await)?;
+            let found = self.client.lookup(&self.caller, place.dir, place.name).await;
+            let attr = self.unless_lost(place.dir, place.name, found)?;
             if !follow || attr.core.kind != Kind::Symlink {
                 return Ok(attr);
             }
@@ -238,12 +239,22 @@ impl Paths {
             let core = gone_if_stale(self.client.core(&self.caller, dir).await)?;
             self.client.may(&self.caller, EXECUTE, &core)?;
         }
-        gone_if_stale(match name {
+        let found = match name {
             b"" | b"." => Ok(directory_entry(dir)),
             b".." if dir.ino == Ino::ROOT => Ok(directory_entry(dir)),
             b".." => self.client.parent(&self.caller, dir).await,
             _ => self.client.step(&self.caller, dir, name).await.map(|step| step.entry),
-        })
+        };
+        self.unless_lost(dir, name, found)
+    }
+
+    /// For the outcome of a look-up.
+    fn unless_lost<T>(&self, dir: Handle, name: &[u8], found: Result<T>) -> Result<T> {
+        let found = gone_if_stale(found);
+        if found.as_ref().is_err_and(|error| error.errno() == Errno::NotFound) {
+            self.client.check_absence(&self.caller, dir.ino, name)?;
+        }
+        found
     }
 
     async fn is_symlink(&self, dir: Handle, name: &[u8]) -> bool {

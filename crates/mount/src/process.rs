@@ -39,6 +39,7 @@ use crate::readers::spawn_blocking;
 pub const UNSEEN: u32 = 0;
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const EXIT_CODE: usize = 49;
+const TERMINALS_GROUP: usize = 5;
 const LAST_CORE: usize = 36;
 const SCHEDULING_CLASS: usize = 38;
 /// How many times to look, a millisecond apart, for a thread to go to sleep.
@@ -306,6 +307,29 @@ pub async fn closes_in_passing(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
     let number = call.split_whitespace().next().and_then(|number| number.parse::<libc::c_long>().ok());
     number.is_some_and(|number| number != libc::SYS_close)
+}
+
+/// The other process groups whose scripts go on when this thread's program has ended: those of its ancestors, as far up
+/// as each waits for a child or its signal. A scheduler waits in other ways, and a user's shell gives each command a group of its own.
+pub async fn groups_waiting_for(mut pid: u32) -> Vec<u32> {
+    let (mut groups, mut group) = (Vec::new(), group_of(pid));
+    while let Some((_, parent)) = with_parent(pid).filter(|&(_, parent)| parent > 1) {
+        let above = group_of(parent);
+        if above != group {
+            let has_given_its_terminal =
+                stat_field(&read_aside(parent, "stat").await, TERMINALS_GROUP) == Some(group);
+            let call = waiting_call(parent).await.unwrap_or_default();
+            let number = call.split_whitespace().next().and_then(|number| number.parse().ok());
+            if has_given_its_terminal
+                || !matches!(number, Some(libc::SYS_wait4 | libc::SYS_waitid | libc::SYS_rt_sigsuspend))
+            {
+                break;
+            }
+            groups.push(above);
+        }
+        (pid, group) = (parent, above);
+    }
+    groups
 }
 
 /// The call's number, its arguments and its place in the program.

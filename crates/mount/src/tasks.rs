@@ -4,7 +4,8 @@
 //! run unrelated tasks in one process group, and one task's dead rank must not stop the others. Two processes are in
 //! different *tasks* if they descend from different children of their nearest common ancestor. While the other task
 //! is still running, that ancestor cannot have waited for it to end, so nothing says that a step follows from its steps.
-//! Unless it would destroy a file which that task has read: the steps may then be a copy, and word of it can go in many ways.
+//! Unless it would destroy a file which the job has read outside its own task: the steps may then be a copy, and its bytes and word
+//! of it can go in many ways.
 
 use std::{
     collections::BTreeMap,
@@ -14,8 +15,11 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_client::machine::Holdup;
-use rankfs_proto::{Caller, Ino, access::Lineage};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rankfs_proto::{
+    Caller, Ino,
+    access::{Job, Lineage},
+};
+use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::sleep};
 
 use crate::{
@@ -30,16 +34,20 @@ const MAX_ANCESTORS: usize = 64;
 /// A rank that is well has nearly always answered by then.
 const FIRST_LOOK_AFTER: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// At least this many pairs of a file and a task that has read it are remembered.
+/// At least this many pairs of a file and a job that has read it are remembered.
 const READINGS_KEPT: usize = 1 << 16;
 
 pub struct Tasks {
     /// By thread, with the time at which they were last cleared.
     lineages: Mutex<(FxHashMap<u32, Option<Lineage>>, Instant)>,
     some_call_waits: Arc<Notify>,
-    /// The files that each process, or one below it, has opened only to read. The newer generation comes first.
-    readings: Mutex<[FxHashSet<(Ino, u32)>; 2]>,
+    /// For each file that a job has opened to read, the part of their lineages that all its readers share. The newer
+    /// generation comes first.
+    readings: Mutex<[Readings; 2]>,
 }
+
+/// No job stands for every job.
+type Readings = FxHashMap<(Ino, Option<Job>), Lineage>;
 
 impl Tasks {
     pub fn new() -> Tasks {
@@ -51,17 +59,37 @@ impl Tasks {
     }
 
     pub fn note_reading(&self, file: Ino, reader: &Caller) {
+        if let Some((job, lineage)) = reader.job().zip(reader.lineage.as_ref()) {
+            self.note(file, Some(job), lineage);
+        }
+    }
+
+    /// For a symbolic link. The kernel keeps its target, and gives that to later readers without asking.
+    pub fn note_reading_by_anyone(&self, link: Ino) {
+        self.note(link, None, &Lineage::default());
+    }
+
+    fn note(&self, file: Ino, job: Option<Job>, lineage: &Lineage) {
         let [newer, older] = &mut *self.readings.lock();
         if newer.len() >= READINGS_KEPT {
             *older = std::mem::take(newer);
         }
-        newer.extend(reader.lineage.iter().flat_map(|lineage| lineage.iter()).map(|&task| (file, task)));
+        let shared = newer.entry((file, job)).or_insert_with(|| lineage.clone());
+        if !shared.iter().all(|it| lineage.contains(it)) {
+            *shared = shared.iter().copied().filter(|it| lineage.contains(it)).collect();
+        }
     }
 
-    /// Whether the awaited task has read the file that the change would destroy.
+    /// Whether the file that the change would destroy has been read outside the change's own task.
     fn may_have_copied(&self, holdup: &Holdup) -> bool {
-        let reading = holdup.destroys.zip(fork_of(&holdup.waiter, &holdup.awaited).map(|it| it.other_task));
-        reading.is_some_and(|reading| self.readings.lock().iter().any(|kept| kept.contains(&reading)))
+        holdup.destroys.zip(fork_of(&holdup.waiter, &holdup.awaited)).is_some_and(|((file, job), fork)| {
+            let readings = self.readings.lock();
+            readings
+                .iter()
+                .flat_map(|kept| [Some(job), None].map(|job| kept.get(&(file, job))))
+                .flatten()
+                .any(|shared| !shared.contains(&fork.own_task))
+        })
     }
 
     /// None if the mount cannot see the thread.

@@ -132,7 +132,7 @@ pub type JobLocks = Arc<BTreeSet<(Ino, u64)>>;
 pub type Lineage = Arc<[u32]>;
 
 /// One user's processes in one process group. A sync covers all of its job's changes, and a job hears of its own losses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Job {
     pub uid: u32,
     pub process_group: u32,

@@ -87,6 +87,11 @@ impl Client {
         self.0.driver.read(|shell, _| shell.machine.check_read(caller, file))
     }
 
+    /// For a look-up that has found nothing. It fails if the caller's job may have made that name and lost it.
+    pub fn check_absence(&self, caller: &Caller, dir: Ino, name: &[u8]) -> Result<(), Errno> {
+        self.0.driver.read(|shell, _| shell.machine.check_absence(caller, dir, name))
+    }
+
     pub(crate) fn loss_count(&self) -> u64 {
         self.0.driver.read(|shell, _| shell.machine.loss_count())
     }

@@ -347,6 +347,11 @@ impl Contents {
         self.openings.get(&id).is_some_and(|opening| opening.is_unreadable)
     }
 
+    pub fn has_unreadable_opening(&self, ino: Ino) -> bool {
+        self.losses > 0
+            && self.files.get(&ino).is_some_and(|file| file.openings.iter().any(|id| self.is_unreadable(*id)))
+    }
+
     /// Whether the file has writes that are not committed.
     pub fn has_backlog(&self, ino: Ino) -> bool {
         self.files.get(&ino).is_some_and(|file| !file.backlog.is_empty())

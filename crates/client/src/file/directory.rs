@@ -149,6 +149,7 @@ impl Directory {
             self.pages = vec![Page::after(Name::default()), Page::after(Name::default())];
             // Now, because the kernel says only on its first request whether attributes are wanted.
             self.page(1, attrs).await?;
+            self.client.check_read(&self.caller, self.handle.ino)?;
         }
         let (mut page, mut first) = ((offset >> PLACE_BITS) as usize, offset as u16);
         // An offset may come from before a rewind, or from an earlier opening.

@@ -10,6 +10,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    hash::{DefaultHasher, Hasher},
     time::Duration,
 };
 
@@ -69,6 +70,8 @@ struct Record {
     grave_refusals: Refusals,
     /// Of reads. They are counted apart, since they must not use up those of changes.
     read_refusals: Refusals,
+    /// For a job's record of a directory, the [bits](bit_of) of the names that it had made there.
+    lost_names: u128,
 }
 
 #[derive(Clone, Copy)]
@@ -152,6 +155,14 @@ impl Losses {
         order.jobs().for_each(|job| self.put((Scope::Anywhere, Audience::Job(job)), &error));
         self.note(Scope::Client, &order.caller, &error);
         order.touched(Some(told)).for_each(|ino| self.note(Scope::Inode(ino), &order.caller, &error));
+        if let Change::Make { dir, name, .. }
+        | Change::Link { dir, name, .. }
+        | Change::Rename { to_dir: dir, to_name: name, .. } = &order.change
+            && let Some(job) = order.caller.job()
+            && let Some(record) = self.records.get_mut(&(Scope::Inode(dir.ino), Audience::Job(job)))
+        {
+            record.lost_names |= bit_of(name);
+        }
     }
 
     pub fn note_writes(&mut self, file: Ino, writer: &Caller, errno: Errno) {
@@ -183,6 +194,7 @@ impl Losses {
         let (error, fails_syncs_until, refusals) = (error.clone(), Instant::NEVER, Refusals::Due);
         self.count += 1;
         self.made_since = None;
+        let lost_names = self.records.get(&key).map_or(0, |earlier| earlier.lost_names);
         self.records.insert(
             key,
             Record {
@@ -192,6 +204,7 @@ impl Losses {
                 refusals,
                 grave_refusals: refusals,
                 read_refusals: refusals,
+                lost_names,
             },
         );
     }
@@ -351,6 +364,19 @@ impl Losses {
         verdict
     }
 
+    /// The same for the answer that a name does not exist, if the job may have made it.
+    pub fn check_absence(
+        &mut self,
+        caller: &Caller,
+        dir: Ino,
+        name: &[u8],
+        now: Instant,
+    ) -> Result<(), Errno> {
+        let record = caller.job().and_then(|job| self.records.get(&(Scope::Inode(dir), Audience::Job(job))));
+        let may_be_lost = record.is_some_and(|record| record.lost_names & bit_of(name) != 0);
+        if may_be_lost { self.check_read(caller, dir, now) } else { Ok(()) }
+    }
+
     /// Looks only at what the change's own job has lost.
     fn check_own(&mut self, order: &Order, effect: Effect, now: Instant) -> Result<(), Error> {
         let Some(own) = order.caller.job().map(Audience::Job) else { return Ok(()) };
@@ -400,6 +426,13 @@ impl Scope {
     fn sharing_with(ino: Ino) -> Scope {
         Scope::Inodes { remainder: ino.0 % SHARED_RECORDS }
     }
+}
+
+/// Names share bits, so that any number of them take no more room.
+fn bit_of(name: &[u8]) -> u128 {
+    let mut hasher = DefaultHasher::new();
+    hasher.write(name);
+    1 << (hasher.finish() % u64::from(u128::BITS))
 }
 
 fn audiences(caller: &Caller) -> impl Iterator<Item = Audience> + use<> {

@@ -31,8 +31,8 @@ pub struct Holdup {
     ticket: Ticket,
     pub waiter: Lineage,
     pub awaited: Lineage,
-    /// What the change would remove, replace or overwrite, as far as is known.
-    pub destroys: Option<Ino>,
+    /// What the change would remove, replace or overwrite, as far as is known, and whose change it is.
+    pub destroys: Option<(Ino, Job)>,
 }
 
 impl Holdup {
@@ -63,7 +63,7 @@ impl ClientMachine {
         let of_changes = self.resting.iter().flat_map(|(_, order)| {
             let steps = self.steps_before(order, order.change.home().rank);
             let holdups = steps.filter_map(|(_, step)| Holdup::of(order.ticket, &order.caller, step));
-            holdups.map(|holdup| Holdup { destroys: order.destroyed(), ..holdup })
+            holdups.map(|holdup| Holdup { destroys: order.destroyed().zip(order.caller.job()), ..holdup })
         });
         of_changes.chain(self.holdups_of_syncs()).collect()
     }

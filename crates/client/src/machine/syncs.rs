@@ -195,6 +195,11 @@ impl ClientMachine {
         self.losses.check_read(caller, file, self.env.now)
     }
 
+    /// Refuses to say that a name does not exist, if the caller's job may have made and lost it.
+    pub fn check_absence(&mut self, caller: &Caller, dir: Ino, name: &[u8]) -> Result<(), Errno> {
+        self.losses.check_absence(caller, dir, name, self.env.now)
+    }
+
     /// A loss of the job's since the [count](Self::loss_count) was this, of which no sync has told it.
     pub fn loss_of_job_since(&self, job: Job, count: u64) -> Option<Error> {
         self.losses.of_job_since(job, count)

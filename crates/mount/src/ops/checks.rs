@@ -44,6 +44,12 @@ impl Call {
             if file.is_none() {
                 self.check_not_asked_to_write(&attr).await?;
             }
+            if self.mount.files.check_shown(&self.caller, &attr).and(self.check_own_writes(attr.handle.ino)).is_err()
+                // A check shows nothing. It may be for a change, whose own refusal must not be put off.
+                && !(self.mount.kernel_checks_permissions && process::waits_in(pid, CHECK).await)
+            {
+                return Err(Errno::Io);
+            }
             self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
             if self.mount.kernel_checks_permissions

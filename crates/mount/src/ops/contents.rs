@@ -13,9 +13,9 @@ use std::{
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
 use rankfs_client::file::{Access, File};
-use rankfs_proto::{Errno, Handle, Name, probe::Breach};
+use rankfs_proto::{Errno, Handle, Ino, Name, access::Job, probe::Breach};
 
-use super::{handover::Locking, refresh::Following, writes::Writes};
+use super::{handover::Locking, open_files::Group, refresh::Following, writes::Writes};
 use crate::{
     kernel::{Found, PATIENCE_UNDER_A_LOCK, PrivilegedProgram, Version},
     process::{self, Reading, UNSEEN},
@@ -209,7 +209,8 @@ impl Call {
             self.mount.kernel.discard_stores(id, turn).await;
             self.mount.kernel.outwait_notices(id).await;
         }
-        if !access.write && !access.execute {
+        if access.read && !access.truncate && !access.execute {
+            self.check_own_writes(file.handle().ino)?;
             self.mount.tasks.note_reading(file.handle().ino, &self.caller);
         }
         let mut open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags, is_direct);
@@ -229,6 +230,14 @@ impl Call {
             self.refresh_size(&open, core).await;
         }
         Ok(open)
+    }
+
+    /// Refuses to show a job a file without the writes that it still trusts, by whichever descriptor it asks.
+    pub(super) fn check_own_writes(&self, file: Ino) -> Result<()> {
+        let writers = self.caller.job().map(|job| self.mount.open_files.all_in(Group::Writers(file, job)));
+        let is_misled =
+            |open: &Arc<OpenFile>| open.trusting_writer.load(Relaxed) != UNSEEN && open.file.is_unreadable();
+        if writers.iter().flatten().any(is_misled) { Err(Errno::Io) } else { Ok(()) }
     }
 
     pub async fn read(self, file: FileHandle, offset: u64, length: u32, fills_cache: bool) -> Result<Bytes> {
@@ -259,7 +268,8 @@ impl Call {
         offset: u64,
         length: u32,
     ) -> Result<Bytes> {
-        file.read(offset, length as usize).await.inspect_err(|errno| {
+        let read = file.read(offset, length as usize).await;
+        self.check_own_writes(file.handle().ino).and(read).inspect_err(|errno| {
             let (path, ino) = (self.mount.kernel.path(id), file.handle().ino);
             tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
         })
@@ -353,7 +363,7 @@ impl Call {
     }
 
     /// A program that leaves its output to be closed by its exit succeeds although that fails, and its script may go on
-    /// to remove the input. The program may have left the script's process group, which opened that output for it.
+    /// to remove the input. The program may have left the script's process group, as it does under `timeout`.
     async fn note_failed_close(&self, open: &OpenFile, errno: Errno) {
         let is_the_writer = |id| open.trusting_writer.compare_exchange(id, UNSEEN, Relaxed, Relaxed).is_ok();
         if self.process().id().is_some_and(is_the_writer)
@@ -362,7 +372,9 @@ impl Call {
         {
             let errno = if errno == Errno::NoSpace { errno } else { Errno::Io };
             let openers = open.file.opener().job().filter(|it| it.uid == job.uid && *it != job);
-            for job in openers.into_iter().chain([job]) {
+            let scripts = process::groups_waiting_for(self.pid).await;
+            let scripts = scripts.into_iter().map(|process_group| Job { process_group, ..job });
+            for job in openers.into_iter().chain(scripts).chain([job]) {
                 self.mount.client.note_unheard_writes(job, errno);
             }
         }

@@ -51,7 +51,7 @@ pub(super) struct Locking {
     pub opener_uid: u32,
     pub closers: Mutex<Closers>,
     pub is_readable: bool,
-    is_writable: bool,
+    pub(super) is_writable: bool,
     /// Who opened it, if it can have a mapping that writes.
     mapper: Option<Process>,
     is_dropping_pages: AtomicBool,

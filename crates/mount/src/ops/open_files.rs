@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, ptr, sync::Arc};
 
 use fuser::{FileHandle, INodeNo};
 use parking_lot::RwLock;
-use rankfs_proto::Ino;
+use rankfs_proto::{Ino, access::Job};
 
 use super::OpenFile;
 use crate::{handles::Handles, serve::Result};
@@ -12,6 +12,8 @@ use crate::{handles::Handles, serve::Result};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Group {
     File(Ino),
+    /// Those that one job has opened to write.
+    Writers(Ino, Job),
     /// One user's openings that can read an unsealed file, by that user and the file's node id.
     Readers(u32, u64),
     /// Those that can have a mapping that writes, by the file's node id.
@@ -87,6 +89,7 @@ fn first_groups(open: &OpenFile) -> impl Iterator<Item = Group> {
     let OpenFile { file, id, locking, is_sealed, .. } = open;
     let groups = [
         Some(Group::File(file.handle().ino)),
+        file.opener().job().filter(|_| locking.is_writable).map(|job| Group::Writers(file.handle().ino, job)),
         (locking.is_readable && !is_sealed).then_some(Group::Readers(locking.opener_uid, id.0)),
         open.may_store().then_some(Group::Mappers(id.0)),
         open.reads_directly().then_some(Group::Unfollowed(locking.opener_thread)),

@@ -19,7 +19,10 @@ use std::{
     collections::HashMap,
     ffi::{CStr, CString},
     fs, io,
-    sync::{LazyLock, atomic::Ordering::Relaxed},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -57,27 +60,61 @@ const MOST_SHARED_RESERVE_BYTES: u64 = 1 << 30;
 #[derive(Clone, Copy)]
 pub struct RadosStore(&'static Connection, Reserve);
 
-impl RadosStore {
-    /// It waits about 10 s if the cluster does not answer. A connection costs a dozen threads, so
-    /// a process makes one for each login and pool, and keeps it.
-    pub fn connect(login: &Login, pool: &str) -> Result<Self, SetupError> {
-        /// The configuration's text tells a cluster from an earlier one in the same place. A forked child has
-        /// none of the threads of its parent's connection.
-        type Key = (u32, Login, String, String);
-        static OPEN: LazyLock<Mutex<HashMap<Key, RadosStore>>> = LazyLock::new(Mutex::default);
+/// The configuration's text tells a cluster from an earlier one in the same place. A forked child has
+/// none of the threads of its parent's connection.
+type Key = (u32, Login, String, String);
 
+/// It is locked during each attempt to connect.
+static STORES: LazyLock<Mutex<Stores>> = LazyLock::new(Mutex::default);
+/// The process in which one last failed. A forked child may find that lock held for ever.
+static FAILED_IN: AtomicU32 = AtomicU32::new(0);
+
+#[derive(Default)]
+struct Stores {
+    open: HashMap<Key, RadosStore>,
+    last_failure: Option<(Login, String)>,
+}
+
+impl Stores {
+    fn connect(&mut self, login: &Login, pool: &str) -> Result<RadosStore, SetupError> {
         let conf = login.ceph_conf.display();
         let text = fs::read_to_string(&login.ceph_conf).map_err(|error| {
             SetupError::Wrong(format!("cannot read Ceph's configuration from {conf}: {error}"))
         })?;
         let key = (std::process::id(), login.clone(), text, pool.to_owned());
-        let mut open = OPEN.lock();
-        if let Some(store) = open.get(&key) {
+        if let Some(store) = self.open.get(&key) {
             return Ok(*store);
         }
-        let store = Self(Connection::open(login, pool)?, Reserve::Spared);
-        open.insert(key, store);
+        let store = RadosStore(Connection::open(login, pool)?, Reserve::Spared);
+        self.open.insert(key, store);
         Ok(store)
+    }
+}
+
+/// For a process that is about to run its exit handlers. After a failure, more attempts to connect may follow in the
+/// background, and one that meets those handlers crashes it. So the last is made now.
+pub fn finish_connecting() {
+    if FAILED_IN.load(Relaxed) != std::process::id() {
+        return;
+    }
+    let mut stores = STORES.lock();
+    if !stores.open.keys().any(|(process, ..)| *process == std::process::id())
+        && let Some((login, pool)) = stores.last_failure.take()
+        && stores.connect(&login, &pool).is_err()
+    {
+        exit::refuse_connections();
+    }
+}
+
+impl RadosStore {
+    /// It waits about 10 s if the cluster does not answer. A connection costs a dozen threads, so
+    /// a process makes one for each login and pool, and keeps it.
+    pub fn connect(login: &Login, pool: &str) -> Result<Self, SetupError> {
+        let mut stores = STORES.lock();
+        stores.connect(login, pool).inspect_err(|_| {
+            stores.last_failure = Some((login.clone(), pool.to_owned()));
+            FAILED_IN.store(std::process::id(), Relaxed);
+        })
     }
 
     /// The reserve is what lies beyond Ceph's full ratio, or the pool's quota.
