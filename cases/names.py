@@ -950,3 +950,58 @@ def an_unseen_callers_rename_waits_for_its_own_lock(cluster, a, b):
         os.rename(here / f"{name}.file", "file", dst_dir_fd=dir)
         seconds.append(round(time.monotonic() - began, 1))
     return max(seconds) < 4, f"the renames took {seconds} s"
+
+
+@case("C184")
+def an_old_name_works_while_a_rename_of_it_waits(cluster, a, b):
+    """A rename waits for a silent node that has its new name cached, and another node moves the directory meanwhile. Each call has its own directory."""
+    calls = dict(stat=os.stat, listxattr=os.listxattr, statvfs=os.statvfs, chmod=lambda old: old.chmod(0o777), setxattr=lambda old: os.setxattr(old, "trusted.name", b"1"),
+                 open=lambda old: os.unlink("keep", dir_fd=os.open(old, os.O_PATH)))
+    silent, seen = cluster.mount("c"), {}
+    for name, call in calls.items():
+        (a / name / "old/dir").mkdir(parents=True), (a / name / "new").mkdir(), (a / name / "old/dir/keep").touch(), sync(a)
+        for pause in (0.05, 0.05, 0.05, 0.05, 1.1, 0):
+            (silent / name / "new/dir").exists(), time.sleep(pause)
+        cluster.mounts[silent].send_signal(signal.SIGSTOP)
+        mover = start(fails, os.rename, a / name / "old/dir", a / name / "new/dir")
+        time.sleep(0.15)
+        # If the other rename has won after all, the old name has gone too.
+        fails(os.rename, b / name / "old/dir", b / name / "old/safe")
+        seen[name] = error_of(call, a / name / "old/dir")
+        cluster.mounts[silent].send_signal(signal.SIGCONT), mover.join()
+    return set(seen.values()) == {"ENOENT"}, f"after the other node's rename, the old name gave {seen}"
+
+
+def rename_while_the_old_name_is_opened(a, is_well):
+    """Returns the first of 200 renames after which `is_well` never held of the new path. Others keep opening the old one with `O_PATH`."""
+    at, well = multiprocessing.Value("i", 0, lock=False), True
+
+    def look():
+        while True:
+            fails(lambda: os.close(os.open(a / str(at.value), os.O_PATH)))
+
+    lookers = [start(look) for _ in range(2)]
+    while (n := at.value) < 200 and well:
+        time.sleep(0.002), os.rename(a / str(n), a / str(n + 1)), time.sleep(0.05)
+        until = time.monotonic() + 30
+        while not (well := is_well(a / str(n + 1))) and time.monotonic() < until:
+            time.sleep(0.01)
+        at.value = n + 1
+    end(*lookers), os.chdir("/")
+    return None if well else at.value
+
+
+@case("C184")
+@by_hand
+def getcwd_comes_back_after_the_truth_about_an_old_name(cluster, a, b):
+    (a / "0").mkdir(), os.chdir(a / "0")
+    lost_at = rename_while_the_old_name_is_opened(a, lambda new: not fails(os.getcwd))
+    return not lost_at, f"getcwd failed for good after rename {lost_at}" if lost_at else "getcwd always came back"
+
+
+@case("C184")
+@by_hand
+def mounts_inside_survive_the_truth_about_an_old_name(cluster, a, b):
+    (a / "0/ref").mkdir(parents=True), subprocess.run(["mount", "-t", "tmpfs", "none", a / "0/ref"], check=True), (a / "0/ref/mark").touch()
+    lost_at = rename_while_the_old_name_is_opened(a, lambda new: (new / "ref/mark").exists())
+    return not lost_at, f"the mount was detached at rename {lost_at}" if lost_at else "the mount stayed"

@@ -2,8 +2,10 @@
 
 State: partly mended
 
-**How it showed.** In a search for calls that a second walk does not help. Another node removed a job's working directory. Once that was purged, both calls on `.` gave ESTALE.
+**How it showed.** Another node removed a job's working directory. Once that was purged, both calls on `.` gave ESTALE.
 That may be the one ESTALE in the review of [C42](bug-C42-changes-of-an-alias-miss-its-directory.md), of which no record was kept.
+
+**Found by.** The mend's author, by a search for calls that a second walk does not help.
 
 **Cause.** Nothing keeps a working directory from being purged, and the second walk finds the same one.
 

@@ -4,6 +4,8 @@ State: mended
 
 **How it showed.** In a review of [C19](bug-C19-library-open-spins.md). In a working directory that had been purged, `rankfs_mkdirs` gave ESTALE where `rankfs_mkdir` gave ENOENT. And `rankfs_chdir` succeeded without the right to search the directory, though nothing inside could then be reached.
 
+**Found by.** A reviewer of another mend.
+
 **Cause.** The first call missed C19's mend. The second checked only the directories on the way.
 
 **Mend.** Both now answer as Linux does (`client/src/paths.rs`, `capi/src/client.rs`).

@@ -2,7 +2,9 @@
 
 State: mended
 
-**How it showed.** By reading, and then staged. Another node renamed a job's directory, and renamed it back. In between, a process on the job's node looked for it. From then on the job's `getcwd` gave ENOENT, though its relative paths worked.
+**How it showed.** Another node renamed a job's directory, and renamed it back. In between, a process on the job's node looked for it. From then on the job's `getcwd` gave ENOENT, though its relative paths worked.
+
+**Found by.** The mend's author, by reading.
 
 **Cause.** That look-up made the kernel drop its entry. A relative path has the helper bring an entry back only if the directory has left its place ([C15](bug-C15-rename-sees-an-old-ancestor.md)), and this one was in its place again.
 

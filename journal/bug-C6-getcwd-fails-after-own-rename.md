@@ -10,8 +10,8 @@ State: partly mended
 
 **Test.** The case `getcwd_fails_after_a_rename_on_its_own_node`.
 
-**Cost.** A reading of the stack for each such look-up. A call that asks for no attributes, such as `chmod` or an `open` with `O_PATH`, reaches the directory by its old name if it began before the rename returned.
+**Cost.** A reading of the stack for each such look-up. It also let a call that asks for no attributes reach the directory by its old name, until [C184](bug-C184-an-old-name-works-during-a-rename.md). Such a call now makes `getcwd` fail for a moment instead.
 
 **What is left.** It needs `default_permissions` and the right to read stacks, as root's mounts have. It does not cover an exchange, or an old name that is taken again at once: `getcwd_fails_after_an_exchange_on_its_own_node` is expected to fail, and did after 144 of 300 exchanges. There two entries have had the name, and a look-up does not say which the kernel holds: `fuse_dentry_revalidate` sends only the parent and the name, and drops its entry unless the answer is that one's id. So a look-up that overlaps the exchange's end has no answer that is sure to be right, short of EINTR. `getcwd` works again once the new name has been looked up, which after an exchange the job's next relative path now sees to ([C183](bug-C183-getcwd-fails-after-a-name-is-back.md)).
 
-**Review.** Someone who did not write it tried renames that fail or are undone, and found [C32](bug-C32-removed-directory-is-still-found.md), which is mended. The call that began before the rename returned overlaps it, so that answer is one that a disk could give.
+**Review.** Someone who did not write it tried renames that fail or are undone, and found [C32](bug-C32-removed-directory-is-still-found.md), which is mended. They took the answer of C184 for one that a disk could give, which it is not.

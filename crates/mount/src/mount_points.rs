@@ -22,6 +22,11 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct MountPoints(Mutex<(Arc<Vec<PathBuf>>, Option<Instant>)>);
 
 impl MountPoints {
+    /// Has the next caller search again.
+    pub async fn forget(&self) {
+        self.0.lock().await.1 = None;
+    }
+
     /// Paths from the top of the file system that has this device.
     pub async fn within(&self, device: &str) -> Arc<Vec<PathBuf>> {
         let (points, kept_until) = &mut *self.0.lock().await;

@@ -49,6 +49,8 @@ enum Since {
     Removal,
     /// Nothing, and it was given what has [left](super::departures) that name, in this call.
     Misled(INodeNo, Option<String>),
+    /// Nothing, and it was told that this directory has left that name. So it drops the entry, wherever that is by then.
+    Dropping(INodeNo),
     Other,
 }
 
@@ -63,7 +65,7 @@ impl LastLookup {
         match &self.since {
             Since::Nothing(source) if self.is_at(place) => source.clone(),
             Since::Nothing(_) => Some((self.place.clone(), self.found?, self.asked_at)),
-            Since::Removal | Since::Misled(..) | Since::Other => None,
+            Since::Removal | Since::Misled(..) | Since::Dropping(_) | Since::Other => None,
         }
     }
 }
@@ -197,6 +199,22 @@ impl Kernel {
             }
             _ => Ok(()),
         }
+    }
+
+    /// For a look-up that found nothing, and is told so though this directory has only just departed.
+    pub fn note_dropping(&self, pid: u32, id: INodeNo) {
+        if let Some(last) = self.last_lookups.shard(pid).by_thread.get_mut(&pid) {
+            last.since = Since::Dropping(id);
+        }
+    }
+
+    /// That directory, at the thread's next look-up. This needs the parent's lock, so the rename is over too.
+    pub fn take_dropped(&self, pid: u32) -> Option<INodeNo> {
+        let mut shard = self.last_lookups.shard(pid);
+        let since = &mut shard.by_thread.get_mut(&pid)?.since;
+        let Since::Dropping(id) = *since else { return None };
+        *since = Since::Other;
+        Some(id)
     }
 
     /// Whether the thread's last request was a look-up that found this directory, so that it is in the middle of a walk.

@@ -210,6 +210,47 @@ impl Call {
         OldName::Mislead(found)
     }
 
+    /// For a look-up that has found nothing, and could not be misled. Says whether it must be interrupted, because a
+    /// directory with mounts inside has just left that name.
+    pub async fn would_detach_mounts(&self, dir: INodeNo, name: &Name) -> bool {
+        let Shared { kernel, mount_points, kernel_checks_permissions, .. } = &*self.mount;
+        if !kernel_checks_permissions {
+            return false;
+        }
+        let Some((Found { node: Node::Departed(id), core, .. }, _)) = self.asks_again_about(dir, name).await
+        else {
+            return false;
+        };
+        if core.kind != Kind::Directory {
+            return false;
+        }
+        // The kernel may move its entry at any moment, and an older search may have neither of these paths.
+        let mut paths = kernel.directory_paths(id);
+        paths.extend(kernel.directory_path(dir).map(|path| path.join(OsStr::from_bytes(name))));
+        mount_points.forget().await;
+        let points = mount_points.within(kernel.device()).await;
+        paths.extend(kernel.directory_paths(id));
+        let has_mounts = is_any_below(&points, &paths);
+        if !has_mounts {
+            kernel.note_dropping(self.pid, id);
+        }
+        has_mounts
+    }
+
+    /// Has the helper bring back the entry that the thread's last look-up may have dropped at its new name.
+    pub fn restore_what_it_dropped(&self) {
+        let Some(id) = self.mount.kernel.take_dropped(self.pid) else { return };
+        let mount = self.mount.clone();
+        tokio::spawn(async move {
+            let (kernel, position) = (&mount.kernel, mount.kernel.position(id)?);
+            kernel.note_dropped(id, (position.parent, &position.name));
+            if mount.has_left(id, &position).await? || !mount.is_way_to(position.parent).await {
+                return None;
+            }
+            kernel.walk(kernel.directory_path(id)?).await.ok()
+        });
+    }
+
     /// After its look-up, if the kernel checks permissions. Only such a call can be misled and then put right.
     pub(super) async fn asks_for_attributes_next(&self, stack: Option<&Stack>) -> bool {
         let opens = |flags| flags & (libc::O_PATH | libc::O_CREAT) == 0;
@@ -353,6 +394,10 @@ impl Shared {
     async fn has_mounts_inside(&self, id: INodeNo) -> bool {
         let paths = self.kernel.directory_paths(id);
         let points = self.mount_points.within(self.kernel.device()).await;
-        points.iter().any(|point| paths.iter().any(|path| point.starts_with(path)))
+        is_any_below(&points, &paths)
     }
+}
+
+fn is_any_below(points: &[PathBuf], paths: &[PathBuf]) -> bool {
+    points.iter().any(|point| paths.iter().any(|path| point.starts_with(path)))
 }

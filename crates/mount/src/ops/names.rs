@@ -17,7 +17,7 @@ use super::OpenFile;
 use crate::{
     groups::Groups,
     kernel::{Found, HelperLookup, Node, Place},
-    process::{self, UNSEEN},
+    process::{self, Stack, UNSEEN},
     serve::{Call, Result, Shared},
 };
 
@@ -102,18 +102,25 @@ impl Call {
         Ok(Found { dir, name, handle, core, counts: None, node })
     }
 
-    /// What has just left a name that the kernel is asking about again, if the caller may be told that it is still there.
+    /// What has just left this name, if the look-up is of the kernel's entry for it.
+    pub(super) async fn asks_again_about(&self, dir: INodeNo, name: &Name) -> Option<(Found, Stack)> {
+        let found = self.mount.kernel.departed_from(dir, name)?;
+        let stack = process::stack(self.pid).await.filter(|it| it.revalidates() && !it.holds_the_directory());
+        Some((found, stack?))
+    }
+
+    /// The same, if the caller may be told that it is still there.
     async fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
         let kernel = &self.mount.kernel;
-        let found = kernel.departed_from(dir, name)?;
-        let stack =
-            process::stack(self.pid).await.filter(|it| it.revalidates() && !it.holds_the_directory())?;
+        let (found, stack) = self.asks_again_about(dir, name).await?;
+        // Any other call would be done with the old name before it could be put right.
+        if !(stack.sets_attributes_next() || self.asks_for_attributes_next(Some(&stack)).await) {
+            return None;
+        }
         if found.core.kind == Kind::Directory {
             return Some(found);
         }
-        if stack.walks()
-            || !(stack.sets_attributes_next() || self.asks_for_attributes_next(Some(&stack)).await)
-        {
+        if stack.walks() {
             return None;
         }
         // An old size would make the kernel cut the file's pages off.

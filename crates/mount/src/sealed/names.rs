@@ -30,6 +30,7 @@ pub enum Lookup {
 impl Call {
     /// A look-up in any directory.
     pub async fn find(self, dir: INodeNo, name: Name) -> Result<Lookup> {
+        self.restore_what_it_dropped();
         if let Some(found) = self.find_by_alias(dir, &name).await? {
             return Ok(Lookup::Ordinary(found));
         }
@@ -41,6 +42,9 @@ impl Call {
         }
         let had = self.mount.kernel.directory_at(dir, &name);
         let found = self.clone().lookup(dir, name.clone()).await;
+        if matches!(found, Err(Errno::NotFound)) && self.would_detach_mounts(dir, &name).await {
+            return Ok(Lookup::Interrupted);
+        }
         if let Some((id, ino)) = had
             && found.as_ref().map_or_else(|errno| *errno == Errno::NotFound, |found| found.handle.ino != ino)
         {
