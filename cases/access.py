@@ -656,3 +656,28 @@ def a_certificate_never_expires(cluster, a, b):
     issue(cluster, "lab")
     end = subprocess.check_output(["openssl", "x509", "-noout", "-enddate", "-in", cluster.folder / "lab/credentials/client.pem"], text=True)
     return int(end.split()[-2]) < time.gmtime().tm_year + 100, end.strip()
+
+
+@case("H39")
+@by_hand
+def revoked_mount_writes_on_while_its_holder_hears_no_monitor(cluster, a, b):
+    """The servers and a mount are cut off from the monitors. The mount's credential is revoked, and 5 s later it overwrites a file."""
+    side, status = 77, cluster.status()
+    cluster.run("credential", "issue", "lab", "--out", cluster.folder / "lab").check_returncode()
+    for server in status["standbys"] + status["ranks"]:
+        words = Path(f"/proc/{server['pid']}/cmdline").read_text().split("\0")[:-1]
+        os.kill(server["pid"], signal.SIGKILL), time.sleep(0.3)
+        subprocess.Popen(words, group=side, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL), time.sleep(1.5)
+    (lab := cluster.folder / "mounted").mkdir()
+    cluster.mounts[lab] = subprocess.Popen([cluster.binary, "--cluster", cluster.folder / "lab", "mount", "--foreground", lab], group=side, stderr=subprocess.DEVNULL)
+    while not lab.is_mount():
+        assert cluster.mounts[lab].poll() is None, "the mount did not start"
+        time.sleep(0.05)
+    (b / "victim").write_text("good"), sync(b / "victim"), (lab / "victim").read_text()
+    ports = ",".join(monitor["address"].split(":")[1] for monitor in status["monitors"])
+    subprocess.run(["nft", "-f", "-"], input="table inet t { chain o { type filter hook output priority 0; meta skgid %d tcp dport {%s} drop; }; }" % (side, ports), text=True, check=True)
+    time.sleep(1), cluster.run("credential", "revoke", "lab").check_returncode(), time.sleep(5)
+    is_refused = fails(lambda: ((lab / "victim").write_text("overwritten"), sync(lab / "victim")))
+    subprocess.run(["nft", "flush", "ruleset"], check=True)
+    left = (b / "victim").read_text()
+    return is_refused and left == "good", f"its write was {'refused' if is_refused else 'synced'}, and the file holds {left}"

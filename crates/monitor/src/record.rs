@@ -20,6 +20,7 @@ const FORMAT: u16 = 4;
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
 
+/// Servers read its first three fields too, by [`RankMap::from_object`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     /// Rises with each record. The map has a version of its own, since most records leave it alone.
@@ -182,6 +183,14 @@ mod tests {
             assert!(Record::decode(&flipped).unwrap_err().contains("damaged"));
             assert!(Record::decode(&bytes[..at]).unwrap_err().contains("damaged"));
         }
+    }
+
+    #[test]
+    fn a_server_finds_the_map_in_a_record() {
+        let record = Record { version: 300, guard: (5, 700), ..Record::first(3, ClusterKey([7; 32])) };
+        let bytes = record.encode();
+        assert_eq!(RankMap::from_object(&bytes).as_ref(), Some(&*record.map));
+        assert_eq!(RankMap::from_object(&bytes[..bytes.len() - 1]), None);
     }
 
     #[test]

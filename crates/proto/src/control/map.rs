@@ -85,6 +85,17 @@ impl RankMap {
         self.version > known.version || self.ranks.iter().zip(&known.ranks).any(is_later)
     }
 
+    /// Out of the object in which the monitors store it. After its magic and format, that has a version, a guard and
+    /// the map, and it ends with a checksum. None if it is damaged.
+    pub fn from_object(bytes: &[u8]) -> Option<RankMap> {
+        const HEADER_BYTES: usize = 6;
+        let sound =
+            bytes.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
+        let (_, _, map): (u64, (u64, u64), RankMap) =
+            postcard::from_bytes(sound?.0.get(HEADER_BYTES..)?).ok()?;
+        Some(map)
+    }
+
     /// The list of revoked credentials may be long, and most who are sent the map have no use for it.
     pub fn without_revoked(&self) -> RankMap {
         let RankMap { version, ref ranks, ref standbys, balancer, ref on_trial, revoked: _ } = *self;

@@ -186,7 +186,7 @@ impl Rank {
     }
 
     pub fn set_map(&mut self, map: Arc<RankMap>) {
-        self.map_changed |= map.version != self.cx.map.version;
+        self.map_changed |= map.version != self.cx.map.version || map.revoked != self.cx.map.revoked;
         self.cx.map = map;
     }
 

@@ -1,7 +1,8 @@
 //! What a server process runs: a standby until the map gives it a rank, then that rank's holder
 //! until the map or the store takes it away.
 //!
-//! Nothing but a newer map ever moves it, so it keeps serving with no monitor up.
+//! Nothing but a newer map ever moves it, so it keeps serving with no monitor up. While it hears no majority of
+//! them, it reads from the stored map which credentials have been revoked.
 
 mod answers;
 mod audience;
@@ -11,14 +12,15 @@ mod monitors;
 mod post;
 mod probe;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use rankfs_database::Tuning;
 use rankfs_proto::{
     Epoch, Instant, Message, Now, RankId, Role,
     control::{
-        Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed, Seat,
-        ServerId, Standing, Vouched,
+        Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed,
+        RankMap, Seat, ServerId, Standing, Vouched,
     },
     machine::{Conn, Effect, Event, Machine},
 };
@@ -64,6 +66,8 @@ enum Done {
         object: Option<Probed>,
         answered: bool,
     },
+    /// The answer to a probe of the map's object.
+    StoredMap(Bytes),
     Follower(rankfs_database::Done<Ledger>),
     /// With the number of the term that started the job.
     Rank(u64, RankDone),
@@ -210,7 +214,7 @@ impl Server {
 
     fn hear_monitor(&mut self, now: Now, conn: Conn, message: Message, out: &mut Out) {
         let Message::Control(control) = message else { return };
-        let orders = match *control {
+        let mut orders = match *control {
             Control::Orders(orders) => orders,
             Control::Vouch(clients) => return self.hear_vouching(now, &clients),
             _ => return,
@@ -221,10 +225,21 @@ impl Server {
         if let Some(newer) = self.orders.as_ref().filter(|last| last.version > orders.version) {
             out.push(Effect::Send { conn, message: Control::Orders(newer.clone()).into() });
         } else if self.orders.as_ref().is_none_or(|last| last.version < orders.version) {
+            // The monitor may be behind the stored map.
+            self.orders.iter().for_each(|last| _ = add_revoked(&mut orders.map, &last.map));
             self.post.obey(now.instant, &self.id, &orders, out);
             self.backlog.review(orders.map.clone(), self.post.seat(), out);
             self.calls.follow_map(self.now, &self.id, &orders.map, out);
             self.orders = Some(orders);
+        }
+    }
+
+    fn read_revocations(&mut self, object: &[u8], out: &mut Out) {
+        if let (Some(orders), Some(stored)) = (&mut self.orders, RankMap::from_object(object))
+            && add_revoked(&mut orders.map, &stored)
+        {
+            self.post.add_revocations(orders.map.clone());
+            self.backlog.review(orders.map.clone(), self.post.seat(), out);
         }
     }
 
@@ -318,7 +333,7 @@ impl Server {
                 }
             }
         }
-        self.probes.poll(self.now, out);
+        self.probes.poll(self.now, !self.monitors.most_heard(self.now.awake), out);
     }
 
     fn wind_down(&mut self, now: Instant, out: &mut Out) {
@@ -352,6 +367,15 @@ impl Server {
         self.watch_stores(out);
         self.backlog.expire(now, out);
     }
+}
+
+/// No revocation is ever undone. Says whether any was new.
+fn add_revoked(map: &mut Arc<RankMap>, other: &RankMap) -> bool {
+    let any_is_new = !other.revoked.is_subset(&map.revoked);
+    if any_is_new {
+        Arc::make_mut(map).revoked.extend(other.revoked.iter().cloned());
+    }
+    any_is_new
 }
 
 impl Machine for Server {
@@ -392,6 +416,10 @@ impl Machine for Server {
             }
             Event::Done(ServerDone(Done::Probe { object, answered })) => {
                 self.probes.finish(self.now, object, answered)
+            }
+            Event::Done(ServerDone(Done::StoredMap(object))) => {
+                self.probes.finish(self.now, None, true);
+                self.read_revocations(&object, out)
             }
             Event::Done(ServerDone(Done::Follower(done))) => self.post.finish_following(now.instant, done),
             Event::Done(ServerDone(Done::Rank(term, done))) => self.post.finish(now, term, done, out),

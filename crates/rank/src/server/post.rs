@@ -120,6 +120,14 @@ impl Post {
         }
     }
 
+    /// The map differs from the last in nothing else.
+    pub fn add_revocations(&mut self, map: Arc<RankMap>) {
+        self.map = map.clone();
+        if let Some(rank) = self.rank_mut() {
+            rank.set_map(map);
+        }
+    }
+
     fn new_follower(&self, rank: RankId) -> Box<Follower<Ledger>> {
         let packing = Packing { data_pool: self.data.clone(), secret: self.key.0, head_length };
         Box::new(Follower::new(self.metadata.clone(), packing, rank, self.tuning.clone()))

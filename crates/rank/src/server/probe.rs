@@ -78,12 +78,17 @@ impl Probes {
         target
     }
 
-    pub fn poll(&mut self, now: Clocks, out: &mut Out) {
+    /// If the server `wants_map`, the probe of that reads it.
+    pub fn poll(&mut self, now: Clocks, wants_map: bool, out: &mut Out) {
         self.others.retain(|_, target| target.suspect || now.awake < target.wanted_until);
         let others = self.others.iter_mut().map(|(object, target)| (Some(object), &mut target.probe));
         for (object, probe) in [(None, &mut self.map)].into_iter().chain(others) {
             if probe.start(now) {
                 let asked = match object {
+                    None if wants_map => {
+                        out.push(Effect::Run(read_map(&self.metadata)));
+                        continue;
+                    }
                     None => Job::light(is_verdict(self.metadata.guard(MAP_OBJECT))),
                     // The store may answer reads and no writes, or the other way round.
                     Some(Probed { pool: Pool::Metadata, name }) => {
@@ -136,6 +141,16 @@ impl Probes {
         }
         self.cannot_reach(now).map(|Probed { pool, name }| format!("it cannot reach {name} in {pool}"))
     }
+}
+
+fn read_map(metadata: &SharedStore) -> Job<ServerDone> {
+    let loading = metadata.load(MAP_OBJECT);
+    Job::light(async {
+        ServerDone(match loading.await {
+            Ok((bytes, _)) => Done::StoredMap(bytes),
+            Err(error) => Done::Probe { object: None, answered: !matches!(error, StoreError::Unknown(_)) },
+        })
+    })
 }
 
 async fn is_verdict<T>(asked: Pending<T>) -> bool {

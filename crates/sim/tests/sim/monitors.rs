@@ -1,9 +1,14 @@
 //! Trouble among the monitors must not look like trouble among the servers.
 
 use futures::executor::block_on;
-use rankfs_proto::control::{Action, MAP_OBJECT};
+use rankfs_proto::{
+    Errno, Kind,
+    control::{Action, MAP_OBJECT},
+    lock::{FileLock, LockFamily, LockMode},
+    ops::{Change, Outcome},
+};
 use rankfs_sim::{
-    cluster::Fault,
+    cluster::{Fault, Ways},
     dice::{millis, seconds},
 };
 use rankfs_store::{Guard, Store};
@@ -50,6 +55,27 @@ fn ranks_keep_serving_with_every_monitor_down() {
     scene.run_for(seconds(10));
     assert_eq!((scene.epoch(0), scene.epoch(1)), (1, 1));
     scene.end();
+}
+
+#[test]
+fn a_holder_that_hears_no_monitor_ends_a_revoked_credentials_session() {
+    let mut scene = Scene::new(1, 0);
+    let (dir, thief) = (scene.dirs[0], scene.add_client(0));
+    let (file, family, mode) =
+        (scene.by(A).make(dir, "f", Kind::File), LockFamily::Flock, LockMode::Exclusive);
+    let lock = FileLock { family, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    assert_eq!(scene.by(thief).change(Change::Lock { file, lock }), Outcome::Done);
+    assert_eq!(scene.by(A).change(Change::Lock { file, lock }), Outcome::Error(Errno::Again));
+    scene.run_for(seconds(1));
+    for node in [scene.server(0), scene.clients[thief]] {
+        let from = scene.monitors.clone();
+        scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+    }
+    let credential = scene.world.name(scene.clients[thief]).to_owned();
+    scene.order(Action::Revoke { credential });
+    scene.run_for(seconds(5));
+    assert_eq!(scene.by(A).change(Change::Lock { file, lock }), Outcome::Done);
+    assert_eq!(scene.epoch(0), 1);
 }
 
 #[test]
