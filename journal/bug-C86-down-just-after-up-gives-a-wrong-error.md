@@ -13,3 +13,5 @@ State: mended
 **Cost.** None.
 
 **Review.** The case passed ten times of ten on a busy machine. By reading, that error comes only from a mount's start.
+
+Its unit test was later seen to fail with the mend taken out.
