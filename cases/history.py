@@ -316,6 +316,33 @@ def snapshot_keeps_what_was_written_after_it_and_moved(cluster, a, b):
     return held < 8, f"40 s after their deletion, {held} MiB of the 80 are still stored"
 
 
+@case("F22")
+@by_hand
+def interrupted_restore_keeps_blocks_for_good(cluster, a, b):
+    """A restore is interrupted while it seals, and the old file system is started again. That should be whole, and free what is deleted."""
+    stored = lambda pattern: [path for path in (cluster.folder / "cluster/store/data").glob(f"*/{pattern}") if "~" not in path.name]
+    fill(a / "files", 1500, 140_000)
+    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    cluster.unmount(), cluster.run("down")
+    before = len(stored("block.*"))
+    restore = subprocess.Popen([*cluster.command, "restore", cluster.folder / "backup"], stdin=subprocess.DEVNULL)
+    # It seals the blocks just after it has claimed a generation.
+    while restore.poll() is None and not stored("generation.1"):
+        pass
+    time.sleep(0.02), restore.send_signal(signal.SIGINT)
+    assert restore.wait() != 0, "the restore was not interrupted"
+    cluster.run("up", timeout=60).check_returncode()
+    c = cluster.mount("c")
+    cluster.run("check").check_returncode()
+    [snapshot] = json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]
+    cluster.run("snapshot", "remove", snapshot["name"]).check_returncode()
+    shutil.rmtree(c / "files")
+    until = time.monotonic() + 70
+    while (left := len(stored("block.*"))) and time.monotonic() < until:
+        time.sleep(1)
+    return before > 0 and left == 0, f"with no file or snapshot left, {left} of {before} blocks stay"
+
+
 @case("F19")
 def open_directories_cost_each_call_their_square(cluster, a, b):
     """A job has one directory open a hundred times. The mount looks for their locks before each request, and should read each once."""

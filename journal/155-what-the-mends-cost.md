@@ -44,6 +44,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | E15 | A table's keys are stored twice | 18% more space for tables |
 | E23 | Migrations wait on a store that is nearly full | |
 | D10 | A mount keeps every name by which its kernel may have a file | No |
+| F22 | A restore takes 2 s longer, and a server reads one small object before its first deletion | No |
 | F12 | A restore makes one small write for each block | No |
 | H18 | Nodes that share a credential can have 49,152 sessions at a rank, where they had 65,536 | |
 | H25 | The status page no longer shows the busiest subtrees | |

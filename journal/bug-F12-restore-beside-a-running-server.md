@@ -21,7 +21,7 @@ step. On the local store deleters share a lock from the look to the removal, and
 `crates/rankfs/tests/cluster/mount/backups.rs`. The stores' contract has `a_later_epoch_outlasts_a_deletion`.
 
 **Cost.** A restore takes 2 s longer, lists the pool twice more, reads the backup's rows twice, and makes one small write for each
-block and pack. If it is interrupted while it seals, and the old file system is started again, that never frees the sealed objects. A
+block and pack. If it is interrupted while it seals, and the old file system is started again, that did not free the sealed objects until [F22](bug-F22-interrupted-restore-keeps-blocks.md) was mended. A
 deletion on the local store makes a few more system calls. Not measured.
 
 **Review.** By reading only, and nothing was found. Within a generation, a deposed holder still leaves alone all of a later epoch, with or without

@@ -10,6 +10,10 @@ use crate::{Guard, Pending, SharedStore, Space, Store};
 pub trait Layer: Send + Sync + 'static {
     /// `object` is None for an operation on the whole store. Nothing has been sent until `operation` is polled.
     fn around<T: Send + 'static>(&self, object: Option<&str>, operation: Pending<T>) -> Pending<T>;
+
+    fn delete_up_to(&self, store: &SharedStore, name: &str, epoch: u64) -> Pending<()> {
+        self.around(Some(name), store.delete_up_to(name, epoch))
+    }
 }
 
 pub struct Layered<L>(pub L, pub SharedStore);
@@ -44,7 +48,7 @@ impl<L: Layer> Store for Layered<L> {
     }
 
     fn delete_up_to(&self, name: &str, epoch: u64) -> Pending<()> {
-        self.0.around(Some(name), self.1.delete_up_to(name, epoch))
+        self.0.delete_up_to(&self.1, name, epoch)
     }
 
     fn list(&self, prefix: &str) -> Pending<Vec<String>> {

@@ -22,6 +22,7 @@ use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
 
 pub use config::StoreConfig;
+pub use layer::{Layer, Layered};
 pub use local::LocalStore;
 pub use memory::MemoryStore;
 pub use per_process::PerProcess;

@@ -3,6 +3,7 @@
 //! A backup is a copy of a snapshot. Files' contents are not copied: the snapshot stays, and keeps them in the data
 //! pool. Neither a backup nor a restore gives anything up before it has read and verified all that is to replace it.
 
+mod claims;
 mod folder;
 mod restore;
 
@@ -24,7 +25,10 @@ use rankfs_store::Pools;
 use tokio::task::spawn_blocking;
 
 use self::folder::{Folder, Index};
-pub use self::restore::{Contents, restore};
+pub use self::{
+    claims::without_abandoned_restores,
+    restore::{Contents, restore},
+};
 use crate::{output::progress, snapshots};
 
 const THREADS: usize = 16;

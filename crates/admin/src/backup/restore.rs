@@ -17,10 +17,10 @@ use rankfs_namespace::audit::BlocksInUse;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{control::MAP_OBJECT, ids::Generation, token::ClusterKey};
 use rankfs_rank::Ledger;
-use rankfs_store::{Places, Pools, SharedStore, StoreError, create_exactly};
+use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 
 use super::{
-    Copied,
+    Copied, claims,
     folder::{Folder, Index},
     in_parallel,
 };
@@ -39,7 +39,8 @@ pub enum Contents {
 }
 
 /// Replaces all that the metadata pool holds, unless the backup is unsound or `may_replace`, which is asked only if the
-/// pool has a file system, says no. If it is interrupted, the cluster does not start until it has been run again.
+/// pool has a file system, says no. If it is interrupted once it has begun to erase, the cluster does not start
+/// until it has been run again.
 ///
 /// It blocks the thread, which must not be one that runs async tasks.
 pub fn restore(
@@ -74,13 +75,16 @@ pub fn restore(
     // The map may be what was lost or damaged. If not, it is about to be, so the data pool is told what it knows.
     let present = block_on(stored_map(&store)).into_iter().flat_map(|map| map.revoked.clone());
     index.map.revoked = block_on(revocations::remember(&data, present.chain(index.map.revoked.clone())))?;
-    block_on(claim(generation, &pools, &data))?;
+    block_on(claims::make(&data, generation, pools.places()))?;
 
     let epoch = generation.first_epoch();
     // A frozen holder may be about to delete these, if the backup's snapshot has been removed.
     in_parallel("sealing", &index.ranks, |image| {
         verify(image, &folder, &data, Look::Sealing(epoch), contents)
     })?;
+    // So may sealing, and until now the cluster could be started.
+    ensure_stopped(&config, &store)?;
+    block_on(claims::confirm(&data, generation))?;
     pools.close_metadata(&store)?;
     block_on(store.delete(MAP_OBJECT))?;
     block_on(erase_ranks(&store))?;
@@ -93,7 +97,7 @@ pub fn restore(
     block_on(restore_map(&store, index.map, generation, ClusterKey(rand::random())))
         .map_err(anyhow::Error::msg)?;
     ensure!(
-        block_on(data.guard(&claim_object(generation.0 + 1))).is_err(),
+        block_on(data.guard(&claims::object(generation.0 + 1))).is_err(),
         "another restore has begun meanwhile: let it end, and run one of them again"
     );
     pools.reopen_metadata(&store)?;
@@ -151,12 +155,6 @@ fn verify(
     Ok(())
 }
 
-/// Only the data pool can remember earlier restores, since one backup may be restored twice. Each leaves an object
-/// there, which says where it put the metadata.
-fn claim_object(generation: u8) -> String {
-    format!("generation.{generation}")
-}
-
 /// Fails if the file system that has the data pool lives on in another metadata pool. Each of the two would delete
 /// contents that the other needs.
 fn next_generation(
@@ -167,9 +165,9 @@ fn next_generation(
 ) -> Result<Generation> {
     let (mut owner, mut claimed) = (index.pools.clone(), Generation(0));
     for number in 1..=Generation::LAST.0 {
-        match block_on(data.read(&claim_object(number), 0, usize::MAX)) {
+        match block_on(data.read(&claims::object(number), 0, usize::MAX)) {
             Ok(claim) => {
-                owner = postcard::from_bytes::<(Places, u64)>(&claim).map_or(owner, |(it, _)| it);
+                owner = claims::owner(&claim).unwrap_or(owner);
                 claimed = Generation(number);
             }
             Err(StoreError::Damaged(_)) => claimed = Generation(number),
@@ -188,12 +186,4 @@ fn next_generation(
     let last = [present, index.map.generation()].into_iter().flatten().fold(claimed, Generation::max);
     ensure!(last < Generation::LAST, "the cluster has been restored {} times, and cannot be again", last.0);
     Ok(Generation(last.0 + 1))
-}
-
-async fn claim(generation: Generation, pools: &Pools, data: &SharedStore) -> Result<()> {
-    let claim = postcard::to_extend(&(pools.places(), rand::random::<u64>()), Vec::new())?;
-    match create_exactly(data, &claim_object(generation.0), 0, claim.into()).await {
-        Err(StoreError::Exists) => bail!("another restore has begun meanwhile, so this one changed nothing"),
-        other => other.context("cannot write to the data pool"),
-    }
 }

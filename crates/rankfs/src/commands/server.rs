@@ -3,7 +3,10 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use rankfs_admin::runtime::{StopRequests, block_on};
+use rankfs_admin::{
+    backup::without_abandoned_restores,
+    runtime::{StopRequests, block_on},
+};
 use rankfs_net::{ClusterConfig, Driver, Threads};
 use rankfs_proto::{Role, control::ServerId};
 use rankfs_rank::server::{Server, ServerConfig};
@@ -50,7 +53,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     };
     let pools = pools.with_reserve();
     let metadata = daemon::open_store(|| pools.open_metadata())?;
-    let data = daemon::open_store(|| pools.open_data())?;
+    let data = without_abandoned_restores(daemon::open_store(|| pools.open_data())?);
     tracing::info!("server {} listens on {bound}", id.name);
 
     let config = ServerConfig {

@@ -245,7 +245,7 @@ fn no_generation_comes_twice_though_the_data_pool_has_lost_its_record_of_one() {
     for _ in 0..2 {
         mounts.restore("copy");
         mounts.sh("touch a/new; stat -c %i a/new >> inodes");
-        mounts.sh(&format!("rm {}/data/*/generation.*", mounts.store_folder().display()));
+        mounts.sh(&format!("rm -r {}/data/*/generation.*", mounts.store_folder().display()));
     }
     assert_eq!(mounts.sh("sort inodes | uniq -d"), "");
 }
@@ -258,7 +258,7 @@ fn no_generation_comes_twice_though_the_rank_map_is_lost_too() {
         mounts.restore("copy");
         mounts.sh("touch a/new; stat -c %i a/new >> inodes");
         mounts.stop();
-        mounts.sh(&format!("cd {}; rm data/*/generation.* */*/rank-map", mounts.store_folder().display()));
+        mounts.sh(&format!("cd {}; rm -r data/*/generation.* */*/rank-map", mounts.store_folder().display()));
     }
     assert_eq!(mounts.sh("sort inodes | uniq -d"), "");
 }
