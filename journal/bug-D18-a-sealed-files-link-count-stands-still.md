@@ -16,4 +16,10 @@ Refusing it, as Linux does for an immutable file, would stop package managers an
 
 No cleverer cache avoids the first. A node that hears nothing from the rank cannot know whether the file has been linked, so it must either wait or risk an old count.
 
+**Tried and failed again.** The other way to a true count is to let none change. So the ranks were made to refuse every change of a sealed file's links or ctime, by any name. Of the simulator's scripts for seals, two then failed:
+the one in which a sealed file gains and loses names outside, and `a_file_in_two_sealed_trees_stays_sealed_until_both_have_gone`, since neither tree could be taken apart. That was taken out too.
+
+The second shows that two promises exclude any mend. Let two sealed trees share a file, and remove one. By S5 that tree is freed, so the file loses a name. By S1 the other tree shows what it showed before. So that count is then old, however it is fetched.
+Only a seal that copied each shared file would avoid this, and a file would then no longer be sealed under all its names, nor a tree be as cheap as its links.
+
 **Test.** The case `sealed_files_link_count_stands_still`, which is expected to fail.

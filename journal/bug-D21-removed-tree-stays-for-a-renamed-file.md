@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** That of D10: the mount notes a rename's new name too.
 
-**Test.** The case `removed_tree_stays_for_a_file_renamed_into_it`.
+**Test.** The case `removed_tree_stays_for_a_file_renamed_into_it`. It failed without the mend.
 
 **Cost.** See D10.

@@ -12,7 +12,7 @@ Another seed showed it with no freeze: a holder was killed while the store stall
 The rank map says whom it answers for, so the watch outlives a takeover and the heir's own drain. Its deletions spare what a later restore has put back.
 
 **Test.** `a_holder_that_wakes_after_its_rank_has_retired_leaves_no_pack` in `crates/database/tests/database/packs.rs`, and
-`a_pack_that_lands_after_its_rank_has_retired_is_deleted_by_the_last_heir` in `crates/sim/tests/sim/packs.rs`.
+`a_pack_that_lands_after_its_rank_has_retired_is_deleted_by_the_last_heir` in `crates/sim/tests/sim/packs.rs`. Both fail without the mend.
 
 **Cost.** An heir lists the metadata pool twice in ten minutes, where other ranks list it once. Not measured.
 

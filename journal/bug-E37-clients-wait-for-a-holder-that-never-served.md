@@ -12,6 +12,6 @@ State: partly mended
 
 **What is left.** If every rank had two or more such holders in a row, the new map looks just like that of a monitor which lags, and a client must not follow those. It waits until a rank's epoch has caught up. Run `rankfs rank fail` on one rank until then, or mount again.
 
-**Test.** `clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served` in `crates/sim/tests/sim/lost_history.rs`. The one after it shows what is left, and is expected to fail.
+**Test.** `clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served` in `crates/sim/tests/sim/lost_history.rs`, which failed without the mend. The one after it shows what is left, and is expected to fail.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ The answer cannot go out of date: a cut never changes, no file moves between the
 
 **Test.** `a_snapshot_keeps_no_block_that_was_written_after_it_under_an_id_from_before` in
 `crates/rankfs/tests/cluster/mount/snapshots.rs`, and the case `snapshot_keeps_what_was_written_after_it`. For files that moved, `snapshots::none_keeps_a_later_block_whose_id_another_rank_had_reserved_before_it`
-in the simulator, and the case `snapshot_keeps_what_was_written_after_it_and_moved`.
+in the simulator, and the case `snapshot_keeps_what_was_written_after_it_and_moved`. Both fail without the question. With an issuer that called every id unused, 12 of 300 seeds of `snapshots` failed, so those guard against a wrong answer.
 
 **Cost.** The ledger has a new field and a new edit. It grows by a few ranges for each writing session and snapshot. Two new messages between ranks made the wire's version 6.
 

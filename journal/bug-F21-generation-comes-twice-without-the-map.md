@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** It takes the later generation of whichever copies can be read.
 
-**Test.** `no_generation_comes_twice_though_the_rank_map_is_lost_too` in `crates/rankfs/tests/cluster/mount/backups.rs`.
+**Test.** `no_generation_comes_twice_though_the_rank_map_is_lost_too` in `crates/rankfs/tests/cluster/mount/backups.rs`. It failed without the mend.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** That version is 3.
 
-**Test.** `the_version_of_the_index_follows_the_layout_of_the_rank_map` in `admin` ties the one to the other.
+**Test.** `the_version_of_the_index_follows_the_layout_of_the_rank_map` in `admin` ties the one to the other. It fails with the version put back to 2, and with two of a rank's kinds of service swapped.
 
 **Cost.** None beyond G24's: an older backup needs the program that made it.
