@@ -1022,6 +1022,100 @@ def a_refused_open_that_truncates_loses_stores(cluster, a, b):
     return (first, second) == (b"a\0", b"\0c"), f"the file had {first}, and then {second}"
 
 
+def lengthen_beside_a_mapping(a, b, lengthen):
+    """A job has a header mapped, and a neighbour keeps reading it. Another node writes after the header. The job lengthens the file beyond that, and
+    then stores to the header, and a zero to the other's last byte. The other's bytes must stay, in the file and in the mapping."""
+    def read():
+        is_reading.set()
+        while True:
+            ctypes.string_at(page, 1)
+
+    wrong = 0
+    for name in map(str, range(20)):
+        os.write(file := create(a / name), b"a" * 100), os.fsync(file)
+        page, other, is_reading = first_page_of(file), create(b / name), multiprocessing.Event()
+        os.pwrite(other, b"b" * 50, 100), os.fsync(other)
+        neighbour = start(read)
+        is_reading.wait(), ctypes.memset(page, ord("A"), 1), lengthen(file)
+        ctypes.memset(page + 1, ord("A"), 1), ctypes.memset(page + 149, 0, 1)
+        shown = ctypes.string_at(page, 150)
+        os.fsync(file), end(neighbour)
+        wrong += not os.pread(other, 150, 0) == shown == b"AA" + b"a" * 98 + b"b" * 49 + b"\0"
+    return not wrong, f"{wrong} of 20 files were wrong"
+
+
+@case("B70")
+def a_cached_write_beyond_the_end_zeroes_anothers_bytes(cluster, a, b):
+    """The job has a ring, so its writes go through the cache. They are in the header's page and in a later one by turns."""
+    offsets, _ = itertools.cycle([200, 9000]), ring()
+    return lengthen_beside_a_mapping(a, b, lambda file: os.pwrite(file, b"c", next(offsets)))
+
+
+@case("B70")
+def fallocate_zeroes_anothers_bytes(cluster, a, b):
+    offsets = itertools.cycle([200, 9000])
+    return lengthen_beside_a_mapping(a, b, lambda file: os.posix_fallocate(file, next(offsets), 10))
+
+
+@case("B72")
+def a_first_store_beside_a_change_of_attributes_zeroes_anothers_bytes(cluster, a, b):
+    """A job has mapped a header, and not touched it. Another node writes after it. The job's first store comes just as a neighbour
+    opens the file or sets its mode. The other node's bytes must stay."""
+    def change():
+        while name := orders.recv():
+            os.close(os.open(a / name, os.O_RDONLY)) if int(name) % 2 else os.chmod(a / name, 0o644)
+            orders.send(None)
+
+    (ours, orders), wrong = multiprocessing.Pipe(), 0
+    start(change)
+    for name in map(str, range(400)):
+        os.write(file := create(a / name), b"a"), os.fsync(file)
+        with mmap.mmap(file, 1) as header:
+            os.pwrite(other := create(b / name), b"b" * 50, 2000), os.fsync(other), ours.send(name)
+            [os.pwrite(file, b"a", at) for at in range(1, random.randrange(1, 20))]
+            header[0] = 1
+            ours.recv()
+        wrong += os.pread(other, 50, 2000) != b"b" * 50
+        os.close(file), os.close(other)
+    ours.send(None)
+    return not wrong, f"the other node's bytes were spoilt in {wrong} of 400 files"
+
+
+@case("B71")
+def a_cached_write_is_undone_by_a_store_to_another_byte(cluster, a, b):
+    """A job with a ring opens a file, reads, writes and syncs, again and again. Neighbours open it too, which drops its page, and store to another byte of that."""
+    def keep_opening():
+        while True:
+            os.close(create(a / "f")), time.sleep(0.001)
+
+    def keep_storing():
+        page = mmap.mmap(create(a / "f"), 0)
+        while True:
+            page[4000] ^= 1
+
+    (a / "f").write_bytes(bytes(4096))
+    neighbours, wrong = [start(keep_opening), start(keep_storing)], 0
+    ring()
+    for count in range(1, 601):
+        os.pread(file := create(a / "f"), 8, 0), os.pwrite(file, value := struct.pack("Q", count), 0)
+        with mmap.mmap(file, 0) as page:
+            shown = page[:8]
+        os.fsync(file), os.close(file)
+        wrong += not value == shown == (b / "f").read_bytes()[:8]
+    end(*neighbours)
+    return not wrong, f"{wrong} of 600 writes were not shown or not kept"
+
+
+@case("B71")
+def a_cached_write_to_a_page_that_has_gone_hangs(cluster, a, b):
+    """The kernel keeps such a page locked until the write has its answer."""
+    (a / "f").write_bytes(b"-" * 100), ring()
+    file = create(a / "f")
+    for at in range(100):
+        os.pread(file, 1, 0), os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED), os.pwrite(file, b"w", at)
+    return os.pread(file, 200, 0) == b"w" * 100, "every write ended"
+
+
 @case("B6")
 @expected_to_fail
 def sendfile_beside_a_lengthening_shows_zeros(cluster, a, b):

@@ -21,6 +21,7 @@
 //!
 //! No workaround grants access, and none makes a caller wait for what another process does in its own time.
 
+mod cached_writes;
 mod departures;
 mod directories;
 mod helper;

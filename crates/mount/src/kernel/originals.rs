@@ -78,6 +78,10 @@ impl Kernel {
         }
     }
 
+    pub fn is_mappable(&self, id: INodeNo) -> bool {
+        self.originals.lock().files.contains_key(&id)
+    }
+
     pub(super) fn note_pages_if_mappable(&self, id: INodeNo) {
         let mut originals = self.originals.lock();
         if originals.files.contains_key(&id) {
@@ -124,6 +128,14 @@ impl Kernel {
             drop(originals);
             self.inodes.with(id, |known| known.pages.note_padding(end));
         }
+    }
+
+    /// Whether the page in which this offset lies had anything but zeros from there on.
+    pub(super) fn was_served_bytes_beyond(&self, id: INodeNo, offset: u64) -> bool {
+        let originals = self.originals.lock();
+        let skip = offset % originals.page_bytes;
+        let original = originals.files.get(&id).and_then(|file| file.pages.get(&(offset - skip)));
+        skip > 0 && original.is_some_and(|original| original.bytes.len() as u64 > skip)
     }
 
     /// For bytes of the kernel's own pages that have been written to the file.

@@ -11,7 +11,7 @@ use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 use fuser::{INodeNo, Notifier};
 use rankfs_proto::Errno;
 
-use super::Kernel;
+use super::{Kernel, cached_writes::RecentReads};
 
 /// As the end of a range, the end of the file.
 const END: u64 = u64::MAX;
@@ -33,6 +33,7 @@ pub(super) struct Pages {
     /// From where on it may have zeros that stand for no bytes, each with the number of the read that left them.
     paddings: Vec<(u64, u64)>,
     reads: u64,
+    pub recent_reads: RecentReads,
     pub openings: u32,
     /// How many of those can read.
     readers: u32,
@@ -88,6 +89,7 @@ impl Kernel {
     pub fn note_cached_read(&self, id: INodeNo, range: Range<u64>) {
         self.note_pages(id);
         self.inodes.with(id, |known| {
+            known.pages.recent_reads.add(range.clone());
             let size = known.attr.core.size.max(known.size.least());
             if range.end > size {
                 known.pages.note_padding(size.max(range.start));
@@ -95,7 +97,7 @@ impl Kernel {
         });
     }
 
-    pub fn note_cached_write(&self, id: INodeNo) {
+    pub(super) fn note_cached_write(&self, id: INodeNo) {
         self.note_pages(id);
     }
 

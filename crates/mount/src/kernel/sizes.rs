@@ -110,9 +110,8 @@ impl Kernel {
     pub async fn show_growth(self: &Arc<Self>, turn: &SizeTurn, id: INodeNo, size: u64) {
         if self.may_have_pages(id) {
             self.show_size_in(turn, id, size).await;
-        } else if self.may_end_before(id, size) {
-            self.inodes.with(id, |known| known.size.offer(size));
-            self.raise_size(turn, id, size).await;
+        } else {
+            self.grow_to(turn, id, size).await;
         }
     }
 
@@ -347,6 +346,22 @@ impl Kernel {
             drop(self.size_turn(id).await);
         }
         self.drop_padding_within(id, end).await
+    }
+
+    /// Before the answer to `fallocate` or `setattr`. After that the kernel puts zeros over whatever its pages have between its own size and
+    /// the new one, which may be another client's bytes. So it gets that size first, even if its first page is yet to be read.
+    pub async fn grow_before_change(&self, id: INodeNo, size: u64) {
+        if (self.may_have_pages(id) || self.is_mappable(id)) && self.may_end_before(id, size) {
+            self.grow_to(&self.size_turn(id).await, id, size).await;
+        }
+    }
+
+    /// The same for a caller that has the turn.
+    pub async fn grow_to(&self, turn: &SizeTurn, id: INodeNo, size: u64) {
+        if self.may_end_before(id, size) {
+            self.inodes.with(id, |known| known.size.offer(size));
+            self.raise_size(turn, id, size).await;
+        }
     }
 
     /// The size for the helper's own look-up, which dropping a page would spoil. If the file has grown over new padding

@@ -67,8 +67,13 @@ impl Call {
         }
         let (kernel, handle) = (&self.mount.kernel.clone(), self.handle(id)?);
         if kernel.is_touch(&set) {
-            let turn = if kernel.may_have_pages(id) { Some(kernel.size_turn(id).await) } else { None };
+            let has_pages = kernel.may_have_pages(id);
+            let turn =
+                if has_pages || kernel.has_readers(id) { Some(kernel.size_turn(id).await) } else { None };
             let core = self.core_with_own_writes(handle).await?;
+            if let Some(turn) = turn.as_ref().filter(|_| !has_pages && kernel.is_mappable(id)) {
+                kernel.grow_to(turn, id, core.size).await;
+            }
             kernel.make_way_for(id, core.size).await?;
             turn.into_iter().for_each(|turn| kernel.keep_turn_for_touch(turn, self.pid));
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
@@ -88,6 +93,8 @@ impl Call {
         }
         if kernel.may_have_pages(id) {
             attr.core.size = kernel.size_for_change(id, self.pid, attr.core.size).await;
+        } else {
+            kernel.grow_before_change(id, attr.core.size).await;
         }
         let attr = kernel.answer_setattr(id, attr);
         Ok(Attr { core: self.mount.core_to_keep(attr.core), ..attr })

@@ -325,6 +325,7 @@ impl Call {
         open.file.allocate(&self.caller, min_size, zero.clone()).await?;
         drop(turn);
         kernel.make_way_for_write(open.id, min_size).await?;
+        kernel.grow_before_change(open.id, min_size).await;
         // The kernel would put the zeros into pages that it keeps, where they would look like stores.
         kernel.drop_overwritten_pages(open.id, zero).await?;
         if open.syncs {

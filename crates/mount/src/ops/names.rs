@@ -84,8 +84,12 @@ impl Call {
         match core.kind {
             Kind::File => {
                 core = self.mount.files.core_with_own_writes(handle.ino, core);
-                if kernel.may_have_pages(kernel.id(handle.ino)) {
-                    kernel.show_size(kernel.id(handle.ino), core.size).await;
+                let id = kernel.id(handle.ino);
+                if kernel.may_have_pages(id) {
+                    kernel.show_size(id, core.size).await;
+                } else if kernel.is_mappable(id) {
+                    // The kernel may discard this answer, and we must know its size once the file has a page.
+                    _ = self.show_reader(id, handle, core.size).await;
                 }
             }
             Kind::Fifo | Kind::Socket if node == Node::Shared => {

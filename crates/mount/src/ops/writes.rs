@@ -54,6 +54,7 @@ impl Call {
         data: Bytes,
     ) -> Result<()> {
         let (kernel, end) = (&self.mount.kernel, offset + data.len() as u64);
+        let earlier_reads = (!open.is_direct).then(|| kernel.take_recent_reads(open.id));
         // A write round the cache makes no look, so it must not use up that of another thread with the same number.
         if !open.is_direct || self.pid != UNSEEN {
             kernel.use_look_for_capabilities(open.id, self.pid);
@@ -85,10 +86,8 @@ impl Call {
         }
         drop(writes);
         self.buffer(open, (!appends).then_some(offset), data.clone()).await?;
-        if !open.is_direct {
-            kernel.note_cached_write(open.id);
-            kernel.note_pages_written(open.id, offset, &data);
-            Ok(())
+        if let Some(earlier_reads) = earlier_reads {
+            kernel.finish_cached_write(open.id, offset, &data, earlier_reads).await
         } else if appends {
             self.after_append(open, end).await
         } else {
