@@ -2,6 +2,7 @@
 
 use rankfs_proto::{
     Attr, Errno, Timestamp,
+    access::READ,
     ops::{SetAttr, SetTime, XattrMode},
 };
 
@@ -107,7 +108,12 @@ extern "C" fn rankfs_getxattr(fs: Fs, path: Text, name: Text, value: Output, siz
     count(async {
         let paths = paths(fs)?;
         let node = paths.resolve(path.bytes()?, true).await?.handle;
-        fill_whole(value, size, &connected(fs)?.files.getxattr(paths.caller(), node, name.bytes()?).await?)
+        let (fs, caller, name) = (connected(fs)?, paths.caller(), name.bytes()?);
+        // The rank tells anybody that a file has no attributes at all.
+        if name.starts_with(b"user.") {
+            fs.client.may(caller, READ, &fs.client.core(caller, node).await?)?;
+        }
+        fill_whole(value, size, &fs.files.getxattr(caller, node, name).await?)
     })
 }
 

@@ -99,7 +99,11 @@ async fn create_file(mut paths: Paths, files: &Files, path: &[u8], flags: i32, m
     let (mut path, access, mut followed) = (path.to_vec(), Access::from_flags(flags), 0);
     while followed <= MAX_SYMLINKS_FOLLOWED {
         let (dir, name) = paths.resolve_parent(&path).await?;
-        if path.ends_with(b"/") || matches!(name, b"." | b"..") {
+        let is_dots = matches!(name, b"." | b"..");
+        if is_dots && flags & libc::O_EXCL != 0 {
+            return Err(Errno::Exists.into());
+        }
+        if path.ends_with(b"/") || is_dots {
             return Err(Errno::IsDirectory.into());
         }
         match files.create(paths.caller(), (dir, name), mode, access, flags & libc::O_EXCL != 0).await {
@@ -175,9 +179,8 @@ extern "C" fn rankfs_write(fs: Fs, fd: i32, buffer: Input, size: usize, offset: 
         connected(fs)?.connect_to_data_pool().await;
         connected(fs)?.files.check_locks().await?;
         if open.flags & libc::O_APPEND != 0 {
-            open.file.append(bytes).await?;
-            if offset == -1 {
-                *open.position.lock().await = open.attr(fs).await?.core.size;
+            if let Some(end) = open.file.append(bytes).await?.filter(|_| offset == -1) {
+                *open.position.lock().await = end;
             }
         } else {
             open.transfer(offset, async |at| Ok(open.file.write(at, bytes).await.map(|()| size as u64)?))

@@ -1,6 +1,6 @@
 //! Making and removing names.
 
-use rankfs_proto::ops::RenameMode;
+use rankfs_proto::{Errno, ops::RenameMode};
 
 use crate::{
     attributes::permissions,
@@ -62,5 +62,10 @@ extern "C" fn rankfs_symlink(fs: Fs, target: Text, path: Text) -> i32 {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_readlink(fs: Fs, path: Text, buffer: Output, size: usize) -> i64 {
-    count(async { buffer.fill(size, &paths(fs)?.readlink(path.bytes()?).await?) })
+    count(async {
+        if size == 0 {
+            return Err(Errno::Invalid.into());
+        }
+        buffer.fill(size, &paths(fs)?.readlink(path.bytes()?).await?)
+    })
 }

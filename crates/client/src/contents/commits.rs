@@ -9,18 +9,18 @@
 //! An append cannot go beneath anything. So any change overtakes it, and if its writer has gone before it was
 //! acknowledged, it is withdrawn.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Caller, Errno, Ino,
-    content::CHUNK_BYTES,
+    content::{CHUNK_BYTES, Extent},
     mark,
     ops::{Change, Seen, SetTime, Write, WriteKind},
     probe::Breach,
 };
 
 use super::{
-    Contents, Done, Output,
+    Contents, Done, OpId, Output,
     backlog::{LAST_CHUNK, Piece, Writer},
     file::{Committer, Rider, Writers},
     lost_locks,
@@ -173,11 +173,15 @@ impl Contents {
         file.on_changed(now, attr);
         file.has_compacted = false;
         file.most_pieces = file.most_pieces.saturating_add(1);
+        let (appends, waiting) = (commit.appends(), file.waiting.clone());
         for (chunk, load) in commit.loads {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
             file.compactor.note_load(chunk, load, attr.core, &settings);
         }
         let (share, mut writers) = (file.share, Writers::new());
+        if appends {
+            self.note_ends(ino, &pieces, attr.core.size, waiting);
+        }
         for piece in pieces {
             self.buffers.give_back(share, piece.cost);
             if let Some(reserved) = piece.reserved {
@@ -191,6 +195,28 @@ impl Contents {
             self.outbox.push(Output::Done { op, result: Ok(Done::Attr(attr)) });
         }
         self.wake_waiters(ino);
+    }
+
+    /// Tells the appends that wait where they ended, given the size that their commit brought the file to.
+    fn note_ends(
+        &mut self,
+        ino: Ino,
+        pieces: &[Piece],
+        mut end: u64,
+        waiting: impl IntoIterator<Item = OpId>,
+    ) {
+        let mut ends = BTreeMap::new();
+        for piece in pieces.iter().rev() {
+            ends.insert(piece.serial, end);
+            end = end.saturating_sub(piece.extents.iter().map(Extent::length).sum());
+        }
+        // One that something else has just woken is waiting still.
+        for op in waiting.into_iter().chain(self.woken_ops.iter().copied()) {
+            if let Some(running) = self.ops.get_mut(&op).filter(|running| running.ino() == Some(ino)) {
+                running.ends_at =
+                    running.ends_at.or(running.last_piece.and_then(|last| ends.get(&last).copied()));
+            }
+        }
     }
 
     pub(super) fn on_overtaken_answer(&mut self, ino: Ino, answer: Result<Value, Error>) {

@@ -24,7 +24,8 @@ pub enum Op {
     /// Without an offset it appends. It is acknowledged once the bytes are buffered, all of them or none.
     /// They may be no more than [`Settings::max_write`](super::Settings::max_write).
     Write { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
-    /// An append and a flush. If it is abandoned, it lands only before any change that its client has not seen.
+    /// An append and a flush, which gives [`Done::EndsAt`] unless it is empty. If it is abandoned, it lands only before
+    /// any change that its client has not seen.
     Append { opening: OpeningId, caller: Caller, data: Bytes },
     /// A write and a flush, for bytes that were made from what the file held when it was as `seen`, or later. It fails with
     /// `Again` if another client has changed any of them since. Those of another chunk may have been written by then.
@@ -55,6 +56,7 @@ pub enum Done {
     Nothing,
     Bytes(Parts),
     Attr(Attr),
+    EndsAt(u64),
 }
 
 /// What a file's size is wanted for.

@@ -60,6 +60,9 @@ pub struct Running {
     overtaken: u32,
     losses_before: u64,
     pub reading: Reading,
+    /// The last piece of an append, and where in the file the rank has put its end.
+    pub last_piece: Option<u64>,
+    pub ends_at: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -113,6 +116,8 @@ impl Running {
             overtaken: 0,
             losses_before,
             reading: Reading::default(),
+            last_piece: None,
+            ends_at: None,
         })
     }
 
@@ -204,9 +209,7 @@ impl Contents {
             Op::Write { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
-            Op::Append { opening, caller, data } => {
-                self.append(client, run, (opening, &caller), &data).map(nothing)
-            }
+            Op::Append { opening, caller, data } => self.append(client, run, (opening, &caller), &data),
             Op::Rewrite { opening, seen, offset, data } => {
                 self.rewrite(client, run, opening, seen, offset, &data).map(nothing)
             }
@@ -288,18 +291,20 @@ impl Contents {
         run: &mut Running,
         (opening, caller): (OpeningId, &Caller),
         data: &Bytes,
-    ) -> Step<()> {
+    ) -> Step<Done> {
         if run.unplaced_append().is_none() {
             self.prepare_write(client, run, (opening, caller), None, data)?;
             if data.is_empty() {
-                return Ok(());
+                return Ok(Done::Nothing);
             }
             // It must have a piece to itself.
             let ino = run.file().ino;
             (run.progress, run.barriers) = (Progress::Offered(self.hurry(ino)), None);
             self.buffer(ino, (opening, caller), None, data, client.loss_count());
+            run.last_piece = Some(self.hurry(ino));
         }
-        self.flush(client, run, opening)
+        self.flush(client, run, opening)?;
+        Ok(run.ends_at.map_or(Done::Nothing, Done::EndsAt))
     }
 
     fn rewrite(

@@ -76,13 +76,27 @@ impl File {
     }
 
     pub async fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
-        self.copy_in(Some(offset), data).await
+        let most = Settings::default().max_write();
+        for (part, skip) in data.chunks(most).zip((0..).step_by(most)) {
+            self.write_as(None, Some(offset.saturating_add(skip)), Bytes::copy_from_slice(part)).await?;
+        }
+        Ok(())
     }
 
     /// Writes at wherever the end of the file is at the commit, so appenders on different machines
-    /// never overwrite each other. Up to 16 MiB stay together. It returns after that commit.
-    pub async fn append(&self, data: &[u8]) -> Result<()> {
-        self.copy_in(None, data).await
+    /// never overwrite each other. Up to 16 MiB stay together. It returns after that commit, with the offset
+    /// after its last byte, if it has any.
+    pub async fn append(&self, data: &[u8]) -> Result<Option<u64>> {
+        let mut end = None;
+        for part in data.chunks(Settings::default().max_write()) {
+            let (caller, data) = (self.caller.clone(), Bytes::copy_from_slice(part));
+            if let Done::EndsAt(at) =
+                self.client().perform(Op::Append { opening: self.opening, caller, data }).await?
+            {
+                end = Some(at);
+            }
+        }
+        Ok(end)
     }
 
     /// One write of up to 16 MiB, with no copy. Without an offset it appends. `writer` is whoever has the descriptor
@@ -102,19 +116,6 @@ impl File {
     pub async fn rewrite(&self, basis: Core, offset: u64, data: Bytes) -> Result<()> {
         let seen = Seen { version: basis.version, size: basis.size, late: false };
         self.run(Op::Rewrite { opening: self.opening, seen, offset, data }).await
-    }
-
-    async fn copy_in(&self, offset: Option<u64>, data: &[u8]) -> Result<()> {
-        let most = Settings::default().max_write();
-        for (part, skip) in data.chunks(most).zip((0..).step_by(most)) {
-            self.write_as(
-                None,
-                offset.map(|offset| offset.saturating_add(skip)),
-                Bytes::copy_from_slice(part),
-            )
-            .await?;
-        }
-        Ok(())
     }
 
     /// Makes the file at least `min_size` long, and the bytes in `zero` read as zeros. Like a write, it clears

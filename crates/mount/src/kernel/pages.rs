@@ -6,7 +6,10 @@
 //! can be held up in between. So from Linux 6.6 on, programs read and write round the cache, and it serves only mappings,
 //! `splice`, programs that are being run, and those whose reads the mount [could not see](crate::process::Reading).
 
-use std::{ops::Range, sync::atomic::Ordering::Relaxed};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use fuser::{INodeNo, Notifier};
 use rankfs_proto::Errno;
@@ -134,6 +137,18 @@ impl Kernel {
         if !range.is_empty() && self.inodes.with(id, |known| known.pages.may_have_any) {
             self.drop_pages_in(id, range).await?;
         }
+        Ok(())
+    }
+
+    /// For an append through the cache, before its answer. The kernel keeps it in this range, where another client's
+    /// may have come first. Until that answer it may hold a last page that is partly written, and before Linux 6.6 we
+    /// do not count on its having let go of the others.
+    pub async fn drop_appended_pages(self: &Arc<Self>, id: INodeNo, range: Range<u64>) -> Result<(), Errno> {
+        let last_page = range.end - range.end % rustix::param::page_size() as u64;
+        let held_from = if self.maps_direct_files() { last_page.max(range.start) } else { range.start };
+        self.drop_overwritten_pages(id, range.start..held_from).await?;
+        let kernel = self.clone();
+        tokio::spawn(async move { kernel.drop_overwritten_pages(id, held_from..range.end).await });
         Ok(())
     }
 

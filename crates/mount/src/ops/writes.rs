@@ -20,7 +20,7 @@ use crate::{
 };
 
 const RWF_NOAPPEND: i32 = 0x20;
-/// No part of a call but its last is shorter.
+/// No part of a call but its last is shorter, unless the cache has cut it where a page ends.
 const SHORTEST_CUT_PART: usize = 256;
 const LONGEST_WHOLE_APPEND: u64 = 1 << 20;
 const LOOK_FOR_THE_REST_EVERY: Duration = Duration::from_millis(100);
@@ -44,6 +44,17 @@ struct Unfinished {
     next: u64,
 }
 
+/// What became of one request's bytes.
+enum Taken {
+    Placed,
+    /// They wait for the rest of their append.
+    Kept,
+    /// With the parts before them.
+    Appended {
+        length: u64,
+    },
+}
+
 impl Call {
     /// `appends` says whether the descriptor has `O_APPEND`.
     pub(super) async fn write_for_program(
@@ -59,41 +70,56 @@ impl Call {
         if !open.is_direct || self.pid != UNSEEN {
             kernel.use_look_for_capabilities(open.id, self.pid);
         }
+        let taken = self.take_part(open, offset, appends, data.clone()).await?;
+        if let Some(earlier_reads) = earlier_reads {
+            kernel.finish_cached_write(open.id, offset, &data, earlier_reads).await?;
+        }
+        match taken {
+            Taken::Appended { .. } if open.is_direct => self.after_append(open, end).await,
+            Taken::Appended { length } => kernel.drop_appended_pages(open.id, end - length..end).await,
+            Taken::Placed if open.is_direct => {
+                kernel.make_way_for_write(open.id, end).await?;
+                kernel.drop_overwritten_pages(open.id, offset..end).await
+            }
+            Taken::Placed | Taken::Kept => Ok(()),
+        }
+    }
+
+    async fn take_part(
+        &self,
+        open: &Arc<OpenFile>,
+        offset: u64,
+        appends: bool,
+        data: Bytes,
+    ) -> Result<Taken> {
+        let (length, end) = (data.len() as u64, offset + data.len() as u64);
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &mut writes.unfinished
             && (unfinished.pid, unfinished.next) == (self.pid, offset)
         {
             unfinished.bytes.extend(&data);
             unfinished.next = end;
-            if unfinished.call.goes_on(self.pid, unfinished.bytes.len(), end).await {
-                return Ok(());
+            let length = unfinished.bytes.len();
+            if unfinished.call.goes_on(self.pid, length, end).await {
+                return Ok(Taken::Kept);
             }
             self.finish_append(open, &mut writes).await?;
-            drop(writes);
-            return self.after_append(open, end).await;
+            return Ok(Taken::Appended { length: length as u64 });
         }
         self.finish_append(open, &mut writes).await?;
         let (appends, call) = self.is_append(open, &mut writes, offset, appends, &data).await;
-        if let Some(call) =
-            call.filter(|call| appends && open.is_direct && call.length() <= LONGEST_WHOLE_APPEND)
+        if let Some(call) = call.filter(|call| appends && call.length() <= LONGEST_WHOLE_APPEND)
             && call.goes_on(self.pid, data.len(), end).await
         {
             // If the whole would be refused, this part must be.
             self.buffer(open, None, Bytes::new()).await?;
             writes.unfinished = Some(Unfinished { pid: self.pid, call, bytes: data.to_vec(), next: end });
             tokio::spawn(self.clone().watch_unfinished(open.clone()));
-            return Ok(());
+            return Ok(Taken::Kept);
         }
         drop(writes);
-        self.buffer(open, (!appends).then_some(offset), data.clone()).await?;
-        if let Some(earlier_reads) = earlier_reads {
-            kernel.finish_cached_write(open.id, offset, &data, earlier_reads).await
-        } else if appends {
-            self.after_append(open, end).await
-        } else {
-            kernel.make_way_for_write(open.id, end).await?;
-            kernel.drop_overwritten_pages(open.id, offset..end).await
-        }
+        self.buffer(open, (!appends).then_some(offset), data).await?;
+        Ok(if appends { Taken::Appended { length } } else { Taken::Placed })
     }
 
     /// Also returns the call, if it had to be looked at.
@@ -112,7 +138,9 @@ impl Call {
         // A look at every write at the end would make all output several times slower. So none is made for one that
         // follows bytes which have an offset and are not committed: those would cover another client's append anyway.
         let file = open.file.handle();
-        let matters = if has_flag { data.len() >= SHORTEST_CUT_PART } else { writes.has_used_flags };
+        let ends_a_page = (offset + data.len() as u64).is_multiple_of(rustix::param::page_size() as u64);
+        let may_be_cut = data.len() >= SHORTEST_CUT_PART || (!open.is_direct && ends_a_page);
+        let matters = if has_flag { may_be_cut } else { writes.has_used_flags };
         if !matters
             && let Ok(core) = self.mount.client.core(&self.caller, file).await
             && self.mount.files.core_with_own_writes(file.ino, core).size == offset

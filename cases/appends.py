@@ -1,0 +1,124 @@
+"""Appends by programs with a ring, and the position that an append leaves."""
+import ctypes, errno, fcntl
+
+from mount import connect
+from rig import *
+
+LENGTH, COUNT = 3000, 300
+size, offset = ctypes.c_size_t, ctypes.c_int64
+
+
+def shared_log(a, b, by_flag):
+    """Each node appends 300 records of 3,000 bytes by plain, synchronous calls. Having a ring sends those through the cache."""
+    (a / "log").touch()
+
+    def append(at, letter):
+        assert ctypes.CDLL(None).syscall(206, 8, ctypes.byref(ctypes.c_ulong(0))) == 0  # io_setup
+        file = os.open(at / "log", os.O_RDWR)
+        by_flag or fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+        for _ in range(COUNT):
+            assert os.pwritev(file, [letter * (LENGTH - 1) + b"\n"], -1, os.RWF_APPEND if by_flag else 0) == LENGTH
+        os.close(file)
+
+    jobs = [multiprocessing.Process(target=append, args=it) for it in [(a, b"a"), (b, b"b")]]
+    [it.start() for it in jobs], [it.join() for it in jobs]
+    whole = sum(len(line) == LENGTH - 1 and len(set(line)) == 1 for line in (a / "log").read_bytes().splitlines())
+    return whole == 2 * COUNT, f"{whole} of {2 * COUNT} records are whole, in {(a / 'log').stat().st_size} bytes"
+
+
+@case("B87")
+def a_program_with_a_ring_tears_appends_after_fcntl(cluster, a, b):
+    return shared_log(a, b, by_flag=False)
+
+
+@case("B87")
+def a_program_with_a_ring_tears_appends_by_flag(cluster, a, b):
+    return shared_log(a, b, by_flag=True)
+
+
+@case("B87")
+def a_program_with_a_ring_reads_its_append_in_the_wrong_place(cluster, a, b):
+    """Another node's append has come before its own."""
+    assert ctypes.CDLL(None).syscall(206, 8, ctypes.byref(ctypes.c_ulong(0))) == 0  # io_setup
+    file = os.open(a / "log", os.O_RDWR | os.O_CREAT)
+    fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+    with open(b / "log", "ab") as log:
+        log.write(b"b" * 8192)
+    os.write(file, b"a" * 8192)
+    first = os.pread(file, 1, 0)
+    return first == b"b", f"it reads {first} at the start of the file"
+
+
+@case("B87")
+@expected_to_fail
+def a_program_with_a_ring_reads_a_short_append_in_the_wrong_place(cluster, a, b):
+    """The same within one page, which the mount can drop only after its answer."""
+    assert ctypes.CDLL(None).syscall(206, 8, ctypes.byref(ctypes.c_ulong(0))) == 0  # io_setup
+    wrong = 0
+    for n in range(200):
+        file = os.open(a / str(n), os.O_RDWR | os.O_CREAT)
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND), os.write(file, b"-"), time.sleep(0.005), os.pread(file, 1, 0)
+        with open(b / str(n), "ab") as log:
+            log.write(b"b")
+        os.write(file, b"a")
+        wrong += os.pread(file, 1, 1) != b"b"
+        os.close(file)
+    return not wrong, f"{wrong} of 200 reads gave its own byte for the other node's"
+
+
+@case("B88")
+@expected_to_fail
+def position_after_an_append_misses_another_nodes(cluster, a, b):
+    file = os.open(a / "log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+    os.write(file, b"a1\n")
+    with open(b / "log", "ab") as log:
+        log.write(b"bbbbbbbbb\n")
+    os.write(file, b"a2\n")
+    seen = os.lseek(file, 0, os.SEEK_CUR), os.read(file, 100)
+    return seen == (16, b""), f"after an append that ends at 16, the position is {seen[0]} and a read gives {seen[1]}"
+
+
+@case("B88")
+def librarys_position_after_an_append_is_anothers_end(cluster, a, b):
+    (a / "log").touch()
+
+    def append():
+        file = os.open(b / "log", os.O_WRONLY | os.O_APPEND)
+        while True:
+            os.write(file, b"bbbbbbbb")
+
+    (other := multiprocessing.Process(target=append)).start()
+    (library, fs), ends = connect(cluster), []
+    file = library.rankfs_open(fs, b"/log", os.O_WRONLY | os.O_APPEND, 0)
+    for n in range(500):
+        assert library.rankfs_write(fs, file, b"%08d" % n, size(8), offset(-1)) == 8
+        ends.append(library.rankfs_lseek(fs, file, offset(0), os.SEEK_CUR))
+    other.kill(), library.rankfs_disconnect(fs)
+    log = (a / "log").read_bytes()
+    wrong = sum(log[end - 8 : end] != b"%08d" % n for n, end in enumerate(ends))
+    return wrong == 0, f"{wrong} of 500 positions were not the end of the caller's record"
+
+
+@case("B88")
+def librarys_empty_append_moves_the_position(cluster, a, b):
+    (a / "f").write_text("12345")
+    library, fs = connect(cluster)
+    file = library.rankfs_open(fs, b"/f", os.O_RDWR | os.O_APPEND, 0)
+    library.rankfs_write(fs, file, b"", size(0), offset(-1))
+    return (at := library.rankfs_lseek(fs, file, offset(0), os.SEEK_CUR)) == 0, f"the position is {at}"
+
+
+@case("C202")
+def librarys_errors_differ_from_linuxs(cluster, a, b):
+    (a / "link").symlink_to("f"), (a / "f").touch(0o600)
+    subprocess.run(["chmod", "-R", "a+rwX", cluster.folder / "cluster"])
+    said, room = multiprocessing.RawArray("i", 3), ctypes.create_string_buffer(8)
+
+    def call():
+        library, fs = connect(cluster)
+        said[0] = library.rankfs_readlink(fs, b"/link", room, size(0))
+        said[1] = library.rankfs_getxattr(fs, b"/f", b"user.x", room, size(8))
+        said[2] = library.rankfs_open(fs, b".", os.O_CREAT | os.O_EXCL, 0o600)
+
+    as_user(call).join()
+    return list(said) == [-errno.EINVAL, -errno.EACCES, -errno.EEXIST], f"they gave {list(said)}"

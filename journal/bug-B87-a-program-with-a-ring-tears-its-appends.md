@@ -1,0 +1,18 @@
+# B87. A program that merely has a ring tears its plain appends
+
+State: partly mended
+
+**How it showed.** Two nodes each appended 300 records of 3,000 bytes by plain calls, with `RWF_APPEND` or after `fcntl` had set `O_APPEND`. If the programs had an aio or io_uring ring, over half the records were torn in the stored file.
+Such a program also read its own record where another node's had come first.
+
+**Found by.** A tester of the clients, on real processes.
+
+**Cause.** The mend of [B11](bug-B11-append-set-by-fcntl.md) sends openings round the cache, but not those of a program with a ring. The cache cuts a write where a page ends, and keeps it at the kernel's guess of the end. Only parts that came round the cache were joined.
+
+**Mend.** Parts are joined either way, and the pages of a cached append are dropped (`mount/src/ops/writes.rs`).
+
+**What is left.** The kernel may hold a last, partly written page until the answer, so that one is dropped just after it. A read in between can get the program's own bytes in the wrong place. The stored file is right.
+
+**Test.** The cases of B87, in `cases/appends.py`. Three fail without the mend. The fourth shows what is left, and is expected to fail.
+
+**Cost.** For such appends, a read of `/proc` and a drop of pages. Not measured.

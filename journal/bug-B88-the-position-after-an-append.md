@@ -1,0 +1,18 @@
+# B88. The position after an append is not the end of the caller's record
+
+State: partly mended
+
+**How it showed.** Beside another appender, about a third of the positions that the C library gave after `O_APPEND` writes were too high. An empty append moved the position too.
+Through a mount the position is too low: it was 6 where the record ended at 16, since another node had appended before it.
+
+**Found by.** A tester of the clients, on real processes.
+
+**Cause.** The library asked for the file's size after the append. On a mount the kernel sets the position from its own size, before it sends the request, and the answer carries only a count.
+
+**Mend.** The client works out where each append ended from the size in its commit's answer (`client/src/contents/commits.rs`). The first version missed an append that a compaction had just woken, which failed the case in 29 runs of 80, and now in none of 60.
+
+**What is left.** The mount's. No answer can move the position. Giving the kernel each new size before another node's append returns would need a lease on every log that is open, and a wait for each of its nodes at every append. That was not built.
+
+**Test.** The cases of B88, in `cases/appends.py`. The library's two fail without the mend, and the mount's is expected to fail.
+
+**Cost.** None: the library saves a request.
