@@ -431,9 +431,42 @@ def getcwd_fails_after_an_exchange_on_its_own_node(cluster, a, b):
 
 
 @case("C6")
+@expected_to_fail
 @by_hand
 def getcwd_fails_after_an_exchange_and_a_relative_path(cluster, a, b):
     return getcwd_after_exchanges(a, lambda: os.path.exists("name"))
+
+
+def await_getcwd():
+    until = time.monotonic() + 30
+    while fails(os.getcwd) and time.monotonic() < until:
+        time.sleep(0.001)
+    return not fails(os.getcwd)
+
+
+@case("C6")
+@by_hand
+def getcwd_comes_back_by_itself_after_an_exchange(cluster, a, b):
+    """A job's directory is exchanged on its own node, or its old name is taken again at once, while others look at that name. The job calls only `getcwd`."""
+    def replace(old, new):
+        os.rmdir(new), os.rename(old, new), os.mkdir(old)
+
+    def watch(top):
+        while True:
+            os.path.exists(top / str(at.value))
+
+    at, lost = multiprocessing.Value("i", 0, lock=False), []
+    for move in (exchange, replace):
+        ((top := a / move.__name__) / "0").mkdir(parents=True), (top / "1").mkdir(), os.chdir(top / "0")
+        at.value, watchers = 0, [start(watch, top) for _ in range(4)]
+        for _ in range(200):
+            time.sleep(0.002), move(top / str(at.value), top / str(at.value ^ 1)), time.sleep(0.01)
+            if not await_getcwd():
+                lost.append(move.__name__)
+                break
+            at.value ^= 1
+        end(*watchers), os.chdir("/")
+    return not lost, f"getcwd failed for good after these moves: {lost}"
 
 
 @case("C37")

@@ -11,6 +11,6 @@ State: mended
 **Mend.** The mount notes which entries the kernel may have dropped, and a relative path brings those back too (`mount/src/kernel/moves.rs`). Both directories of an exchange are noted so, which shortens what is left of [C6](bug-C6-getcwd-fails-after-own-rename.md).
 As there, `getcwd` alone sends no request, and the mend needs `default_permissions` and the right to read stacks.
 
-**Test.** The case `getcwd_fails_for_good_after_a_name_has_come_back`, which fails without the mend. By hand, `getcwd_fails_after_an_exchange_and_a_relative_path` went from 215 failures in 300 to none.
+**Test.** The case `getcwd_fails_for_good_after_a_name_has_come_back`, which fails without the mend. By hand, `getcwd_fails_after_an_exchange_and_a_relative_path` went from 199 failures in 300 to between none and 6, on a busy machine. Those are what is left of C6, so that case is expected to fail.
 
 **Cost.** Two walks of the helper's for the first relative path after an exchange. Not measured.

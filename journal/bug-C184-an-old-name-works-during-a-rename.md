@@ -13,6 +13,7 @@ With no fault, the old name worked in 2 or 3 of 600 renames after another node h
 That thread then looks the old name up afresh, under the parent's lock. So the rename and the dropping are both over, and the helper brings the entry back (`restore_what_it_dropped` in `mount/src/ops/moves.rs`).
 If anything is mounted inside, the call gets EINTR instead, as in [H13](bug-H13-rename-elsewhere-strips-a-container.md).
 
-**Test.** The case `an_old_name_works_while_a_rename_of_it_waits`, in which four of six calls work without the mend. By hand, `getcwd_comes_back_after_the_truth_about_an_old_name` and `mounts_inside_survive_the_truth_about_an_old_name`.
+**Test.** The case `an_old_name_works_while_a_rename_of_it_waits`, in which four of six calls work without the mend. By hand, `getcwd_comes_back_after_the_truth_about_an_old_name` fails without the helper's walk.
+`mounts_inside_survive_the_truth_about_an_old_name` passes even without this EINTR, since that of H13 covers all but a look-up that comes as the rename is answered. No test stages that moment.
 
 **Cost.** If such a call overlaps the rename, it costs a search of `/proc` for mounts, and `getcwd` inside the directory can fail until the helper has walked there. That is a smaller wrong than a change through a name that has gone.

@@ -8,10 +8,12 @@ State: partly mended
 
 **Mend.** `mount/src/kernel/departures.rs` remembers the old name during the rename and for a second after it. A look-up of it that comes from `fuse_dentry_revalidate` is told that the entry is good. The kernel's next request is for the directory's attributes, and that fails instead, so the caller still finds nothing.
 
-**Test.** The case `getcwd_fails_after_a_rename_on_its_own_node`.
+After an exchange, or if the old name is taken again at once, the entry can still be dropped. The thread that drops it then looks the same name up again, and at that the helper brings back the directory that has just left (`take_dropped` in `mount/src/kernel/lookups.rs`).
+
+**Test.** The case `getcwd_fails_after_a_rename_on_its_own_node`. By hand, `getcwd_comes_back_by_itself_after_an_exchange`, in which `getcwd` fails for good without the helper's walk.
 
 **Cost.** A reading of the stack for each such look-up. It also let a call that asks for no attributes reach the directory by its old name, until [C184](bug-C184-an-old-name-works-during-a-rename.md). Such a call now makes `getcwd` fail for a moment instead.
 
-**What is left.** It needs `default_permissions` and the right to read stacks, as root's mounts have. It does not cover an exchange, or an old name that is taken again at once: `getcwd_fails_after_an_exchange_on_its_own_node` is expected to fail, and did after 144 of 300 exchanges. There two entries have had the name, and a look-up does not say which the kernel holds: `fuse_dentry_revalidate` sends only the parent and the name, and drops its entry unless the answer is that one's id. So a look-up that overlaps the exchange's end has no answer that is sure to be right, short of EINTR. `getcwd` works again once the new name has been looked up, which after an exchange the job's next relative path now sees to ([C183](bug-C183-getcwd-fails-after-a-name-is-back.md)).
+**What is left.** It needs `default_permissions` and the right to read stacks, as root's mounts have. `getcwd` can fail for a moment after an exchange, or if the old name is taken again at once: `getcwd_fails_after_an_exchange_on_its_own_node` is expected to fail, and did after 144 of 300 exchanges. There two entries have had the name, and a look-up does not say which the kernel holds: `fuse_dentry_revalidate` sends only the parent and the name, and drops its entry unless the answer is that one's id. So a look-up that overlaps the exchange's end has no answer that is sure to be right, short of EINTR. `getcwd` then fails until the helper has walked there. If the look-up was held up for over a second, it fails until somebody looks the new name up.
 
 **Review.** Someone who did not write it tried renames that fail or are undone, and found [C32](bug-C32-removed-directory-is-still-found.md), which is mended. They took the answer of C184 for one that a disk could give, which it is not.

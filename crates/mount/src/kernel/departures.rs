@@ -20,6 +20,25 @@ const SWEEP_EVERY: usize = 256;
 #[derive(Default)]
 pub(super) struct Departures(Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
 
+/// The directories that have just left these names, whatever has them now. If that is something else, a look-up has no answer
+/// that is sure to leave the kernel's entry alone, since it does not say which of the two it is about.
+#[derive(Default)]
+pub(super) struct LastOccupants(Mutex<FxHashMap<(INodeNo, Name), (INodeNo, Instant)>>);
+
+impl LastOccupants {
+    pub fn note(&self, place: (INodeNo, Name), id: INodeNo) {
+        let mut occupants = self.0.lock();
+        if occupants.len().is_multiple_of(SWEEP_EVERY) {
+            occupants.retain(|_, (_, left_at)| is_recent(Some(*left_at)));
+        }
+        occupants.insert(place, (id, Instant::now()));
+    }
+
+    pub fn of(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
+        self.0.lock().get(place).filter(|(_, left_at)| is_recent(Some(*left_at))).map(|&(id, _)| id)
+    }
+}
+
 /// What had the name, and when its rename ended.
 type Renamed = (INodeNo, Option<Instant>);
 

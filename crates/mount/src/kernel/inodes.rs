@@ -157,9 +157,13 @@ impl Kernel {
         let [forth, back] = [&from, &to]
             .map(|place| self.last_lookups.given_at(pid, place).or_else(|| self.inodes.directory_at(place)));
         let mut directories = self.inodes.directories.lock();
-        for (id, place) in forth.zip(Some(to)).into_iter().chain(back.filter(|_| exchange).zip(Some(from))) {
+        for (id, old, place) in [(forth, &from, &to), (back.filter(|_| exchange), &to, &from)] {
+            let Some(id) = id else { continue };
+            if directories.position(id).is_some() {
+                self.last_occupants.note(old.clone(), id);
+            }
             self.inodes.with(id, |known| known.note_other_place(place.clone()));
-            directories.rename(id, place);
+            directories.rename(id, place.clone());
             // A look-up that overlaps an exchange has no answer that is sure to leave the entry alone.
             if exchange {
                 directories.note_dropped(id);

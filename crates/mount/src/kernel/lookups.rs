@@ -208,13 +208,19 @@ impl Kernel {
         }
     }
 
-    /// That directory, at the thread's next look-up. This needs the parent's lock, so the rename is over too.
-    pub fn take_dropped(&self, pid: u32) -> Option<INodeNo> {
+    /// The directory whose entry the thread's last look-up may have dropped. The kernel then looks the same name up again,
+    /// under the parent's lock, so the rename is over too.
+    pub fn take_dropped(&self, pid: u32, place: Place) -> Option<INodeNo> {
         let mut shard = self.last_lookups.shard(pid);
-        let since = &mut shard.by_thread.get_mut(&pid)?.since;
-        let Since::Dropping(id) = *since else { return None };
-        *since = Since::Other;
-        Some(id)
+        let last = shard.by_thread.get_mut(&pid).filter(|last| last.is_at(place))?;
+        match last.since {
+            Since::Dropping(id) => {
+                last.since = Since::Other;
+                Some(id)
+            }
+            Since::Nothing(_) if last.found.is_some() => self.last_occupants.of(&last.place),
+            _ => None,
+        }
     }
 
     /// Whether the thread's last request was a look-up that found this directory, so that it is in the middle of a walk.

@@ -57,7 +57,7 @@ use parking_lot::Mutex;
 use rankfs_proto::{Attr, Core, Counts, Handle, Name};
 
 use self::{
-    departures::Departures,
+    departures::{Departures, LastOccupants},
     helper::Helper,
     inodes::Inodes,
     lookups::LastLookups,
@@ -83,6 +83,7 @@ pub struct Kernel {
     /// Shared by the [probes](unseen) that are under way.
     probes: Arc<tokio::sync::RwLock<()>>,
     departures: Departures,
+    last_occupants: LastOccupants,
     told_stale: ToldStale,
     told_to_walk: ToldStale,
     /// The threads whose look-ups may have failed to [move](moves) a directory.
@@ -150,6 +151,7 @@ impl Kernel {
             stand_ins: StandIns::default(),
             probes: Arc::default(),
             departures: Departures::default(),
+            last_occupants: LastOccupants::default(),
             told_stale: ToldStale::default(),
             told_to_walk: ToldStale::default(),
             moving: ToldStale::default(),

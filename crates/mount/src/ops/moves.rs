@@ -238,8 +238,9 @@ impl Call {
     }
 
     /// Has the helper bring back the entry that the thread's last look-up may have dropped at its new name.
-    pub fn restore_what_it_dropped(&self) {
-        let Some(id) = self.mount.kernel.take_dropped(self.pid) else { return };
+    pub fn restore_what_it_dropped(&self, place: Place) {
+        let dropped = self.mount.kernel.take_dropped(self.pid, place);
+        let Some(id) = dropped.filter(|_| self.pid != UNSEEN) else { return };
         let mount = self.mount.clone();
         tokio::spawn(async move {
             let (kernel, position) = (&mount.kernel, mount.kernel.position(id)?);

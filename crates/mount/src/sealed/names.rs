@@ -30,7 +30,7 @@ pub enum Lookup {
 impl Call {
     /// A look-up in any directory.
     pub async fn find(self, dir: INodeNo, name: Name) -> Result<Lookup> {
-        self.restore_what_it_dropped();
+        self.restore_what_it_dropped((dir, &name));
         if let Some(found) = self.find_by_alias(dir, &name).await? {
             return Ok(Lookup::Ordinary(found));
         }
