@@ -1,5 +1,5 @@
 """Names and attributes through a mount and the C library: what the kernel decides between a look-up and its change, and what it does after an error."""
-import collections, ctypes, errno, fcntl, itertools, random, signal
+import collections, contextlib, ctypes, errno, fcntl, itertools, random, signal
 
 from access import issue, mount_with
 from rig import *
@@ -226,6 +226,12 @@ def directory_lock_fails_on_its_own_mount(cluster, a, b):
     return error == "EAGAIN", f"the second exclusive lock was {'refused' if error else 'granted'}"
 
 
+def process_state(folder):
+    """None if it has ended."""
+    with contextlib.suppress(OSError):
+        return (folder / "stat").read_text().rsplit(")", 1)[1].split()[0]
+
+
 @case("C9")
 def interrupt_in_a_debugger_fails_a_change_that_happens(cluster, a, b):
     """A program runs under a debugger. Ctrl-C comes while its mkdir waits for a slow holder, and the debugger lets it go on without the signal,
@@ -239,9 +245,14 @@ def interrupt_in_a_debugger_fails_a_change_that_happens(cluster, a, b):
             fails(os.stat, a / "d"), time.sleep(0.05)
         os.write(says, b"."), os.read(waits, 1)
         first = error_of(os.mkdir, a / "d")
-        os.write(says, f"{first} {first and error_of(os.mkdir, a / 'd')}".encode()), os._exit(0)
-    os.read(ready, 1), os.kill(holder, signal.SIGSTOP), os.write(go, b".")
-    time.sleep(0.1), os.kill(program, signal.SIGINT), time.sleep(0.4), os.kill(holder, signal.SIGCONT)
+        # It must not end before its signal has come.
+        os.write(says, f"{first} {first and error_of(os.mkdir, a / 'd')}".encode()), os.read(waits, 1), os._exit(0)
+    os.read(ready, 1), os.kill(holder, signal.SIGSTOP)
+    # On a busy machine the holder's other threads go on for a while.
+    while any(process_state(task) not in ("T", None) for task in Path(f"/proc/{holder}/task").iterdir()):
+        time.sleep(0.001)
+    os.write(go, b".")
+    time.sleep(0.1), os.kill(program, signal.SIGINT), os.write(go, b"."), time.sleep(0.4), os.kill(holder, signal.SIGCONT)
     os.waitpid(program, 0), libc.ptrace(CONTINUE, program, 0, 0), os.waitpid(program, 0)
     first, second = os.read(ready, 100).decode().split()
     return second == "None", f"the mkdir's error was {first}, and its repeat's {second}"
@@ -512,6 +523,20 @@ def a_slow_second_walk_gives_estale(cluster, a, b):
 @by_hand
 def a_slow_walk_through_two_moved_directories_gives_estale(cluster, a, b):
     return list_moved_directories_slowly(cluster, a, b, ["outer", "inner"])
+
+
+@case("C160")
+@by_hand
+def a_slow_walk_through_a_move_and_a_new_owner_gives_estale(cluster, a, b):
+    """Only one directory of each path has moved, but a third node keeps changing the owner of one above it."""
+    def change_owner(dir):
+        for owner in itertools.cycle((0, 1234)):
+            fails(os.chown, dir, owner, 0), time.sleep(0.002)
+
+    changer = start(change_owner, cluster.mount("c") / "new")
+    verdict = list_moved_directories_slowly(cluster, a, b, ["moved"])
+    end(changer)
+    return verdict
 
 
 @case("C82")

@@ -13,5 +13,6 @@ however long that has taken (`mount/src/kernel/stale.rs`). The calls of a loop c
 A thread whose move has failed is also no longer cleared of that because the helper has made the move since. That was found by reading, and has no test.
 
 **Test.** `a_thread_that_was_told_estale_is_remembered_for_as_long_as_it_stays_in_that_call`. By hand, the case `a_slow_walk_through_two_moved_directories_gives_estale` went from 200 failed listings of 200 to none.
+A tester's run of the outside check (seed 901014) gave ESTALE after one move, a `chown` and a wait of 4 s. That is the pair of C81 in a slow walk: `a_slow_walk_through_a_move_and_a_new_owner_gives_estale` went from 179 of 200 to none.
 
 **Cost.** Two reads of `/proc` for each ESTALE and each move, which were not measured. A slow loop of one call can go without a second walk for some tens of calls, where it did for a second.
