@@ -15,3 +15,5 @@ State: mended
 **Test.** The case `bad_buffer_after_a_look_for_capabilities_truncates`, which fails without the mend.
 
 **Cost.** One reading of `/proc` for each such truncation. Not measured.
+
+**Review.** The case fails on the old program and passes. Seven kinds of failed write after such a look kept the bytes of the other node, and truncations by `ftruncate` and io_uring still worked. At `abacfb2` the bytes were still lost if one worker of io_uring made both the look and the write.

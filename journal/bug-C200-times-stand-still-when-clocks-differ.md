@@ -14,3 +14,5 @@ With no fault at all, the same held for `truncate`, `touch` and `chmod` of a fil
 **Test.** The two cases of C200, in `cases/times.py`. Both fail without the mend.
 
 **Cost.** Changes that overlap can leave times a few microseconds apart, by the order in which they commit.
+
+**Review.** Both cases fail on the old program and pass. Through six takeovers under load, 1,849 looks at a busy directory never saw its mtime stand, go back or run ahead. At `abacfb2` a write in place after a fast node still moved the mtime by only a nanosecond, which Python did not see.

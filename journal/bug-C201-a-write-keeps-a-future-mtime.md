@@ -17,3 +17,5 @@ The first tester also saw a `close` replace an mtime that another node had set a
 **Test.** The two cases of C201, in `cases/times.py`, and `a_write_that_arrives_late_still_replaces_an_mtime_in_the_future`. Both cases fail without the mend.
 
 **Cost.** None was measured.
+
+**Review.** Both cases fail on the old program and pass. `cp -a`, `tar` and Python kept past and future mtimes exactly, on mounts whose clocks were right, or off by 20 or 100 s either way. At `abacfb2`, `fstat` after a write to an imported file still showed its future mtime, and `close` then moved it.

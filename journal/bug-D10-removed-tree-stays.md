@@ -14,3 +14,5 @@ An earlier mend knew only the last name, and on an older kernel listed the tree 
 **Cost.** A mount keeps each further name of a file that was linked or renamed, until the kernel forgets the file. Not measured.
 
 **Review.** Of the earlier mends. Somebody else read them, and saw the first two cases pass with them and fail without.
+
+**Review.** Of the last mend. The four cases pass, and the last fails on the old program. For other ways into a tree, see D21.

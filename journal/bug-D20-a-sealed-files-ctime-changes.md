@@ -11,3 +11,5 @@ State: mended
 **Test.** `sealing::a_sealed_listing_that_does_without_a_dead_rank_shows_no_later_counts` in the simulator, which failed before the mend. It replaces the case that replayed the seed, since seeds shift. The seed passes too.
 
 **Cost.** None.
+
+**Review.** Only read. The attributes are dropped only from the listing that does without a rank, and its names stay.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `removed_tree_stays_for_a_file_renamed_into_it`. It failed without the mend.
 
 **Cost.** See D10.
+
+**Review.** The case fails on the old program and passes. Trees were also freed whose open file had come by an exchange, a link, two renames, a rename of its directory, io_uring or another node. At `abacfb2` they were not, after a plain rename, on a mount that cannot see its callers.

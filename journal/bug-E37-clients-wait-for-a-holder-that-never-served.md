@@ -15,3 +15,5 @@ State: partly mended
 **Test.** `clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served` in `crates/sim/tests/sim/lost_history.rs`, which failed without the mend. The one after it shows what is left, and is expected to fail.
 
 **Cost.** None.
+
+**Review.** On real processes, with one rank and one such holder, a running mount went on in 0.1 s. The old program took 6.6 s, by when the rank had yet another epoch. With two such holders both still waited after 30 s, as is said above. That is one run of each. Nine handovers beside a paused monitor misled no client.

@@ -17,3 +17,5 @@ in the simulator, and the case `snapshot_keeps_what_was_written_after_it_and_mov
 **Cost.** The ledger has a new field and a new edit. It grows by a few ranges for each writing session and snapshot. Two new messages between ranks made the wire's version 6.
 
 **Review.** Of the first part. The Rust test fails without the mend. By reading, the ids that were unused at the newest snapshot were unused at every older one too, so none of those loses a block.
+
+**Review.** Of the second part, on real processes. The case fails on the old program and passes. Three writers moved and deleted files among three ranks for 70 s, while snapshots came and went and 15 holders were killed. All 1,263 files in the 20 snapshots left and in a backup read back right, the backup also after its restored files had been moved and deleted. At `abacfb2` a snapshot still kept the blocks of files that were deleted up to 2 s before it, though not 20 s before.

@@ -13,3 +13,5 @@ State: mended
 **Test.** `no_generation_comes_twice_though_the_rank_map_is_lost_too` in `crates/rankfs/tests/cluster/mount/backups.rs`. It failed without the mend.
 
 **Cost.** None.
+
+**Review.** On real processes, with the record of the generation deleted. With either copy of the map deleted, or the first cut short, each restore gave new inode numbers. The old program repeated them if the first was harmed. At `abacfb2`, with both copies and the record deleted, a number still came twice.

@@ -13,3 +13,5 @@ State: mended
 **Cost.** None.
 
 **Review.** The seed passes. In its trace only the path between two holders is cut, so neither can be told to be at fault. The judge is unchanged, and the only faults left out are those on the server that the bystander then needs. What is left is the simulator's, not the system's.
+
+**Review.** Of the ending of faults, by reading, and 100 seeds of `outages` around that one passed. The judge and its limit are unchanged, and nothing changes until the spared rank has moved. After that the faults are a little milder: each earlier holder stays spared, a partition that has the new holder ends for all its nodes, and the choice of an unfit standby for that rank cannot show.

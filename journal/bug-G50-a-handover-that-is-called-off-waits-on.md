@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `handover_that_is_called_off_waits_on`, which fails without the mend.
 
 **Cost.** None.
+
+**Review.** The case fails on the old program and passes. In nine handovers during which a monitor was paused, each of the three in turn, none was wrongly said to be called off.

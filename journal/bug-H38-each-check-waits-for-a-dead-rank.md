@@ -17,3 +17,5 @@ The cases `a_call_waits_for_a_dead_rank_at_each_check` and `a_call_waits_for_a_s
 
 **Cost.** A rank that serves a client nothing for 160 to 800 ms now costs each rank that the client is connected to one query for each waiting step of a path, which it used to do only beyond 800 ms. No further sessions are opened.
 For 2 s after a slow answer, each check of a directory whose counts are not cached reads its caller's stack. Neither was measured.
+
+**Review.** Both cases fail on the old program and pass. They keep the limit of the earlier one, with twice the depth and twice the calls. While rank 0 was stopped for 150 ms again and again, 1,646 changes of mode on one mount were each obeyed at once on another, whose `stat` was right too.

@@ -13,3 +13,5 @@ State: mended
 **Test.** `one_silence_excuses_one_eviction_by_each_rank`, among chaos's tests. The simulator's new demand has no test of its own.
 
 **Cost.** None.
+
+**Review.** By reading, both judges are stricter and excuse nothing new. A run of chaos with 21 takeovers and 19 evictions, on a busy machine with `--starved`, and 200 seeds of the simulator gave no false alarm.
