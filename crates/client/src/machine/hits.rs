@@ -91,6 +91,7 @@ impl ClientMachine {
         }
         let entry = self.owned_or_lent(dir, |table| table.entry(dir.ino, name))?;
         let Some(entry) = entry else { return Some(Err(Errno::NotFound)) };
+        self.routes.note_entry(entry);
         self.tokens.covers(entry.handle.ino, entry.kind, None).then_some(Ok(entry))
     }
 

@@ -245,7 +245,10 @@ impl ClientMachine {
             }
             Answer::Lookup { entry, node, .. } => match (entry.value, node) {
                 (None, _) => Err(Errno::NotFound.into()),
-                (Some(entry), None) => return self.follow_entry(ticket, open, entry),
+                (Some(entry), None) => {
+                    self.routes.note_entry(entry);
+                    return self.follow_entry(ticket, open, entry);
+                }
                 (Some(entry), Some(node)) => {
                     let handle = Handle { rank, ..entry.handle };
                     self.routes.note_sighting(handle);

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rankfs_proto::{Handle, Ino, RankId, control::RankMap, mark};
+use rankfs_proto::{Entry, Handle, Ino, Kind, RankId, control::RankMap, mark};
 
 use super::{env::backoff, recent::Recent};
 
@@ -40,6 +40,13 @@ impl Routes {
     pub fn note_sighting(&mut self, handle: Handle) {
         if self.moved_to(handle.ino).is_some_and(|rank| rank != handle.rank) {
             self.note_move(handle.ino, handle.rank);
+        }
+    }
+
+    /// A directory's name is rewritten whenever it moves, so one that is current is as good as a sighting.
+    pub fn note_entry(&mut self, entry: Entry) {
+        if entry.kind == Kind::Directory {
+            self.note_sighting(entry.handle);
         }
     }
 

@@ -181,6 +181,9 @@ impl ClientMachine {
         if let (Answer::Lookup { .. }, Some(owner)) = (&answer, self.sessions.get_mut(&open.rank)) {
             owner.patience.outrun_at = self.env.now;
         }
+        if let Answer::Lookup { entry, .. } = &answer {
+            entry.value.into_iter().for_each(|entry| self.routes.note_entry(entry));
+        }
         let result = match answer {
             Answer::Error(Errno::Denied) if !matches!(open.read, Read::Core { .. }) => {
                 Err(Errno::Denied.into())

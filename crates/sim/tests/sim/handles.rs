@@ -184,3 +184,44 @@ fn a_removal_or_a_rename_takes_only_what_it_expects() {
         assert_eq!(scene.by(A).change(timely), Outcome::Done);
     }
 }
+
+/// `A` follows a directory from rank 1 to 2, and does not see it go back.
+#[test]
+fn a_path_does_not_lead_by_an_old_note_to_a_rank_that_is_down() {
+    for is_name_cached in [false, true] {
+        let mut scene = Scene::new(3, 0);
+        let top = scene.dirs[0];
+        let dir = scene.by(B).mkdir_on(top, "d", 1);
+        move_to(&mut scene, dir, 2);
+        scene.by(A).change(create(dir, "during"));
+        move_to(&mut scene, dir, 1);
+        scene.run_for(seconds(3));
+        for _ in 0..3 * usize::from(is_name_cached) {
+            let list = Read::List { dir: top, after: Name::default(), limit: 9, attrs: false };
+            scene.by(A).read(list).unwrap();
+        }
+        scene.kill(2);
+        let look = scene.begin_lookup(A, top, "d");
+        scene.run_for(seconds(1));
+        assert!(scene.is_answered(look), "{is_name_cached}");
+        scene.promptly(A, create(dir, "afterwards"), seconds(1));
+    }
+}
+
+#[test]
+#[should_panic(expected = "G39 is open")]
+fn a_handle_does_without_the_dead_rank_that_its_directory_has_left() {
+    let mut scene = Scene::new(3, 0);
+    let top = scene.dirs[0];
+    let dir = scene.by(A).mkdir_on(top, "d", 1);
+    move_to(&mut scene, dir, 2);
+    scene.kill(1);
+    let call = scene.begin(A, create(dir, "afterwards"));
+    scene.run_for(seconds(10));
+    assert!(scene.is_answered(call), "G39 is open");
+}
+
+fn move_to(scene: &mut Scene, dir: Handle, to: RankId) {
+    scene.by(B).change(Change::Move { dir, to, pinned: true });
+    scene.by(B).await_move(dir, to);
+}

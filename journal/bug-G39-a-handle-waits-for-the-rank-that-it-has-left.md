@@ -1,0 +1,13 @@
+# G39. A job waits for the dead rank that its directory has left
+
+State: open
+
+**How it showed.** A job had its directory and its log open, and computed while they moved from rank 1 to 2. Rank 1 died. Its next `mkdirat` and append waited until that rank was back. By path both worked.
+
+**Found by.** A tester of the servers, on real processes.
+
+**Cause.** A handle names the rank where its inode was, and only that rank's stub says where it went. Nobody tells a client of a move until it asks.
+
+**Mend.** None was built. The client could ask the other ranks for the inode, as it does for shadows. But a change that it has already sent may have taken effect, so that must still wait for the successor, and the client learns that a holder is dead mostly by sending one. The wait is one takeover if there is a standby.
+
+**Test.** `handles::a_handle_does_without_the_dead_rank_that_its_directory_has_left` in the simulator, which is expected to fail.
