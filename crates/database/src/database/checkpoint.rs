@@ -1,6 +1,6 @@
 //! A checkpoint writes the recent rows as a new layer, and the ledger, both as of the end of one frame.
 
-use rankfs_proto::{machine::Job, mark};
+use rankfs_proto::{Instant, machine::Job, mark};
 
 use super::{Database, Finished};
 use crate::{
@@ -33,6 +33,8 @@ pub struct Checkpoints {
     excused: u64,
     /// Rows of the sample that were deleted since the last one began. A few short records can free a great deal.
     pub deleted_samples: u64,
+    /// Only a checkpoint frees what was deleted, so a quiet rank takes one by this time, at its next append.
+    pub due_at: Instant,
     /// The name of the layer and ledger being written.
     pub writing: Option<Id>,
     /// It may hold records that are not durable yet, and waits here until they are.
@@ -47,13 +49,15 @@ pub struct Written {
 }
 
 impl Checkpoints {
-    pub fn new(latest: Checkpoint, journal_end: Position) -> Checkpoints {
+    /// Nobody has counted the deletions in a predecessor's journal, so that is checkpointed by `inherited_due_at`.
+    pub fn new(latest: Checkpoint, journal_end: Position, inherited_due_at: Instant) -> Checkpoints {
         let published = latest.position.volume;
         Checkpoints {
             latest,
             published,
             excused: journal_end.volume - published,
             deleted_samples: 0,
+            due_at: if journal_end.seq > latest.position.seq { inherited_due_at } else { Instant::NEVER },
             writing: None,
             written: None,
         }
@@ -101,6 +105,7 @@ impl<L: Ledger> Database<L> {
         let journaled = self.journal.framed.volume - self.checkpoints.latest.position.volume;
         let deleted = self.checkpoints.deleted_samples * self.tuning.bytes_per_sample as u64;
         journaled.max(deleted) >= self.checkpoint_bytes()
+            || self.checkpoints.due_at <= self.last_poll
             || (deleted > 0 && self.needs_all_room() && self.compactions.is_idle())
             || (self.wants_dead_rows_gone() && !self.compactions.awaits_a_merge)
     }
@@ -111,7 +116,7 @@ impl<L: Ledger> Database<L> {
             return;
         }
         let position = self.journal.framed;
-        self.checkpoints.deleted_samples = 0;
+        (self.checkpoints.deleted_samples, self.checkpoints.due_at) = (0, Instant::NEVER);
         let id = self.new_id();
         self.checkpoints.writing = Some(id);
         self.snapshots.checkpoint_began();

@@ -190,7 +190,11 @@ impl<L: Ledger> Database<L> {
             journal: Writer::new(objects.clone(), claim, at, end, chain.segments, abandoned, &tuning),
             fences: Fences::default(),
             bookmark: Bookmark::new(at.seq),
-            checkpoints: Checkpoints::new(checkpoint, at),
+            checkpoints: Checkpoints::new(
+                checkpoint,
+                at,
+                end.sealed_at + tuning.tidy_after * garbage::ROUTINE_LISTING,
+            ),
             compactions: Compactions::default(),
             space: SpaceWatch::default(),
             scrub: Scrub::new(scrubbed, end.sealed_at + tuning.tidy_after),
@@ -250,8 +254,11 @@ impl<L: Ledger> Database<L> {
                 if is_long { self.rows.knows_absent(hashed) } else { self.row_cache.knows_absent(hashed) }
             });
             self.row_cache.set(hashed, value);
-            self.checkpoints.deleted_samples +=
-                u64::from(value.is_none() && self.rows.sample.has_live(hashed.hash));
+            if value.is_none() && self.rows.sample.has_live(hashed.hash) {
+                self.checkpoints.deleted_samples += 1;
+                self.checkpoints.due_at =
+                    self.checkpoints.due_at.min(self.last_poll + self.tuning.tidy_after);
+            }
         }
         for edit in edits {
             self.journal.unsent.put_edit(&edit);

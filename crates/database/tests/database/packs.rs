@@ -362,3 +362,22 @@ fn small_packs_do_not_pile_up() {
     assert!(operations_on_packs(&world, "create") > 100 && names(&world.data).len() < 50);
     world.check_everything(holder);
 }
+
+#[test]
+fn a_quiet_rank_frees_the_packs_of_deleted_files_even_if_its_predecessor_deleted_them() {
+    for is_taken_over in [false, true] {
+        let (mut world, mut holder) = with_files(1, 100);
+        (0..100).for_each(|number| put(&mut world, holder, number, false));
+        world.run(100);
+        if is_taken_over {
+            world.kill(holder);
+            holder = world.cold_takeover();
+        }
+        // A rank notes its uptime now and then.
+        for _ in 0..if is_taken_over { 25 } else { 4 } {
+            world.commit(holder, Vec::new());
+            world.run(1000);
+        }
+        assert!(packed_bytes(&world) < 25 * FILE_BYTES, "{is_taken_over}: {}", packed_bytes(&world));
+    }
+}
