@@ -4,7 +4,7 @@ use std::{
     fs, io,
     os::{
         fd::AsRawFd,
-        unix::fs::{DirBuilderExt, MetadataExt},
+        unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
     time::Duration,
@@ -85,8 +85,17 @@ impl Folder {
     }
 
     /// Servers probe the store with a swap that is to be refused, and must not take that for a sign that they can write.
-    pub fn ensure_writable(&self) -> io::Result<()> {
-        Ok(rustix::fs::access(&self.drafts, rustix::fs::Access::WRITE_OK)?)
+    /// So this does to a draft what a swap would have done. A full disk has answered.
+    pub fn ensure_writable(&self) -> Result<(), StoreError> {
+        let [first, second] = [(); 2].map(|()| self.drafts.join(format!("{:016x}", rand::random::<u64>())));
+        let tried = fs::File::create_new(&first)
+            .and_then(|draft| draft.write_all_at(&[0], 0))
+            .and_then(|()| fs::rename(&first, &second));
+        _ = fs::remove_file(if tried.is_ok() { second } else { first });
+        match tried.map_err(StoreError::from) {
+            Err(StoreError::Full) => Ok(()),
+            tried => tried,
+        }
     }
 
     fn remove_abandoned_drafts(&self) -> io::Result<()> {

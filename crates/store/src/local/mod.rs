@@ -155,9 +155,10 @@ impl Store for LocalStore {
 
     fn swap(&self, name: &str, expected: Guard, data: Bytes) -> Pending<()> {
         self.run(name, move |shared, name| {
-            shared.folder.ensure_writable()?;
-            shared.ensure_room(data.len())?;
-            shared.folder.object(name)?.swap(expected, &data)
+            let swapped = shared
+                .ensure_room(data.len())
+                .and_then(|()| shared.folder.object(name)?.swap(expected, &data));
+            swapped.or_else(|error| shared.folder.ensure_writable().and(Err(error)))
         })
     }
 
