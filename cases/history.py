@@ -343,6 +343,38 @@ def interrupted_restore_keeps_blocks_for_good(cluster, a, b):
     return before > 0 and left == 0, f"with no file or snapshot left, {left} of {before} blocks stay"
 
 
+@case("E38")
+@by_hand
+def quiet_rank_keeps_the_packs_of_deleted_files(cluster, a, b):
+    """Small files are written, kept by a snapshot and deleted. The snapshot is removed, and nothing else happens."""
+    packed = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*.pack.*") if path.is_file()) >> 20
+    fill(a / "files", 2500, 60_000)
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    before = packed()
+    shutil.rmtree(a / "files")
+    time.sleep(15)
+    cluster.run("snapshot", "remove", "kept").check_returncode()
+    until = time.monotonic() + 120
+    while packed() >= before / 4 and time.monotonic() < until:
+        time.sleep(1)
+    return packed() < before / 4, f"with no file and no snapshot, {packed()} of {before} MiB of packs stay"
+
+
+@case("G41")
+@by_hand
+def removal_of_a_deep_tree_overflows_the_stack(cluster, a, b):
+    """`rankfs fs rm -r` is given a tree of 8,000 levels."""
+    (a / "deep").mkdir()
+    at = os.open(a / "deep", os.O_PATH)
+    for _ in range(8000):
+        os.mkdir("d", dir_fd=at)
+        at, above = os.open("d", os.O_PATH, dir_fd=at), at
+        os.close(above)
+    os.close(at)
+    ended = cluster.run("fs", "rm", "-r", "/deep", timeout=200).returncode
+    return ended == 0 and not (b / "deep").exists(), f"it ended with {ended}"
+
+
 @case("F19")
 def open_directories_cost_each_call_their_square(cluster, a, b):
     """A job has one directory open a hundred times. The mount looks for their locks before each request, and should read each once."""

@@ -753,6 +753,51 @@ def holder_whose_store_is_read_only(cluster, a, b):
     return said == "worked", f"fsync {said}, and the epochs went from {before} to {epochs(cluster)}"
 
 
+def beside_a_holder_whose_calls_fail(cluster, a, calls):
+    """Needs strace."""
+    save(a / "before")
+    before, holder = epochs(cluster), cluster.status()["ranks"][0]["pid"]
+    tracer = subprocess.Popen(["strace", "-fqqo/dev/null", f"-p{holder}", f"-etrace={calls}", f"-einject={calls}:error=EIO"])
+    time.sleep(0.5)
+    said = within(60, save, a / "after")
+    tracer.kill()
+    return said == "worked" and epochs(cluster) != before, f"fsync {said}, and the epochs went from {before} to {epochs(cluster)}"
+
+
+@case("G40")
+@by_hand
+def holder_whose_writes_fail_at_once(cluster, a, b):
+    """Every write to the local store fails for one holder alone. A standby should take over."""
+    return beside_a_holder_whose_calls_fail(cluster, a, "pwrite64,pwritev")
+
+
+@case("G40")
+@by_hand
+def holder_whose_renames_fail_at_once(cluster, a, b):
+    """The same, but it is the renames that commit those writes."""
+    return beside_a_holder_whose_calls_fail(cluster, a, "rename,renameat,renameat2")
+
+
+@case("G42")
+@by_hand
+def drain_is_told_that_its_rank_does_not_exist(cluster, a, b):
+    """The monitors restart during a drain, and are slow to read the map. The command should go on waiting. Needs strace."""
+    status = cluster.status()
+    servers = [it["pid"] for it in status["ranks"] + status["standbys"]]
+    drain = subprocess.Popen([*cluster.command, "rank", "drain", "1"], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    assert "Draining" in drain.stderr.readline()
+    [os.kill(pid, signal.SIGSTOP) for pid in servers]
+    slowly = ["strace", "-fqqo/dev/null", "-etrace=pread64", "-einject=pread64:delay_enter=400ms"]
+    monitors = [int((cluster.folder / f"cluster/run/{name}.pid").read_text().split()[0]) for name in "abc"]
+    commands = [Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] for pid in monitors]
+    [os.kill(pid, signal.SIGKILL) for pid in monitors], time.sleep(0.5)
+    slow = [subprocess.Popen([*slowly, *words], stderr=subprocess.DEVNULL, process_group=0) for words in commands]
+    time.sleep(15)
+    ended = drain.poll()
+    [os.killpg(it.pid, signal.SIGKILL) for it in slow], [os.kill(pid, signal.SIGCONT) for pid in servers], drain.kill()
+    return ended is None, "it still waits" if ended is None else f"it said {drain.stderr.read().splitlines()[-1]!r}"
+
+
 @case("G23")
 @expected_to_fail
 def request_that_gets_each_holder_killed(cluster, a, b):

@@ -101,8 +101,8 @@ async fn drain(admin: &Admin, rank: RankId, heir: RankId) -> Result<()> {
     admin.act(Action::Drain { rank, heir }).await?;
     eprintln!("Draining rank {rank} to rank {heir}. That goes on even if you interrupt this command.");
     eprintln!("It waits for clients to leave. `rankfs status` names one that holds it up.");
-    let retired = |status: &ClusterStatus| Ok(find(status, rank)?.service.is_retired().then_some(()));
-    admin.wait_for(Duration::MAX, retired).await?;
+    let retired = |now: &RankInfo| Ok(now.service.is_retired().then_some(()));
+    await_rank(admin, rank, Duration::MAX, retired).await?;
     say(format_args!("rank {rank} has retired"))
 }
 
@@ -114,20 +114,18 @@ async fn resume(dir: &Path, admin: &Admin, before: &RankInfo) -> Result<()> {
     ensure!(!tasks.is_empty(), "rank {rank} has set no task aside");
     session::as_admin(dir, async |paths| survey::ask(paths.client(), rank, Manage::Resume).await.map(drop))
         .await?;
-    let resumed = |status: &ClusterStatus| {
-        let now = find(status, rank)?;
+    let resumed = |now: &RankInfo| {
         ensure!(now.epoch == epoch, "rank {rank} has lost its holder again: see `rankfs status`");
         Ok(set_aside(now).filter(Vec::is_empty))
     };
-    admin.wait_for(TAKEOVER_PATIENCE, resumed).await?;
+    await_rank(admin, rank, TAKEOVER_PATIENCE, resumed).await?;
     tasks.iter().try_for_each(|task| say(format_args!("rank {rank} has taken up {task} again")))
 }
 
 /// Until the holder has let go. The monitors call a handover off if no standby is left for it.
 async fn await_release(admin: &Admin, rank: RankId, old: Epoch) -> Result<()> {
     let mut called_off = None;
-    let has_let_go = |status: &ClusterStatus| {
-        let now = find(status, rank)?;
+    let has_let_go = |now: &RankInfo| {
         if now.epoch > old {
             return Ok(Some(()));
         }
@@ -139,11 +137,11 @@ async fn await_release(admin: &Admin, rank: RankId, old: Epoch) -> Result<()> {
         );
         Ok(None)
     };
-    admin.wait_for(TAKEOVER_PATIENCE, has_let_go).await
+    await_rank(admin, rank, TAKEOVER_PATIENCE, has_let_go).await
 }
 
 async fn await_successor(admin: &Admin, rank: RankId, old: Epoch) -> Result<()> {
-    let taken_over = |status: &ClusterStatus| match find(status, rank)? {
+    let taken_over = |now: &RankInfo| match now {
         RankInfo { epoch, .. } if *epoch <= old => Ok(None),
         RankInfo { damage: Some(damage), .. } => bail!("rank {rank} is damaged: {damage}"),
         RankInfo { phase: Some(Phase::Active), server: Some(server), epoch, .. } => {
@@ -151,8 +149,18 @@ async fn await_successor(admin: &Admin, rank: RankId, old: Epoch) -> Result<()> 
         }
         _ => Ok(None),
     };
-    let (server, epoch) = admin.wait_for(TAKEOVER_PATIENCE, taken_over).await?;
+    let (server, epoch) = await_rank(admin, rank, TAKEOVER_PATIENCE, taken_over).await?;
     say(format_args!("rank {rank} is active on {server}, at epoch {epoch}"))
+}
+
+/// A monitor that has just started knows of no ranks until it has read the map.
+async fn await_rank<T>(
+    admin: &Admin,
+    rank: RankId,
+    patience: Duration,
+    mut check: impl FnMut(&RankInfo) -> Result<Option<T>>,
+) -> Result<T> {
+    admin.wait_for(patience, |status| status.ranks.get(usize::from(rank)).map_or(Ok(None), &mut check)).await
 }
 
 fn find(status: &ClusterStatus, rank: RankId) -> Result<&RankInfo> {

@@ -28,10 +28,24 @@ pub async fn remove(fs: &Paths, path: &[u8], recursive: bool, force: bool) -> Re
     Ok(())
 }
 
-async fn empty(fs: &Paths, dir: Handle) -> Result<()> {
+/// What is left to do. A tree may be deeper than the thread's stack allows for.
+enum Chore {
+    /// Of the names after this one.
+    Empty(Handle, Name),
+    Rmdir(Handle, Name),
+}
+
+async fn empty(fs: &Paths, top: Handle) -> Result<()> {
     let (client, caller) = (fs.client(), fs.caller());
-    let mut next = Some(Name::default());
-    while let Some(after) = next {
+    let mut chores = vec![Chore::Empty(top, Name::default())];
+    while let Some(chore) = chores.pop() {
+        let (dir, after) = match chore {
+            Chore::Empty(dir, after) => (dir, after),
+            Chore::Rmdir(dir, name) => {
+                client.rmdir(caller, dir, &name).await?;
+                continue;
+            }
+        };
         let page = client.list(caller, dir, &after, MAX_PAGE_ENTRIES, false).await?;
         let (dirs, files): (Vec<_>, Vec<_>) =
             page.entries.iter().partition(|child| child.entry.kind == Kind::Directory);
@@ -40,11 +54,11 @@ async fn empty(fs: &Paths, dir: Handle) -> Result<()> {
             .map(Ok)
             .try_for_each_concurrent(UNLINKS_AT_ONCE, |file| unlink(&file.name))
             .await?;
-        for child in dirs {
-            Box::pin(empty(fs, child.entry.handle)).await?;
-            client.rmdir(caller, dir, &child.name).await?;
+        chores.extend(page.next.map(|next| Chore::Empty(dir, next)));
+        for child in dirs.into_iter().rev() {
+            chores.push(Chore::Rmdir(dir, child.name.clone()));
+            chores.push(Chore::Empty(child.entry.handle, Name::default()));
         }
-        next = page.next;
     }
     Ok(())
 }
