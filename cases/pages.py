@@ -27,6 +27,26 @@ def bad_buffer_after_a_look_for_capabilities_truncates(cluster, a, b):
     return kept == 100, f"{kept} of the other node's 100 bytes were left"
 
 
+@case("B86")
+def a_workers_look_and_failed_write_truncate(cluster, a, b):
+    """One worker of io_uring makes both the look and the write."""
+    parameters, name = (ctypes.c_uint32 * 30)(), ctypes.create_string_buffer(b"security.capability")
+    ring, ours = libc.syscall(425, 1, parameters), os.open(a / "f", os.O_RDWR | os.O_CREAT | os.O_DIRECT)
+    queues, entry = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+
+    def in_a_worker(nth, operation, address, length):
+        entry[:32] = struct.pack("=BBHiQQII", operation, 16, 0, ours, 0, address, length, 0)
+        struct.pack_into("=I", queues, parameters[11], nth)
+        assert libc.syscall(426, ring, 1, nth, 1, None, ctypes.c_size_t(0)) == 1
+
+    in_a_worker(1, 43, ctypes.addressof(name), 0)
+    with open(b / "f", "r+b") as other:
+        other.write(b"b" * 100)
+    in_a_worker(2, 23, 4096, 4096)
+    kept = len((b / "f").read_bytes())
+    return kept == 100, f"{kept} of the other node's 100 bytes were left"
+
+
 @case("B1")
 def bad_buffer_after_an_open_that_truncates(cluster, a, b):
     """The kernel looks for capabilities after an open with O_TRUNC, as it does before an ftruncate. That must not pass for one. A real one must work."""

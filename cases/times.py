@@ -6,8 +6,14 @@ from rig import case
 
 
 def times(path):
+    """As floats, which is how Python's own tools compare them."""
     found = os.stat(path)
-    return found.st_mtime_ns, found.st_ctime_ns
+    return found.st_mtime, found.st_ctime
+
+
+def write_in_place(path):
+    with open(path, "r+") as file:
+        file.write("new")
 
 
 def imports(folder, made_in, name):
@@ -50,7 +56,7 @@ def times_stand_still_after_a_fast_nodes_write(cluster, a, b):
     c, cluster.command = cluster.mount("c"), command
     (c / "f").write_text("0123456789")
     still = []
-    for what, change in [("truncate", lambda: os.truncate(a / "f", 3)), ("touch", lambda: os.utime(a / "f")), ("chmod", lambda: os.chmod(a / "f", 0o600)), ("empty", lambda: open(a / "f", "w").close())]:
+    for what, change in [("truncate", lambda: os.truncate(a / "f", 3)), ("touch", lambda: os.utime(a / "f")), ("chmod", lambda: os.chmod(a / "f", 0o600)), ("write", lambda: write_in_place(a / "f")), ("empty", lambda: open(a / "f", "w").close())]:
         old = times(b / "f")
         time.sleep(1.1), change()
         still += [what] * (times(b / "f") == old)
@@ -71,11 +77,12 @@ def a_write_keeps_an_mtime_in_the_future(cluster, a, b):
 
 @case("C201")
 def imported_file_from_the_future_keeps_its_mtime_through_writes(cluster, a, b):
-    """An import gives a file its mtime for a ctime too."""
+    """An import has no ctime to go by but the mtime."""
     source = cluster.folder / "source"
     source.mkdir(), (source / "log").touch(), os.utime(source / "log", (time.time() + 365 * 86400,) * 2)
     cluster.run("import", "/old", "--tree", source).check_returncode()
-    with open(a / "old/log", "a") as file:
-        file.write("line\n")
-    ahead = max(times(b / "old/log")) / 1e9 - time.time()
-    return ahead < 5, f"after an append its times are {ahead:.0f} s ahead"
+    with open(a / "old/log", "r+") as file:
+        file.write("line\n"), file.flush()
+        shown = times(file.fileno())
+    ahead = max(*shown, *times(b / "old/log")) - time.time()
+    return ahead < 5, f"after a write its times are {ahead:.0f} s ahead"

@@ -7,7 +7,7 @@ for good.
 
 **Cause.** Every commit of one backlog had the time of its last write.
 
-**Mend.** The rank moves both times at every commit, by a nanosecond at least. A commit that leaves some of the backlog behind is dated 100 µs earlier, so that the last
+**Mend.** The rank moves both times at every commit, by a microsecond at least. A commit that leaves some of the backlog behind is dated 10 ms earlier, so that the last
 still gets the time that `fstat` has shown.
 
 **Test.** The case of B10, and `no_two_writes_leave_the_same_times` in `proto`.

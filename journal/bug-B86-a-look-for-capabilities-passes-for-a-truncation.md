@@ -8,12 +8,12 @@ State: mended
 
 **Cause.** The mend of B1 takes that look for the sign of a caller's truncation, since the kernel makes it before one.
 
-**Mend.** A truncation by descriptor, to a size that the kernel may believe, is also refused if its thread waits in a call that writes (`mount/src/ops/attributes.rs`).
+**Mend.** A truncation by descriptor, to a size that the kernel may believe, is also refused if its thread waits in a call that writes (`mount/src/ops/attributes.rs`). A worker of io_uring shows no call, as a tester of this mend found, so its kernel stack is read.
 
 **What is left.** A mount that cannot trace the caller has only the look to go by.
 
-**Test.** The case `bad_buffer_after_a_look_for_capabilities_truncates`, which fails without the mend.
+**Test.** The two cases of B86, which fail without the mend.
 
 **Cost.** One reading of `/proc` for each such truncation. Not measured.
 
-**Review.** The case fails on the old program and passes. Seven kinds of failed write after such a look kept the bytes of the other node, and truncations by `ftruncate` and io_uring still worked. At `abacfb2` the bytes were still lost if one worker of io_uring made both the look and the write.
+**Review.** The case fails on the old program and passes. Seven kinds of failed write after such a look kept the bytes of the other node, and truncations by `ftruncate` and io_uring still worked. At `abacfb2` the bytes were still lost if one worker of io_uring made both the look and the write. That has been mended since.

@@ -9,10 +9,10 @@ With no fault at all, the same held for `truncate`, `touch` and `chmod` of a fil
 
 **Cause.** So that times never go back, a change that was dated up to 60 s before the last one was given that one's time again.
 
-**Mend.** It is given a microsecond more (`namespace/src/view/plan.rs`). A nanosecond was tried first, and Python still missed the module, since it keeps times as floats.
+**Mend.** It is given a microsecond more (`namespace/src/view/plan.rs`). A nanosecond was tried first, and Python still missed the module, since it keeps times as floats. A tester of this mend showed the same of writes, which now take that step too.
 
 **Test.** The two cases of C200, in `cases/times.py`. Both fail without the mend.
 
 **Cost.** Changes that overlap can leave times a few microseconds apart, by the order in which they commit.
 
-**Review.** Both cases fail on the old program and pass. Through six takeovers under load, 1,849 looks at a busy directory never saw its mtime stand, go back or run ahead. At `abacfb2` a write in place after a fast node still moved the mtime by only a nanosecond, which Python did not see.
+**Review.** Both cases fail on the old program and pass. Through six takeovers under load, 1,849 looks at a busy directory never saw its mtime stand, go back or run ahead. At `abacfb2` a write in place after a fast node still moved the mtime by only a nanosecond, which Python did not see. That has been mended since.

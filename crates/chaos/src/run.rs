@@ -43,9 +43,9 @@ pub struct LoadArgs {
     /// Put every client's own names in one directory, rather than in one each
     #[arg(long)]
     together: bool,
-    // Off by default, because it is a load aimed at intents, unlike a pipeline's. It gave 5, 22 and 90 findings for
-    // three planted breaches, where a load without it gave none. Turn it on after a change to intents or witnesses.
-    // See journal 141.
+    // Off by default, because it is a load aimed at intents, unlike a pipeline's. On one rank it gave 5, 22 and 90
+    // findings for three planted breaches, where `--together` on three gave none. Turn it on after a change to
+    // intents or witnesses. See journal 141.
     /// Also have the library's clients wander over many directories, so that they keep earning intents, and race under them
     #[arg(long)]
     wandering: bool,

@@ -29,12 +29,12 @@ pub struct Options {
     pub follow_callers: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,
-    // `nodefault_permissions` is off by default. It saves a trip for each step of a path: starting Python took 1.54
-    // s against 2.20, and `tar -x` 2.88 against 3.48, before the mends. It is off because a stranger can then watch
-    // a closed directory, or write to a pipe that it may only read. Turn it on for a node with one user.
-    // `default_permissions` itself is off where the mount has one user, who gains nothing from it, or was made by
-    // an ordinary user, whose helper the kernel would refuse. Turn it on if such a mount is shared. See journals 95
-    // and bug-H7.
+    // `nodefault_permissions` is off by default. It saves a trip for each step of a path: in a user's own tree,
+    // five starts of Python took 1.54 s against 2.20, and `tar -x` 2.88 against 3.48, before the mends. It is off
+    // because a stranger can then watch a closed directory, or write to a pipe that it may only read. Turn it on
+    // for a node with one user. `default_permissions` itself is off where the mount has one user, who gains nothing
+    // from it, or was made by an ordinary user, whose helper the kernel would refuse. Turn it on if such a mount is
+    // shared. See journals 95 and bug-H7.
     /// `default_permissions` or its opposite, if either was given.
     default_permissions: Option<bool>,
     flags: Vec<MountOption>,
@@ -95,10 +95,10 @@ impl Options {
         self.flags.contains(&MountOption::Sync)
     }
 
-    // `async` is off by default. It matters only on a mount that the kernel does not tell of those two calls, which
-    // otherwise works as with `sync`: on a loaded machine 1,000 writes took 0.5 s, against 19. It is off because
-    // `umount` can then drop closed files. Turn it on for scratch data, or if every job calls `fsync`. See journals
-    // bug-A14, bug-A17 and 155.
+    // `async` is off by default. It matters only on a mount that the kernel does not tell of `syncfs` and `umount`,
+    // which otherwise works as with `sync`: on a loaded machine 1,000 writes took 0.5 s, against 19. It is off
+    // because `umount` can then drop closed files. Turn it on for scratch data, or if every job calls `fsync`. See
+    // journals bug-A14, bug-A17 and 155.
     /// Only `async`, given in so many words, accepts that `syncfs` and `umount` may succeed with nothing saved.
     pub(crate) fn accepts_unsaved_syncs(&self) -> bool {
         self.flags.contains(&MountOption::Async)
@@ -135,7 +135,8 @@ fn flag(name: &str) -> Option<(MountOption, MountOption)> {
         "rw" => (RW, RO),
         // `dev` and `suid` are off by default. They make device files and set-id programs work, and have no gain in
         // speed to measure. They are off because root on any other node could then make itself root here. Turn them
-        // on only if you trust every credential that may write as root. See journals 95 and bug-H12.
+        // on only if you trust every credential that may write as root. See journal 95 for `dev`, and bug-H12 for
+        // `suid`.
         "dev" => (Dev, NoDev),
         "nodev" => (NoDev, Dev),
         "suid" => (Suid, NoSuid),

@@ -290,7 +290,7 @@ pub async fn truncates(pid: u32) -> bool {
     matches!(number, Some(libc::SYS_truncate | libc::SYS_ftruncate))
 }
 
-/// Whether it waits in a call that writes. io_uring truncates only in its workers.
+/// Whether it waits in a call that writes. io_uring truncates only in its workers, and only their stacks tell what those do.
 pub async fn writes(pid: u32) -> bool {
     use libc::{
         SYS_io_submit, SYS_io_uring_enter, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev,
@@ -299,7 +299,10 @@ pub async fn writes(pid: u32) -> bool {
     let number = call.split_whitespace().next().and_then(|number| number.parse().ok());
     let calls =
         [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_io_submit, SYS_io_uring_enter];
-    number.is_some_and(|number| calls.contains(&number))
+    match number {
+        Some(number) => calls.contains(&number),
+        None => waits_in(pid, "fuse_direct_IO").await,
+    }
 }
 
 /// Whether it is closing a descriptor by some other call than `close`, such as `exit` or `dup2`. Those drop the error.

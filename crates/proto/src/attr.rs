@@ -81,7 +81,7 @@ impl Counts {
     /// They always move, so that no two contents have the same times. An mtime beyond the ctime was set by hand, and
     /// does not outlast a write.
     pub fn note_write(&mut self, at: Timestamp) {
-        let after = |time: Timestamp| if time < at { at } else { time.later_by(1) };
+        let after = |time: Timestamp| if time < at { at } else { time.next() };
         self.mtime = if self.ctime < at { at } else { after(self.mtime.min(self.ctime)) };
         self.ctime = after(self.ctime);
     }
@@ -106,13 +106,13 @@ fn a_write_that_arrives_late_still_replaces_an_mtime_in_the_future() {
     let [written, changed, next_year] = [9, 10, 31_536_000].map(|seconds| Timestamp { seconds, nanos: 0 });
     let mut counts = Counts { mtime: next_year, ctime: changed, ..Counts::default() };
     counts.note_write(written);
-    assert_eq!((counts.mtime, counts.ctime), (changed.later_by(1), changed.later_by(1)));
+    assert_eq!((counts.mtime, counts.ctime), (changed.next(), changed.next()));
 }
 
 #[test]
 fn no_two_writes_leave_the_same_times() {
     let (mut counts, at) = (Counts::default(), Timestamp { seconds: 9, nanos: 0 });
-    let times = [at.earlier_by(100), at.earlier_by(100), at, at].map(|at| {
+    let times = [at.earlier_by(100_000), at.earlier_by(100_000), at, at].map(|at| {
         counts.note_write(at);
         (counts.mtime, counts.ctime)
     });

@@ -299,8 +299,8 @@ pub enum Change {
     },
     // Off for every directory until `rankfs spread`. It shares a directory's children among the ranks with no pin
     // for each. Its own gain was not measured. It is off because links and renames between those children then
-    // cross ranks, which is slower. Turn it on for a directory of jobs that each keep to their own child. See
-    // journal 38.
+    // cross ranks, which is slower. Turn it on for a directory of jobs that each keep to their own child. It has no
+    // journal entry of its own: journal 38 says what load it suits.
     /// For administrators. New child directories go to a rank chosen by their name.
     Spread {
         dir: Handle,

@@ -98,9 +98,10 @@ impl Timestamp {
         }
     }
 
-    /// By less than a second.
-    pub fn later_by(self, nanos: u32) -> Timestamp {
-        match self.nanos.saturating_add(nanos) {
+    /// A microsecond later. Programs that keep times as floats, as Python does, cannot see a much smaller step. With a
+    /// much larger one, the times of a busy directory would run ahead of the clock.
+    pub fn next(self) -> Timestamp {
+        match self.nanos.saturating_add(1000) {
             nanos @ ..1_000_000_000 => Timestamp { nanos, ..self },
             nanos => Timestamp { seconds: self.seconds.saturating_add(1), nanos: nanos % 1_000_000_000 },
         }

@@ -84,7 +84,8 @@ pub async fn import(
     let Reply::Begun { layer, first } = ask(client, rank, Request::Begin { inodes }).await? else {
         bail!(LOST)
     };
-    let site = Site { rank, top: first, parent, name: name.clone(), pinned };
+    let site =
+        Site { rank, top: first, parent, name: name.clone(), pinned, begun: rankfs_net::clock::now().wall };
     let (layer, inodes) = select! {
         loaded = load(tree, site, Loader::new(store, rank, layer, Tuning::default())) => loaded?,
         lost = keep_reserved(client, rank, layer) => return Err(lost),

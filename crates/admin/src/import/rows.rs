@@ -46,6 +46,8 @@ pub struct Site {
     pub parent: Handle,
     pub name: Name,
     pub pinned: bool,
+    /// No ctime is later than this.
+    pub begun: Timestamp,
 }
 
 impl Site {
@@ -70,7 +72,7 @@ impl Site {
         let directory =
             (core.kind == Kind::Directory).then(|| Directory { name, pinned, ..Directory::default() });
         let inode = Inode::new(core, parent, directory);
-        let counts = Counts { links, entries, atime: mtime, mtime, ctime: mtime };
+        let counts = Counts { links, entries, atime: mtime, mtime, ctime: mtime.min(self.begun) };
         let ino = self.handle(number).ino;
         sink((Key::Inode(ino).encode(), encode(&Place::Here(inode))))?;
         sink((Key::Counts(ino).encode(), encode(&StoredCounts::from(counts))))?;

@@ -57,8 +57,8 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = SCALE.sessions)]
     sessions: usize,
     // Off by default, because a client that stalls others would then pass. It lets a busy machine judge everything
-    // else, a gain that was not measured. Turn it on when there are more runnable processes than cores. See journal
-    // 88.
+    // else, a gain that was not measured. Turn it on when there are more runnable processes than cores. It has no
+    // journal entry of its own: journal 88 has such a starved run.
     /// The machine is too busy for timing: report waits and takeovers, and do not fail for them
     #[arg(long)]
     starved: bool,

@@ -190,7 +190,7 @@ impl File {
     /// The time for the commit that has just been begun. Only the last one gets the time that `fstat` has shown. The rank
     /// moves the times at every commit, so the others leave it room for that.
     pub fn time_of_commit(&self) -> Timestamp {
-        const ROOM_NANOS: u32 = 100_000;
+        const ROOM_NANOS: u32 = 10_000_000;
         if self.backlog.has_unsent() { self.written.earlier_by(ROOM_NANOS) } else { self.written }
     }
 

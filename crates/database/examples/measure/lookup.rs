@@ -26,6 +26,8 @@ pub struct Options {
     working_set: u64,
     #[arg(long, default_value_t = 3)]
     seconds: u64,
+    // Off by default, because a first run has nothing to reuse. Turn it on in later ones, to save the loading. That
+    // gain was not measured, and it has no journal entry.
     /// They have been loaded already.
     #[arg(long)]
     reuse: bool,

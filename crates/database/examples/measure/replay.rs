@@ -13,6 +13,8 @@ use crate::{
 pub struct Options {
     #[arg(long, default_value_t = 512)]
     journal_mib: u64,
+    // This and `reuse` are off by default, since one process is simpler. Turn them on in turn to keep the writer's
+    // memory out of the replay's figure. That difference was not measured. Journal 07 is about the replay.
     /// Only write the journal, so that another process can measure its replay and memory with `--reuse`.
     #[arg(long)]
     prepare: bool,

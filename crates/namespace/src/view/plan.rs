@@ -151,9 +151,6 @@ pub struct Adjust {
 
 /// Times from other ranks, and from transactions that took a while, may arrive this far out of order.
 const CLOCK_SLACK_SECONDS: i64 = 60;
-/// Programs that keep times as floats, as Python does, cannot see a much smaller step. With a much larger one, the
-/// times of a busy directory would run ahead of the clock.
-const LEAST_STEP_NANOS: u32 = 1000;
 
 impl Adjust {
     /// Moves the ctime alone.
@@ -182,7 +179,7 @@ impl Adjust {
         // A time that is a little late must not take the times back, nor leave them as they were: programs tell by them
         // whether anything has changed.
         let slightly_late = at < counts.ctime && !Adjust::is_far_ahead(counts.ctime, at);
-        let now = if slightly_late { counts.ctime.later_by(LEAST_STEP_NANOS) } else { at };
+        let now = if slightly_late { counts.ctime.next() } else { at };
         counts.ctime = now;
         for (set, time) in [(self.mtime, &mut counts.mtime), (self.atime, &mut counts.atime)] {
             match set {

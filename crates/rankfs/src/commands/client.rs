@@ -33,6 +33,9 @@ pub enum Args {
         /// Succeed even if no rank knows one of the names, as for a node that had nothing mounted
         #[arg(long)]
         missing_ok: bool,
+        // Off by default. It frees a dead node's locks at the other ranks at once, where they would stay for 45 s.
+        // That gain was not measured. It is off for the reason below. Turn it on if a rank is down and you know
+        // that the node is dead. See journal bug-A9.
         /// Go on though some rank does not answer. A client that is alive could then change files there, beside whoever
         /// gets its locks
         #[arg(long)]

@@ -34,6 +34,8 @@ pub struct Args {
     /// Mount the file system as it was in this snapshot, read-only
     #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
+    // Off by default, because mount(8) must return. It lets a supervisor watch the mount and keep its log, so turn
+    // it on under one. It has no gain to measure, and no journal entry.
     /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
     #[arg(long)]
     foreground: bool,
