@@ -875,3 +875,41 @@ def waits_that_were_given_up_wait_for_each_other(cluster, a, b):
     os.kill(holder := cluster.status()["ranks"][0]["pid"], signal.SIGSTOP), step(), os.kill(holder, signal.SIGCONT)
     longest = max(map(float, step()))
     return longest < 2, f"a free lock took {longest:.1f} s"
+
+
+def kill_beside_anothers_records(cluster, a, b, own, others):
+    """Each is a list of offsets and lengths. The other node's job closes the file. This node's is killed after its last write has returned, while the holder
+    pauses. There is no rerun and no eviction."""
+    def write(mount, records, letter):
+        file = os.open(mount / "f", os.O_WRONLY)
+        [os.pwrite(file, letter * length, offset) for offset, length in records]
+        return file
+
+    (a / "f").touch()
+    holder, has_written, wanted = cluster.status()["ranks"][0]["pid"], multiprocessing.Event(), bytearray(max(map(sum, own + others)))
+    job = start(lambda: (write(a, own, b"a"), has_written.set(), time.sleep(600)))
+    assert has_written.wait(60)
+    os.close(write(b, others, b"b"))
+    os.kill(holder, signal.SIGSTOP), job.kill(), job.join(), os.kill(holder, signal.SIGCONT), sync(a / "f")
+    for records, letter in ((own, b"a"), (others, b"b")):
+        for offset, length in records:
+            wanted[offset : offset + length] = letter * length
+    seen = (b / "f").read_bytes()
+    return seen == wanted, f"{wanted.count(b'a') - seen.count(b'a')} of the killed job's bytes are missing, and {wanted.count(b'b') - seen.count(b'b')} of the other's"
+
+
+def alternate_records(count, length):
+    return [[(nth * length, length) for nth in range(first, 2 * count, 2)] for first in (0, 1)]
+
+
+@case("A140")
+@by_hand
+def killed_jobs_records_are_dropped_between_anothers(cluster, a, b):
+    return kill_beside_anothers_records(cluster, a, b, *alternate_records(1000, 1000))
+
+
+@case("A140")
+@expected_to_fail
+def killed_jobs_long_write_is_dropped_between_anothers_records(cluster, a, b):
+    """The job has written all of the file, and the other then overwrites every second record."""
+    return kill_beside_anothers_records(cluster, a, b, [(0, 2_000_000)], alternate_records(1000, 1000)[1])

@@ -20,7 +20,7 @@ If the writer has gone, the version stays as it was when the mount let the proce
 A truncation or a hole has not been acknowledged while it waits, so it need not be kept. It names the version that it is meant for, and is sent again only if its caller is still there.
 
 **What the rank remembers.** I first meant to put a version in each extent. Compaction would then have to give one version to bytes of many, and either choice breaks a promise: the newest drops
-acknowledged bytes that nobody overwrote, and the oldest lets them land on later ones. So each chunk has a list of changed ranges beside its extents, and the inode has one of truncations and large holes. They hold 128 and 8 entries.
+acknowledged bytes that nobody overwrote, and the oldest lets them land on later ones. So each chunk has a list of changed ranges beside its extents, and the inode has one of truncations and large holes. They hold 128 and 8 entries, though the first has [since grown](bug-A140-a-killed-jobs-records-are-dropped.md).
 Beyond that the oldest neighbours are taken as one, which can hide more of a late write, and never less.
 
 ## What the simulator found

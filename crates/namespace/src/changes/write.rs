@@ -21,6 +21,12 @@ use crate::{
     view::{Adjust, Node, View, blocks_in},
 };
 
+/// How often a chunk's later changes may split a write that goes beneath them. Its pieces are laid whatever room
+/// the chunk has, and a compaction can name only so many extents.
+const MAX_SPLITS: usize = 128;
+/// Going through so many of a chunk's changed ranges costs about as much as laying one piece.
+const RANGES_LIKE_A_PIECE: usize = 16;
+
 /// Extents by the chunk that they lie in, in the order of writing.
 type ByChunk = BTreeMap<u64, Vec<Extent>>;
 
@@ -108,35 +114,52 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         check_work(view, nth, pieces)?;
         let open = view.open_chunk(file, index)?;
         let changed_since = |seen| open.chunk.changed_since(index, seen).chain(file.inode.cuts.since(seen));
-        let superseded = write.superseded.iter().filter(|(bytes, _)| bytes.start / CHUNK_BYTES == index);
-        let hidden = superseded.flat_map(|(bytes, version)| {
-            let later = changed_since(Origin::new(*version, author.client));
-            later.map(|later| later.start.max(bytes.start)..later.end.min(bytes.end))
-        });
-        let hidden: Vec<_> = hidden.collect();
+        let mut superseded: Vec<_> =
+            write.superseded.iter().filter(|(bytes, _)| bytes.start / CHUNK_BYTES == index).collect();
+        // The oldest version hides the most, so each byte is looked at only once.
+        superseded.sort_by_key(|(_, version)| version);
+        let (mut gaps, mut hidden) = (BTreeMap::from([(0, u64::MAX)]), Vec::new());
+        for (bytes, version) in &superseded {
+            let seen = Origin::new(*version, author.client);
+            fill(&mut gaps, bytes.clone(), |bytes| {
+                let later =
+                    open.chunk.changed_around(index, bytes.clone(), seen).chain(file.inode.cuts.since(seen));
+                hidden.extend(later.map(|later| later.start.max(bytes.start)..later.end.min(bytes.end)));
+            });
+        }
         let wanted = outside(&offered, hidden.iter().cloned());
         // Bytes make the file longer even if a later hole in the same write takes them away.
         let filled = offered.iter().filter(|extent| may_grow && !matches!(extent.data, Data::Hole { .. }));
         size = outside(filled, hidden.iter().cloned()).iter().map(Extent::end).fold(size, u64::max);
-        let laid = outside(&wanted, seen.into_iter().flat_map(changed_since));
-        pieces += laid.len() + hidden.len();
+        let mut laid = outside(&wanted, seen.into_iter().flat_map(changed_since));
+        pieces += laid.len() + hidden.len() + open.chunk.changed_ranges() / RANGES_LIKE_A_PIECE;
         if laid != wanted {
             require(late.is_some(), Errno::Again)?;
             mark!("contents: the rank lays a late write beneath a later one");
         }
+        let cuts = file.inode.cuts.count();
+        keep_longest(&mut laid, outside(&offered, []).len() + superseded.len() + cuts + MAX_SPLITS);
         changed.push((open, offered, laid));
     }
     for (nth, (mut open, offered, laid)) in changed.into_iter().enumerate() {
         check_work(view, nth, 0)?;
         // A hole beyond the end changes nothing.
         let laid: Vec<_> = laid.iter().filter_map(|extent| extent.clip(0, size)).collect();
-        laid.iter().for_each(|extent| open.chunk.note_change(extent.offset..extent.end(), origin));
+        open.chunk.note_changes(laid.iter().map(|extent| extent.offset..extent.end()), origin);
         open.lay(&offered, laid, write.room)?;
         view.save_chunk(file, open)?;
     }
     file.inode.core.size = size;
     view.budget.count_for_turn(pieces);
     Ok(())
+}
+
+/// No two of these extents overlap, so their order does not matter.
+fn keep_longest(extents: &mut Vec<Extent>, most: usize) {
+    if extents.len() > most {
+        extents.sort_by_key(|extent| std::cmp::Reverse(extent.length()));
+        extents.truncate(most);
+    }
 }
 
 /// A write to many crowded chunks is refused before it reaches the task's limit, and its client sends it in parts.

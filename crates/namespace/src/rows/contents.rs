@@ -4,7 +4,7 @@
 //! the extents, so that compaction does not blur it. Both lists are bounded: when one overflows, its oldest
 //! neighbours are taken as one change at the later version, which hides more of a late write, and never less.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use rankfs_proto::{
@@ -13,7 +13,10 @@ use rankfs_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-const MAX_CHUNK_CHANGES: usize = 128;
+/// A chunk knows exactly what so many of its latest changes touched, in however many ranges each did,
+const EXACT_VERSIONS: usize = 128;
+/// up to this many in all. That is enough for a chunk that is full of records of 700 bytes.
+const MAX_CHUNK_CHANGES: usize = 6144;
 const MAX_SWEPT_CUTS: usize = 8;
 /// Each was too large for one step, so only a flood of those gets here.
 const MAX_CUTS: usize = 256;
@@ -124,33 +127,81 @@ impl Chunk {
 
     /// `bytes` count from the start of the file.
     pub fn note_change(&mut self, bytes: Range<u64>, origin: Origin) {
-        let start = (bytes.start % CHUNK_BYTES) as u32;
-        let end = start + (bytes.end - bytes.start) as u32;
-        let before = self.changes.iter().map(|(old, at)| (old.start..old.end.min(start), *at));
-        let after = self.changes.iter().map(|(old, at)| (old.start.max(end)..old.end, *at));
-        self.changes = before
-            .chain([(start..end, origin)])
-            .chain(after)
-            .filter(|(range, _)| !range.is_empty())
-            .collect();
+        self.note_changes([bytes], origin);
+    }
+
+    /// The same for several ranges, of which no two overlap.
+    pub fn note_changes(&mut self, all: impl IntoIterator<Item = Range<u64>>, origin: Origin) {
+        let in_chunk = |bytes: Range<u64>| {
+            let start = (bytes.start % CHUNK_BYTES) as u32;
+            start..start + (bytes.end - bytes.start) as u32
+        };
+        let mut new: Vec<_> = all.into_iter().map(in_chunk).filter(|range| !range.is_empty()).collect();
+        new.sort_unstable_by_key(|range| range.start);
+        let mut changes = Vec::with_capacity(self.changes.len() + new.len());
+        for (mut old, at) in std::mem::take(&mut self.changes) {
+            let first = new.partition_point(|range| range.end <= old.start);
+            for range in new[first..].iter().take_while(|range| range.start < old.end) {
+                changes.push((old.start..range.start, at));
+                old.start = range.end;
+            }
+            changes.push((old, at));
+        }
+        changes.extend(new.into_iter().map(|range| (range, origin)));
+        changes.retain(|(range, _)| !range.is_empty());
+        changes.sort_by_key(|(range, _)| range.start);
+        self.changes = changes;
         self.changes.dedup_by(|(next, next_at), (range, at)| {
             let joins = (range.end, *at) == (next.start, *next_at);
             range.end = if joins { next.end } else { range.end };
             joins
         });
-        while self.changes.len() > MAX_CHUNK_CHANGES {
-            let later = |at: usize| self.changes[at - 1].1.joined(self.changes[at].1);
-            let oldest = (1..self.changes.len()).min_by_key(|&at| later(at).version).expect("there are many");
-            self.changes[oldest - 1] =
-                (self.changes[oldest - 1].0.start..self.changes[oldest].0.end, later(oldest));
-            self.changes.remove(oldest);
+        if self.changes.len() > EXACT_VERSIONS {
+            self.join_old_changes();
         }
+    }
+
+    fn join_old_changes(&mut self) {
+        let versions: BTreeSet<_> = self.changes.iter().map(|(_, origin)| origin.version).collect();
+        let oldest_exact = versions.into_iter().nth_back(EXACT_VERSIONS - 1).unwrap_or(0);
+        let later = |at: usize| self.changes[at - 1].1.version.max(self.changes[at].1.version);
+        let mut pairs: Vec<_> = (1..self.changes.len()).map(|at| (later(at), at)).collect();
+        pairs.sort_unstable();
+        let old = pairs.partition_point(|&(version, _)| version < oldest_exact);
+        let mut joins = vec![false; self.changes.len()];
+        pairs[..old.max(self.changes.len().saturating_sub(MAX_CHUNK_CHANGES))]
+            .iter()
+            .for_each(|&(_, at)| joins[at] = true);
+        for ((range, origin), joins) in std::mem::take(&mut self.changes).into_iter().zip(joins) {
+            match self.changes.last_mut().filter(|_| joins) {
+                Some((last, at)) => (last.end, *at) = (range.end, at.joined(origin)),
+                None => self.changes.push((range, origin)),
+            }
+        }
+    }
+
+    /// How many ranges it remembers.
+    pub fn changed_ranges(&self) -> usize {
+        self.changes.len()
     }
 
     /// The bytes of chunk `index` that were changed after what a writer has seen.
     pub fn changed_since(&self, index: u64, seen: Origin) -> impl Iterator<Item = Range<u64>> {
+        self.changed_around(index, 0..u64::MAX, seen)
+    }
+
+    /// Those of these ranges that reach into `bytes`.
+    pub fn changed_around(
+        &self,
+        index: u64,
+        bytes: Range<u64>,
+        seen: Origin,
+    ) -> impl Iterator<Item = Range<u64>> {
         let offset = move |at: u32| index * CHUNK_BYTES + u64::from(at);
-        let later = self.changes.iter().filter(move |(_, origin)| origin.overtakes(seen));
+        let first = self.changes.partition_point(|(range, _)| offset(range.end) <= bytes.start);
+        let around =
+            self.changes[first..].iter().take_while(move |(range, _)| offset(range.start) < bytes.end);
+        let later = around.filter(move |(_, origin)| origin.overtakes(seen));
         later.map(move |(range, _)| offset(range.start)..offset(range.end))
     }
 }
@@ -202,6 +253,10 @@ impl Cuts {
         self.0.len() <= MAX_CUTS
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn has_killed(&self, index: u64, chunk: &Chunk) -> bool {
         let covers = |cut: &Cut| cut.unswept_chunks().is_some_and(|chunks| chunks.contains(&index));
         self.0.iter().any(|cut| cut.origin.version > chunk.version && covers(cut))
@@ -251,6 +306,34 @@ mod tests {
         chunk.note_change(0..20, Origin::erasure(6, 1));
         assert!(chunk.changed_since(0, Origin::new(4, 1)).any(|bytes| bytes.contains(&0)));
         assert_eq!(chunk.changed_since(0, Origin::new(5, 1)).count(), 0);
+    }
+
+    #[test]
+    fn a_change_of_many_ranges_hides_nothing_between_them() {
+        let record = |nth: u64| nth * 1000..(nth + 1) * 1000;
+        for is_overwrite in [false, true] {
+            let mut chunk = Chunk::default();
+            if is_overwrite {
+                chunk.note_change(0..CHUNK_BYTES, Origin::new(1, 1));
+            }
+            for commit in 0..20 {
+                let odd = (commit * 100..(commit + 1) * 100).map(|nth| record(2 * nth + 1));
+                chunk.note_changes(odd.rev(), Origin::new(2 + commit, 2));
+            }
+            assert!(chunk.changed_since(0, Origin::new(1, 1)).eq((0..2000).map(|nth| record(2 * nth + 1))));
+        }
+    }
+
+    #[test]
+    fn a_chunks_list_stays_short_for_a_log_and_is_bounded_for_any_writer() {
+        let (mut log, mut sieve) = (Chunk::default(), Chunk::default());
+        (1..1000).for_each(|version| log.note_change(version..version + 1, Origin::new(version, 1)));
+        assert_eq!(log.changes.len(), EXACT_VERSIONS + 1);
+        sieve.note_changes((0..10_000).map(|at| 2 * at..2 * at + 1), Origin::new(1, 1));
+        assert_eq!(sieve.changes.len(), MAX_CHUNK_CHANGES);
+        assert!(
+            (0..10_000).all(|at| sieve.changed_around(0, 2 * at..2 * at + 1, Origin::new(0, 2)).count() == 1)
+        );
     }
 
     #[test]
