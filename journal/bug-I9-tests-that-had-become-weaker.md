@@ -14,6 +14,7 @@ State: partly mended
 - **A dead sharer's neighbours.** What the old script demanded is back, as `without_a_witness_a_dead_sharers_neighbour_goes_on_making_its_own_names`. It is expected to fail, for the reason in [G28](bug-G28-a-holder-dies-with-its-witness.md).
 
 **What is left.** That refusal is [C33](bug-C33-new-owner-cannot-fchmod.md), and is tolerated for as long as that is open. Without `default_permissions`, an `fstat` still comes before the making of a set-gid program in an open directory.
+The steps mean to keep `..` off the mount without `default_permissions`, but one that opens an open file again takes its path as it is. So seed 23 stops at step 4,229, at a difference that [Compatibility](../docs/compatibility.md) lists: `..` there needs no right to search.
 
 **Test.** `a_log_has_each_record_once_whole_and_in_order`. With the cause of [B6](bug-B6-a-growing-log-reads-as-zeros.md) put back, as the breach `CachedReads`, 15 s of chaos found 8 reads with zeros and 30 with broken records: `zeros_at_the_end_of_a_growing_log_are_noticed`.
 
