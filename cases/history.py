@@ -375,6 +375,18 @@ def removal_of_a_deep_tree_overflows_the_stack(cluster, a, b):
     return ended == 0 and not (b / "deep").exists(), f"it ended with {ended}"
 
 
+@case("F23")
+@expected_to_fail
+def snapshot_keeps_what_was_deleted_just_before_it(cluster, a, b):
+    """Files are written and deleted, and a snapshot is taken at once. It does not show them, and should not keep their blocks."""
+    stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20
+    fill(a / "scratch", 20, 4 * MIB)
+    shutil.rmtree(a / "scratch"), sync(a)
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    time.sleep(30)
+    return stored() < 8, f"30 s after their deletion, {stored()} MiB of the 80 are still stored"
+
+
 @case("F19")
 def open_directories_cost_each_call_their_square(cluster, a, b):
     """A job has one directory open a hundred times. The mount looks for their locks before each request, and should read each once."""

@@ -8,9 +8,9 @@ State: mended
 
 **Cause.** A rename moves the kernel's name with no look-up, so the mount did not know that the file had one in the tree.
 
-**Mend.** That of D10: the mount notes a rename's new name too.
+**Mend.** That of D10: the mount notes a rename's new name too. A reviewer found that it cannot tell which file a caller that it cannot see has renamed. It then notes the name with its directory.
 
-**Test.** The case `removed_tree_stays_for_a_file_renamed_into_it`. It failed without the mend.
+**Test.** The case `removed_tree_stays_for_a_file_renamed_into_it`, and `removed_tree_stays_for_a_file_renamed_by_an_unseen_caller`. Each failed without the mend.
 
 **Cost.** See D10.
 

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::executor::block_on;
 use itertools::Itertools;
-use rankfs_database::inspect::{RankImage, erase_ranks, find_a_holder};
+use rankfs_database::inspect::{RankImage, erase_ranks, find_a_holder, last_epoch};
 use rankfs_monitor::backup::{restore_map, stored_generation, stored_map};
 use rankfs_namespace::audit::BlocksInUse;
 use rankfs_net::ClusterConfig;
@@ -183,7 +183,8 @@ fn next_generation(
     );
     // A claim may have been lost, and a generation that came twice would give its block ids twice.
     let present = block_on(stored_generation(store));
-    let last = [present, index.map.generation()].into_iter().flatten().fold(claimed, Generation::max);
+    let served = block_on(last_epoch(store))?.map(Generation::of);
+    let last = [present, served, index.map.generation()].into_iter().flatten().fold(claimed, Generation::max);
     ensure!(last < Generation::LAST, "the cluster has been restored {} times, and cannot be again", last.0);
     Ok(Generation(last.0 + 1))
 }

@@ -111,6 +111,12 @@ pub async fn find_a_holder(store: &SharedStore) -> Result<Option<String>, Failur
     Ok(before.into_iter().zip(ends().await).position(has_grown).map(|at| segments[at].clone()))
 }
 
+/// The highest epoch that a journal's segment is named after, if there is any.
+pub async fn last_epoch(store: &SharedStore) -> Result<Option<u64>, Failure> {
+    let names = store.list(PREFIX).await.map_err(Failure::Store)?;
+    Ok(names.iter().filter_map(|name| name.split_once(".journal.")?.1.split('.').next()?.parse().ok()).max())
+}
+
 /// Deletes all that any rank has in the metadata pool. That may be the data pool too, so packs are spared.
 pub async fn erase_ranks(store: &SharedStore) -> Result<(), Failure> {
     let names = store.list(PREFIX).await.map_err(Failure::Store)?;

@@ -8,7 +8,7 @@ mod packs;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use backup::{RankImage, erase_ranks, find_a_holder};
+pub use backup::{RankImage, erase_ranks, find_a_holder, last_epoch};
 pub use packs::{LostTail, PackReport};
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::SharedStore;

@@ -69,6 +69,7 @@ pub(super) struct Known {
     pub free_of_renames_at: Option<Instant>,
     pub probe_failed_at: Option<Instant>,
     /// Where else a file has been found, or renamed to. The kernel may still have those names.
+    /// A directory has here the names in it that renames gave to files which the mount could not identify.
     pub other_places: FxHashSet<(INodeNo, Name)>,
     pub pages: Pages,
     pub size: Size,
@@ -157,8 +158,13 @@ impl Kernel {
         let [forth, back] = [&from, &to]
             .map(|place| self.last_lookups.given_at(pid, place).or_else(|| self.inodes.directory_at(place)));
         let mut directories = self.inodes.directories.lock();
-        for (id, old, place) in [(forth, &from, &to), (back.filter(|_| exchange), &to, &from)] {
-            let Some(id) = id else { continue };
+        for (id, old, place) in
+            [(forth, &from, &to)].into_iter().chain(exchange.then_some((back, &to, &from)))
+        {
+            let Some(id) = id else {
+                self.inodes.with(place.0, |dir| dir.note_place(place.clone()));
+                continue;
+            };
             if directories.position(id).is_some() {
                 self.last_occupants.note(old.clone(), id);
             }
@@ -235,7 +241,13 @@ impl Known {
     }
 
     fn note_other_place(&mut self, place: (INodeNo, Name)) {
-        if self.attr.core.kind != Kind::Directory && !self.has_unknown_places() {
+        if self.attr.core.kind != Kind::Directory {
+            self.note_place(place);
+        }
+    }
+
+    fn note_place(&mut self, place: (INodeNo, Name)) {
+        if !self.has_unknown_places() {
             self.other_places.insert(place);
         }
     }

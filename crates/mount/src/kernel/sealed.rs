@@ -161,8 +161,9 @@ impl Kernel {
         let is_loose_file = |known: &Known| known.tree.is_none() && known.attr.core.kind != Kind::Directory;
         let files =
             self.inodes.last_found(|known| is_loose_file(known) && inside.contains(&known.found_as.0));
-        let with_others =
-            self.inodes.last_found(|known| is_loose_file(known) && !known.other_places.is_empty());
+        let with_others = self
+            .inodes
+            .last_found(|known| !known.other_places.is_empty() && (is_loose_file(known) || is_own(known)));
         let with_others: Vec<_> = with_others.into_iter().map(|(id, _)| id).collect();
         let others = with_others.iter().flat_map(|&id| {
             let is_inside = |(dir, _): &&(INodeNo, Name)| inside.contains(dir);

@@ -264,6 +264,20 @@ fn no_generation_comes_twice_though_the_rank_map_is_lost_too() {
 }
 
 #[test]
+fn no_generation_comes_twice_though_only_the_journals_are_left_to_tell() {
+    let mounts = Mounts::start();
+    mounts.sh("$RANKFS backup copy");
+    for _ in 0..2 {
+        mounts.restore("copy");
+        mounts.sh("touch a/new; stat -c %i a/new >> inodes");
+        mounts.stop();
+        let store = mounts.store_folder();
+        mounts.sh(&format!("cd {}; rm -r data/*/generation.* */*/rank-map* */*/map-copy*", store.display()));
+    }
+    assert_eq!(mounts.sh("sort inodes | uniq -d"), "");
+}
+
+#[test]
 fn a_backup_whose_pack_is_gone_is_refused() {
     let mounts = Mounts::start();
     mounts.sh("head -c 5000 /dev/urandom > a/small; $RANKFS backup copy");
