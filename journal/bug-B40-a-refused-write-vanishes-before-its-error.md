@@ -19,3 +19,4 @@ The simulator's judge let no read fail. It now lets one fail only on a client th
 It now excuses only ENOSPC, and no read that begins beyond the writes. `appends_that_a_full_store_refused_are_not_read_as_zeros` let no read fail, which left only the answer that this bug was. For a time it accepted an error for the
 refused place while a writer was open. It also demands that earlier bytes can be read throughout, and that place once the writers have closed, with no zeros in any read.
 Since an append gets its own error ([A45](bug-A45-killed-jobs-appends-land-late.md)), nobody believes in one that a full store refuses, and its place no longer fails reads. So that test again lets no read fail.
+A second reader found that test stricter than before. Its load, repeated on real processes over 1,260 logs, gave no error and no zeros. The older program gave none either, so that shows no need for this last change.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B66, which lost its first store without the mend.
 
 **Cost.** None.
+
+**Review.** Someone who did not write it saw its case fail without it and pass with it. On a detached mount they ran random stores, writes and `fallocate` beside another node's. No byte was wrong in 85 growing files, where the older program spoilt 21 places in 42. Shrinking a file there was not tried.

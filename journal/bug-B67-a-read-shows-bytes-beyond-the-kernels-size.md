@@ -14,3 +14,6 @@ State: mended
 **Test.** The cases of B67. Without the mend the store was lost, and 40 of 40 files ended too soon. No case reaches the rule for truncations.
 
 **Cost.** A notice, or a trip to the helper, for the first read of what another node has added. The notice leaves an empty page in the kernel's cache. Not measured.
+
+**Review.** Someone who did not write it saw its cases fail without it and pass with it. In 967 races of `ftruncate` with an append and a reader, `sendfile` always gave what `read` had. After an append that overlapped an `open` with `O_TRUNC` it found the file empty in 31 of 191, as it did before the mend.
+Under load, a read of another node's new bytes in a file with pages took 3.5 ms where it had taken 0.9. It also waited for as long as a neighbour computed after a `utime`, there 0.5 s, which was new.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B68. Without the mend 3 of 40 files ended too soon. With it, the tester's own script had no failure in 475 mappings and 564 copies.
 
 **Cost.** A notice for the first such `stat` after another node has added to the file. Not measured.
+
+**Review.** Someone who did not write it saw its case fail without it and pass with it. They found that the notice makes the kernel discard the whole answer of that `fstat`. So after another node's append and `chown`, `fchmod` gave EPERM in 10 of 10 tries though `fstat` came first, and in none before the mend. Calls by path were right.

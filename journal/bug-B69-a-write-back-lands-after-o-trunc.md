@@ -14,3 +14,5 @@ State: mended
 **Test.** The cases of B69. Without the mend 46 of 200 files had their old bytes back. The case with a refused `open` only guards the mend, and passed before it. The tester's own script now had none in 821.
 
 **Cost.** Such an `open` takes a trip to the mount for each dirty page. Not measured.
+
+**Review.** Someone who did not write it saw the first case fail without it and both pass with it. Random truncations and stores under a lock were right, and so was a killed `open` at a paused rank. But the mend as first written also threw away a new store that was made and synced while the pages were being dropped: in 33 of 40 files with 32 MiB of dirty pages, and in none of 120 tries before it.

@@ -15,3 +15,5 @@ For a write it does so before the request. The mount then counts no zero there a
 **Test.** The cases of B70. Without the mend 20 and 13 of their 20 files were wrong.
 
 **Cost.** A notice for each `fallocate` that lengthens a file which is open for reading and writing. Not measured.
+
+**Review.** Someone who did not write it saw its cases fail without it and pass with it. Seven writers on two nodes then each kept to their own bytes of growing files, by stores, writes and `fallocate`, also while ranks were killed, paused and moved. No byte was wrong in 148 files, and no call hung.

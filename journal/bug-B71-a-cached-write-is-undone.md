@@ -17,3 +17,5 @@ drop then waits so long for a write-back or a read, can still show the old bytes
 **Test.** The cases of B71. Without the mend 23 of 600 writes were not shown or not kept. The one with a page that has gone only guards the mend, and passed before it.
 
 **Cost.** A program that goes through the cache has a page read again after it has read and then written it. If the page was dropped in between, the write takes 15 ms longer.
+
+**Review.** Someone who did not write it saw the first case fail without it and both pass with it. Cached writes beside stores and write-backs to the same page lost nothing in over 100 growing files, and none hung. A cached append in that place can still harm another node's: see [B87](bug-B87-a-program-with-a-ring-tears-its-appends.md).

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B72. Without the mend 6 of 400 files were spoilt. The tester's own script now had none in 967.
 
 **Cost.** A notice for the first such call after another node has added to the file. Not measured.
+
+**Review.** Someone who did not write it saw its case fail without it and pass with it. The random loads of [B70](bug-B70-lengthening-zeroes-anothers-bytes.md) had neighbours that opened, linked and changed the mode of each new file, and showed no wrong byte.

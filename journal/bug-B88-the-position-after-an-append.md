@@ -16,3 +16,5 @@ Through a mount the position is too low: it was 6 where the record ended at 16, 
 **Test.** The cases of B88, in `cases/appends.py`. The library's two fail without the mend, and the mount's is expected to fail.
 
 **Cost.** None: the library saves a request.
+
+**Review.** Someone who did not write it saw the library's cases fail without it and pass with it. Four threads made 15,321 appends of up to 5 MiB beside another node's, while ranks were killed, paused and moved. Every position was right.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `librarys_errors_differ_from_linuxs`, which fails without the mend.
 
 **Cost.** `rankfs_getxattr` of a `user.` name reads the file's mode first, which is mostly cached.
+
+**Review.** Someone who did not write it saw its case fail without it and pass with it. In 118,720 more random calls beside tmpfs these three differences were gone. Others remained, nearly all in which error a bad call gets, or in `rankfs_utimens` of a missing name when it is to change neither time.
