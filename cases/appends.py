@@ -1,7 +1,9 @@
 """Appends by programs with a ring, and the position that an append leaves."""
-import ctypes, errno, fcntl
+import ctypes, errno, fcntl, mmap, random
 
-from mount import connect
+from mount import connect, start
+from names import end
+from pages import ring
 from rig import *
 
 LENGTH, COUNT = 3000, 300
@@ -13,7 +15,7 @@ def shared_log(a, b, by_flag):
     (a / "log").touch()
 
     def append(at, letter):
-        assert ctypes.CDLL(None).syscall(206, 8, ctypes.byref(ctypes.c_ulong(0))) == 0  # io_setup
+        ring()
         file = os.open(at / "log", os.O_RDWR)
         by_flag or fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
         for _ in range(COUNT):
@@ -39,7 +41,7 @@ def a_program_with_a_ring_tears_appends_by_flag(cluster, a, b):
 @case("B87")
 def a_program_with_a_ring_reads_its_append_in_the_wrong_place(cluster, a, b):
     """Another node's append has come before its own."""
-    assert ctypes.CDLL(None).syscall(206, 8, ctypes.byref(ctypes.c_ulong(0))) == 0  # io_setup
+    ring()
     file = os.open(a / "log", os.O_RDWR | os.O_CREAT)
     fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
     with open(b / "log", "ab") as log:
@@ -53,7 +55,7 @@ def a_program_with_a_ring_reads_its_append_in_the_wrong_place(cluster, a, b):
 @expected_to_fail
 def a_program_with_a_ring_reads_a_short_append_in_the_wrong_place(cluster, a, b):
     """The same within one page, which the mount can drop only after its answer."""
-    assert ctypes.CDLL(None).syscall(206, 8, ctypes.byref(ctypes.c_ulong(0))) == 0  # io_setup
+    ring()
     wrong = 0
     for n in range(200):
         file = os.open(a / str(n), os.O_RDWR | os.O_CREAT)
@@ -64,6 +66,44 @@ def a_program_with_a_ring_reads_a_short_append_in_the_wrong_place(cluster, a, b)
         wrong += os.pread(file, 1, 1) != b"b"
         os.close(file)
     return not wrong, f"{wrong} of 200 reads gave its own byte for the other node's"
+
+
+@case("B89")
+@by_hand
+def a_cached_append_is_also_written_over_anothers(cluster, a, b):
+    """Two nodes append short records, one by a program with a ring, after fcntl. Its neighbour stores to the log's first byte, syncs, and looks at the size."""
+    def neighbour(name):
+        with mmap.mmap(create(a / name), 1) as header:
+            is_ready.set()
+            while True:
+                header[0] = random.randrange(65, 90)
+                header.flush()
+
+    def look(name):
+        while True:
+            os.stat(a / name)
+
+    def append(path, letter, is_cached):
+        is_cached and ring()
+        file = os.open(path, os.O_RDWR | (0 if is_cached else os.O_APPEND))
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+        for n in range(100):
+            os.write(file, b"%c%06d\n" % (letter, n)), time.sleep(random.random() / 1000)
+        os.fsync(file)
+
+    lost = files = 0
+    for name in map(str, range(20)):
+        (a / name).write_bytes(b"Header.\n")
+        is_ready = multiprocessing.Event()
+        others = [start(look, name), start(neighbour, name)]
+        is_ready.wait()
+        jobs = [start(append, a / name, ord("a"), True), start(append, b / name, ord("b"), False)]
+        [it.join() for it in jobs], end(*others)
+        assert not any(it.exitcode for it in jobs)
+        lines = (b / name).read_bytes().splitlines()[1:]
+        missing = {b"%c%06d" % (letter, n) for letter in b"ab" for n in range(100)} - set(lines)
+        lost, files = lost + len(missing), files + bool(missing)
+    return not lost, f"{lost} of 4000 records are missing, in {files} of 20 files"
 
 
 @case("B88")

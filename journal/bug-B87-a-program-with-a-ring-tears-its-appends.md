@@ -11,7 +11,7 @@ Such a program also read its own record where another node's had come first.
 
 **Mend.** Parts are joined either way, and the pages of a cached append are dropped (`mount/src/ops/writes.rs`).
 
-**What is left.** The kernel may hold a last, partly written page until the answer, so that one is dropped just after it. A read in between can get the program's own bytes in the wrong place. The stored file is right.
+**What is left.** The kernel may hold a last, partly written page until the answer, so that one is dropped just after it. A read in between can get the program's own bytes in the wrong place. The stored file is right, since the mend of [B89](bug-B89-a-cached-append-is-written-twice.md).
 
 **Test.** The cases of B87, in `cases/appends.py`. Three fail without the mend. The fourth shows what is left, and is expected to fail.
 

@@ -12,6 +12,7 @@ use std::{
     sync::{Arc, LazyLock, Weak},
 };
 
+use bytes::Bytes;
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -59,6 +60,13 @@ struct Mappable {
     errand: Weak<()>,
     /// It is alive while the kernel drops the pages that it had when an `open` emptied the file.
     emptying: Weak<()>,
+    writing: Weak<CachedWrite>,
+}
+
+/// A write whose bytes are in the kernel's pages, and not yet in their originals.
+pub struct CachedWrite {
+    offset: u64,
+    bytes: Bytes,
 }
 
 struct Original {
@@ -136,6 +144,14 @@ impl Kernel {
         let skip = offset % originals.page_bytes;
         let original = originals.files.get(&id).and_then(|file| file.pages.get(&(offset - skip)));
         skip > 0 && original.is_some_and(|original| original.bytes.len() as u64 > skip)
+    }
+
+    /// While the result is kept, a write-back's copy of these bytes counts as no store. If they are an append's, that
+    /// would also write them at the kernel's guess of the end, over another client's.
+    pub fn begin_cached_write(&self, id: INodeNo, offset: u64, bytes: Bytes) -> Arc<CachedWrite> {
+        let write = Arc::new(CachedWrite { offset, bytes });
+        self.originals.lock().files.entry(id).and_modify(|file| file.writing = Arc::downgrade(&write));
+        write
     }
 
     /// For bytes of the kernel's own pages that have been written to the file.
@@ -324,11 +340,16 @@ impl Originals {
     /// A page with no original differs all over. No zero does, from that offset to the end of its page.
     fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8], zeroed_from: u64) -> Vec<Range<usize>> {
         let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
+        let writing = self.files.get(&id).and_then(|file| file.writing.upgrade());
         for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
             let original = self.files.get(&id).and_then(|file| file.pages.get(&start));
             for (index, byte) in (skip..).zip(part) {
                 let is_kernels = *byte == 0 && (start..=start + index as u64).contains(&zeroed_from);
-                if !is_kernels && original.is_none_or(|original| original.differs(index, *byte)) {
+                let is_written = writing.as_ref().is_some_and(|write| write.has(start + index as u64, *byte));
+                if !is_kernels
+                    && !is_written
+                    && original.is_none_or(|original| original.differs(index, *byte))
+                {
                     match runs.last_mut() {
                         Some(run) if run.end == at => run.end += 1,
                         _ => runs.push(at..at + 1),
@@ -369,6 +390,12 @@ impl Originals {
         if self.by_age.remove(&original.serial).is_some() {
             self.bytes -= original.cost();
         }
+    }
+}
+
+impl CachedWrite {
+    fn has(&self, offset: u64, byte: u8) -> bool {
+        offset.checked_sub(self.offset).and_then(|index| self.bytes.get(index as usize)) == Some(&byte)
     }
 }
 
@@ -424,6 +451,14 @@ mod tests {
         assert_eq!(originals.differences(FILE, 0, b"abcDE\0\0\0", u64::MAX), [0..1, 7..8]);
         originals.release(FILE);
         assert_eq!((originals.bytes, originals.by_age.len(), originals.count), (0, 0, 0));
+    }
+
+    #[test]
+    fn the_bytes_of_a_write_that_is_under_way_are_no_stores() {
+        let mut originals = with_pages(b"abc");
+        let write = Arc::new(CachedWrite { offset: 3, bytes: "def".into() });
+        originals.files.get_mut(&FILE).unwrap().writing = Arc::downgrade(&write);
+        assert_eq!(originals.differences(FILE, 0, b"AbcdeF", u64::MAX), [0..1, 5..6]);
     }
 
     #[test]

@@ -65,6 +65,7 @@ impl Call {
         data: Bytes,
     ) -> Result<()> {
         let (kernel, end) = (&self.mount.kernel, offset + data.len() as u64);
+        let _under_way = (!open.is_direct).then(|| kernel.begin_cached_write(open.id, offset, data.clone()));
         let earlier_reads = (!open.is_direct).then(|| kernel.take_recent_reads(open.id));
         // A write round the cache makes no look, so it must not use up that of another thread with the same number.
         if !open.is_direct || self.pid != UNSEEN {
