@@ -86,6 +86,13 @@ def lose_early_replies(cluster, node, work, rank=0, meanwhile=lambda: None):
     cluster.mounts[node].send_signal(signal.SIGCONT), time.sleep(2)
 
 
+def lose_next_line_of(job, cluster, node):
+    """The script waits for a line, makes its changes and prints a line. That would never come if early replies had ended."""
+    keeper = keep_early_replies(node)
+    earn_early_replies(node)
+    lose_early_replies(cluster, node, lambda: (job.stdin.write(b"\n"), job.stdout.readline(), keeper.kill()))
+
+
 def mount_with(cluster, name, options, group=None):
     """A firewall can tell its packets by the group."""
     path = cluster.folder / name
@@ -165,10 +172,10 @@ def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
 @case("A161")
 def job_reads_a_closed_file_without_its_lost_writes(cluster, a, b, look="cat list", whole=b"one\ntwo\n"):
     """A script adds a line to a file, and an eviction loses that after the `close`. Its `cat` of the file must then fail, or show the line."""
-    (a / "list").write_text("one\n"), sync(a / "list"), earn_early_replies(a)
+    (a / "list").write_text("one\n"), sync(a / "list")
     script = f"read begun; echo two >> list; echo; read resumed; {look}"
     job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
-    lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    lose_next_line_of(job, cluster, a)
     seen, _ = job.communicate(b"\n", 120)
     return job.returncode != 0 or seen == whole, f"the script ended with {job.returncode}, and `{look}` gave {seen}"
 
@@ -178,11 +185,11 @@ def job_reads_files_without_its_lost_changes_in_other_ways(cluster, a, b):
     """It reads by an older descriptor, and opens a file that is empty again and one that it had replaced. Its other files stay readable, and all do for a stranger."""
     for name in ("held", "replaced", "next", "input"):
         (a / name).write_text(f"{name}\n")
-    (a / "empty").touch(), sync(a), earn_early_replies(a)
+    (a / "empty").touch(), sync(a)
     script = """exec 3< held; echo; read begun; echo two >> held; echo two >> empty; mv next replaced; echo; read resumed
         cat <&3 || echo refused; true < empty || echo refused; cat replaced || echo refused; cat input"""
     job = subprocess.Popen(["sh", "-c", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
-    job.stdout.readline(), lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    job.stdout.readline(), lose_next_line_of(job, cluster, a)
     is_lost = [read(a / name) != new for name, new in (("held", b"held\ntwo\n"), ("empty", b"two\n"), ("replaced", b"next\n"))]
     seen = job.communicate(b"\n", 120)[0].decode().split()
     expected = [word for lost, kept in zip(is_lost, (["held", "two"], [], ["next"])) for word in (["refused"] if lost else kept)]
@@ -196,12 +203,11 @@ def job_is_shown_the_length_of_a_file_without_its_lost_writes(cluster, a, b):
 
 def lost_name_is_missed_by(look, cluster, a):
     """A script makes a file, and an eviction loses it. A look for that name must then find it, or give EIO."""
-    earn_early_replies(a)
     script = f"read begun; touch made; echo; read resumed; {look}"
     job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0, env=os.environ | {"LC_ALL": "C"})
-    lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
+    lose_next_line_of(job, cluster, a)
     seen, _ = job.communicate(b"\n", 120)
-    return seen == b"made\n" or b"Input/output error" in seen, f"`{look}` gave {seen}"
+    return b"made" in seen.split() or b"Input/output error" in seen, f"`{look}` gave {seen}"
 
 
 @case("A161")
@@ -214,14 +220,33 @@ def job_is_told_that_its_lost_file_does_not_exist(cluster, a, b):
     return lost_name_is_missed_by("ls other 2>&1 | grep -q 'No such file'; ls made", cluster, a)
 
 
+def after_a_lost_change(change, look, cluster, a):
+    """What a script is shown, once an eviction has lost its change to the safe directory `old`."""
+    (a / "old").mkdir(0o755), sync(a)
+    script = f"read begun; {change}; echo; read resumed; {look}"
+    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0, env=os.environ | {"LC_ALL": "C"})
+    lose_next_line_of(job, cluster, a)
+    return job.communicate(b"\n", 120)[0]
+
+
+@case("A161")
+def job_finds_a_directory_whose_removal_was_lost(cluster, a, b):
+    """Its parent's attributes must still be shown."""
+    seen = after_a_lost_change("rmdir old", "stat -c %F . old", cluster, a)
+    return seen.count(b"directory\n") - seen.count(b"No such") == 1, f"`stat . old` gave {seen}"
+
+
+@case("A161")
+def job_is_shown_a_directorys_mode_without_its_lost_change(cluster, a, b):
+    seen = after_a_lost_change("chmod 700 old", "stat -c %a old", cluster, a)
+    return seen == b"700\n" or b"Input/output error" in seen, f"`stat` gave {seen}"
+
+
 @case("A161")
 @expected_to_fail
-def job_finds_a_directory_whose_removal_was_lost(cluster, a, b):
-    (a / "removed").mkdir(), sync(a), earn_early_replies(a)
-    job = subprocess.Popen(["sh", "-ec", "read begun; rmdir removed; echo; read resumed; test ! -d removed"], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-    lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
-    job.communicate(b"\n", 120)
-    return job.returncode == 0, f"the script ended with {job.returncode}"
+def job_enters_a_directory_whose_removal_was_lost(cluster, a, b):
+    seen = after_a_lost_change("rmdir old", "cd -P old; echo entered", cluster, a)
+    return b"entered" not in seen, f"`cd` gave {seen}"
 
 
 @case("A124")
@@ -496,6 +521,23 @@ def thread_waits_for_the_dead_rank_of_another(cluster, a, b):
     """The same for two threads, which is also how the C library's callers are placed."""
     program = "import os, threading; threading.Thread(target=lambda: (os.mkdir('one/made'), threading.Event().wait(3))).start(); threading.Event().wait(1); os.unlink('zero/old')"
     return ends_beside_a_stalled_rank(f'python3 -c "{program}"', cluster, a, 10)
+
+
+@case("A7")
+def marker_of_the_library_passes_its_step_at_once(cluster, a, b):
+    """A program makes its output on rank 1, whose journal stalls, and then a marker on rank 0. That must wait until the rank is late, which takes 100 ms."""
+    library, fs = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p()
+    (a / "one").mkdir(), (a / "zero").mkdir(), cluster.run("pin", "/one", 1).check_returncode()
+    assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+    for number, directory in itertools.product(range(4), (b"zero", b"one")):
+        library.rankfs_mkdir(fs, b"/%s/warm%d" % (directory, number), 0o755), library.rankfs_sync(fs)
+    # In case the output gets no early reply.
+    (timer := threading.Timer(3, jam(cluster, 1))).start()
+    began = time.monotonic()
+    said = [library.rankfs_mkdir(fs, path, 0o755) for path in (b"/one/out", b"/zero/done")]
+    spent = time.monotonic() - began
+    timer.join()
+    return said == [0, 0] and spent > 0.09, f"the two gave {said} in {spent * 1000:.0f} ms"
 
 
 @case("A7")

@@ -8,7 +8,8 @@ State: mended
 
 **Mend.** At SYNCFS the mount has every file that may have stores written back, and then syncs (`write_all_back` in `mount/src/kernel/originals.rs`).
 
-**Test.** The case `sync_of_the_machine_misses_mapped_stores`, which must run alone. It passed once with the mend, and once without it. So it does not show this defect, and the mend still lacks a test.
+**Test.** The case `sync_that_comes_before_the_dirty_pages_misses_them` stops the mount, lets a `syncfs` send its request, and only then stores to a page. So the request comes before the page, as it can for `sync`. With `write_all_back` taken out, the store was lost.
+`sync_of_the_machine_misses_mapped_stores` calls `sync` itself. It must run alone, and can pass without the mend.
 
 **Cost.** A call of the helper for each file that is mapped for writing, at each sync of the whole mount. Not measured.
 

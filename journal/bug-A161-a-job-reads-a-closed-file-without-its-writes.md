@@ -13,11 +13,14 @@ But it can send it elsewhere, or end with success, and it was promised that it s
 So does a `stat` of such a file, a listing of such a directory, and a look-up that finds nothing where the job had made a name (`check_absence`). Each directory has 128 bits for those names, so other missing names there can be refused too.
 It has been told once a sync has failed, or 5 s after a change was refused. The refusals for one file also end 5 s after the first, and use up none of those for changes. Other jobs are never refused.
 
-**What is left.** A directory or symbolic link whose removal was lost is found again, and a directory's attributes are shown as they are. Paths lead through those, and a refused look-up would make the kernel detach what is mounted there.
-Pages that are in the cache reach a descriptor from before the loss, as in [A160](bug-A160-lost-writes-read-back-as-old-bytes.md).
-`job_finds_a_directory_whose_removal_was_lost` is expected to fail.
+A directory's `stat` is refused only if the job had removed, moved or altered that directory itself.
 
-**Test.** The other five cases of A161, and `reads_are_refused_only_to_the_job_that_has_yet_to_be_told`.
+**What is left.** A path still leads through a directory or symbolic link whose removal was lost, since a refused look-up would make the kernel detach what is mounted there. And a directory's times and counts are shown without the names that were lost.
+Pages that are in the cache reach a descriptor from before the loss, as in [A160](bug-A160-lost-writes-read-back-as-old-bytes.md).
+`job_enters_a_directory_whose_removal_was_lost` is expected to fail.
+
+**Test.** The other seven cases of A161, and `reads_are_refused_only_to_the_job_that_has_yet_to_be_told`.
+In those cases another job now keeps early replies going, which a busy machine could otherwise end before the change was made.
 
 **Cost.** Such a job cannot read a file that has lost only a change of mode or name, either. A job that looks before each change can be refused for 5 s at each such file or directory, and then for 5 s more at the change. Each open, read, `stat` and failed look-up looks at one more record; not measured.
 

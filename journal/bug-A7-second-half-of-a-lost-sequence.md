@@ -15,12 +15,12 @@ The simulator holds every job to that order, and `breaches::unordered_steps` sho
 
 **Cost.** Such a step waits for the other rank's journal and up to 5 ms more, if its job has an unsafe change there; not measured. While that rank is down it waits for the takeover, and keeps its directory locked on that mount: see [A36](bug-A36-waiting-sync-holds-its-directory.md).
 
-**Markers.** After `step > out; touch done`, with the two on different ranks, a loss could take the output and leave the marker. Through a mount, every change now waits for its job's earlier steps at another rank, unless that rank is *late*: one of its early replies has been unsafe for 100 ms.
-So a loss of power no longer parts the two while the ranks keep up. The test is `a_marker_follows_its_jobs_step_at_another_rank_unless_that_rank_is_late`. The case `markers_outlive_their_steps_when_the_power_fails` needs luck: before, one of three runs on a busy machine left markers with no output, 2 of 1,015.
-The cost is a wait for one journal write each time that a job changes ranks, and 100 ms once when such a rank stops.
+**Markers.** After `step > out; touch done`, with the two on different ranks, a loss could take the output and leave the marker. Through a mount or the C library, every change now waits for its job's earlier steps at another rank, unless that rank is *late*: one of its early replies has been unsafe for 100 ms.
+So a loss of power no longer parts the two while the ranks keep up. The test is `a_marker_follows_its_jobs_step_at_another_rank_unless_that_rank_is_late`, and the case `marker_of_the_library_passes_its_step_at_once`. The case `markers_outlive_their_steps_when_the_power_fails` needs luck: before, one of three runs on a busy machine left markers with no output, 2 of 1,015.
+The cost is a wait for one journal write each time that a job changes ranks, and 100 ms once when such a rank stops. All the threads of one client of the C library are one job, so those that use different ranks slow each other; not measured. Give each its own client.
 On a very busy machine, a program that made small files on two ranks in turn ran at 46 to 61% of its rate on one rank with the local store, and at 28 to 55% on RADOS. Before, it ran at 64% or more.
 
-**Still open.** A marker does not wait for a late rank, nor in the C library. It is then left without its step if that rank's holder and witnesses die, and the node dies or is evicted before it has replayed the step.
+**Still open.** A marker does not wait for a late rank, nor if the mount cannot see its caller. It is then left without its step if that rank's holder and witnesses die, and the node dies or is evicted before it has replayed the step.
 Run `sync out` between them, or put the marker in place with `mv`. The case `marker_at_another_rank_outlives_a_lost_step` is expected to fail.
 
 **Tried and failed.** New names were made to wait without a limit. That case then passed, but `new_name_waits_for_no_other_rank` failed: a plain `touch` on a healthy rank waited for the stalled one, against the promise that other ranks keep serving. The kernel locks the directory meanwhile, so jobs that never used that rank would wait too.

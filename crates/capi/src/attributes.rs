@@ -45,7 +45,7 @@ async fn stat(fs: Fs<'_>, path: Text, follow: bool) -> Result<Attr> {
 pub fn shown(fs: Fs, attr: Attr) -> Result<Attr> {
     let fs = connected(fs)?;
     fs.files.check_no_opening_has_lost(attr.handle.ino)?;
-    Ok(fs.files.check_shown(&fs.caller, &attr).map(|()| attr)?)
+    Ok(fs.client.check_shown(&fs.caller, &attr).map(|()| attr)?)
 }
 
 #[unsafe(no_mangle)]

@@ -86,10 +86,12 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
             CONNECT_ERROR.set(CString::new(error.to_string()).unwrap_or_default());
             Failure(if matches!(error, ConnectError::NoMonitor(_)) { libc::ETIMEDOUT } else { libc::EINVAL })
         })?;
-        // All that goes through one client is one job's.
-        let caller = Caller { process_group: Some(std::process::id()), ..current_user() };
+        // All that goes through one client is one job's. With a lineage, its markers wait for its steps at other ranks.
+        let process = std::process::id();
+        let caller =
+            Caller { process_group: Some(process), lineage: Some([process].into()), ..current_user() };
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
-        let (descriptors, process) = (Descriptors::default(), std::process::id());
+        let descriptors = Descriptors::default();
         let has_tried_the_data_pool = OnceCell::new();
         Ok(fs.write(Box::new(Rankfs {
             client,

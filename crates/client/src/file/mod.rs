@@ -248,12 +248,6 @@ impl Files {
         self.0.client.contents(|contents| contents.with_own_writes(attr)).core
     }
 
-    /// Refuses to show a job a file's attributes without the changes that it has lost. Paths lead through directories,
-    /// so theirs are always shown.
-    pub fn check_shown(&self, caller: &Caller, attr: &Attr) -> Result<()> {
-        if attr.core.kind == Kind::File { self.0.client.check_read(caller, attr.handle.ino) } else { Ok(()) }
-    }
-
     /// Fails for as long as an opening that has lost writes to the file stays open. It is for a client that has only one job.
     pub fn check_no_opening_has_lost(&self, ino: Ino) -> Result<()> {
         let has_lost = self.0.client.contents(|contents| contents.has_unreadable_opening(ino));

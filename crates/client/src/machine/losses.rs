@@ -15,7 +15,7 @@ use std::{
 };
 
 use rankfs_proto::{
-    Caller, Errno, Ino, Instant, RankId,
+    Attr, Caller, Errno, Ino, Instant, Kind, RankId,
     access::Job,
     ops::{Change, Expected, Outcome, RenameMode, Write, WriteKind},
 };
@@ -72,6 +72,8 @@ struct Record {
     read_refusals: Refusals,
     /// For a job's record of a directory, the [bits](bit_of) of the names that it had made there.
     lost_names: u128,
+    /// For such a record, that the job had removed, moved or altered the directory itself.
+    is_of_the_directory: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -158,11 +160,23 @@ impl Losses {
         if let Change::Make { dir, name, .. }
         | Change::Link { dir, name, .. }
         | Change::Rename { to_dir: dir, to_name: name, .. } = &order.change
-            && let Some(job) = order.caller.job()
-            && let Some(record) = self.records.get_mut(&(Scope::Inode(dir.ino), Audience::Job(job)))
+            && let Some(record) = self.jobs_record(&order.caller, dir.ino)
         {
             record.lost_names |= bit_of(name);
         }
+        let subjects = match order.change {
+            Change::SetAttr { node, .. } | Change::SetXattr { node, .. } => [Some(node.ino), None],
+            _ => order.named,
+        };
+        for ino in subjects.into_iter().flatten() {
+            if let Some(record) = self.jobs_record(&order.caller, ino) {
+                record.is_of_the_directory = true;
+            }
+        }
+    }
+
+    fn jobs_record(&mut self, caller: &Caller, ino: Ino) -> Option<&mut Record> {
+        self.records.get_mut(&(Scope::Inode(ino), Audience::Job(caller.job()?)))
     }
 
     pub fn note_writes(&mut self, file: Ino, writer: &Caller, errno: Errno) {
@@ -194,7 +208,8 @@ impl Losses {
         let (error, fails_syncs_until, refusals) = (error.clone(), Instant::NEVER, Refusals::Due);
         self.count += 1;
         self.made_since = None;
-        let lost_names = self.records.get(&key).map_or(0, |earlier| earlier.lost_names);
+        let (lost_names, is_of_the_directory) =
+            self.records.get(&key).map_or((0, false), |it| (it.lost_names, it.is_of_the_directory));
         self.records.insert(
             key,
             Record {
@@ -205,6 +220,7 @@ impl Losses {
                 grave_refusals: refusals,
                 read_refusals: refusals,
                 lost_names,
+                is_of_the_directory,
             },
         );
     }
@@ -372,9 +388,17 @@ impl Losses {
         name: &[u8],
         now: Instant,
     ) -> Result<(), Errno> {
-        let record = caller.job().and_then(|job| self.records.get(&(Scope::Inode(dir), Audience::Job(job))));
-        let may_be_lost = record.is_some_and(|record| record.lost_names & bit_of(name) != 0);
+        let may_be_lost =
+            self.jobs_record(caller, dir).is_some_and(|record| record.lost_names & bit_of(name) != 0);
         if may_be_lost { self.check_read(caller, dir, now) } else { Ok(()) }
+    }
+
+    /// The same for attributes. Most programs look at a directory's before they work in it, so a lost name there does not count.
+    pub fn check_shown(&mut self, caller: &Caller, attr: &Attr, now: Instant) -> Result<(), Errno> {
+        let ino = attr.handle.ino;
+        let may_be_wrong = attr.core.kind != Kind::Directory
+            || self.jobs_record(caller, ino).is_some_and(|record| record.is_of_the_directory);
+        if may_be_wrong { self.check_read(caller, ino, now) } else { Ok(()) }
     }
 
     /// Looks only at what the change's own job has lost.

@@ -77,7 +77,7 @@ impl ClientMachine {
     }
 
     fn steps_before(&self, order: &Order, own: RankId) -> impl Iterator<Item = (RankId, &Order)> {
-        // Without a lineage, a job may be a thousand threads, all of whose changes would wait for each other's.
+        // Without a lineage, a job may be all of a user's programs, whose changes would wait for each other's.
         let may_be_a_marker = order.alters_files() && order.caller.lineage.is_some();
         let destroys = order.destroys();
         let jobs =

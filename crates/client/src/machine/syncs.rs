@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Ino, RankId,
+    Attr, Caller, Errno, Handle, Ino, RankId,
     access::{Job, Lineage},
     ops::{Change, Outcome, Write, WriteKind},
     probe::Breach,
@@ -193,6 +193,11 @@ impl ClientMachine {
     /// Refuses a read that would miss what its job has lost.
     pub fn check_read(&mut self, caller: &Caller, file: Ino) -> Result<(), Errno> {
         self.losses.check_read(caller, file, self.env.now)
+    }
+
+    /// Refuses attributes that lack what the caller's job has lost.
+    pub fn check_shown(&mut self, caller: &Caller, attr: &Attr) -> Result<(), Errno> {
+        self.losses.check_shown(caller, attr, self.env.now)
     }
 
     /// Refuses to say that a name does not exist, if the caller's job may have made and lost it.
