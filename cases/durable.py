@@ -399,10 +399,10 @@ def keep_early_replies(directory):
     return keeper
 
 
-def stall_rank_one(cluster, node):
+def stall_rank_one(cluster, node, first=lambda: None):
     """Leaves `one` on rank 1, whose journal stalls, and a safe file `zero/old` on rank 0. Returns what ends the stall."""
     (node / "one").mkdir(), (node / "zero").mkdir(), cluster.run("pin", "/one", 1).check_returncode()
-    (node / "zero/old").write_text("safe\n"), sync(node / "zero/old")
+    (node / "zero/old").write_text("safe\n"), sync(node / "zero/old"), first()
     keeper = keep_early_replies(node / "one")
     earn_early_replies(node / "one")
     mend = jam(cluster, 1)
@@ -1020,6 +1020,51 @@ def syncfs_without_a_loop_device_misses_mapped_stores(cluster, a, b):
 @case("A17")
 def syncfs_misses_mapped_stores(cluster, a, b):
     return mapped_store_is_saved_by("ctypes.CDLL(None).syncfs(file)", cluster, a, b)
+
+
+def step_waits_for_stores(then, cluster, a, group=0, leaves=False):
+    """A job stores to a table at rank 1, whose journal stalls, and unmaps and closes it. A neighbour has mapped the table later, and stores nothing.
+    The job's next step, at rank 0, must wait. With no group the two are tasks of one job."""
+    def mapper(*steps):
+        program = "; ".join(["import mmap, os, signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]); pause = lambda: (print(), signal.sigwait([signal.SIGUSR1]))",
+                             "file = os.open('one/table', os.O_RDWR); os.pwrite(file, b'o', 0); os.fsync(file); table = mmap.mmap(file, 3)", *steps])
+        process = subprocess.Popen([sys.executable, "-uc", program], cwd=a, process_group=group, stdout=subprocess.PIPE)
+        assert process.stdout.readline()
+        return process
+
+    def map_table():
+        (a / "one/table").write_bytes(b"old"), sync(a / "one/table")
+        jobs.append(mapper("os.setsid()" if leaves else "pass", "pause(); table[:] = b'new'; table.close(); os.close(file)", then))
+        leaves or jobs.append(mapper("pause()"))
+
+    jobs = []
+    mend = stall_rank_one(cluster, a, map_table)
+    jobs[0].send_signal(signal.SIGUSR1)
+    waits = outcome(jobs[0].wait, within=5) == "waits"
+    mend(), [job.kill() for job in jobs[1:]]
+    return waits and jobs[0].wait(120) == 0, f"the job {'waited' if waits else 'went on'}"
+
+
+@case("A114")
+def fsync_misses_stores_if_another_job_has_the_file_mapped(cluster, a, b):
+    return step_waits_for_stores("os.fsync(os.open('zero/done', os.O_WRONLY | os.O_CREAT))", cluster, a)
+
+
+@case("A114")
+def input_is_removed_before_stores_if_another_job_has_the_file_mapped(cluster, a, b):
+    return step_waits_for_stores("os.unlink('zero/old')", cluster, a)
+
+
+@case("A114")
+def fsync_misses_stores_if_another_task_has_the_file_mapped(cluster, a, b):
+    return step_waits_for_stores("os.fsync(os.open('zero/done', os.O_WRONLY | os.O_CREAT))", cluster, a, None)
+
+
+@case("A114")
+@expected_to_fail
+def input_is_removed_before_stores_through_an_opening_of_another_job(cluster, a, b):
+    """The program leaves the process group in which it opened the table."""
+    return step_waits_for_stores("os.unlink('zero/old')", cluster, a, None, leaves=True)
 
 
 @case("A102")

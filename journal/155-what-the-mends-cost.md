@@ -32,6 +32,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | C56 | Nobody is evicted for silence while most monitors are down | |
 | A160, A161 | After an eviction, a job's reads, `stat`s, listings and look-ups of what lost its changes fail | |
 | A55 | A script's changes fail for a while if a program that it waited for has lost its output unawares | |
+| A114 | Jobs on one node that have a file open to read and write wait for each other's stores to it, and share their loss | No |
 | A104 | A task waits for a neighbour's dead rank to destroy a file that its job has read elsewhere, or a link that has been followed | |
 | A108 | A program of the C library that has never reached Ceph tries once more as it exits | No |
 | A56 | The C library's first write waits for an attempt to connect to Ceph, and an exit handler's needs the program beside it | No |

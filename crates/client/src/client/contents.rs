@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use rankfs_net::{PerProcess, Threads};
-use rankfs_proto::{Caller, Core, Errno, Handle, Ino, Instant, Now};
+use rankfs_proto::{Caller, Core, Errno, Handle, Ino, Instant, Now, access::Job};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -105,6 +105,14 @@ impl Client {
 
     pub(crate) fn note_begun(&self, opening: OpeningId) {
         self.0.driver.read(|shell, _| shell.contents.machine.note_begun(opening));
+    }
+
+    pub(crate) fn begin_shared_write_back(&self, ino: Ino, jobs: impl Iterator<Item = Job>) {
+        self.0.driver.read(|shell, _| shell.contents.machine.begin_shared_write_back(ino, jobs));
+    }
+
+    pub(crate) fn end_shared_write_back(&self, ino: Ino) {
+        self.0.driver.read(|shell, _| shell.contents.machine.end_shared_write_back(ino));
     }
 
     pub(crate) fn note_listing(&self, dir: Handle, files: impl Iterator<Item = Handle>) {

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use rankfs_proto::{
     Caller, Errno, Ino,
+    access::Job,
     content::{CHUNK_BYTES, Extent},
     mark,
     ops::{Change, Seen, SetTime, Write, WriteKind},
@@ -35,6 +36,21 @@ impl Contents {
         let file = self.woken(ino);
         if !Breach::LateOnTop.planted() {
             file.backlog.make_late(writer, Seen { late: true, ..file.seen() });
+        }
+    }
+
+    /// Until the matching end, each commit of this open file counts as a step of these jobs too.
+    pub fn begin_shared_write_back(&mut self, ino: Ino, jobs: impl Iterator<Item = Job>) {
+        let file = self.woken(ino);
+        file.shared_write_backs += 1;
+        file.storers.extend(jobs);
+    }
+
+    pub fn end_shared_write_back(&mut self, ino: Ino) {
+        let file = self.woken(ino);
+        file.shared_write_backs -= 1;
+        if file.shared_write_backs == 0 {
+            file.storers.clear();
         }
     }
 
@@ -99,8 +115,11 @@ impl Contents {
             file.backlog.cancel_commit();
             return self.lose_from(ino, 0, loss.errno());
         }
-        let jobs = file.backlog.committers().filter_map(|writer| writer.job).collect();
+        let mut jobs = file.storers.clone();
+        jobs.extend(file.backlog.committers().filter_map(|writer| writer.job));
         client.note_writers(ino, jobs, file.processes.clone());
+        // No task may take it for a neighbour's step, and go on.
+        file.writer.lineage.take_if(|_| file.shared_write_backs > 0);
         let change = Change::Write { file: file.handle, write };
         self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
         file.committer = Committer::Sent(commit, file.seen());

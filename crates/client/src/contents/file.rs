@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rankfs_proto::{
     Attr, Caller, Core, Errno, Handle, Instant, Timestamp,
+    access::Job,
     ops::{Seen, Times},
 };
 
@@ -31,6 +32,9 @@ pub struct File {
     pub users: BTreeSet<u32>,
     /// All that are in those writers' lineages, if that is known.
     pub processes: Option<BTreeSet<u32>>,
+    /// How many write-backs of unknown authors are under way, and the jobs that may have stored their bytes.
+    pub shared_write_backs: usize,
+    pub storers: BTreeSet<Job>,
     /// When the last write was acknowledged.
     pub written: Timestamp,
     /// When the backlog is committed if nobody asks sooner.
@@ -83,6 +87,8 @@ impl File {
         File {
             handle,
             openings: BTreeSet::new(),
+            shared_write_backs: 0,
+            storers: BTreeSet::new(),
             backlog,
             refused: Refused::default(),
             share: Share { rank: handle.rank, uid: caller.uid },

@@ -27,7 +27,7 @@ use self::inode::Inode;
 pub use self::{
     directory::{Directory, Listing, ListingShare},
     locks::Job,
-    opening::File,
+    opening::{File, SharedWriteBack},
     xattrs::CAPABILITIES,
 };
 use crate::{

@@ -3,7 +3,7 @@
 use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use rankfs_proto::{Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops::Seen};
+use rankfs_proto::{Caller, Core, Errno, Handle, access::Job, content::CHUNK_BYTES, ops::Seen};
 
 use super::{Result, inode::Inode, locks::Locker};
 use crate::{
@@ -50,6 +50,12 @@ impl File {
 
     pub fn opener(&self) -> &Caller {
         &self.caller
+    }
+
+    /// For bytes that any of these jobs may have stored. While the result is kept, the file's commits count for them all.
+    pub fn write_back_for(&self, jobs: impl Iterator<Item = Job>) -> SharedWriteBack<'_> {
+        self.client().begin_shared_write_back(self.handle().ino, jobs);
+        SharedWriteBack(self)
     }
 
     /// Up to `length` bytes; fewer only at the end of the file.
@@ -170,6 +176,14 @@ impl File {
 
     fn client(&self) -> &Client {
         &self.inode.shared.client
+    }
+}
+
+pub struct SharedWriteBack<'a>(&'a File);
+
+impl Drop for SharedWriteBack<'_> {
+    fn drop(&mut self) {
+        self.0.client().end_shared_write_back(self.0.handle().ino);
     }
 }
 
