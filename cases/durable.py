@@ -151,9 +151,31 @@ def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, before_opening=lam
     return set(seen) <= {b"nnn", "Input/output error"}, f"where it had written nnn, the job read {seen}"
 
 
+def safe_rows_outlast(look, cluster, a, b):
+    """A job's program adds to a table of safe rows, and stays. An eviction loses what it added. The script then begins the table anew, if a look at it fails."""
+    (a / "table").write_text("row\n" * 1000), sync(a / "table")
+    program = "import os, time; os.pwrite(os.open('table', os.O_WRONLY), bytes(8 << 20), 4000); print(flush=True); time.sleep(600)"
+    script = f'python3 -c "{program}" & read resumed; {look} || echo header > table'
+    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    job.stdout.readline(), evict(cluster, cluster.mounts[a].pid), time.sleep(3)
+    job.stdin.write(b"\n"), job.wait(120), os.killpg(job.pid, signal.SIGKILL)
+    rows = read(b / "table").count(b"row")
+    return rows == 1000, f"the script ended with {job.returncode}, and {rows} of 1000 rows are left"
+
+
+@case("A115")
+def script_empties_a_safe_file_that_it_cannot_stat(cluster, a, b):
+    return safe_rows_outlast("[ -f table ]", cluster, a, b)
+
+
+@case("A115")
+def script_empties_a_safe_file_that_it_cannot_read(cluster, a, b):
+    return safe_rows_outlast("grep -q row table", cluster, a, b)
+
+
 @case("A160")
 def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
-    """Its read, its seek to the end and its `stat` must fail, or show the writes. Once the writer is closed, the file must be readable."""
+    """Its read, its seek to the end and its `fstat` must fail, or show the writes. Once the writer is closed, the file must be readable."""
     (b / "old").write_bytes(b"old"), sync(b / "old")
     library, fs, room = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p(), ctypes.create_string_buffer(256)
     assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
@@ -162,7 +184,7 @@ def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
     assert library.rankfs_write(fs, writer, b"n" * 8 * MIB, ctypes.c_size_t(8 * MIB), ctypes.c_int64(0)) == 8 * MIB
     time.sleep(0.5), evict(cluster, os.getpid()), time.sleep(3)
     count, text = first_bytes(), room.value
-    end, stat = library.rankfs_lseek(fs, reader, ctypes.c_int64(0), os.SEEK_END), library.rankfs_stat(fs, b"/old", room)
+    end, stat = library.rankfs_lseek(fs, reader, ctypes.c_int64(0), os.SEEK_END), library.rankfs_fstat(fs, reader, room)
     size = int.from_bytes(room[48:56], sys.byteorder)
     is_right = (count == -errno.EIO or text == b"nnn") and end in (-errno.EIO, 8 * MIB) and (stat == -errno.EIO or size == 8 * MIB)
     library.rankfs_fsync(fs, writer), library.rankfs_close(fs, writer)

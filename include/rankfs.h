@@ -10,7 +10,7 @@
  * wait until that can no longer happen, and give -EIO if it has. Once a change has been lost, further ones
  * fail with -EIO too, until rankfs_sync has reported the loss or they have failed for 5 s. The first change
  * that would destroy something from before the loss fails however late it comes. Such removals and
- * truncations then go on failing for a minute, unless a new name is made first. Reads and looks
+ * truncations then go on failing for a minute, unless a new name is made first. Reads and stats
  * that would miss what was lost can fail too: for 5 s, or until the descriptor that lost writes is closed.
  *
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its

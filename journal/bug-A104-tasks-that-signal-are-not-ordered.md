@@ -15,6 +15,6 @@ Have the task that copies sync its copy before it tells anybody.
 **Test.** The cases of A104. The three in which the copier is not seen to read failed with the first mend. `task_removes_what_only_it_has_read_beside_a_dead_rank` shows what still goes on.
 `task_removes_an_original_that_another_job_has_read_for_the_copier` is expected to fail.
 
-**Cost.** Up to 131,072 records for each mount. A task that destroys a file which its job has read elsewhere, or a link that has been followed, waits for any neighbour's dead rank, even if no copy was made.
+**Cost.** Up to 131,072 records for each mount. A task that destroys a file which its job has read elsewhere, or a link that has been followed, waits for any neighbour's dead rank, even if no copy was made, or only that task followed the link.
 
 **Review.** Seven more ways to destroy the original all waited: `dd conv=notrunc`, `truncate`, `fallocate -p`, `rm -r`, `sed -i`, `ln -sf` and `shred`. The copies were made by `cp`, `cat`, `tar` and `gzip`. Nothing was found beyond what is said above.

@@ -12,8 +12,9 @@ The loss is allowed, but the answer is not: a client is promised that it sees it
 **Mend.** Once a descriptor has lost writes with EIO, each of its reads gives EIO, as its writes do (`is_unreadable` in `client/src/contents`). That is for good, since nothing says which of its copies has heard.
 The mount also fails the kernel's question for that descriptor's size, which comes before a cached read at the end of the file and before a seek to the end.
 
-Until the writer has had an error from a write, a sync or a close, its job cannot open the file to read, read it by another descriptor or `stat` it on that mount either (`check_own_writes` in `mount/src/ops/contents.rs`).
-The C library refuses that file's reads, `stat`s and seeks to the end until the writer is closed.
+If its job opens the file to read, reads it by another descriptor or calls `stat` before the writer has had an error, the writes count as a lost change, and those calls fail as in [A161](bug-A161-a-job-reads-a-closed-file-without-its-writes.md) (`check_own_writes` in `mount/src/ops/contents.rs`).
+At first they failed with no such record, which brought [A115](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md).
+The C library refuses that file's reads, `fstat`s and seeks to the end until the writer is closed.
 
 **What is left.** Pages that another job has put into the cache since reach a mapping, or a program whose reads go through the cache, with no request.
 `lost_writes_are_read_back_from_another_jobs_pages` is expected to fail.

@@ -13,7 +13,7 @@ So it is for each process group above the program, as far up as a parent waits f
 
 **Test.** The four cases of A55 that begin with `script_removes_its_input`. The two in which the program opens its output failed before the rule about parents.
 
-**Cost.** That job's own `rm` fails for up to a minute, or until it has synced. So does that of a script which was waiting for it, with all the other tasks in that script's process group. Any other job can make room. A mount that cannot see its caller's system call takes it for `close`.
+**Cost.** That job's own `rm` fails for up to a minute, or until it has synced. So does that of a script which was waiting for it, with all the other tasks in that script's process group. Overwrites that those tasks still had buffered are given up too, with an error at `close`. Any other job can make room. A mount that cannot see its caller's system call takes it for `close`.
 
 **What is left.** A program in a process group of its own that opens its output itself, and leaves the closing to its exit, does not stop a parent that waits in another way, as on a pipe or by polling.
 The case `script_that_polls_removes_its_input_after_another_process_group_lost_the_output` shows that, and is expected to fail.

@@ -38,10 +38,12 @@ pub fn truncation(size: i64, opened: bool) -> Result<SetAttr> {
 
 async fn stat(fs: Fs<'_>, path: Text, follow: bool) -> Result<Attr> {
     let attr = connected(fs)?.files.stat(&paths(fs)?, path.bytes()?, follow).await?;
-    shown(fs, attr)
+    connected(fs)?.client.check_shown(&connected(fs)?.caller, &attr)?;
+    Ok(attr)
 }
 
-/// Refuses attributes that lack what this client has lost.
+/// Refuses an open file's attributes if they lack what this client has lost. A path's are refused only along with changes,
+/// since the program may take the file for missing.
 pub fn shown(fs: Fs, attr: Attr) -> Result<Attr> {
     let fs = connected(fs)?;
     fs.files.check_no_opening_has_lost(attr.handle.ino)?;

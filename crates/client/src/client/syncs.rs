@@ -83,7 +83,8 @@ impl Client {
         self.0.driver.read(|shell, _| shell.contents.machine.hear(&mut shell.machine, opening, caller));
     }
 
-    pub(crate) fn check_read(&self, caller: &Caller, file: Ino) -> Result<(), Errno> {
+    /// It fails if the file lacks what the caller's job has lost, and that job's changes are refused too.
+    pub fn check_read(&self, caller: &Caller, file: Ino) -> Result<(), Errno> {
         self.0.driver.read(|shell, _| shell.machine.check_read(caller, file))
     }
 

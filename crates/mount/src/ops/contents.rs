@@ -57,6 +57,8 @@ pub struct OpenFile {
     pub(super) has_appended: AtomicBool,
     /// The process whose write was the last to succeed, unless a call has given an error since.
     trusting_writer: AtomicU32,
+    /// Its lost writes have been counted as a lost change of its opener's job.
+    is_loss_counted: AtomicBool,
     /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
     is_emptying: AtomicBool,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
@@ -82,6 +84,7 @@ impl OpenFile {
             writes: Writes::default().into(),
             has_appended: false.into(),
             trusting_writer: UNSEEN.into(),
+            is_loss_counted: false.into(),
             is_emptying: false.into(),
             syncs: flags & libc::O_DSYNC != 0,
             program: None,
@@ -232,12 +235,21 @@ impl Call {
         Ok(open)
     }
 
-    /// Refuses to show a job a file without the writes that it still trusts, by whichever descriptor it asks.
+    /// For a look at a file. If that lacks writes which the caller's job still trusts, they count as a lost change from now on.
+    /// So the job's looks at the file fail, but only along with its changes: a script takes a file that it cannot see
+    /// for missing, and makes it anew.
     pub(super) fn check_own_writes(&self, file: Ino) -> Result<()> {
-        let writers = self.caller.job().map(|job| self.mount.open_files.all_in(Group::Writers(file, job)));
-        let is_misled =
-            |open: &Arc<OpenFile>| open.trusting_writer.load(Relaxed) != UNSEEN && open.file.is_unreadable();
-        if writers.iter().flatten().any(is_misled) { Err(Errno::Io) } else { Ok(()) }
+        let Some(job) = self.caller.job() else { return Ok(()) };
+        let mut has_lost = false;
+        for open in self.mount.open_files.all_in(Group::Writers(file, job)) {
+            if open.trusting_writer.load(Relaxed) != UNSEEN && open.file.is_unreadable() {
+                has_lost = true;
+                if !open.is_loss_counted.swap(true, Relaxed) {
+                    self.mount.client.note_unheard_writes(job, Errno::Io);
+                }
+            }
+        }
+        if has_lost { self.mount.client.check_read(&self.caller, file) } else { Ok(()) }
     }
 
     pub async fn read(self, file: FileHandle, offset: u64, length: u32, fills_cache: bool) -> Result<Bytes> {
