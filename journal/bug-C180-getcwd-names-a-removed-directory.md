@@ -14,3 +14,5 @@ It also does so when a job uses a relative path in a directory that any node has
 **Test.** The cases `getcwd_names_a_moved_directory_that_was_removed_here` and `getcwd_names_a_directory_that_another_node_removed`, which fail without the mend. `getcwd_alone_names_a_directory_that_another_node_removed` is expected to fail.
 
 **Cost.** One more look-up for each `rmdir`, mostly from the client's cache. Not measured.
+
+**Review.** On real processes, both cases fail on the old program and pass on the new. By reading, the notice goes only to a parent that has been removed, so it cannot drop a living name. Nothing else was tried.

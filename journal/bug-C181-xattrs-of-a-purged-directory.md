@@ -16,3 +16,5 @@ That may be the one ESTALE in the review of [C42](bug-C42-changes-of-an-alias-mi
 **Test.** The case `extended_attributes_of_a_purged_working_directory_give_estale`, which fails without the mend. `directory_that_was_moved_and_removed_loses_its_extended_attributes` is expected to fail.
 
 **Cost.** None.
+
+**Review.** On real processes, the case fails on the old program and passes on the new. No living directory lost its extended attribute in the trials of [C82](bug-C82-confined-mount-loses-a-removed-directory.md).

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `library_gives_wrong_answers_about_working_directories`, in which both fail without the mend.
 
 **Cost.** One more read for `rankfs_chdir`, mostly from the cache.
+
+**Review.** On real processes, both calls of the case are wrong on the old program and right on the new. The change was read, and nothing else was tried.

@@ -14,3 +14,5 @@ As there, `getcwd` alone sends no request, and the mend needs `default_permissio
 **Test.** The case `getcwd_fails_for_good_after_a_name_has_come_back`, which fails without the mend. By hand, `getcwd_fails_after_an_exchange_and_a_relative_path` went from 199 failures in 300 to between none and 6, on a busy machine. Those are what is left of C6, so that case is expected to fail.
 
 **Cost.** Two walks of the helper's for the first relative path after an exchange. Not measured.
+
+**Review.** On real processes, the case fails on the old program and passes on the new. After races of renames and exchanges with look-ups, as in C6, `getcwd` was true in every directory.

@@ -17,3 +17,4 @@ After an exchange, or if the old name is taken again at once, the entry can stil
 **What is left.** It needs `default_permissions` and the right to read stacks, as root's mounts have. `getcwd` can fail for a moment after an exchange, or if the old name is taken again at once: `getcwd_fails_after_an_exchange_on_its_own_node` is expected to fail, and did after 144 of 300 exchanges. There two entries have had the name, and a look-up does not say which the kernel holds: `fuse_dentry_revalidate` sends only the parent and the name, and drops its entry unless the answer is that one's id. So a look-up that overlaps the exchange's end has no answer that is sure to be right, short of EINTR. `getcwd` then fails until the helper has walked there. If the look-up was held up for over a second, it fails until somebody looks the new name up.
 
 **Review.** Someone who did not write it tried renames that fail or are undone, and found [C32](bug-C32-removed-directory-is-still-found.md), which is mended. They took the answer of C184 for one that a disk could give, which it is not.
+The case of the helper's walk fails on real processes just before that mend, and passes with it. After 25 s of renames and exchanges beside look-ups, `getcwd` was true in all four directories, no call had taken over 0.1 s, and the mount fell idle. The old program passed that race too.

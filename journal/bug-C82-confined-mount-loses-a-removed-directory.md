@@ -17,3 +17,5 @@ An open directory takes that answer for an empty listing (`client/src/file/direc
 Those that move the directory could take an early count of inodes for the purge, and so pass without the mend. They now first wait until the count has risen.
 
 **Cost.** A pass over the open directories and their parents at each census. Not measured.
+
+**Review.** On real processes, the case of the listing fails on the old program and passes on the new. The other two pass on both, since their mend is older. Living directories were kept open on confined, squashed and plain mounts through moves, the removal of their old parents, a takeover and a freeze of 15 s. None ever listed as empty or without its extended attribute. A lost making was not staged.

@@ -13,3 +13,5 @@ A helper that is merely slow still is. Such a walk also no longer makes the kern
 **Test.** The case `an_unseen_callers_rename_waits_for_its_own_lock`, by hand since it has a time limit. Its two renames now take 0.2 s each.
 
 **Cost.** A look in the client's cache for each directory on the way, up to 64, before each probe. Not measured.
+
+**Review.** On real processes, the case's renames took 10.3 s each on the old program, and 0.2 s on the new. Nothing else was tried.

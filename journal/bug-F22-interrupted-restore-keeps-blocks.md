@@ -14,3 +14,7 @@ The restore also looks once more for running daemons. Closing the metadata pool 
 **Test.** Three in `claims.rs`, and the case `interrupted_restore_keeps_blocks_for_good`. The case failed without the mend. The tests of F18 and F21 now delete a claim by `rm -r`, since the local store gives a rewritten object a folder.
 
 **Cost.** A restore takes 2 s longer. A frozen holder that wakes amid the sealing can make it fail, with nothing erased. A server reads one small object before its first deletion. A restore that is interrupted just between its confirmation and its next write still leaves its seals.
+
+**Review.** On real processes, the case fails on the old program and passes on the new. After two killed restores in a row, the old file system was whole and freed every block, on the local store and on RADOS, where the data pool was over its quota.
+A restore was paused at its claim while the cluster ran, deleted and stopped. It then refused to erase, nothing was lost, and the next one worked (local store). In nine rounds on both stores, frozen holders woke during or after a restore, just after its snapshot had been removed. Two restores refused, and the others lost nothing; it was not checked that a deletion was pending each time.
+The two changed tests delete the same claim as before.

@@ -14,3 +14,5 @@ Later orders from a monitor that is behind do not take them away. It takes 2 s t
 **Test.** `monitors::a_holder_that_hears_no_monitor_ends_a_revoked_credentials_session` in the simulator, and the case `revoked_mount_writes_on_while_its_holder_hears_no_monitor`.
 
 **Cost.** Such a server reads the whole object, where it had read only its guard. Not measured.
+
+**Review.** On real processes, the case fails on the old program and passes on the new. Servers and mounts were cut off from two or all three monitors, and from all on RADOS, and two credentials were revoked 6 s apart. Neither synced a write after its command had returned, even once the cut had healed and a holder had died. A third went on. On the old program the second wrote until the cut healed.
