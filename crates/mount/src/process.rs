@@ -6,6 +6,7 @@
 
 mod family;
 mod reading;
+mod rings;
 mod transfers;
 
 use std::{
