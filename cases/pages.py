@@ -1199,21 +1199,28 @@ def a_cached_write_to_a_page_that_has_gone_hangs(cluster, a, b):
 
 
 @case("B6")
-@expected_to_fail
-def sendfile_beside_a_lengthening_shows_zeros(cluster, a, b):
+@by_hand
+def sendfile_beside_a_lengthening_shows_zeros(cluster, a, b, size=5000, files=20):
     """A file's last page is cached, and another node adds to it. A job with a dirty first page lengthens the file. A follower by sendfile should get the added bytes."""
     def follow():
-        while not (news := sent(file, 5000, 50)):
+        while not (news := sent(file, size, 50)):
             pass
         zeros.value += news.count(0)
 
     zeros = multiprocessing.Value("l")
-    for name in map(str, range(20)):
-        os.write(file := create(a / name), b"a" * 5000), os.fsync(file)
+    for name in map(str, range(files)):
+        os.write(file := create(a / name), b"a" * size), os.fsync(file)
         follower, other, page = start(follow), create(b / name), first_page_of(file)
-        sent(file, 4096, 1), os.pwrite(other, b"b" * 50, 5000), os.fsync(other)
+        sent(file, size - 1, 1), os.pwrite(other, b"b" * 50, size), os.fsync(other)
         ctypes.memset(page, ord("A"), 1), os.ftruncate(file, 20_000), follower.join()
-    return not zeros.value, f"{zeros.value} of 1000 added bytes were sent as zeros"
+    return not zeros.value, f"{zeros.value} of {50 * files} added bytes were sent as zeros"
+
+
+@case("B6")
+@expected_to_fail
+def sendfile_beside_the_lengthening_of_a_dirty_page_shows_zeros(cluster, a, b):
+    """The same if the first page is the last."""
+    return sendfile_beside_a_lengthening_shows_zeros(cluster, a, b, 100, 10)
 
 
 def send_what_has_shrunk(cluster, a, shrink):

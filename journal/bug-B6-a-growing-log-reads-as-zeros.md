@@ -19,14 +19,14 @@ drops the padded page. That makes the kernel discard the answer, so the helper t
 | By `io_submit`, through the cache | 4 of 1,872 | 0 of 2,640 |
 
 **What is left.** A read through the cache that is held up at one spot. `filemap_read` and `filemap_splice_read` first take their pages and then look at the size, so a page that was dropped in between is still read, up to the new size. The mount hears
-of neither step. Filling the page in place does not help, since `fuse_notify_store` raises the size before it copies. So no whole mend is possible for what goes through the cache, which before Linux 6.6 is every read. The answer to
-a truncation that lengthens the file is not ordered either.
+of neither step. Filling the page in place does not help, since `fuse_notify_store` raises the size before it copies. So no whole mend is possible for what goes through the cache, which before Linux 6.6 is every read. A truncation that lengthens the file
+first gives the kernel the size that others have given it ([B70](bug-B70-lengthening-zeroes-anothers-bytes.md)). That cannot be done if the last page is dirty, since the kernel writes nothing back during the call.
 
-**Test.** The cases of B6. `sendfile_beside_a_lengthening_shows_zeros` is expected to fail: 650 of 1,000 bytes were sent as zeros. The read that is held up has a case under B8.
+**Test.** The cases of B6. `sendfile_beside_a_lengthening_shows_zeros` had from 650 to 900 zeros in 1,000 bytes without the rule for truncations, and none with it. Its twin with a dirty last page is expected to fail. The read that is held up has a case under B8.
 
 **Cost.** Reading again is served by the mount, not the kernel, and each `mmap` drops the pages of its file. Medians of three runs, before and after, on the local store and a machine that was overloaded three times:
 32 MiB again in 47 and 64 ms, 512 MiB again in 0.64 and 3.0 s, 2,000 random reads of 4 KiB in 48 and 224 ms within 32 MiB, and in 34 and 877 ms within 512 MiB.
-The ordering adds a trip to the helper to the first look at a file with cached pages after another client has resized it. Not measured.
+The ordering adds a trip to the helper to the first look at a file with cached pages after another client has resized it. Not measured. A truncation that lengthens such a file waits a second if its last page is dirty.
 
 **Tried and failed.** Keeping the cache for everything, and only dropping its pages before any answer with another size. The notice that drops a page also makes the kernel discard the
 attributes that it has asked for, so followers saw the log grow only 2 to 13 times in a run. And B8 stayed, in 21 of 6,686 reads: the kernel ignores a short read if

@@ -13,6 +13,7 @@ use rankfs_proto::{
 };
 
 use crate::{
+    kernel::PATIENCE_UNDER_A_LOCK,
     process::{self, UNSEEN},
     sealed::control,
     serve::{Call, Result, Shared},
@@ -85,6 +86,13 @@ impl Call {
         let sets_id = set.mode.is_some_and(|mode| mode & (SET_UID | SET_GID) != 0);
         if (set.mtime.is_some() || sets_id) && set.size.is_none() {
             kernel.write_back(id).await?;
+        }
+        // The kernel will put zeros from its own size on. Giving it the true one first may need a write-back, which this call holds up.
+        if let Some(size) = set.size.filter(|_| kernel.may_have_pages(id))
+            && let Ok(core) = self.core_with_own_writes(handle).await
+            && core.size < size
+        {
+            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, kernel.grow_before_change(id, core.size)).await;
         }
         let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
         if set.size.is_some() {
