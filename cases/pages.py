@@ -1217,10 +1217,42 @@ def sendfile_beside_a_lengthening_shows_zeros(cluster, a, b, size=5000, files=20
 
 
 @case("B6")
-@expected_to_fail
+@by_hand
 def sendfile_beside_the_lengthening_of_a_dirty_page_shows_zeros(cluster, a, b):
     """The same if the first page is the last."""
     return sendfile_beside_a_lengthening_shows_zeros(cluster, a, b, 100, 10)
+
+
+@case("B6")
+@expected_to_fail
+def sendfile_shows_zeros_for_what_was_added_during_a_lengthening(cluster, a, b):
+    """The same if the other node's bytes land while the truncation is on its way. They came first if that node then saw no larger size."""
+    def follow():
+        while not (news := sent(file, 5000, 50)):
+            pass
+        has_zeros.value = 0 in news
+
+    def add():
+        begin.wait(), os.pwrite(other, b"b" * 50, 5000), os.close(os.dup(other))
+        came_first.value = os.fstat(other).st_size == 5050
+
+    has_zeros, came_first = multiprocessing.Value("b"), multiprocessing.Value("b")
+    for name in map(str, range(300)):
+        os.write(file := create(a / name), b"a" * 5000), os.fsync(file)
+        other, page, begin = create(b / name), first_page_of(file), multiprocessing.Event()
+        os.pwrite(other, b"a", 0), os.fsync(other), sent(file, 4999, 1), ctypes.memset(page, ord("A"), 1)
+        both = [start(follow), start(add)]
+        time.sleep(0.01), begin.set(), time.sleep(random.random() / 300), os.ftruncate(file, 20_000), [it.join() for it in both]
+        if has_zeros.value and came_first.value:
+            return False, f"zeros were sent for file {name}"
+    return True, "no zeros were sent for 300 files"
+
+
+@case("B73")
+def a_cached_write_at_the_end_hides_anothers_bytes_from_a_mapping(cluster, a, b):
+    """As B9, in a program with a ring, whose writes go through the cache."""
+    ring()
+    return a_write_at_the_end_hides_anothers_bytes_from_a_mapping(cluster, a, b)
 
 
 def send_what_has_shrunk(cluster, a, shrink):

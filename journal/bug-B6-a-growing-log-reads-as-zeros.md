@@ -20,9 +20,9 @@ drops the padded page. That makes the kernel discard the answer, so the helper t
 
 **What is left.** A read through the cache that is held up at one spot. `filemap_read` and `filemap_splice_read` first take their pages and then look at the size, so a page that was dropped in between is still read, up to the new size. The mount hears
 of neither step. Filling the page in place does not help, since `fuse_notify_store` raises the size before it copies. So no whole mend is possible for what goes through the cache, which before Linux 6.6 is every read. A truncation that lengthens the file
-first gives the kernel the size that others have given it ([B70](bug-B70-lengthening-zeroes-anothers-bytes.md)). That cannot be done if the last page is dirty, since the kernel writes nothing back during the call.
+first gives the kernel the size that others have given it ([B70](bug-B70-lengthening-zeroes-anothers-bytes.md)). It misses what they add while it is on its way.
 
-**Test.** The cases of B6. `sendfile_beside_a_lengthening_shows_zeros` had from 650 to 900 zeros in 1,000 bytes without the rule for truncations, and none with it. Its twin with a dirty last page is expected to fail. The read that is held up has a case under B8.
+**Test.** The cases of B6. `sendfile_beside_a_lengthening_shows_zeros` had from 650 to 900 zeros in 1,000 bytes without the rule for truncations, and none with it. `sendfile_shows_zeros_for_what_was_added_during_a_lengthening` is expected to fail. The read that is held up has a case under B8.
 
 **Cost.** Reading again is served by the mount, not the kernel, and each `mmap` drops the pages of its file. Medians of three runs, before and after, on the local store and a machine that was overloaded three times:
 32 MiB again in 47 and 64 ms, 512 MiB again in 0.64 and 3.0 s, 2,000 random reads of 4 KiB in 48 and 224 ms within 32 MiB, and in 34 and 877 ms within 512 MiB.
