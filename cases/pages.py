@@ -1255,6 +1255,91 @@ def a_cached_write_at_the_end_hides_anothers_bytes_from_a_mapping(cluster, a, b)
     return a_write_at_the_end_hides_anothers_bytes_from_a_mapping(cluster, a, b)
 
 
+@case("B74")
+def an_unseen_append_across_the_end_of_a_page_hangs(cluster, a, b):
+    """On a mount in a container, a program sets O_APPEND on an open log. The kernel sends the first part of a record with its page locked."""
+    def append():
+        fcntl.fcntl(file := create(c / "f"), fcntl.F_SETFL, os.O_APPEND), os.write(file, b"b" * 200), os.close(file)
+
+    c = mount_under(cluster, *OWN_PROCESSES)
+    (b / "f").write_bytes(b"a" * 4000), (job := start(append)).join(60)
+    return (b / "f").read_bytes() == b"a" * 4000 + b"b" * 200, f"the append {'hung' if job.exitcode is None else 'ended'}"
+
+
+@case("B75")
+def fstat_of_a_grown_file_leaves_the_kernel_its_old_owner(cluster, a, b):
+    """Another node adds to an open file, and gives it to the job's user. The job sees that by fstat, and then sets the mode."""
+    file = create(a / "f")
+    (b / "f").write_bytes(b"more"), os.chown(b / "f", 1234, 1234), os.seteuid(1234)
+    is_refused = os.fstat(file).st_uid != 1234 or fails(os.fchmod, file, 0o640)
+    os.seteuid(0)
+    return not is_refused, f"the new owner was {'refused' if is_refused else 'allowed'}"
+
+
+@case("B76")
+@by_hand
+def a_synced_store_after_an_open_has_emptied_the_file_is_lost(cluster, a, b):
+    """A job opens a file that has many dirty pages with O_TRUNC. Another sees from elsewhere that it is empty, writes a header, stores to that, and syncs.
+    It may get SIGBUS, if the kernel empties the file between those steps."""
+    def work():
+        os.ftruncate(file := create(a / name), 32 * MIB)
+        mapping = mmap.mmap(file, 0)
+        mapping[:] = b"o" * 32 * MIB
+        may_open.set()
+        while (b / name).stat().st_size:
+            pass
+        os.pwrite(file, b"header", 0)
+        mapping[:3] = b"NEW"
+        mapping.flush(0, 4096), os.fsync(file)
+
+    lost = 0
+    for name in map(str, range(10)):
+        may_open = multiprocessing.Event()
+        worker = start(work)
+        may_open.wait(), os.open(a / name, os.O_WRONLY | os.O_TRUNC), worker.join()
+        lost += worker.exitcode == 0 and (b / name).read_bytes() != b"NEWder"
+    return not lost, f"{lost} of 10 synced stores were lost"
+
+
+@case("B77")
+def sendfile_finds_nothing_after_an_append_beside_an_open_that_truncates(cluster, a, b):
+    """Both calls have returned, and the descriptor that truncated is unused. What a read shows, sendfile must give."""
+    def append():
+        time.sleep(random.random() / 500), os.write(log, b"x" * 5000)
+
+    wrong = 0
+    for name in map(str, range(150)):
+        os.write(file := create(a / name), b"y"), os.fsync(file)
+        log = os.open(a / name, os.O_WRONLY | os.O_APPEND)
+        (thread := threading.Thread(target=append)).start(), time.sleep(random.random() / 500)
+        emptier = os.open(a / name, os.O_WRONLY | os.O_TRUNC)
+        thread.join()
+        wrong += not sent(file, 0, len(found := os.pread(file, 9000, 0))) == found
+        [os.close(it) for it in (file, log, emptier)]
+    return not wrong, f"sendfile gave less than a read for {wrong} of 150 files"
+
+
+@case("B78")
+@by_hand
+def a_follower_waits_while_a_neighbour_computes(cluster, a, b):
+    """A log has had a cached page. A neighbour sets its times and computes, again and again. A follower's reads should not wait for that."""
+    def compute():
+        while True:
+            os.utime(a / "log")
+            until = time.monotonic() + 0.5
+            while time.monotonic() < until:
+                pass
+
+    (b / "log").write_bytes(b"x")
+    ours, theirs, reads = os.open(a / "log", os.O_RDONLY), os.open(b / "log", os.O_WRONLY | os.O_APPEND), 0
+    sent(ours, 0, 1)
+    neighbour, until = start(compute), time.monotonic() + 5
+    while time.monotonic() < until:
+        reads += bool(os.write(theirs, b"x" * 100) and os.read(ours, 9999))
+    end(neighbour)
+    return reads > 50, f"it made {reads} reads in 5 s"
+
+
 def send_what_has_shrunk(cluster, a, shrink):
     """shrink(file) leaves it with 70,000 bytes and the kernel with more. The mount's helper is held up, and a neighbour keeps writing the first byte."""
     def write_beside():

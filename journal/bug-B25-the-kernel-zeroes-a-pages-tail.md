@@ -24,7 +24,7 @@ expected to fail. And a call of the helper's that stops for over a second betwee
 **Test.** The cases of B25. `stores_at_the_end_of_a_growing_log` had no wrong byte in four runs. The unseen truncation spoilt 3 of 15 files before the helper took the lock, and none after.
 No case reaches the rules for `O_CREAT` and for a late look-up: each needs a thread to stop between two steps of the kernel.
 
-**Cost.** That of B6. On a file that has cached pages, a `chmod` or the like holds the next `stat` or `write` back for a millisecond or two, and for up to a second if its caller goes on computing. The first read of a page that a truncation has
+**Cost.** That of B6. On a file that has cached pages, a `chmod` or the like holds the next `stat` or `write` back for a millisecond or two, for two ticks if its caller goes on computing, and for up to a second if that gets no processor. The first read of a page that a truncation has
 lengthened, and that another node has written to since, takes a trip to the helper, or a second if the truncation waits for it, or up to 30 s if the truncation was unseen and the helper is held up. Not measured.
 
 **Tried and failed.** With only the first rule, the growing log still had 1,219 and 3,139 zeros. With the turns too, but not the last rule, it had from 123 to 1,771.

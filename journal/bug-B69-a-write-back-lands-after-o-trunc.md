@@ -8,7 +8,7 @@ State: mended
 
 **Cause.** For `ftruncate` the kernel stops write-backs first. For `O_TRUNC` it does not, and drops the pages only after the answer. A write-back that something else had begun was committed after the truncation.
 
-**Mend.** Write-backs wait while such an `open` is under way. If it succeeds, the mount has the kernel drop the file's pages before it answers, and throws away what is written back meanwhile
+**Mend.** Write-backs wait while such an `open` is under way. If it succeeds, the mount has the kernel drop the file's pages before it answers, and throws away what is written back of them meanwhile
 (`discard_stores` in `mount/src/kernel/originals.rs`). If it fails, they are committed. Before Linux 6.16 a drop does not wait for every write-back, so there the race is only narrower.
 
 **Test.** The cases of B69. Without the mend 46 of 200 files had their old bytes back. The case with a refused `open` only guards the mend, and passed before it. The tester's own script now had none in 821.

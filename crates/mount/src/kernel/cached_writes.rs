@@ -73,7 +73,15 @@ impl Kernel {
         let size = self.inodes.with(id, |known| known.size.settled);
         if size < offset && self.was_served_bytes_beyond(id, size) {
             self.note_zeroing_from(id, size);
+        }
+        // If the page was read before those bytes came, it has zeros in their place too.
+        let page = size - size % rustix::param::page_size() as u64;
+        if size < offset && self.inodes.with(id, |known| known.pages.has_padding_in(page + 1..size + 1)) {
             self.drop_unless_locked(id, size..size + 1).await;
+        }
+        // Stores to a page from before the file was emptied are thrown away, and those that follow this write must not be.
+        if self.is_being_emptied(id) {
+            self.drop_unless_locked(id, written.clone()).await;
         }
         match later.within(&written) {
             // The locked page is the last, and cannot have been read since the write arrived.

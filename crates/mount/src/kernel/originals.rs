@@ -60,6 +60,8 @@ struct Mappable {
     errand: Weak<()>,
     /// It is alive while the kernel drops the pages that it had when an `open` emptied the file.
     emptying: Weak<()>,
+    /// The serial number of the last of those pages.
+    last_emptied: u64,
     writing: Weak<CachedWrite>,
 }
 
@@ -180,7 +182,7 @@ impl Kernel {
     }
 
     /// For an `open` that has emptied the file. Unlike `ftruncate`, that does not stop the kernel's write-backs, which would bring old
-    /// bytes back. So the pages go now, and what is written back meanwhile is thrown away. `turn` has kept that waiting so far.
+    /// bytes back. So the pages go now, and what is written back of them meanwhile is thrown away. `turn` has kept that waiting so far.
     pub async fn discard_stores(self: &Arc<Self>, id: INodeNo, turn: Option<WriteTurn>) {
         let emptying = self.originals.lock().begin_emptying(id);
         drop(turn);
@@ -191,7 +193,7 @@ impl Kernel {
         }
     }
 
-    pub fn discards_stores(&self, id: INodeNo) -> bool {
+    pub fn is_being_emptied(&self, id: INodeNo) -> bool {
         self.originals.lock().files.get(&id).is_some_and(|file| file.emptying.strong_count() > 0)
     }
 
@@ -278,7 +280,7 @@ impl Originals {
     fn begin_emptying(&mut self, id: INodeNo) -> Option<Arc<()>> {
         let file = self.files.get_mut(&id).filter(|file| !file.pages.is_empty())?;
         let emptying = file.emptying.upgrade().unwrap_or_default();
-        file.emptying = Arc::downgrade(&emptying);
+        (file.emptying, file.last_emptied) = (Arc::downgrade(&emptying), self.last_serial);
         Some(emptying)
     }
 
@@ -337,12 +339,20 @@ impl Originals {
         }
     }
 
-    /// A page with no original differs all over. No zero does, from that offset to the end of its page.
+    /// A page with no original differs all over. No zero does, from that offset to the end of its page. Nothing does in a page
+    /// from before the file was emptied.
     fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8], zeroed_from: u64) -> Vec<Range<usize>> {
         let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
         let writing = self.files.get(&id).and_then(|file| file.writing.upgrade());
         for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
-            let original = self.files.get(&id).and_then(|file| file.pages.get(&start));
+            let file = self.files.get(&id);
+            let original = file.and_then(|file| file.pages.get(&start));
+            if file.zip(original).is_some_and(|(file, page)| {
+                file.emptying.strong_count() > 0 && page.serial <= file.last_emptied
+            }) {
+                at += part.len();
+                continue;
+            }
             for (index, byte) in (skip..).zip(part) {
                 let is_kernels = *byte == 0 && (start..=start + index as u64).contains(&zeroed_from);
                 let is_written = writing.as_ref().is_some_and(|write| write.has(start + index as u64, *byte));

@@ -144,8 +144,14 @@ impl Kernel {
     /// may have come first. Until that answer it may hold a last page that is partly written, and before Linux 6.6 we
     /// do not count on its having let go of the others.
     pub async fn drop_appended_pages(self: &Arc<Self>, id: INodeNo, range: Range<u64>) -> Result<(), Errno> {
-        let last_page = range.end - range.end % rustix::param::page_size() as u64;
-        let held_from = if self.maps_direct_files() { last_page.max(range.start) } else { range.start };
+        let page_bytes = rustix::param::page_size() as u64;
+        let last_page = range.end - range.end % page_bytes;
+        let only_ends_a_page = last_page == range.end && range.end - range.start < page_bytes;
+        let held_from = if self.maps_direct_files() && !only_ends_a_page {
+            last_page.max(range.start)
+        } else {
+            range.start
+        };
         self.drop_overwritten_pages(id, range.start..held_from).await?;
         let kernel = self.clone();
         tokio::spawn(async move { kernel.drop_overwritten_pages(id, held_from..range.end).await });
@@ -166,6 +172,10 @@ impl Kernel {
 impl Pages {
     pub fn first_padding(&self) -> Option<u64> {
         self.paddings.first().map(|&(at, _)| at)
+    }
+
+    pub fn has_padding_in(&self, range: Range<u64>) -> bool {
+        self.paddings.iter().any(|(at, _)| range.contains(at))
     }
 
     pub fn note_padding(&mut self, at: u64) {

@@ -102,7 +102,8 @@ impl Kernel {
     pub fn may_end_before(&self, id: INodeNo, end: u64) -> bool {
         self.inodes.with(id, |known| {
             let it = &known.size;
-            it.least.max(it.raised).max(it.taken.filter(|_| !it.is_looked_up()).unwrap_or(0)) < end
+            let least = it.least.max(it.raised).max(it.surely_taken().unwrap_or(0));
+            end > if it.emptying > 0 { 0 } else { least }
         })
     }
 
@@ -164,7 +165,7 @@ impl Kernel {
     async fn show_size_in(self: &Arc<Self>, turn: &SizeTurn, id: INodeNo, size: u64) -> u64 {
         let (padding, taken) = self.inodes.with(id, |known| {
             known.size.offer(size);
-            (known.pages.first_padding(), known.size.taken.filter(|_| !known.size.is_looked_up()))
+            (known.pages.first_padding(), known.size.surely_taken())
         });
         let may_lack_it = self.possible_sizes(id) != (size..=size) && taken != Some(size);
         if may_lack_it || padding.is_some_and(|at| at < size) {
@@ -288,10 +289,8 @@ impl Kernel {
         // It may be waiting for this very page. Or the helper may be late, and then only the thread can tell.
         let ticks = process::ticks_used(thread);
         let outwaited = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.helper.outwait(id)).await;
-        let is_starved =
-            || process::is_runnable(thread) && process::ticks_used(thread) < ticks + TICKS_TO_FINISH_A_CALL;
         if !matches!(outwaited, Ok(Ok(())))
-            && (thread == process::UNSEEN || is_starved() || process::truncates(thread).await)
+            && (thread == process::UNSEEN || is_starved(thread, ticks) || process::truncates(thread).await)
         {
             self.note_zeroing_from(id, from);
         } else {
@@ -327,7 +326,8 @@ impl Kernel {
     pub async fn size_for_change(self: &Arc<Self>, id: INodeNo, pid: u32, size: u64) -> u64 {
         let turn = self.size_turn(id).await;
         let size = self.show_size_in(&turn, id, size).await;
-        keep_turn_while(turn, move || process::is_runnable(pid));
+        let ticks = process::ticks_used(pid);
+        keep_turn_while(turn, move || is_starved(pid, ticks));
         size
     }
 
@@ -457,6 +457,11 @@ fn begin_to_store(connection: &OwnedFd, id: INodeNo, offset: u64) {
     unsafe { libc::writev(connection.as_raw_fd(), parts.as_ptr(), 2) };
 }
 
+/// Whether a thread that had used so many ticks wants a processor, and has had too little since to finish a call.
+fn is_starved(thread: u32, ticks: u64) -> bool {
+    process::is_runnable(thread) && process::ticks_used(thread) < ticks + TICKS_TO_FINISH_A_CALL
+}
+
 fn keep_turn_while(turn: SizeTurn, is_busy: impl Fn() -> bool + Send + 'static) {
     tokio::spawn(tokio::time::timeout(PATIENCE_UNDER_A_LOCK, async move {
         let _turn = turn;
@@ -493,8 +498,8 @@ impl Size {
         self.least
     }
 
-    fn is_looked_up(&self) -> bool {
-        self.before_look_ups.strong_count() > 0
+    fn surely_taken(&self) -> Option<u64> {
+        self.taken.filter(|_| self.before_look_ups.strong_count() == 0 && self.emptying == 0)
     }
 
     fn is(&self, size: u64) -> bool {

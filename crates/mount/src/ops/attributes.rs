@@ -38,7 +38,13 @@ impl Call {
         if let Ok(attr) = &found
             && attr.core.kind == Kind::File
         {
-            if for_opening || kernel.may_have_pages(id) {
+            // A notice makes the kernel discard this answer, and unlike the helper's look-up it brings no owner or mode instead.
+            let needs_more_than_a_notice = || {
+                kernel.has_readers(id)
+                    && kernel.may_end_before(id, attr.core.size)
+                    && kernel.may_lack_permissions(id, &attr.core)
+            };
+            if for_opening || kernel.may_have_pages(id) || needs_more_than_a_notice() {
                 kernel.show_size(id, attr.core.size).await;
             } else if kernel.has_readers(id) {
                 self.show_reader(id, attr.handle, attr.core.size).await?;

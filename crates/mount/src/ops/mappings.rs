@@ -96,16 +96,19 @@ impl Call {
         let kernel = &self.mount.kernel;
         self.check_mappers(open).await?;
         let _shared = self.share_write_back(open);
-        let stored = kernel.stored_parts(open.id, offset, &pages);
+        let mut stored = kernel.stored_parts(open.id, offset, &pages);
         kernel.note_zeroing_from(open.id, offset + pages.len() as u64);
-        if stored.is_empty() {
+        if stored.is_empty() && !kernel.is_being_emptied(open.id) {
             // Storing what was there already is still a write, and `make` goes by its time.
             let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
             self.mount.files.setattr(&self.caller, open.file.handle(), now).await?;
         }
         let turn = kernel.turn_to_write(open.id).await;
-        if kernel.discards_stores(open.id) {
-            return Ok(());
+        if kernel.is_being_emptied(open.id) {
+            stored = kernel.stored_parts(open.id, offset, &pages);
+            if stored.is_empty() {
+                return Ok(());
+            }
         }
         if stored.len() <= MAX_SEPARATE_PARTS
             || !self.write_joined(&open.file, offset, &pages, &stored).await?

@@ -1,0 +1,15 @@
+# B76. A store just after an `open` has emptied the file is thrown away
+
+State: mended
+
+**How it showed.** It came with the mend of [B69](bug-B69-a-write-back-lands-after-o-trunc.md). One job opened a file with many dirty pages with `O_TRUNC`. Before that returned, another saw that it was empty, wrote a header, stored to that and synced. The store was lost.
+
+**Found by.** A tester of the mends, on real processes.
+
+**Cause.** Every write-back was thrown away while the old pages were being dropped, even that of a page which had been read again since.
+
+**Mend.** Only stores to pages from before the truncation are thrown away, and a write through the cache drops its pages meanwhile. Until the `open` returns, the kernel may still set its size to zero and drop stores that are not synced, as it always could.
+
+**Test.** The case of B76. Without the mend 8 of 10 stores were lost.
+
+**Cost.** None.

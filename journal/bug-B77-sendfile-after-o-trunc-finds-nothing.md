@@ -1,0 +1,15 @@
+# B77. After an append beside an `open` with `O_TRUNC`, `sendfile` finds the file empty
+
+State: mended
+
+**How it showed.** With no fault, both calls had returned, and the descriptor that truncated was unused. `read` gave 5,000 bytes and `sendfile` none, for 31 of 191 files.
+
+**Found by.** A tester of the mends, on real processes.
+
+**Cause.** The kernel sets its size to zero some time after the answer to that `open`. The mend of [B67](bug-B67-a-read-shows-bytes-beyond-the-kernels-size.md) counted on the size that the append had given it.
+
+**Mend.** Until that `open` has surely returned, the kernel's size counts as perhaps zero (`may_end_before` in `mount/src/kernel/sizes.rs`).
+
+**Test.** The case of B77, which failed without the mend.
+
+**Cost.** Until the descriptor that truncated is first used or closed, each `read` and `stat` of the file takes a notice or a trip to the helper.
