@@ -7,7 +7,7 @@ State: partly mended
 **Cause.** The kernel pads a short read, and keeps its larger size if anything has touched the inode meanwhile.
 
 **Mend.** That of [B6](bug-B6-a-growing-log-reads-as-zeros.md): `read` goes round the cache. Before a short answer into the cache, the mount has the helper give the kernel the smaller size, and waits up to 2 s to see that taken
-(`shrink_to` in `mount/src/kernel/sizes.rs`). Reads by `io_submit` had zeros in 7 of 5,173 before that, and in none of 4,966 after.
+(`shrink_to` in `mount/src/kernel/sizes.rs`). Reads by `io_submit` had zeros in 7 of 5,173 before that, and in none of 4,966 after. On an overloaded machine that case still fails in about half of its runs, with up to 38 of 18,931.
 
 **What is left.** As there: a read through the cache that is held up while the file grows again. `sendfile` also copies from its pages later, and a truncation may have put zeros into the last. And only the helper can lower the kernel's size, so a read gets zeros if that is held up for over 2 s.
 
