@@ -59,11 +59,13 @@ def a_program_with_a_ring_reads_a_short_append_in_the_wrong_place(cluster, a, b)
     wrong = 0
     for n in range(200):
         file = os.open(a / str(n), os.O_RDWR | os.O_CREAT)
-        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND), os.write(file, b"-"), time.sleep(0.005), os.pread(file, 1, 0)
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND), os.write(file, b"-" * 4097), time.sleep(0.005), os.pread(file, 1, 4096)
+        # After this the last page is still kept, and has not been read since the last write.
+        os.pwritev(file, [b"-"], 0, 0x20)
         with open(b / str(n), "ab") as log:
             log.write(b"b")
         os.write(file, b"a")
-        wrong += os.pread(file, 1, 1) != b"b"
+        wrong += os.pread(file, 1, 4097) != b"b"
         os.close(file)
     return not wrong, f"{wrong} of 200 reads gave its own byte for the other node's"
 

@@ -2,7 +2,7 @@
 import importlib, os, sys, time
 
 from operate import again, own_clock
-from rig import case
+from rig import case, create
 
 
 def times(path):
@@ -86,3 +86,17 @@ def imported_file_from_the_future_keeps_its_mtime_through_writes(cluster, a, b):
         shown = times(file.fileno())
     ahead = max(*shown, *times(b / "old/log")) - time.time()
     return ahead < 5, f"after a write its times are {ahead:.0f} s ahead"
+
+
+@case("B90")
+def close_moves_the_mtime_of_a_fragmented_file(cluster, a, b):
+    moved = []
+    for n in range(5):
+        file = create(a / str(n))
+        for i in range(3000):
+            os.pwrite(file, b"x", i * 977 % 5000 * 1000)
+        shown = os.fstat(file)
+        os.close(file)
+        after = os.stat(b / str(n))
+        moved += [after.st_mtime_ns - shown.st_mtime_ns] * (after.st_mtime != shown.st_mtime)
+    return not moved, f"Python sees another mtime after the close in {len(moved)} of 5 files, by {moved} ns"

@@ -17,4 +17,4 @@ Such a program also read its own record where another node's had come first.
 
 **Cost.** For such appends, a read of `/proc` and a drop of pages. Not measured.
 
-**Review.** Someone who did not write it saw three cases fail without it and pass with it. Threads on two nodes made 900 cached appends of 9 bytes to 1 MiB, in up to 700 buffers, and all were whole, against 620 before. But beside a neighbour that stored to the same page and another that called `stat`, a cached append was also written over another node's: 16 of 4,000 records were lost, and 27 before the mend.
+**Review.** Someone who did not write it saw three cases fail without it and pass with it. Threads on two nodes made 900 cached appends of 9 bytes to 1 MiB, in up to 700 buffers, and all were whole, against 620 before. But beside a neighbour that stored to the same page and another that called `stat`, a cached append was also written over another node's: 16 of 4,000 records were lost, and 27 before the mend. That is B89. This mend also brought a hang, [B74](bug-B74-a-cached-append-hangs.md).

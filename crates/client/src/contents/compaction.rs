@@ -243,7 +243,7 @@ impl Contents {
             extents: extents.clone(),
             kind: WriteKind::Compact { read },
             // Only as a part of somebody's write may it take a file's set-id bits.
-            mtime: needed.then_some(SetTime::To(file.written)),
+            mtime: needed.then_some(SetTime::To(file.time_of_commit())),
             ..Write::default()
         };
         let change = Change::Write { file: file.handle, write };
