@@ -2,6 +2,7 @@
 import ctypes, fcntl, mmap, signal, sqlite3, struct, sys, threading
 from multiprocessing.pool import ThreadPool
 
+from durable import jam
 from names import mount_apart
 from rig import *
 
@@ -913,3 +914,75 @@ def killed_jobs_records_are_dropped_between_anothers(cluster, a, b):
 def killed_jobs_long_write_is_dropped_between_anothers_records(cluster, a, b):
     """The job has written all of the file, and the other then overwrites every second record."""
     return kill_beside_anothers_records(cluster, a, b, [(0, 2_000_000)], alternate_records(1000, 1000)[1])
+
+
+@case("A141")
+@by_hand
+@on(lambda _: ["--standbys", 0])
+def stranger_that_shares_a_file_waits_for_anothers_lock(cluster, a, b):
+    """A stranger keeps writing to a file on rank 0. A job with a lock on rank 1 writes to it once. 10 s later the node is cut off from rank 1."""
+    (b / "locks").mkdir(), cluster.run("pin", "/locks", 1).check_returncode(), (b / "log").touch(), (b / "log").chmod(0o666)
+    node, has_written, status = mount_in_group(cluster, "node", 7000), multiprocessing.Event(), cluster.status()
+
+    def stranger():
+        os.setsid(), become(1234)
+        os.lseek(log := os.open(node / "log", os.O_WRONLY), 100, os.SEEK_SET)
+        while True:
+            os.write(log, b"s" * 1000), time.sleep(0.0005)
+
+    def job():
+        os.setsid(), fcntl.flock(create(node / "locks/lock"), fcntl.LOCK_EX)
+        os.write(os.open(node / "log", os.O_WRONLY), b"job"), has_written.set(), time.sleep(600)
+
+    jobs = [start(stranger), start(lambda: (time.sleep(1), job()))]
+    assert has_written.wait(60)
+    ports = ", ".join(it["address"].split(":")[1] for it in (status["ranks"][1], *status["monitors"]))
+    time.sleep(10), firewall(f"meta skgid 7000 tcp dport {{ {ports} }} drop"), time.sleep(40)
+    before, _, after = (b / "log").stat().st_size, time.sleep(15), (b / "log").stat().st_size
+    firewall(), end(*jobs)
+    return after > before, f"40 and 55 s after the cut, another node saw {before} and {after} bytes"
+
+
+@case("C111")
+@by_hand
+def job_that_locks_each_file_it_makes_fills_its_mounts_memory(cluster, a, b):
+    def mebibytes():
+        return int(Path(f"/proc/{cluster.mounts[a].pid}/statm").read_text().split()[1]) * mmap.PAGESIZE >> 20
+
+    before = mebibytes()
+    for nth in range(4000):
+        fcntl.flock(create(a / str(nth)), fcntl.LOCK_EX)
+    grown = mebibytes() - before
+    return grown < 150, f"the mount grew by {grown} MiB"
+
+
+@case("C112")
+@by_hand
+@on(lambda _: ["--standbys", 0])
+def held_up_changes_that_fill_a_share_wait_for_ever_after_a_reconnection(cluster, a, b):
+    """Programs of one confined credential set attributes of a file, which a link to a rank with a stalled journal has locked. Their connections are reset
+    once, and then that rank goes on. Every call must return within 60 s. It takes 12,000 threads and 3 GB."""
+    (a / "lab/one").mkdir(parents=True), cluster.run("pin", "/lab/one", 1).check_returncode()
+    (a / "lab/f").touch(), (a / "lab/f").chmod(0o666), sync(a / "lab/f"), sync(a / "lab/one")
+    cluster.run("credential", "issue", "lab", "--out", cluster.folder / "lab", "--path", "/lab").check_returncode()
+    programs, threads, ready, done, go = 130, 90, multiprocessing.Semaphore(0), multiprocessing.Semaphore(0), multiprocessing.Event()
+
+    def program():
+        os.setgid(7000), threading.stack_size(1 << 20)
+        library, connection, value = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p(), bytes(64000)
+        assert library.rankfs_connect(bytes(cluster.folder / "lab"), None, ctypes.byref(connection)) == 0
+        succeeds = lambda: library.rankfs_setxattr(connection, b"/lab/f", b"user.x", value, ctypes.c_size_t(len(value)), 0) == 0
+        assert succeeds()
+        ready.release(), go.wait()
+        [threading.Thread(target=lambda: succeeds() and done.release()).start() for _ in range(threads)], time.sleep(600)
+
+    jobs = [start(program) for _ in range(programs)]
+    assert all(ready.acquire(timeout=60) for _ in jobs)
+    time.sleep(3)
+    mend = jam(cluster, 1)
+    jobs.append(start(os.link, a / "lab/f", a / "lab/one/g")), time.sleep(1.5), go.set(), time.sleep(15)
+    firewall("meta skgid 7000 meta l4proto tcp reject with tcp reset"), time.sleep(6), firewall(), time.sleep(5), mend()
+    deadline = time.monotonic() + 60
+    count = sum(done.acquire(timeout=max(0, deadline - time.monotonic())) for _ in range(programs * threads))
+    end(*jobs)
+    return count == programs * threads, f"{count} of {programs * threads} calls succeeded"

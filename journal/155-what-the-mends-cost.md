@@ -28,7 +28,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | A45 | An append is committed before it returns | Loaded: 80 bytes took 1.9 ms, from 0.04 |
 | A7 | A job's removal, rename, truncation or overwrite waits until its changes at other ranks are safe | No |
 | A7 | Through a mount or the C library, its other changes wait for that too, unless such a rank is 100 ms late | Loaded: a job that alternates between two ranks ran at 28 to 61% of its rate on one, from 64% or more |
-| A9 | `client evict` refuses while a rank does not answer, unless it has `--partly`. A change that has waited 8 s at its rank goes on only while its client is heard. While a mount has any lock, each change looks through all of them | Loaded: under 5,000 locks a `mkdir` took 3.3 ms, from 0.8 |
+| A9 | `client evict` refuses while a rank does not answer, unless it has `--partly`. A change that has waited 8 s at its rank goes on only while its client is heard. After a lock is taken or closed, each process's next change looks through all of the mount's | No |
 | A9, C56 | A job with an exclusive lock on a rank that it has not reached for 30 s can change nothing on the others, unless most monitors say that nobody there could have evicted it | |
 | C56 | Nobody is evicted for silence while most monitors are down | |
 | A160, A161 | After an eviction, a job's reads, `stat`s, listings and look-ups of what lost its changes fail | |

@@ -26,7 +26,7 @@ A commit goes whole or not at all. So whoever else has uncommitted writes to the
 **A change that its rank has.** It may wait there, as for a third rank, until the lock has gone. So when the doubt begins, the client withdraws it with a new message, and the rank refuses it unless it has committed it.
 A client that is cut off cannot say so. So a change that has waited for 8 s goes on only if its client has been heard in the last 8 s, on the connection that sent it (`rank/src/sessions/requests.rs`).
 The tests are the two `outages::a_change_that_its_rank_holds_up_…` in the simulator, `a_commit_fails_for_a_lost_lock_that_any_of_its_writers_in_another_process_group_has_named`, and the cases `change_that_a_rank_has_…`, `change_that_cannot_be_withdrawn_…` and `held_up_write_of_another_process_group_…`.
-The wire's version went to 6. While a mount has any lock, each change looks through all of them. With 5,000 held by one job, its `mkdir` took 3.3 ms where it had taken 0.8, in one run of a lightly optimised build on an overloaded machine.
+The wire's version went to 6. After any lock is taken or closed, each process's next change looks through all of the mount's. The wait brought [C112](bug-C112-held-up-changes-keep-their-retries-out.md). Naming the locks brought [A141](bug-A141-a-stranger-loses-writes-to-an-old-writers-lock.md) and [C111](bug-C111-locked-files-fill-a-mounts-memory.md).
 
 **An eviction that misses a rank.** `client evict` now evicts nobody while some rank does not answer, unless it is given `--partly`. So a dead node's locks then stay for their 45 s.
 The case `job_changes_a_rank_that_an_eviction_has_missed` now evicts again once the rank is back, if the lock has stayed. `rankfs chaos` gives `--partly`, so that it evicts just as before.

@@ -31,9 +31,11 @@ const LINEAGE_KEPT: Duration = Duration::from_secs(1);
 const MAX_ANCESTORS: usize = 64;
 /// The writes of earlier ones have long been on their way.
 const MAX_DEPARTED: usize = 256;
+/// For so many callers, the locks that speak for them are kept.
+const MAX_NAMERS: usize = 64;
 
 /// A process, as it was when it made a call.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Process {
     pub uid: u32,
     /// Itself, and then its ancestors. Empty if the mount cannot see it.
@@ -197,6 +199,8 @@ pub struct Writing {
 pub struct Jobs {
     lineages: Mutex<Lineages>,
     tenures: Mutex<FxHashMap<Ino, Vec<Tenure>>>,
+    /// Emptied after each change to the tenures or their holders, and filled only while those are locked.
+    named: Mutex<FxHashMap<Process, Option<JobLocks>>>,
     writings: Mutex<FxHashMap<Ino, Vec<Writing>>>,
 }
 
@@ -266,6 +270,7 @@ impl Jobs {
             Some(old) => *old = new,
             None => of_file.push(new),
         }
+        self.named.lock().clear();
     }
 
     /// For a `close` that these tenures outlast. Its caller may exit, and leave its children to a stranger. It may take long.
@@ -297,6 +302,7 @@ impl Jobs {
             tenure.departed.extend(gone);
             tenure.departed.drain(..tenure.departed.len().saturating_sub(MAX_DEPARTED));
         }
+        self.named.lock().clear();
     }
 
     pub fn change_tenures(
@@ -313,11 +319,18 @@ impl Jobs {
         if self.tenures.lock().is_empty() {
             return None;
         }
-        let (caller, mut locks) = (caller(), BTreeSet::new());
-        for (&file, tenures) in self.tenures.lock().iter() {
-            locks.extend(tenures.iter().filter(|it| it.speaks_for(&caller)).map(|it| (file, it.true_owner)));
+        let caller = caller();
+        let (tenures, mut named) = (self.tenures.lock(), self.named.lock());
+        if named.len() >= MAX_NAMERS && !named.contains_key(&caller) {
+            named.clear();
         }
-        (!locks.is_empty()).then(|| locks.into())
+        let find = |caller: &Process| {
+            let all = tenures.iter().flat_map(|(&file, tenures)| tenures.iter().map(move |it| (file, it)));
+            let locks: BTreeSet<_> =
+                all.filter(|(_, it)| it.speaks_for(caller)).map(|(file, it)| (file, it.true_owner)).collect();
+            (!locks.is_empty()).then(|| locks.into())
+        };
+        named.entry(caller).or_insert_with_key(find).clone()
     }
 
     pub fn all_tenures(&self) -> Vec<Tenure> {
@@ -330,6 +343,7 @@ impl Jobs {
 
     pub fn end_tenures(&self, file: Ino, has_ended: impl Fn(&Tenure) -> bool) {
         retain_of(&self.tenures, file, |tenure| !has_ended(tenure));
+        self.named.lock().clear();
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use rankfs_proto::{
-    access::Job,
+    access::{Job, JobLocks},
     content::{CHUNK_BYTES, Data, Extent, MAX_SUPERSEDED, by_chunk, inline_bytes, within},
     mark,
     ops::Seen,
@@ -57,6 +57,8 @@ pub struct Piece {
     /// The ids of its blocks, once they are stored.
     pub reserved: Option<Reserved>,
     pub writer: Writer,
+    /// Its commit waits or fails with any of these.
+    locks: Option<JobLocks>,
     /// The memory that it is charged for.
     pub cost: usize,
     /// Its writer has gone, and this is the last that was known of the file by then. If this is not itself `late`, the piece
@@ -83,6 +85,15 @@ impl Piece {
             Stage::Uploading(session) => session,
             _ => self.reserved.as_ref().map(|reserved| reserved.session),
         }
+    }
+}
+
+fn joined(earlier: Option<JobLocks>, more: Option<&JobLocks>) -> Option<JobLocks> {
+    match (earlier, more) {
+        (Some(earlier), Some(more)) if !JobLocks::ptr_eq(&earlier, more) && !earlier.is_subset(more) => {
+            Some((&*earlier | more).into())
+        }
+        (earlier, more) => more.cloned().or(earlier),
     }
 }
 
@@ -198,6 +209,11 @@ impl Backlog {
         self.pieces.iter().take(self.committing).map(|piece| piece.writer)
     }
 
+    /// These, and those that the commit's writes have named.
+    pub fn locks_of_commit(&self, others: Option<JobLocks>) -> Option<JobLocks> {
+        self.pieces.iter().take(self.committing).fold(others, |all, piece| joined(all, piece.locks.as_ref()))
+    }
+
     pub fn is_full(&self, settings: &Settings) -> bool {
         self.pieces.len() + self.buffers.len() >= settings.file_pieces
     }
@@ -208,7 +224,13 @@ impl Backlog {
     }
 
     /// Without an offset it appends. Returns the memory that this took.
-    pub fn write(&mut self, writer: Writer, offset: Option<u64>, data: &Bytes, settings: &Settings) -> usize {
+    pub fn write(
+        &mut self,
+        (writer, locks): (Writer, Option<&JobLocks>),
+        offset: Option<u64>,
+        data: &Bytes,
+        settings: &Settings,
+    ) -> usize {
         let appended = self.buffers.get(&(LAST_CHUNK, writer)).map(Buffer::end);
         let joins = match (offset, appended) {
             (Some(_), _) => !self.gathers_appends(),
@@ -220,18 +242,25 @@ impl Backlog {
         }
         let Some(offset) = offset else {
             let at = appended.filter(|_| joins).unwrap_or(0);
-            return self.gather(LAST_CHUNK, writer, at, data.clone(), settings);
+            return self.gather(LAST_CHUNK, (writer, locks), at, data.clone(), settings);
         };
         let parts = by_chunk(offset..offset + data.len() as u64).map(|range| {
             let part = data.slice((range.start - offset) as usize..(range.end - offset) as usize);
             // A sliver must not keep the whole allocation alive.
             let part = if part.len() < data.len() / 2 { Bytes::copy_from_slice(&part) } else { part };
-            self.gather(range.start / CHUNK_BYTES, writer, range.start, part, settings)
+            self.gather(range.start / CHUNK_BYTES, (writer, locks), range.start, part, settings)
         });
         parts.sum()
     }
 
-    fn gather(&mut self, chunk: u64, writer: Writer, at: u64, data: Bytes, settings: &Settings) -> usize {
+    fn gather(
+        &mut self,
+        chunk: u64,
+        (writer, locks): (Writer, Option<&JobLocks>),
+        at: u64,
+        data: Bytes,
+        settings: &Settings,
+    ) -> usize {
         let range = at..at + data.len() as u64;
         let streamed_past = range.end.is_multiple_of(CHUNK_BYTES);
         let in_chunk = self.buffers.range((chunk, Writer::FIRST)..).take_while(|(key, _)| key.0 == chunk);
@@ -243,6 +272,7 @@ impl Backlog {
             .into_iter()
             .for_each(|key| self.seal(key, settings));
         let buffer = self.buffers.entry((chunk, writer)).or_default();
+        buffer.locks = joined(buffer.locks.take(), locks);
         let cost = buffer.write(at, data);
         self.gathering += cost;
         if streamed_past || buffer.is_full(settings) {
@@ -298,6 +328,7 @@ impl Backlog {
                 stage,
                 reserved: None,
                 writer,
+                locks: buffer.locks.clone(),
                 cost,
                 late: None,
             });

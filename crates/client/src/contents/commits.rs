@@ -85,8 +85,9 @@ impl Contents {
         let rider = file.rider.as_mut().filter(|rider| {
             file.backlog.is_committing_up_to(rider.after)
                 && commit.late.is_none()
-                && rider.caller == file.writer
+                && Caller { locks: None, ..rider.caller.clone() } == file.writer
         });
+        let locks = file.backlog.locks_of_commit(rider.as_ref().and_then(|rider| rider.caller.locks.clone()));
         let then_times = rider.map(|rider| {
             rider.is_sent = true;
             Box::new(rider.times)
@@ -121,7 +122,8 @@ impl Contents {
         // No task may take it for a neighbour's step, and go on.
         file.writer.lineage.take_if(|_| file.shared_write_backs > 0);
         let change = Change::Write { file: file.handle, write };
-        self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
+        let caller = Caller { locks, ..file.writer.clone() };
+        self.outbox.change(Purpose::Commit(ino), &caller, change, commit.session);
         file.committer = Committer::Sent(commit, file.seen());
     }
 

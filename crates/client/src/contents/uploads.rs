@@ -46,16 +46,10 @@ impl Contents {
         file.users.extend([opener, caller.uid]);
         // A commit with the writes of several processes is of no one's alone.
         let is_alone = file.backlog.is_empty() || file.writer.lineage == caller.lineage;
-        // It waits or fails with a lock of any of them.
-        let locks = match (file.writer.locks.take().filter(|_| !file.backlog.is_empty()), &caller.locks) {
-            (Some(earlier), Some(own)) if earlier != *own => Some((&*earlier | own).into()),
-            (earlier, own) => earlier.or_else(|| own.clone()),
-        };
         // Root's write keeps set-id bits, and must not keep them for somebody else's.
         if file.backlog.is_empty() || file.writer.is_root() {
-            file.writer = Caller { process: None, ..caller.clone() };
+            file.writer = Caller { process: None, locks: None, ..caller.clone() };
         }
-        file.writer.locks = locks;
         file.writer.lineage.take_if(|_| !is_alone);
         (file.share, file.written) = (share, now.wall);
         if file.due.is_none() {
@@ -64,7 +58,9 @@ impl Contents {
         }
         // Appends stay together. Being late costs them only what a later truncation would take anyway.
         let writer = Writer { opening, process: offset.and(caller.process), job: caller.job(), losses };
-        let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
+        let cost = self.change_backlog(ino, |backlog| {
+            backlog.write((writer, caller.locks.as_ref()), offset, data, &settings)
+        });
         self.buffers.take(share, cost);
         self.written.insert(ino);
     }

@@ -191,7 +191,8 @@ impl Files {
             inode
         });
         drop(open);
-        File::new(inode, caller.clone(), access.write)
+        // Locks belong to one call, and an opening may outlast them.
+        File::new(inode, Caller { locks: None, ..caller.clone() }, access.write)
     }
 
     /// The attributes as they will be once this client's writes are committed.

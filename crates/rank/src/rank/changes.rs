@@ -41,6 +41,11 @@ impl Rank {
         if self.sessions.is_withdrawn(task) {
             task.request.proviso = Proviso::Abandoned;
         } else if self.sessions.may_be_withdrawn(task, began, self.cx.now.instant) {
+            if self.sessions.will_be_sent_again(task) {
+                // If it waited for that, it would keep the room that the new sending needs.
+                self.sessions.change_ended(task.session, task.request.id);
+                return Ok(None);
+            }
             return Err(Wait::Until(self.cx.now.instant + LOOK_FOR_ITS_CLIENT_EVERY).into());
         }
         let ChangeTask { session: no, ref request, replay, .. } = *task;

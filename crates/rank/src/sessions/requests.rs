@@ -149,16 +149,19 @@ impl Sessions {
             && self.sessions.get(&change.session).is_some_and(|it| it.withdrawn.contains(&change.request.id))
     }
 
-    /// Whether the change has been held up, and its client could have withdrawn it unheard. It must then wait for
-    /// that client to be back, or to be evicted.
+    /// Whether the change has been held up, and its client could have withdrawn it unheard. It must not be made
+    /// until that client is back.
     pub fn may_be_withdrawn(&self, change: &ChangeTask, began: Instant, now: Instant) -> bool {
-        let is_out_of_touch = |session: &Session| {
-            now - session.last_message_at > IN_TOUCH_FOR
-                || session.running.get(&change.request.id) != session.conn.as_ref()
-        };
+        let is_silent = |session: &Session| now - session.last_message_at > IN_TOUCH_FOR;
         change.replay.is_none()
             && now - began > IN_TOUCH_FOR
-            && self.sessions.get(&change.session).is_some_and(is_out_of_touch)
+            && (self.sessions.get(&change.session).is_some_and(is_silent) || self.will_be_sent_again(change))
+    }
+
+    /// Whether the connection that it last came on has ended.
+    pub fn will_be_sent_again(&self, change: &ChangeTask) -> bool {
+        let session = self.sessions.get(&change.session);
+        session.is_some_and(|it| it.running.get(&change.request.id) != it.conn.as_ref())
     }
 
     /// The change is no longer running. Returns the connection that waits for its result, if any does.

@@ -1,0 +1,15 @@
+# A141. A stranger loses its writes to the lock of a job that wrote long before
+
+State: mended
+
+**How it showed.** A job with a lock on another rank wrote once to a file that a stranger was writing steadily. Ten seconds later the node was cut off from the lock's rank. The stranger's commits waited from the doubt on, and were then lost.
+
+**Found by.** A tester of a mend of [A9](bug-A9-job-never-hears-that-its-lock-was-lost.md), which had caused it, on real processes.
+
+**Cause.** A file kept the locks that any write had named until it had nothing uncommitted, which a steady writer never allows.
+
+**Mend.** Each piece keeps the locks of its own writes, and a commit names only those of its pieces (`client/src/contents/backlog.rs`).
+
+**Test.** The case `stranger_that_shares_a_file_waits_for_anothers_lock`.
+
+**Cost.** None.
