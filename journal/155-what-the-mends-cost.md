@@ -23,7 +23,6 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | G1 | A holder that hears no monitor evicts nobody, so a dead client keeps its locks | |
 | H10 | Under root squash, root's files that others may only write or run cannot be opened | |
 | A14, A17 | A mount with no loop device, and any before Linux 6.18, waits for the journal at each change, unless it has `-o async` | Loaded: 1,000 writes took 19 s, from 0.5 |
-| A45 | Of the nodes that append to one file at once, one gets through at a time, and the others send again | Loaded: twelve mounts made 290 to 430 appends a second, from 1,160 to 1,680 |
 | A140 | A chunk's row lists up to 6,144 changed ranges, where it had 128 | No |
 | A45 | An append is committed before it returns | Loaded: 80 bytes took 1.9 ms, from 0.04 |
 | A7 | A job's removal, rename, truncation or overwrite waits until its changes at other ranks are safe | No |

@@ -1,6 +1,6 @@
 # A45. A killed job's appends land after its rerun's
 
-State: mended
+State: partly mended
 
 **How it showed.** A job appended to its log, and was killed while its node was cut off. Its rerun appended and synced on another node. When the first node came back, the first attempt's line went after the rerun's. No byte was lost.
 
@@ -17,11 +17,12 @@ An append now waits at once for a rank that is down or a store that is slow. Wri
 If its caller lives, it is sent again. If not, it is withdrawn (`client/src/contents/commits.rs`). The tests are `an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone` and the case `killed_jobs_unfinished_append_lands_after_its_reruns`.
 An append that loses such a race costs two more trips. That was not measured.
 
-**A busy log.** At first a node's appends named no version for a second after a refusal, so the unacknowledged append could still come last in a log that another node was appending to just then. Now every append names one.
-The case is `killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns`. The unit test above had expected no version on a second try, and now expects the newer one.
+**What is left.** For a second after a refusal, that node's appends to that file name no version. So the unacknowledged append can still come last in a log that another node was appending to just then.
+The case `killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns` shows that, and is expected to fail.
 
-That is dear, since only one node's append gets through in each round of refusals. Twelve mounts that appended 80 bytes at a time without a pause made 290 to 430 appends a second between them, where they had made 1,160 to 1,680.
-The slowest took 0.55 s, from 0.08. Those are three runs each of a lightly optimised build on an overloaded machine. More nodes were not tried. By reading, they get no more appends a second, and each refusal waits for the store. Give each node a log of its own.
+**Tried and failed.** Every append was made to name a version, and that case then passed. But only one or two nodes get through in each round of refusals, and each round waits for the store.
+Twelve mounts made 290 to 430 appends a second between them, where they had made 1,160 to 1,680. A tester found that 60 clients made 190, from 2,240. With a journal that took appends only every half second, 150 clients had 241 of their 450 lines in after 70 s,
+and some calls had waited all that time, where the longest had taken 1.7 s. All those are from a lightly optimised build on an overloaded machine. That is worse than the defect, so it was undone.
 
 **Review.** This is of the first mend alone. It had left two checks unable to fail, since they counted on appends being buffered. The case of [A30](bug-A30-later-appends-land-after-a-lost-one.md) now writes at the end by `lseek`, and fails again on the program from before that mend.
 `a_synchronous_write_or_append_outlives_its_mount` also makes plain writes, and the case `synchronous_append_returns_before_it_is_safe` shows that `O_SYNC` waits for the journal where a plain append does not.

@@ -7,9 +7,9 @@
 //! a refusal is what covers a commit that was already on its way when the job was killed.
 //!
 //! An append cannot go beneath anything. So any change overtakes it, and if its writer has gone before it was
-//! acknowledged, it is withdrawn. The rank gives a turn to a node that keeps losing.
+//! acknowledged, it is withdrawn.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Caller, Errno, Ino,
@@ -29,6 +29,9 @@ use super::{
     outbox::{Purpose, new_attr},
 };
 use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
+
+/// For so long after a refusal, appends are not checked. Or one node could lose to the others for ever.
+const SHARED_FOR: Duration = Duration::from_secs(1);
 
 impl Contents {
     pub(super) fn make_late(&mut self, ino: Ino, writer: Writer) {
@@ -93,7 +96,8 @@ impl Contents {
             Box::new(rider.times)
         });
         let seen = commit.late.unwrap_or(file.seen());
-        let must_be_next = commit.appends() && commit.late.is_none_or(|seen| !seen.late);
+        let must_be_next = commit.appends()
+            && commit.late.map_or(self.now.instant >= file.is_shared_until, |seen| !seen.late);
         let write = Write {
             // A killed job's times must not land on what its rerun has written, at whatever offset.
             if_version: (then_times.is_some() || must_be_next).then_some(seen.version),
@@ -237,8 +241,9 @@ impl Contents {
     }
 
     pub(super) fn on_overtaken_answer(&mut self, ino: Ino, answer: Result<Value, Error>) {
+        let is_shared_until = self.now.instant + SHARED_FOR;
         let file = self.woken(ino);
-        file.committer = Committer::Idle;
+        (file.committer, file.is_shared_until) = (Committer::Idle, is_shared_until);
         // After an error, the commit will meet the same one.
         if let Ok(Value::Core(core)) = answer {
             file.see(core);

@@ -52,6 +52,8 @@ pub struct File {
     pub is_commit_doomed: bool,
     /// The serial of the last piece of a rewrite that was overtaken.
     pub last_withdrawn: u64,
+    /// Until then its appends name no version, since one was overtaken.
+    pub is_shared_until: Instant,
     /// The operations that wait for one of the above.
     pub waiting: BTreeSet<OpId>,
     /// The newest version and size that this client knows of.
@@ -105,6 +107,7 @@ impl File {
             compactor: Compactor::default(),
             is_commit_doomed: false,
             last_withdrawn: 0,
+            is_shared_until: Instant(0),
             waiting: BTreeSet::new(),
             seen: Seen::default(),
             changed: None,

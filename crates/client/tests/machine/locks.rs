@@ -250,7 +250,7 @@ fn an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone() {
             node.contents.abandon(&mut node.stage.machine, node.last_op);
         }
         let (id, if_version) = overtake(&mut node, id, &mut log).unwrap();
-        assert_eq!(if_version, Some(if is_killed { 0 } else { 1 }));
+        assert_eq!(if_version, is_killed.then_some(0));
         node.stage.reply(0, id, if is_killed { Outcome::Error(Errno::Again) } else { Outcome::Node(log) });
         node.settle();
         assert!(!node.contents.has_any_backlog() && node.contents.losses() == 0);
