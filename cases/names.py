@@ -1010,14 +1010,11 @@ def an_unseen_callers_rename_waits_for_its_own_lock(cluster, a, b):
     return max(seconds) < 4, f"the renames took {seconds} s"
 
 
-@case("C184")
-def an_old_name_works_while_a_rename_of_it_waits(cluster, a, b):
+def use_an_old_name_while_a_rename_waits(cluster, a, b, calls, make=lambda dir: (dir.mkdir(), (dir / "keep").touch())):
     """A rename waits for a silent node that has its new name cached, and another node moves the directory meanwhile. Each call has its own directory."""
-    calls = dict(stat=os.stat, listxattr=os.listxattr, statvfs=os.statvfs, chmod=lambda old: old.chmod(0o777), setxattr=lambda old: os.setxattr(old, "trusted.name", b"1"),
-                 open=lambda old: os.unlink("keep", dir_fd=os.open(old, os.O_PATH)))
     silent, seen = cluster.mount("c"), {}
     for name, call in calls.items():
-        (a / name / "old/dir").mkdir(parents=True), (a / name / "new").mkdir(), (a / name / "old/dir/keep").touch(), sync(a)
+        (a / name / "old").mkdir(parents=True), (a / name / "new").mkdir(), make(a / name / "old/dir"), sync(a)
         for pause in (0.05, 0.05, 0.05, 0.05, 1.1, 0):
             (silent / name / "new/dir").exists(), time.sleep(pause)
         cluster.mounts[silent].send_signal(signal.SIGSTOP)
@@ -1028,6 +1025,76 @@ def an_old_name_works_while_a_rename_of_it_waits(cluster, a, b):
         seen[name] = error_of(call, a / name / "old/dir")
         cluster.mounts[silent].send_signal(signal.SIGCONT), mover.join()
     return set(seen.values()) == {"ENOENT"}, f"after the other node's rename, the old name gave {seen}"
+
+
+@case("C184")
+def an_old_name_works_while_a_rename_of_it_waits(cluster, a, b):
+    calls = dict(stat=os.stat, listxattr=os.listxattr, statvfs=os.statvfs, chmod=lambda old: old.chmod(0o777), setxattr=lambda old: os.setxattr(old, "trusted.name", b"1"),
+                 open=lambda old: os.unlink("keep", dir_fd=os.open(old, os.O_PATH)))
+    return use_an_old_name_while_a_rename_waits(cluster, a, b, calls)
+
+
+def statx(path, flags, mask):
+    if libc.statx(-100, bytes(path), flags, mask, ctypes.create_string_buffer(256)):
+        raise OSError(ctypes.get_errno(), "statx")
+
+
+@case("C186")
+def calls_that_the_kernel_answers_alone_find_a_directorys_old_name(cluster, a, b):
+    DONT_SYNC, BASIC, MOUNT_ID = 0x4000, 0x7ff, 0x1000
+    calls = dict(dont_sync=lambda old: statx(old, DONT_SYNC, BASIC), mount_id=lambda old: statx(old, 0, MOUNT_ID),
+                 truncate=lambda old: os.truncate(old, 0), open=lambda old: os.open(old, os.O_WRONLY))
+    return use_an_old_name_while_a_rename_waits(cluster, a, b, calls)
+
+
+@case("C186")
+def calls_that_want_a_directory_find_an_open_files_old_name(cluster, a, b):
+    calls = dict(chdir=os.chdir, open=lambda old: os.open(old, os.O_DIRECTORY))
+    return use_an_old_name_while_a_rename_waits(cluster, a, b, calls, make=lambda file: os.open(file, os.O_CREAT | os.O_WRONLY))
+
+
+POLLER = r"""
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int main() {
+    static char path[4096];
+    static struct stat about;
+    while (scanf("%4095s", path) == 1)
+        printf("%d\n", syscall(SYS_newfstatat, AT_FDCWD, path, &about, 0L, 0L, 0L) ? errno : 0), fflush(stdout);
+}
+"""
+
+
+@case("C185")
+@by_hand
+def a_slow_poller_is_refused_its_later_calls(cluster, a, b):
+    """One thread makes the very same `stat` every 2.5 s, each time of a name that a directory with a mount inside has just left."""
+    subprocess.run(["cc", "-x", "c", "-", "-o", cluster.folder / "poller"], input=POLLER, text=True, check=True)
+    poller, seen = subprocess.Popen([cluster.folder / "poller"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1), []
+    (a / "running").mkdir()
+    for job in "abcd":
+        (a / job / "inside").mkdir(parents=True), subprocess.run(["mount", "-t", "tmpfs", "none", a / job / "inside"], check=True), time.sleep(2.5)
+        os.rename(b / job, b / "running" / job), (b / job).mkdir()
+        print(a / job, file=poller.stdin), seen.append(errno.errorcode.get(int(poller.stdout.readline())))
+    poller.communicate()
+    return not any(seen), f"its calls gave {seen}"
+
+
+@case("C187")
+def a_move_is_not_followed_soon_after_another(cluster, a, b):
+    """One thread is the first to find two directories that another node has moved. Neither of its calls asks for attributes."""
+    for name in ("first", "second", "new"):
+        (a / name).mkdir()
+    job = os.open(a / "second", os.O_RDONLY)
+    for name in ("first", "second"):
+        os.rename(b / name, b / "new" / name)
+    os.listxattr(a / "new/first"), os.statvfs(a / "new/second"), os.stat("..", dir_fd=job)
+    path = os.path.relpath(os.readlink(f"/proc/self/fd/{job}"), a)
+    return path == "new/second", f"the kernel has the second at {path}"
 
 
 def rename_while_the_old_name_is_opened(a, is_well):

@@ -40,6 +40,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | C14, H34 | A job's every call looks at each directory that it has open and has not listed | Loaded: with 200 of them a `stat` took 23 ms, from 0.12 |
 | C30 | On root's mounts that are writable or squash root, a `stat` in a sealed tree costs about what any other does | Loaded: 288 µs, from 168 |
 | C184 | A call that asks for no attributes, and overlaps its own node's rename of that directory, costs a search of `/proc`, and gets EINTR if anything is mounted inside | No |
+| C185, C186, C187 | A thread that may be on its second walk is looked at in `/proc` at some of its requests, and four times a second while its call lasts. A `statx` that asks for nothing pays as in C184 | No |
 | C160, C180 | Two reads of `/proc` for each ESTALE and each move that a mount follows, and one more look-up for each `rmdir` | No |
 | H26 | A client's certificate ends after ten years | |
 | C13 | A refused lock takes a trip to its holder first, or 3 s if that is silent | No |

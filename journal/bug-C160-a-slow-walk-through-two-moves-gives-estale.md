@@ -15,6 +15,6 @@ A thread whose move has failed is also no longer cleared of that because the hel
 **Test.** `a_thread_that_was_told_estale_is_remembered_for_as_long_as_it_stays_in_that_call`. By hand, the case `a_slow_walk_through_two_moved_directories_gives_estale` went from 200 failed listings of 200 to none.
 A tester's run of the outside check (seed 901014) gave ESTALE after one move, a `chown` and a wait of 4 s. That is the pair of C81 in a slow walk: `a_slow_walk_through_a_move_and_a_new_owner_gives_estale` went from 179 of 200 to none.
 
-**Cost.** Two reads of `/proc` for each ESTALE and each move, which were not measured. A slow loop of one call can go without a second walk for some tens of calls, where it did for a second.
+**Cost.** Two reads of `/proc` for each ESTALE and each move, which were not measured.
 
-**Review.** On real processes, both cases fail on the old program and pass on the new. The mend as it was at `2a08049` brought a defect. A thread that called `stat` from one buffer every 2.5 s was taken to be on its second walk in all its later calls. It got EINTR four times in four where directories with mounts inside had been replaced, and three of three directories that it then found moved got aliases. The old program, and a new process for each call, had neither.
+**Review.** On real processes, both cases fail on the old program and pass on the new. The mend as it was at `2a08049` brought a defect. A thread that called `stat` from one buffer every 2.5 s was taken to be on its second walk in all its later calls. It got EINTR four times in four where directories with mounts inside had been replaced, and three of three directories that it then found moved got aliases. The old program, and a new process for each call, had neither. That is [C185](bug-C185-a-slow-poller-has-no-second-walk.md).

@@ -11,10 +11,10 @@ State: partly mended
 - **`91bc551`** only moved a test's set-up into a function. **`3ce9fe4`** deleted a seed that no longer staged what it was named for. The cause was [I3](bug-I3-an-eviction-in-the-last-step.md).
 - **The differential test** has `.` and `..` in its paths, and excuses no rename by an old tree and no set-gid bit, where the kernel checks permissions. Where Linux's protections in sticky directories are on, even seeds draw the sticky bit, and odd ones use the mount without `default_permissions`. The excuses for a removed directory and for `O_CREAT` now ask for their reasons, though a link that is followed need not lie in a sticky directory. This changes what each seed draws. It found old parents ([C15](bug-C15-rename-sees-an-old-ancestor.md)), and since their mend seeds 1 and 3 have passed 12,000 steps each.
 - **The differential test no longer makes an `fstat` before every `fchmod`, `fchown` and `futimens`.** It makes the call as drawn. Only if that gives EPERM, and another mount has changed the file's owner or group since the descriptor was opened or last given to `fstat`, does it `fstat` and repeat the call, which must then agree. It counts those: 3 in 8,000 steps of seed 1.
+- **A step that opens an open file again** took its path as it was, and so could send `..` to the mount without `default_permissions`, which all other steps avoid. Seed 23 stopped there, at a difference that [Compatibility](../docs/compatibility.md) lists: the kernel asks such a mount nothing about `..`. That step now draws another path. Seed 23 passes 4,300 steps, and the 1,400 of seed 1 that CI runs give the same tally as before.
 - **A dead sharer's neighbours.** What the old script demanded is back, as `without_a_witness_a_dead_sharers_neighbour_goes_on_making_its_own_names`. It is expected to fail, for the reason in [G28](bug-G28-a-holder-dies-with-its-witness.md).
 
 **What is left.** That refusal is [C33](bug-C33-new-owner-cannot-fchmod.md), and is tolerated for as long as that is open. Without `default_permissions`, an `fstat` still comes before the making of a set-gid program in an open directory.
-The steps mean to keep `..` off the mount without `default_permissions`, but one that opens an open file again takes its path as it is. So seed 23 stops at step 4,229, at a difference that [Compatibility](../docs/compatibility.md) lists: `..` there needs no right to search.
 
 **Test.** `a_log_has_each_record_once_whole_and_in_order`. With the cause of [B6](bug-B6-a-growing-log-reads-as-zeros.md) put back, as the breach `CachedReads`, 15 s of chaos found 8 reads with zeros and 30 with broken records: `zeros_at_the_end_of_a_growing_log_are_noticed`.
 

@@ -237,10 +237,12 @@ impl Chooser {
             if flags.contains(OFlags::CREATE) && self.percent(50) { Wanted::FreeName } else { Wanted::File };
         // A file that is open already, so that mounts share it.
         let shared = pair.open(self.random.random_range(0..SLOTS)).filter(|_| self.percent(40));
-        let place = match shared.filter(|open| open.place.from.is_none()) {
-            Some(open) => open.place.clone(),
-            None => self.place(pair, wanted),
-        };
+        let suits_this_mount = |path: &str| kernel_checks_permissions(self.mount) || !path.contains('.');
+        let place =
+            match shared.filter(|open| open.place.from.is_none() && suits_this_mount(&open.place.path)) {
+                Some(open) => open.place.clone(),
+                None => self.place(pair, wanted),
+            };
         Call::Open(slot, place, flags, self.mode())
     }
 

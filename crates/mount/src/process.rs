@@ -353,21 +353,34 @@ pub async fn waiting_call(pid: u32) -> Option<String> {
 pub struct CallMark {
     call: String,
     sleeps: u64,
+    ticks: u64,
 }
 
 impl CallMark {
     /// A thread sleeps once for each request, and two walks along a path make fewer than this.
     const MOST_SLEEPS: u64 = 256;
+    /// They also take far less of a processor than this, in hundredths of a second.
+    const MOST_TICKS: u64 = 20;
 
     pub async fn of(pid: u32) -> Option<CallMark> {
         let call = waiting_call(pid).await?;
-        Some(CallMark { call, sleeps: field(&read(pid, "status"), "voluntary_ctxt_switches:").parse().ok()? })
+        let sleeps = field(&read(pid, "status"), "voluntary_ctxt_switches:").parse().ok()?;
+        Some(CallMark { call, sleeps, ticks: spawn_blocking(move || ticks_used(pid)).await.ok()? })
     }
 
-    /// The calls of a loop can all look the same, and only the count of its sleeps ends that doubt.
+    /// Whether the thread surely waits in some other call.
+    pub async fn is_in_another(&self, pid: u32) -> bool {
+        waiting_call(pid).await.is_some_and(|call| call != self.call)
+    }
+
+    /// The calls of a loop can all look the same, and then only what the thread has done since ends that doubt.
     pub async fn may_go_on(&self, pid: u32) -> bool {
         let now = CallMark::of(pid).await;
-        now.is_some_and(|now| now.call == self.call && now.sleeps.abs_diff(self.sleeps) < Self::MOST_SLEEPS)
+        now.is_some_and(|now| {
+            now.call == self.call
+                && now.sleeps.abs_diff(self.sleeps) < Self::MOST_SLEEPS
+                && now.ticks.abs_diff(self.ticks) < Self::MOST_TICKS
+        })
     }
 }
 
@@ -419,14 +432,16 @@ impl Stack {
         self.0.contains("rename") && !self.is_in_any(&["link_path_walk", "path_parentat"])
     }
 
-    /// If its look-up finds a directory, and the kernel checks permissions.
-    pub fn asks_for_attributes_next(&self) -> bool {
-        self.is_in_any(&["link_path_walk", "vfs_statx", "chdir", "faccessat"])
+    /// If its look-up finds such a thing, and the kernel checks permissions. `call` is the one in which it waits.
+    pub fn asks_for_attributes_next(&self, is_directory: bool, call: &str) -> bool {
+        self.is_in_any(&["link_path_walk", "faccessat"])
+            || is_directory && self.0.contains("chdir")
+            || self.0.contains("vfs_statx") && !is_statx_from_memory(call)
     }
 
     /// It means to change the attributes of what its look-up finds, and walks again if that gives ESTALE.
-    pub fn sets_attributes_next(&self) -> bool {
-        self.is_in_any(&["utime", "chmod", "chown", "truncate"])
+    pub fn sets_attributes_next(&self, is_directory: bool) -> bool {
+        self.is_in_any(&["utime", "chmod", "chown"]) || !is_directory && self.0.contains("truncate")
     }
 
     fn is_in_any(&self, functions: &[&str]) -> bool {
@@ -487,7 +502,18 @@ pub fn can_see_every_check() -> bool {
     can_see_stacks() && release.split('.').map_while(|part| part.parse::<u32>().ok()).ge([5, 7])
 }
 
-fn flags_of_open(call: &str) -> Option<i32> {
+/// The kernel answers such a call by itself.
+fn is_statx_from_memory(call: &str) -> bool {
+    let mut words = call.split_whitespace();
+    words.next().is_some_and(|number| number.parse() == Ok(libc::SYS_statx))
+        && words.nth(2).and_then(argument).zip(words.next().and_then(argument)).is_some_and(
+            |(flags, mask)| {
+                flags & libc::AT_STATX_DONT_SYNC != 0 || mask as u32 & libc::STATX_BASIC_STATS == 0
+            },
+        )
+}
+
+pub fn flags_of_open(call: &str) -> Option<i32> {
     let mut words = call.split_whitespace();
     let before_flags = match words.next()?.parse().ok()? {
         libc::SYS_openat => 2,

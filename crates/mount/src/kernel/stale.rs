@@ -5,19 +5,22 @@
 //!
 //! The same error makes it follow a link that another client has put in the way of an `open` with `O_CREAT`.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::{Held, Step};
 use rankfs_proto::{Attr, Counts, Errno, Kind, Name};
 use rustc_hash::FxHashMap;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Kernel, Place};
 use crate::{
     convert,
-    process::{self, CallMark, UNSEEN},
+    process::{CallMark, UNSEEN},
 };
 
 /// The kernel goes on from one request of a call to the next well within this.
@@ -25,16 +28,16 @@ pub(super) const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(1);
 
 /// A look at a thread waits for its `execve`, which may be waiting for this very answer.
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
-const SWEEP_EVERY: usize = 256;
+const LOOK_EVERY: Duration = Duration::from_millis(230);
 
 /// The threads that have been told ESTALE, and may still be in that call. The kernel does not say when a call ends.
 #[derive(Default)]
-pub(super) struct ToldStale(Mutex<FxHashMap<u32, Told>>);
+pub(super) struct ToldStale(Arc<Mutex<FxHashMap<u32, Told>>>);
 
 #[derive(Clone)]
 struct Told {
     at: Instant,
-    /// A second walk can wait for any time, so this decides after [`NEXT_REQUEST_WITHIN`].
+    /// A second walk can wait for any time, so only this keeps the thread here after [`NEXT_REQUEST_WITHIN`].
     call: Option<CallMark>,
 }
 
@@ -51,12 +54,24 @@ impl ToldStale {
         self.insert(pid, call);
     }
 
+    /// The calls of a loop all look the same, so the thread is watched until it is seen between two of them.
     fn insert(&self, pid: u32, call: Option<CallMark>) {
-        let mut told = self.0.lock();
-        if told.len().is_multiple_of(SWEEP_EVERY) {
-            told.retain(|&pid, told| told.is_recent() || told.call.is_some() && process::exists(pid));
-        }
-        told.insert(pid, Told { at: Instant::now(), call });
+        let (all, at) = (self.0.clone(), Instant::now());
+        all.lock().insert(pid, Told { at, call: call.clone() });
+        tokio::spawn(async move {
+            let is_latest = |all: &FxHashMap<u32, Told>| all.get(&pid).is_some_and(|told| told.at == at);
+            sleep(NEXT_REQUEST_WITHIN).await;
+            while is_latest(&all.lock())
+                && let Some(call) = &call
+                && call.may_go_on(pid).await
+            {
+                sleep(LOOK_EVERY).await;
+            }
+            let mut all = all.lock();
+            if is_latest(&all) {
+                all.remove(&pid);
+            }
+        });
     }
 
     pub async fn add_if_among(&self, others: &ToldStale, pid: u32) {
@@ -75,10 +90,11 @@ impl ToldStale {
 
     async fn get(&self, pid: u32) -> Option<Told> {
         let told = self.0.lock().get(&pid).cloned()?;
-        if told.is_recent() {
-            return Some(told);
-        }
-        if timeout(LOOK_PATIENCE, told.call.as_ref()?.may_go_on(pid)).await == Ok(false) {
+        let Some(call) = &told.call else { return told.is_recent().then_some(told) };
+        let has_ended = async {
+            if told.is_recent() { call.is_in_another(pid).await } else { !call.may_go_on(pid).await }
+        };
+        if timeout(LOOK_PATIENCE, has_ended).await == Ok(true) {
             self.remove(pid);
             return None;
         }
@@ -161,6 +177,26 @@ fn a_purged_inode_shows_its_last_attributes_unless_the_kernel_may_find_another_b
 }
 
 #[tokio::test]
+async fn a_thread_that_has_left_its_call_is_forgotten_before_it_can_make_the_same_one_again() {
+    use std::io::Read;
+    let ((mut first, end_first), (mut second, _end_second)) =
+        (std::io::pipe().unwrap(), std::io::pipe().unwrap());
+    let (tell, hear) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        tell.send(rustix::thread::gettid().as_raw_nonzero().get() as u32).unwrap();
+        _ = (first.read(&mut [0]), second.read(&mut [0]));
+    });
+    let (pid, told) = (hear.recv().unwrap(), ToldStale::default());
+    told.add(pid).await;
+    drop(end_first);
+    let until = Instant::now() + Duration::from_secs(60);
+    while !told.0.lock().is_empty() {
+        assert!(Instant::now() < until);
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+#[tokio::test]
 async fn a_thread_that_was_told_estale_is_remembered_for_as_long_as_it_stays_in_that_call() {
     use std::io::Read;
     let ((mut first, end_first), (mut second, _end_second)) =
@@ -173,7 +209,7 @@ async fn a_thread_that_was_told_estale_is_remembered_for_as_long_as_it_stays_in_
     });
     let (pid, told) = (hear.recv().unwrap(), ToldStale::default());
     let pause = || tokio::time::sleep(Duration::from_millis(1));
-    while !process::waiting_call(pid).await.is_some_and(|call| call.starts_with(&wanted)) {
+    while !crate::process::waiting_call(pid).await.is_some_and(|call| call.starts_with(&wanted)) {
         pause().await;
     }
     let call = CallMark::of(pid).await;

@@ -201,7 +201,7 @@ impl Call {
         }
         let asks_again = self.mount.kernel_checks_permissions
             && (is_empty || kernel.has_a_second_walk(self.pid).await)
-            && self.asks_for_attributes_next(stack.as_ref()).await;
+            && self.asks_for_attributes_next(stack.as_ref(), true).await;
         if !asks_again {
             return OldName::Interrupt;
         }
@@ -253,10 +253,17 @@ impl Call {
     }
 
     /// After its look-up, if the kernel checks permissions. Only such a call can be misled and then put right.
-    pub(super) async fn asks_for_attributes_next(&self, stack: Option<&Stack>) -> bool {
-        let opens = |flags| flags & (libc::O_PATH | libc::O_CREAT) == 0;
-        stack.is_some_and(Stack::asks_for_attributes_next)
-            || process::open_flags(self.pid).await.is_some_and(opens)
+    pub(super) async fn asks_for_attributes_next(&self, stack: Option<&Stack>, is_directory: bool) -> bool {
+        // The kernel refuses these for the kind alone.
+        let unfit =
+            if is_directory { libc::O_WRONLY | libc::O_RDWR | libc::O_TRUNC } else { libc::O_DIRECTORY };
+        let opens = |flags| {
+            is_directory && flags & (libc::O_TMPFILE | libc::O_PATH) == libc::O_TMPFILE
+                || flags & (libc::O_PATH | libc::O_CREAT | unfit) == 0
+        };
+        let call = process::waiting_call(self.pid).await.unwrap_or_default();
+        stack.is_some_and(|stack| stack.asks_for_attributes_next(is_directory, &call))
+            || process::flags_of_open(&call).is_some_and(opens)
     }
 }
 

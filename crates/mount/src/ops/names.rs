@@ -117,11 +117,14 @@ impl Call {
     async fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
         let kernel = &self.mount.kernel;
         let (found, stack) = self.asks_again_about(dir, name).await?;
+        let is_directory = found.core.kind == Kind::Directory;
         // Any other call would be done with the old name before it could be put right.
-        if !(stack.sets_attributes_next() || self.asks_for_attributes_next(Some(&stack)).await) {
+        if !(stack.sets_attributes_next(is_directory)
+            || self.asks_for_attributes_next(Some(&stack), is_directory).await)
+        {
             return None;
         }
-        if found.core.kind == Kind::Directory {
+        if is_directory {
             return Some(found);
         }
         if stack.walks() {
