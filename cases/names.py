@@ -928,6 +928,16 @@ def getcwd_names_a_moved_directory_that_was_removed_here(cluster, a, b):
 
 
 @case("C180")
+@by_hand
+def getcwd_names_a_moved_directory_straight_after_its_removal_here(cluster, a, b):
+    (a / "old/dir").mkdir(parents=True), (a / "new").mkdir(), os.chdir(a / "old/dir")
+    os.rename(b / "old/dir", b / "new/dir"), os.rmdir(a / "new/dir")
+    error = error_of(os.getcwd)
+    os.chdir("/")
+    return error == "ENOENT", f"getcwd gave {error or 'the old path'}"
+
+
+@case("C180")
 def getcwd_names_a_directory_that_another_node_removed(cluster, a, b):
     """Another node removes a job's directory, alone or with its parent. Once the job has used a relative path, `getcwd` must fail.
     That of a job in the directory which has the name by now must not."""

@@ -220,3 +220,14 @@ Again most verdicts are in the entries. These were read by somebody who did not 
 | The simulator's judge of contents ([A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md)) | A read may give EIO to a job that has lost a change to that file, and has not been told | Accepted. It excuses what A161's mend does, and only after a loss |
 | The short runs of chaos, as the review of [I21](bug-I21-short-runs-may-do-too-little.md) left them | Only a lack of what the draws decide leads to a longer run | Stricter than I21 first was. No broken promise is ever run again. A planted breach may be missed in a run that did very little, where that used to fail the test |
 | `tear` in the database's `damage.rs`, and the case `older_segment_after_every_daemon_has_died` | The bookmark goes back by the torn bytes. The case holds the bookmark, and accepts a sync that waits for it | As strict for E2's mend: nothing that was told to be safe may be missing |
+
+## From `1a1109b9`
+These cases of names and permissions were read by somebody who did not change them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| C9's `interrupt_in_a_debugger_…` | It waits until the holder has stopped, and the program waits for its signal | As strict. With the mend taken out it failed 3 times in 3, with EINTR and then EEXIST |
+| C82's `use_after_a_move_and_removals` | It waits for the count of inodes to rise before it waits for it to fall | Stricter: an early count can no longer pass for the purge. The case of the listing is no longer expected to fail, and demands the same |
+| C180's `getcwd_names_a_moved_directory_that_was_removed_here` | No longer expected to fail. It asks `getcwd` for up to 20 s, and makes its `mkdir` afterwards | Stricter in that no relative path comes first. **Weaker in one way:** the old case wanted ENOENT at once, and this one would pass if the `rmdir` did not wait for the helper. The mend waits only a second, so no test can demand that of a busy machine. A twin that CI does not run now does |
+| C97's `an_unseen_callers_rename_…` | A second rename, under the same limit of 4 s. It is run by hand, and is no longer expected to fail | Stricter, but CI no longer runs it, so nothing there guards the mend |
+| C30's cases of a name outside and of a read-only mount | No longer expected to fail. The first asks on four mounts, and about a pipe and a failed seal too | Stricter. The old demands are among the new |
