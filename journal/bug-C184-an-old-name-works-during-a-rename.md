@@ -18,5 +18,5 @@ If anything is mounted inside, the call gets EINTR instead, as in [H13](bug-H13-
 
 **Cost.** If such a call overlaps the rename, it costs a search of `/proc` for mounts, and `getcwd` inside the directory can fail until the helper has walked there. That is a smaller wrong than a change through a name that has gone.
 
-**Review.** On real processes, the staged case fails on the old program and passes on the new. Of 20 calls on a directory and on an open file, none changed anything by the old name. But at `e32b83d`, `statx` still found it with `AT_STATX_DONT_SYNC` or a mask that needs no request, and five gave EISDIR or ENOTDIR for ENOENT.
+**Review.** On real processes, the staged case fails on the old program and passes on the new. Of 20 calls on a directory and on an open file, none changed anything by the old name. But at `e32b83d`, `statx` still found it with `AT_STATX_DONT_SYNC` or a mask that needs no request, and five gave EISDIR or ENOTDIR for ENOENT. That is [C186](bug-C186-calls-with-no-request-find-an-old-name.md).
 In two races of about 20,000 calls each with renames, a mount inside always stayed, and 16 calls got the EINTR that is described above. The old program gave none.

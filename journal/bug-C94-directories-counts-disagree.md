@@ -10,6 +10,10 @@ State: open
 `two_ranks_die_amid_400_renames_and_the_first_back_serves_all_but_the_names_in_doubt` and `a_rename_that_is_applied_late_does_not_move_a_time_that_was_set_after_it` both failed, at steps that read such a name. It would make more calls break the promise that those which need only other ranks go on, so it was undone.
 The two directories' counts would also still have disagreed. While the ranks cannot talk, one of them must either wait or answer by what it has.
 
+The other way was then tried: a `stat` of a directory waits while a transaction may change its counts. The old counts no longer showed, but the `stat` waited for a coordinator that was dead or cut off, even where the change aborted.
+`a_change_that_aborts_is_never_seen_and_leaves_no_trace` and `no_holder_of_any_rank_shows_a_changed_name_before_the_link_count_has_changed` failed at such a `stat`, so that was undone too.
+A rank that has prepared and hears nothing cannot tell a commit from an abort, and the coordinator cannot tell whether it has heard. So every mend makes some reader wait for a rank that is down. A wait with a limit would close the gap only while both are well, and was not tried.
+
 **Test.** `a_name_does_not_leave_before_the_directory_that_gains_it_has_counted_it` among the simulator's scenes, which is expected to fail.
 
 **Cost.** None.
