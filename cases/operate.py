@@ -1,5 +1,5 @@
 """The system as an administrator lives with it: logs, folders, names, clocks and networks. Some cases need Ceph or libfaketime."""
-import ctypes, errno, fcntl, glob, re, resource, select, shutil, signal, socket, threading
+import contextlib, ctypes, errno, fcntl, glob, re, resource, select, shutil, signal, socket, threading
 
 from durable import kill
 from rig import *
@@ -842,3 +842,58 @@ def handover_that_is_called_off_waits_on(cluster, a, b):
     threading.Timer(0.7, os.kill, [standby["pid"], signal.SIGKILL]).start()
     said = cluster.run("rank", "handover", int(standby["following"] == 0), timeout=300).stderr
     return "gave up" not in said, said.partition("\n")[0]
+
+
+def children_of(parent):
+    found = []
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError, IndexError):
+            if int(stat.read_text().rpartition(")")[2].split()[1]) == parent:
+                found.append(int(stat.parent.name))
+    return found
+
+
+@case("G43")
+def interrupted_up_leaves_an_unrecorded_daemon(cluster, a, b):
+    """A pipe in the place of a monitor's record holds `up` after it has started that monitor, and there it is killed."""
+    cluster.unmount(), cluster.run("down").check_returncode()
+    record = cluster.folder / "cluster/run/a.pid"
+    record.unlink(), os.mkfifo(record)
+    up, until = subprocess.Popen([*cluster.command, "up"]), time.monotonic() + 60
+    record.write_text("")
+    while not (started := children_of(up.pid)):
+        assert time.monotonic() < until, "no monitor was started"
+        time.sleep(0.05)
+    monitor = os.pidfd_open(started[0])
+    up.kill(), up.wait(), record.unlink()
+    if not select.select([monitor], [], [], 30)[0]:
+        said = cluster.run("up").stderr
+        signal.pidfd_send_signal(monitor, signal.SIGKILL)
+        return False, f"the monitor runs on, and the next `up` says {said!r}"
+    second = cluster.run("up")
+    return second.returncode == 0, second.stderr or "the next `up` worked"
+
+
+@case("G44")
+def administrator_cannot_list_snapshots(cluster, a, b):
+    """The folder has no client's credential, like one that `rankfs init` has made."""
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    (credential,) = (cluster.folder / "cluster/credentials").glob("client.*")
+    credential.unlink()
+    listed = cluster.run("snapshot", "list")
+    return "kept" in listed.stdout, listed.stderr or "it was listed"
+
+
+@case("F24")
+def failed_backup_leaves_its_disk_full(cluster, a, b):
+    """The second backup does not fit. The folder must be as the first left it, and that must still be whole."""
+    disk = cluster.folder / "disk"
+    disk.mkdir(), subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600k", "backups", disk], check=True)
+    cluster.undo.append(["umount", "-l", disk])
+    contents = lambda: {path.name: path.read_bytes() for path in disk.iterdir()}
+    cluster.run("backup", disk).check_returncode()
+    before = contents()
+    cluster.run("import", "/large", "--generate", 100_000).check_returncode()
+    said = cluster.run("backup", disk).stderr
+    assert "No space left" in said, said
+    return contents() == before, f"it had {len(before)} files, and has {len(contents())}"

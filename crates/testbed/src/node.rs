@@ -3,6 +3,7 @@
 use std::{
     ffi::OsString,
     fs,
+    io::Write,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
@@ -17,6 +18,9 @@ use super::Launch;
 /// Parts one mount's lines of a log from those of the next with its name.
 const STARTING: &str = "starting again";
 const LOG_LINES_SHOWN: usize = 5;
+/// Becomes the command that follows once it is sent a line, and exits if its parent does so first. So no node outlives
+/// its parent unrecorded, with a port that no later command could free.
+const ONCE_RECORDED: [&str; 4] = ["/bin/sh", "-c", r#"read -r _ && exec "$@" < /dev/null"#, "sh"];
 
 pub struct Node<'a> {
     pub dir: &'a Path,
@@ -33,7 +37,9 @@ impl Node<'_> {
     }
 
     pub fn start(&self, launch: &Launch, arguments: &[&str]) -> Result<()> {
-        let mut words: Vec<OsString> = launch.place(self.name).prefix.into_iter().map(Into::into).collect();
+        let mut words: Vec<OsString> =
+            if launch.tied { Vec::new() } else { ONCE_RECORDED.map(Into::into).into() };
+        words.extend(launch.place(self.name).prefix.into_iter().map(Into::into));
         words.extend([launch.binary.clone().into(), "--cluster".into(), self.dir.into()]);
         words.extend(arguments.iter().chain(launch.tied.then_some(&"--exit-with-stdin")).map(Into::into));
         let log = fs::File::options().create(true).append(true).open(self.log())?;
@@ -41,7 +47,7 @@ impl Node<'_> {
             .args(&words[1..])
             .envs(launch.environment.iter().cloned())
             .current_dir(self.dir)
-            .stdin(if launch.tied { Stdio::piped() } else { Stdio::null() })
+            .stdin(Stdio::piped())
             .stdout(log.try_clone()?)
             .stderr(log)
             .process_group(0)
@@ -49,7 +55,11 @@ impl Node<'_> {
             .with_context(|| format!("cannot run {}", words[0].display()))?;
         let pid = child.id();
         let recorded = fs::write(self.record(), format!("{pid}\n{}\n", birthmark(pid).unwrap_or_default()));
-        let lifeline = child.stdin.take();
+        let mut lifeline = child.stdin.take().filter(|_| recorded.is_ok());
+        if let Some(mut gate) = lifeline.take_if(|_| !launch.tied) {
+            // If it has died already, that shows as any other exit does.
+            _ = gate.write_all(b"\n");
+        }
         std::thread::spawn(move || (child.wait(), lifeline));
         Ok(recorded?)
     }
@@ -79,7 +89,7 @@ impl Node<'_> {
     pub fn forget_errors(&self) {
         // A full disk must not keep it from starting.
         if let Ok(mut log) = fs::File::options().append(true).open(self.log()) {
-            _ = std::io::Write::write_all(&mut log, format!("{STARTING}\n").as_bytes());
+            _ = log.write_all(format!("{STARTING}\n").as_bytes());
         }
     }
 

@@ -104,17 +104,29 @@ impl Folder {
         Ok(index)
     }
 
-    /// Makes this the folder's backup, and deletes what only others had. Returns its size.
-    pub fn commit(&self, index: &Index) -> Result<u64> {
+    /// The last step that takes room.
+    pub fn write_draft(&self, index: &Index) -> Result<()> {
         let mut bytes = postcard::to_extend(index, header())?;
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         self.write_object(DRAFT, &bytes)?;
-        File::open(&self.path)?.sync_all()?;
+        Ok(File::open(&self.path)?.sync_all()?)
+    }
+
+    /// Makes the draft of this index the folder's backup, and deletes what only others had. Returns its size.
+    pub fn commit(&self, index: &Index) -> Result<u64> {
         fs::rename(self.path.join(DRAFT), self.path.join(INDEX))?;
+        self.keep_only(&index.objects)
+    }
+
+    /// `objects` must be those of the folder's index. Returns their size.
+    pub fn keep_only(&self, objects: &BTreeMap<String, u64>) -> Result<u64> {
+        // Otherwise a crash could bring back an older index, which needs the others.
         File::open(&self.path)?.sync_all()?;
         let mut size = 0;
-        for name in names_in(&self.path)?.into_iter().filter(|name| name.starts_with(OBJECT_PREFIX)) {
-            match index.objects.contains_key(&name) {
+        for name in
+            names_in(&self.path)?.into_iter().filter(|name| name.starts_with(OBJECT_PREFIX) || name == DRAFT)
+        {
+            match objects.contains_key(&name) {
                 true => size += fs::metadata(self.path.join(name))?.len(),
                 false => fs::remove_file(self.path.join(name))?,
             }

@@ -7,7 +7,12 @@ mod claims;
 mod folder;
 mod restore;
 
-use std::{collections::BTreeSet, path::Path, sync::Arc, time::SystemTime};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+    time::SystemTime,
+};
 
 use anyhow::{Context, Result};
 use futures::executor::block_on;
@@ -55,8 +60,13 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path) -> Result<Copied>
     let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
     let snapshot = snapshots::create(client, &name).await?;
     let (taken, target) = (snapshot.id, folder.clone());
+    let kept = earlier.map(|earlier| earlier.objects).unwrap_or_default();
+    // A backup that has filled the disk must not leave it full.
+    let copy = move || {
+        copy_out(config.pools(), &target, snapshot, &kept).inspect_err(|_| _ = target.keep_only(&kept))
+    };
     // Off the runtime's thread, which must go on renewing the session.
-    let index = match spawn_blocking(move || copy_out(config.pools(), &target, snapshot, earlier)).await? {
+    let index = match spawn_blocking(copy).await? {
         Ok(index) => index,
         Err(error) => return snapshots::ask(client, SnapshotRequest::Remove(taken)).await.and(Err(error)),
     };
@@ -72,7 +82,12 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path) -> Result<Copied>
     Ok(Copied { ranks: index.ranks.len(), snapshot: index.snapshot, bytes, spared: spared.map(|it| it.name) })
 }
 
-fn copy_out(pools: Pools, folder: &Arc<Folder>, snapshot: Snapshot, earlier: Option<Index>) -> Result<Index> {
+fn copy_out(
+    pools: Pools,
+    folder: &Arc<Folder>,
+    snapshot: Snapshot,
+    kept: &BTreeMap<String, u64>,
+) -> Result<Index> {
     let store = pools.open_metadata()?;
     let mut map = RankMap::clone(&*block_on(stored_map(&store)).map_err(anyhow::Error::msg)?);
     let images = map.living().map(|rank| {
@@ -93,7 +108,6 @@ fn copy_out(pools: Pools, folder: &Arc<Folder>, snapshot: Snapshot, earlier: Opt
         .filter(|slot| !slot.service.is_retired())
         .for_each(|slot| slot.service = Service::Serving);
 
-    let kept = earlier.map(|earlier| earlier.objects).unwrap_or_default();
     let keys: BTreeSet<_> = ranks.iter().flat_map(RankImage::keys).collect();
     let names = ranks.iter().flat_map(RankImage::objects).chain(keys.iter().cloned()).collect_vec();
     let hashes = in_parallel("copying", &names, |name| match kept.get(name) {
@@ -109,7 +123,7 @@ fn copy_out(pools: Pools, folder: &Arc<Folder>, snapshot: Snapshot, earlier: Opt
         block_on(image.clone().verify::<Ledger>(folder.clone(), |_, _| {}))
             .with_context(|| format!("rank {} is damaged, so the last backup stays", image.rank))
     })?;
-    Ok(Index {
+    let index = Index {
         folder: folder.path().to_owned(),
         pools: pools.places(),
         cluster: pools.cluster,
@@ -117,7 +131,9 @@ fn copy_out(pools: Pools, folder: &Arc<Folder>, snapshot: Snapshot, earlier: Opt
         map,
         ranks,
         objects: names.into_iter().zip(hashes).filter_map(|(name, hash)| Some((name, hash?))).collect(),
-    })
+    };
+    folder.write_draft(&index)?;
+    Ok(index)
 }
 
 /// Gives each thread an equal share of the items, and returns the results in their order.

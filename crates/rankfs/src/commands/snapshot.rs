@@ -8,6 +8,7 @@ use rankfs_admin::{
     output::{say, table},
     snapshots,
 };
+use rankfs_net::Credential;
 use rankfs_proto::{
     Caller,
     snapshot::{MAX_SNAPSHOTS, Schedule, Snapshot, SnapshotList, SnapshotRequest},
@@ -26,9 +27,9 @@ pub enum Args {
     List {
         #[command(flatten)]
         format: Format,
-        /// The credential to ask with
-        #[arg(long, default_value = "client", value_name = "NAME")]
-        credential: String,
+        /// The credential to ask with [default: client, or admin if only that one is there]
+        #[arg(long, value_name = "NAME")]
+        credential: Option<String>,
     },
     // A new cluster has no schedule. With one, what was deleted by mistake can be brought back. It is off because
     // snapshots keep deleted data in the store, and slow calls: with one every 2 s, the p99 of reads was 98 to 134
@@ -49,7 +50,12 @@ pub enum Args {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    let credential = if let Args::List { credential, .. } = &args { credential } else { "admin" };
+    let has = |name| Credential::load(dir, name).is_ok();
+    let credential = match &args {
+        Args::List { credential: Some(named), .. } => named,
+        Args::List { .. } if has("client") || !has("admin") => "client",
+        _ => "admin",
+    };
     session::run(dir, credential, Caller::root(), async |paths| match &args {
         Args::Create { name } => snapshots::create(paths.client(), name).await.map(drop),
         Args::Remove { name } => snapshots::remove(paths.client(), name).await,
