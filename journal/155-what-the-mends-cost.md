@@ -53,6 +53,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | F22 | A restore takes 2 s longer, and a server reads one small object before its first deletion | No |
 | E38 | A rank on which files are deleted takes a checkpoint every 30 s or so | No |
 | F12 | A restore makes one small write for each block | No |
+| F25 | An import and a snapshot at one rank wait for each other | No |
 | H18 | Nodes that share a credential can have 49,152 sessions at a rank, where they had 65,536 | |
 | H25 | The status page no longer shows the busiest subtrees | |
 

@@ -59,6 +59,10 @@ impl Loader {
 }
 
 impl Loaded {
+    pub fn reservation(&self) -> Reservation {
+        Reservation(self.id)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.bytes).sum()
     }

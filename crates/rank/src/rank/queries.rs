@@ -216,6 +216,13 @@ impl Rank {
                 Ok(import::Reply::Pending)
             }
             import::Request::Renew(_) => Ok(import::Reply::Lost),
+            import::Request::Commit { layer, .. }
+                if serving
+                    && self.snapshots.holds_up_imports()
+                    && cx.db.renew_reservation(layer.reservation(), until) =>
+            {
+                Ok(import::Reply::Pending)
+            }
             import::Request::Commit { layer, top } => {
                 if serving {
                     cx.db.ingest(layer);

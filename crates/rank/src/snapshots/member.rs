@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use rankfs_database::SnapshotState;
+use rankfs_database::{Key as RawKey, Miss, SnapshotState};
+use rankfs_namespace::rows::{Key, Table};
 use rankfs_proto::{Instant, machine::Conn, mark, probe::Breach, snapshot::SnapshotId};
 
 use crate::{
@@ -32,6 +33,8 @@ struct Part {
     leader: Option<Conn>,
     stage: Stage,
     gives_up_at: Instant,
+    /// No import before this row waits for its name. None once that is known of all.
+    unsearched: Option<RawKey>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +59,7 @@ impl Member {
                     leader,
                     stage: Stage::Preparing,
                     gives_up_at: now + LONGEST_PREPARATION,
+                    unsearched: Some(Table::Exports.start()),
                 });
             }
             (Order::Pause, Some(part @ Part { stage: Stage::Ready, .. })) => {
@@ -89,10 +93,15 @@ impl Member {
         dropped.into_iter().for_each(|id| cx.db.remove_snapshot(id));
     }
 
-    /// Returns when it gives up.
+    pub fn has_part(&self) -> bool {
+        self.part.is_some()
+    }
+
+    /// Returns when there is more to do.
     pub fn poll(&mut self, cx: &mut Context, txns: &Transactions, is_active: bool) -> Instant {
         let Some(part) = &mut self.part else { return Instant::NEVER };
         let (id, leader, gives_up_at) = (part.id, part.leader, part.gives_up_at);
+        let is_in_stride = part.search_for_imports(cx);
         match part.advance(cx, txns, is_active) {
             Ok(None) => {}
             Ok(Some(report)) => {
@@ -101,7 +110,11 @@ impl Member {
             }
             Err(why) => self.give_up(cx, why),
         }
-        if self.part.is_some() { gives_up_at } else { Instant::NEVER }
+        match self.part {
+            Some(_) if is_in_stride => cx.now.instant,
+            Some(_) => gives_up_at,
+            None => Instant::NEVER,
+        }
     }
 
     pub fn has_just_cut(&self, cx: &Context) -> bool {
@@ -137,6 +150,24 @@ fn resume(cx: &mut Context) {
 }
 
 impl Part {
+    /// A tree that waits for its name would be missing from the snapshot, and yet get that name after a restore. So the
+    /// search stops at such a tree until it has one. Says whether it can go on at once.
+    fn search_for_imports(&mut self, cx: &mut Context) -> bool {
+        let Some(from) = &self.unsearched else { return false };
+        let mut is_found = false;
+        let scanned = cx.db.scan_heads(from, &Table::Exports.end(), |key, _| {
+            is_found = matches!(Key::decode(key), Some(Key::Arrival(_)));
+            !is_found
+        });
+        self.unsearched = match scanned {
+            Ok(next) if !is_found => next,
+            // Damage must not keep an administrator from saving the rest.
+            Err(Miss::Damaged) => None,
+            Ok(_) | Err(Miss::Cold(_)) => return false,
+        };
+        self.unsearched.is_some()
+    }
+
     /// Fails with what is to be said of the rank.
     fn advance(
         &mut self,
@@ -151,6 +182,9 @@ impl Part {
         let (next_block, state) = (ledger.next_block(cx.id), cx.db.snapshot_state(self.id));
         let report;
         (self.stage, report) = match (self.stage, state) {
+            (Stage::Preparing, _) if cx.now.instant >= self.gives_up_at && self.unsearched.is_some() => {
+                return Err("may have an import that waits for its name");
+            }
             (stage, _) if cx.now.instant >= self.gives_up_at => return Err(stage.excuse()),
             (Stage::Preparing, _) if !is_active => return Err("is being taken over"),
             (Stage::Preparing, _) if cx.heir().is_some() => return Err("is being drained"),
@@ -159,7 +193,7 @@ impl Part {
                     "waits for absent clients to return or be evicted, since only they know their last changes",
                 );
             }
-            (Stage::Preparing, _) if cx.db.expect_snapshot(self.gives_up_at) => {
+            (Stage::Preparing, _) if cx.db.expect_snapshot(self.gives_up_at) && self.unsearched.is_none() => {
                 (Stage::Ready, Some(Report::Ready))
             }
             (Stage::EndingTransactions, _) if !has_transactions => {

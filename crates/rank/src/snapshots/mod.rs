@@ -3,7 +3,7 @@
 //! | rank 0 says | each rank | and answers |
 //! |---|---|---|
 //! | the catalog, with the attempt | journals it, which stops the deletion of blocks | `Knows` |
-//! | `Prepare` | lets a running checkpoint end, and begins no other | `Ready` |
+//! | `Prepare` | lets a running checkpoint or import end, and begins no other | `Ready` |
 //! | `Pause` | takes on no change and no transaction, lets the open ones end, and begins a checkpoint | `Cut` |
 //! | `Resume` | goes on, and waits for that checkpoint to be in its manifest | `Stored` |
 //! | the catalog, with the snapshot | deletes again the blocks that no snapshot may have | `Knows` |
@@ -114,6 +114,11 @@ impl Snapshots {
         let Some((id, order)) = self.leader.poll(cx, txns, &mut self.journal) else { return due };
         self.member.order(cx, None, id, order);
         cx.now.instant
+    }
+
+    /// The snapshot gets every layer that is there when its checkpoint ends, so none may be taken in until then.
+    pub fn holds_up_imports(&self) -> bool {
+        self.member.has_part()
     }
 
     /// The database has made the cut since the last poll, and every rank is waiting to hear that.

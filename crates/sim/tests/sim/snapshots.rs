@@ -2,10 +2,11 @@
 //! holds it to the history, and `end` then finds whatever its removal has left behind.
 
 use rankfs_client::machine::{Read, Value};
+use rankfs_namespace::rows::Key;
 use rankfs_proto::{
     Errno, Handle, Identity, Kind, Name, Role,
     control::{Action, Phase},
-    ops::{Change, Outcome, Query},
+    ops::{Answer, Change, Outcome, Query},
     snapshot::{Schedule, SnapshotRequest},
 };
 use rankfs_sim::{
@@ -13,7 +14,7 @@ use rankfs_sim::{
     cluster::{Cluster, Fault, Shape, Ways},
     dice::{Dice, millis, seconds},
     promise,
-    random::Snapshotter,
+    random::{Importer, Snapshotter},
     world::Verb,
 };
 
@@ -100,6 +101,44 @@ pub fn it_waits_for_an_early_reply_that_only_an_absent_client_knows_of() {
     scene.lift(away);
     snapshotter.take_one(&mut scene);
     end(scene, snapshotter);
+}
+
+/// A restored rank would give such a tree its name, though the snapshot showed none.
+#[test]
+fn none_has_an_imported_tree_that_has_no_name() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for offset in 0..60 {
+        let (mut scene, mut snapshotter) = with_snapshotter(2, 0);
+        scene.inflict(Fault::StoreSlow(millis(5)));
+        let mut importer = Importer::set_up(&mut scene, 1);
+        let start = scene.now();
+        (importer.next_time, snapshotter.next_time) = (start + millis(offset * 5), start + millis(150));
+        while snapshotter.taken.is_empty() || !importer.is_done() {
+            assert!(scene.now() < start + seconds(5), "they wait for each other at {offset}");
+            let limit = importer.next_time.min(snapshotter.next_time).min(scene.now() + seconds(1));
+            scene.step(limit);
+            importer.poll(&mut scene);
+            snapshotter.poll(&mut scene);
+            if !snapshotter.taken.is_empty() {
+                snapshotter.next_time = rankfs_proto::Instant::NEVER;
+            }
+        }
+        let (snapshot, span) = snapshotter.taken[0];
+        let reader = scene.add_snapshot_reader(snapshot, 0);
+        scene.history.snapshot_readers.insert(reader, span);
+        let mut from = Some(Default::default());
+        while let Some(key) = from {
+            let read = scene.by(reader).read(Read::Raw { rank: 1, query: Query::Rows { from: key } });
+            let Ok(Value::Raw(Answer::Rows { rows, next })) = read else { panic!("rank 1 gave {read:?}") };
+            let is_nameless = rows.iter().any(|(key, _)| matches!(Key::decode(key), Some(Key::Arrival(_))));
+            assert!(!is_nameless, "the snapshot has a tree with no name at {offset}");
+            from = next;
+        }
+        outcomes.insert(scene.exists(reader, Handle::ROOT, "imported"));
+        assert!(scene.exists(A, Handle::ROOT, "imported"));
+        end(scene, snapshotter);
+    }
+    assert_eq!(outcomes.len(), 2, "the import came always before the cut, or always after it");
 }
 
 #[test]
