@@ -231,3 +231,6 @@ These cases of names and permissions were read by somebody who did not change th
 | C180's `getcwd_names_a_moved_directory_that_was_removed_here` | No longer expected to fail. It asks `getcwd` for up to 20 s, and makes its `mkdir` afterwards | Stricter in that no relative path comes first. **Weaker in one way:** the old case wanted ENOENT at once, and this one would pass if the `rmdir` did not wait for the helper. The mend waits only a second, so no test can demand that of a busy machine. A twin that CI does not run now does |
 | C97's `an_unseen_callers_rename_…` | A second rename, under the same limit of 4 s. It is run by hand, and is no longer expected to fail | Stricter, but CI no longer runs it, so nothing there guards the mend |
 | C30's cases of a name outside and of a read-only mount | No longer expected to fail. The first asks on four mounts, and about a pipe and a failed seal too | Stricter. The old demands are among the new |
+| `every_harm.rs` | It also harms the sequels `map-after.*`, and counts them as expendable | As strict: no object that it harmed before is excused more. After harm to a sequel no call may fail or wait, and the revocation must hold. But `rankfs check` need not name the sequel, so the test's "no harm goes unseen" is not shown for those. A harmed sequel beside two older copies of the map is not staged |
+| Two tests of `no_generation_comes_twice_…` in `backups.rs` | They lose the restore's claim by `rm -r`, and not `rm` | As strict. A claim is now changed once, which gives it a directory in the local store. The whole object is still removed, and the assertions are the same |
+| The cases `removed_tree_stays_on_an_older_kernel_that_may_not_list_it` (D10) and `snapshot_keeps_what_was_written_after_it_and_moved` (F11) | No longer expected to fail, and run by hand | As strict: their bodies and limits are the same, and both pass. CI runs neither now. F11 has a script in the simulator instead, but CI has no test of D10 on an older kernel |

@@ -23,3 +23,7 @@ The second shows that two promises exclude any mend. Let two sealed trees share 
 Only a seal that copied each shared file would avoid this, and a file would then no longer be sealed under all its names, nor a tree be as cheap as its links.
 
 **Test.** The case `sealed_files_link_count_stands_still`, which is expected to fail.
+
+**Review.** Of the argument, by somebody else, from reading. It holds as long as trees may share files: the count of such a file cannot both stay as it was and follow the removal of the other tree.
+Copying is not quite the only way out, since a seal could also refuse every file that has a name outside its tree, and every later link. That gives up the sealing of an environment that is linked from a package cache, which [the guide](../docs/environments.md) promises.
+So what is shown is that no mend keeps the other promises, and not that none exists.
