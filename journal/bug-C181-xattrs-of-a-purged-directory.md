@@ -13,6 +13,10 @@ That may be the one ESTALE in the review of [C42](bug-C42-changes-of-an-alias-mi
 
 **What is left.** If it had some, they have gone with it, and the calls still give ESTALE. So do changes of its attributes.
 
+**Tried and failed.** To keep a removed directory that has extended attributes from being purged for as long as the kernel has it, as is done for files, and to ask the kernel at each census to forget it.
+`listxattr` then worked, and the directory was purged once the job had left. But if another node had first moved a file out of it, the kernel's old entry for that file kept it, though nobody used it: it was still there after 55 s.
+Nothing would end that but a lack of memory or the unmount, so it was undone. The mount would have to drop such entries too, and it keeps no list of a directory's files.
+
 **Test.** The case `extended_attributes_of_a_purged_working_directory_give_estale`, which fails without the mend. `directory_that_was_moved_and_removed_loses_its_extended_attributes` is expected to fail.
 
 **Cost.** None.
