@@ -18,3 +18,5 @@ Have the task that copies sync its copy before it tells anybody.
 **Cost.** Up to 131,072 records for each mount. A task that destroys a file which its job has read elsewhere, or a link that has been followed, waits for any neighbour's dead rank, even if no copy was made, or only that task followed the link.
 
 **Review.** Seven more ways to destroy the original all waited: `dd conv=notrunc`, `truncate`, `fallocate -p`, `rm -r`, `sed -i`, `ln -sf` and `shred`. The copies were made by `cp`, `cat`, `tar` and `gzip`. Nothing was found beyond what is said above.
+
+**Review.** Of the second mend. Its three cases failed on the old program and passed on the new. The cost was staged: beside a neighbour's stalled rank, a task waited to overwrite a file that an earlier task had read, and to remove a link that it alone had made and followed. Neither waited before.

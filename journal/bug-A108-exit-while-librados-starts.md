@@ -18,3 +18,5 @@ An exit handler cannot do it: librados registers its own during the attempt, and
 **Cost.** A program that writes only small files now connects to Ceph too. That takes tens of milliseconds and a dozen threads, or 10 s once if Ceph's monitors are silent. A program that has never reached Ceph can wait for two more attempts as it exits. Not measured.
 
 **Review.** A program that had written only small files, and so now had librados running, forked twelve children. Each connected for itself, wrote a small or a large file, and exited well.
+
+**Review.** Of the second mend, on RADOS. Both cases crashed the old program in all three tries, and passed on the new. A program that exited while Ceph's monitor stayed silent ended after 20 s, and its handler's `rankfs_fsync` gave EIO. Its writes were lost, though the monitor came back 35 s later. The old program crashed there.

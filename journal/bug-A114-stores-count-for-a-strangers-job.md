@@ -18,3 +18,5 @@ By reading, and not staged: a write-back is still refused, or not, by the earlie
 **Test.** The other three cases of A114, which failed without the mend.
 
 **Cost.** A job that has such a file open can wait for a dead rank that only its neighbour has used, and is told of the loss of its neighbour's stores. Each write-back looks through the file's openings; not measured.
+
+**Review.** The three cases failed just before the mend, and passed with it. The rest was only read. A try at staging the wait for a neighbour's dead rank gave no result.

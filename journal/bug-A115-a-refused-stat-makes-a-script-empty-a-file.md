@@ -14,3 +14,6 @@ The C library refuses a `stat` by path on the same terms. By reading: a job that
 **Test.** The two cases of A115, which failed without the mend. The library's case of A160 now calls `fstat` where it called `stat`.
 
 **Cost.** Such a look brings on all the refusals of [A7](bug-A7-second-half-of-a-lost-sequence.md) for that job.
+
+**Review.** Both cases failed just before the mend, and passed with it, as did the script that first showed the defect. The rows also stayed when an earlier look had been followed by a failed sync, or by a refused append.
+They were still destroyed when the look was the job's own and the truncation ran under `timeout`, which makes it another job's. The library's case no longer tests a `stat` by path, so it covers less than it did.

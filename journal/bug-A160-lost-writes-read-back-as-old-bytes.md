@@ -31,3 +31,6 @@ The simulator's new excuse, by reading, needs a change by that opening, or a tru
 
 **Review.** A second reviewer found that a lost truncation failed other jobs' read-only descriptors: [A124](bug-A124-a-lost-truncation-fails-a-strangers-reads.md). Beside A161 on a real mount, the writing descriptor failed for good, and the job's read-only one only for a while.
 An error after an eviction is promised to be possible, so the simulator's excuse allows nothing that is forbidden. But any change by the opening sufficed, even one that had been refused or was long safe. It must now have been at risk ([A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md)).
+
+**Review.** Of `stat` and second descriptors. The two new cases failed on the old program and passed on the new. The changed case of the cache keeps its verdict, and passes on both.
+The case of another opening's pages keeps its verdict too, but that opening is now refused, so only the case that is expected to fail still fills the cache. A refused `stat` made a script empty a safe file: [A115](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md).

@@ -28,3 +28,7 @@ In those cases another job now keeps early replies going, which a busy machine c
 The simulator's judge did not know these refusals, and failed a seed: [A123](bug-A123-the-judge-of-contents-knows-no-refused-read.md).
 The judges of `chaos` excuse any error until 10 s after an eviction's fault, by reading, and these refusals end no later than those of the job's changes.
 Three runs of `chaos` with new seeds, jobs and 11 evictions in all gave no finding about an error.
+
+**Review.** Of `stat`, listings and look-ups. Their three cases failed on the old program and passed on the new. Another job on the mount got no error from the same calls, before or after the loser had been refused.
+A script that took the refused `stat` for a missing file could not empty it, and listed the directory 6 s later.
+The two cases of a directory's attributes failed just before their mend, and passed with it. By reading, the steady cases are as strict as before: another job now keeps early replies going, so a listing may show its files too, but must still show the lost name or give EIO.

@@ -19,3 +19,6 @@ No such kernel was at hand. The case `bound_file_vanishes_on_an_older_kernel` gi
 **What is left.** There, an `O_PATH` descriptor keeps nothing: `file_that_is_held_by_its_path_vanishes_on_an_older_kernel` is expected to fail. By reading, nor does a bind that the mount cannot see, or whose file was last found under another name.
 
 **Review.** The case passed, and failed with the old program. The mend let a stuck mount be evicted: see [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md).
+
+**Review.** Of older kernels, with a mount that was given an older version. The case failed on the old program and passed on the new. Of 302 removed files that the kernel had, only the two that were bound in other namespaces were left after 35 s.
+Those could be read, though their names had a space, a backslash, a newline or ` (deleted)`, and they were freed once their binds had gone.

@@ -18,3 +18,5 @@ Kill those too, or run `sync -f` first, which can always be killed.
 
 **Review.** A killed `umount` ended only if no other waited, which the look at its path now mends. From reading, an `umount` that is not killed cannot be let go while the mount can see it.
 Someone else tried that addition with the `umount` program, which its case no longer uses. The killed one ended, and the other stayed.
+
+**Review.** Of relative paths. The case failed on the old program and passed on the new. The change was read, and nothing else was tried.

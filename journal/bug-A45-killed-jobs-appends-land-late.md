@@ -29,3 +29,7 @@ and some calls had waited all that time, where the longest had taken 1.7 s. All 
 Four appenders on two nodes, with records of up to 100 kB and a takeover, kept all 600 records once each and in their order.
 A second review, of the withdrawal, saw its test and its case fail without it. By reading, it found no way to withdraw an acknowledged append or to land one twice: an append has a piece to itself, only a fatal signal abandons it, and a refusal is final.
 A `writev` whose later buffers could not be read, on a node that was cut off, did not return a count for the earlier ones before they were committed.
+
+**Review.** Of the attempt to name a version always, which was undone afterwards. The case failed just before the mend, and passed with it. No line was lost, doubled or out of order in any run below, each made once through the C library on an overloaded machine.
+Sixty clients made 190 appends a second, from 2,240, and the longest took 4.4 s, from 0.1. A slow client among nine was not starved: its longest took 4 s.
+A slow store is far worse. With a journal that took appends every half second, 150 clients had made 241 of their 450 appends after 70 s, and some were still in their first. Before, none took over 1.7 s.

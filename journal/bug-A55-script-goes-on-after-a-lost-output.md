@@ -22,3 +22,6 @@ The case `script_that_polls_removes_its_input_after_another_process_group_lost_t
 
 **Review.** With a full data pool, the input was kept behind these programs: one under `timeout`, the end of a pipe, a subshell, a group whose first `close` was a child's, a thread's write, an `exec`, a `close_range` and Perl.
 It was removed behind `setsid -w program > output`. That program is another job than its script, since a job is a process group, so no loss of its own stopped the script. The rule about the opener came of that, and has had no review.
+
+**Review.** Of the rule about parents. Its two cases failed on the old program and passed on the new. It costs more than a refused `rm`: another task in the script's process group had overwritten three bytes of a file, and lost them when a program under `timeout` lost its output.
+Its `close` gave ENOSPC. The old program kept those bytes, and lost them only if both tasks were in one group. The rule for terminals was only read.

@@ -44,3 +44,10 @@ The kernel's feed of forks would tell them apart, but it is not given to a mount
 A second review found that the rule for orphans and the doubt reach jobs that have nothing to do with the lock: [C56](bug-C56-a-dead-ranks-lock-stops-other-jobs.md).
 A third, of the mend for changes that are held up, saw its test fail without it. It found that tasks with no lock lost their writes by it: [A122](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md).
 It staged the three remainders. A rename that was held up over a file which the next holder had rewritten failed with EIO, but one to a free name landed.
+
+**Review.** Of withdrawals, named locks and detached workers, on real processes. Their five cases failed on the old program and passed on the new.
+Twelve lock holders wrote, appended, renamed and linked across two ranks, while one of those hung and their locks' rank was cut off for 34 s, twice. No call failed, and nothing was lost or done twice.
+Three new defects were staged. Each new opening kept its own list of its job's locks, so 6,000 locked files cost a mount 629 MiB, where they had cost 70.
+A lock stayed named by a file's commits for as long as somebody kept writing to it, so another user's later writes stalled and were lost with that lock.
+And held-up changes that filled their credential's share waited for ever after a reconnection, since their retries found no room.
+The case of the missed eviction is as strict as before, since its second eviction is made only if the lock has stayed. With `--partly`, `chaos` evicts as it did, by reading.

@@ -17,3 +17,5 @@ The limit was that short because a process's mappings cannot be read while `exec
 The vast job's case failed in one run of five on an overloaded machine. The cause of that was not found.
 
 **Review.** This is of the first mend. The first case fails on the program from before the mend. With the mend it failed in one run of four, on an overloaded machine, so what is left was staged with more mappings.
+
+**Review.** Of the time for each process. The vast job's case failed on the old program and passed on the new, once each, on an overloaded machine. The change was read, and nothing else was tried.
