@@ -306,16 +306,13 @@ def several_reads_of_one_submission_into_a_mapping_are_lost(cluster, a, b):
     return read_into_output(b, a / "output", lambda: [os.open(a / name, os.O_RDONLY) for name in ("input", "zeros")], read)
 
 
-def by_io_uring(operation, file, buffer, offset, flags=0, count=None, older=()):
-    """One transfer on a ring of its own. Returns its count or negated error. `older` is a transfer whose entry the ring still shows."""
-    def packed(operation, file, buffer, offset, flags=0, count=None):
-        return struct.pack("=BBHiQQII", {READ: 22, WRITE: 23, WRITEV: 2}[operation], 0, 0, file, offset, address_of(buffer), count or len(buffer), flags)
-
+def by_io_uring(operation, file, buffer, offset, flags=0, count=None):
+    """One transfer on a ring of its own. Returns its count or negated error."""
     parameters = (ctypes.c_uint32 * 30)()
-    ring = libc.syscall(425, 2, parameters)
+    ring = libc.syscall(425, 1, parameters)
     tail, results = parameters[11], parameters[25]
-    with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 128, offset=0x10000000) as entry:
-        entry[:32], entry[64:96] = packed(operation, file, buffer, offset, flags, count), packed(*older) if older else bytes(32)
+    with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=0x10000000) as entry:
+        entry[:32] = struct.pack("=BBHiQQII", {READ: 22, WRITE: 23, WRITEV: 2}[operation], 0, 0, file, offset, address_of(buffer), count or len(buffer), flags)
         struct.pack_into("=I", queues, tail, 1)
         assert libc.syscall(426, ring, 1, 1, 1, None, ctypes.c_size_t(0)) == 1
         [result] = struct.unpack_from("=i", queues, results + 8)
@@ -324,32 +321,73 @@ def by_io_uring(operation, file, buffer, offset, flags=0, count=None, older=()):
 
 
 @case("B21")
+@expected_to_fail
 def a_read_into_a_mapping_by_a_later_io_uring_is_lost(cluster, a, b):
-    """The same by io_uring."""
+    """The same by io_uring, whose transfers no other process can see."""
     return read_into_output(b, a / "output", lambda: os.open(a / "input", os.O_RDONLY), lambda *call: by_io_uring(READ, *call))
 
 
-@case("B21")
-def an_old_entry_of_io_uring_is_taken_for_a_read(cluster, a, b):
-    """A ring still shows a read of some bytes into a mapping. Reading those into a buffer must leave the mapping alone."""
+class Ring:
+    """An io_uring of eight entries that lasts for several transfers."""
+    READV, WRITEV, TIMEOUT, READ, PROVIDE_BUFFERS = 1, 2, 11, 22, 31
+    HARDLINK, BUFFER_SELECT = 8, 32
+
+    def __init__(self):
+        self.parameters, self.added, self.taken = (ctypes.c_uint32 * 30)(), 0, 0
+        self.file = libc.syscall(425, 8, self.parameters)
+        self.queues, self.entries = mmap.mmap(self.file, 4096), mmap.mmap(self.file, 8 * 64, offset=0x10000000)
+
+    @staticmethod
+    def is_possible():
+        file = libc.syscall(425, 1, (ctypes.c_uint32 * 30)())
+        return file >= 0 and not os.close(file)
+
+    def submit(self, *entries, wait=1):
+        """Each entry is an operation, its options, a file, an address and a length. Returns the next `wait` results."""
+        tail, head, results, order = (self.parameters[n] for n in (11, 20, 25, 16))
+        for operation, options, file, address, length in entries:
+            struct.pack_into("=BBHiQQI", self.entries, 64 * self.added, operation, options, 0, file, 0, address, length)
+            struct.pack_into("=I", self.queues, order + 4 * self.added, self.added)
+            self.added += 1
+        struct.pack_into("=I", self.queues, tail, self.added)
+        assert libc.syscall(426, self.file, len(entries), wait, 1, None, ctypes.c_size_t(0)) == len(entries)
+        self.taken += wait
+        struct.pack_into("=I", self.queues, head, self.taken)
+        return [struct.unpack_from("=i", self.queues, results + 16 * n + 8)[0] for n in range(self.taken - wait, self.taken)]
+
+
+@case("B79")
+def a_reused_iovec_sends_a_read_into_a_mapping(cluster, a, b):
+    """A readv into a buffer is linked behind a timeout. Once it is submitted, its iovec is used again, for a writev from a mapping."""
+    if not Ring.is_possible():
+        return True, "this machine has no io_uring"
     (a / "input").write_bytes(b"i" * 100), (a / "output").write_bytes(b"o" * 100)
-    source, buffer = os.open(a / "input", os.O_RDONLY), bytearray(100)
-    with mmap.mmap(create(a / "output"), 0) as mapping:
-        assert mapping[:1] == b"o" and by_io_uring(READ, source, buffer, 0, older=(READ, source, mapping, 0)) == 100
+    source, buffer, mapping = os.open(a / "input", os.O_RDONLY), bytearray(100), mmap.mmap(create(a / "output"), 0)
+    it, pause, vector = Ring(), (ctypes.c_long * 2)(0, 200_000_000), (ctypes.c_ulong * 2)(address_of(buffer), 100)
+    assert mapping[:1] == b"o"
+    it.submit((it.TIMEOUT, it.HARDLINK, -1, ctypes.addressof(pause), 1), (it.READV, 0, source, ctypes.addressof(vector), 1), wait=0)
+    vector[0] = address_of(mapping)
+    results = it.submit((it.WRITEV, 0, os.open("/dev/null", os.O_WRONLY), ctypes.addressof(vector), 1), wait=3)
+    assert buffer == b"i" * 100, results
     kept = (b / "output").read_bytes().count(b"o")
-    return kept == 100, f"{kept} of the output's 100 bytes were kept"
+    return kept == 100, f"{kept} of the output's 100 bytes were kept, though nothing stored to it"
 
 
-@case("B21")
-@expected_to_fail
-def an_unseen_direct_read_into_a_mapping_is_lost(cluster, a, b):
-    """As the first, with O_DIRECT and on a mount in a container. The neighbour's openings drop the pages."""
-    c = mount_under(cluster, *OWN_PROCESSES)
-    for _ in range(5):
-        is_well, seen = read_into_output(b, c / "output", lambda: os.open(c / "input", os.O_RDONLY | os.O_DIRECT), read_plainly)
-        if not is_well:
-            break
-    return is_well, seen
+@case("B79")
+def a_read_with_a_provided_buffer_repeats_an_old_read(cluster, a, b):
+    """A program reads its input into a mapping, changes it there and syncs. It then reads the input again, into a buffer that the ring picks."""
+    if not Ring.is_possible():
+        return True, "this machine has no io_uring"
+    (a / "input").write_bytes(b"i" * 100), (a / "output").write_bytes(b"-" * 100)
+    source, buffer, mapping = os.open(a / "input", os.O_RDONLY), bytearray(100), mmap.mmap(create(a / "output"), 0)
+    it = Ring()
+    it.submit((it.READ, 0, source, address_of(mapping), 100))
+    mapping[:] = b"o" * 100
+    mapping.flush()
+    it.submit((it.PROVIDE_BUFFERS, 0, 1, address_of(buffer), 100))
+    assert it.submit((it.READ, it.BUFFER_SELECT, source, 0, 0)) == [100] and buffer == b"i" * 100
+    kept = (b / "output").read_bytes().count(b"o")
+    return kept == 100, f"{kept} of the output's 100 synced bytes were kept"
 
 
 @case("B22")
@@ -522,45 +560,15 @@ def one_submission_appends_and_overwrites(cluster, a, b):
 
 
 @case("B5")
+@expected_to_fail
 def append_by_flag_through_io_uring_overwrites(cluster, a, b):
-    """The same append by io_uring."""
+    """The same append by io_uring, whose flags no other process can see."""
     ours, theirs = create(a / "f"), create(b / "f")
     os.write(theirs, b"theirs\n"), os.fsync(theirs)
     assert by_io_uring(WRITE, ours, bytearray(b"ours\n"), 0, os.RWF_APPEND) == 5
     os.fsync(ours)
     log = (b / "f").read_bytes()
     return log == b"theirs\nours\n", f"the file has {log}"
-
-
-@case("B5")
-@expected_to_fail
-def an_unseen_append_by_flag_overwrites(cluster, a, b):
-    """The same on a mount in a container."""
-    return append_by_flag_through_io_uring_overwrites(cluster, mount_under(cluster, *OWN_PROCESSES), b)
-
-
-@case("B5")
-def a_long_append_by_flag_through_io_uring_overwrites(cluster, a, b):
-    """The kernel sends such an append in several parts, round the cache or, if the program had a ring when it opened the file, through it."""
-    wrong = []
-    for name in ("direct", "cached"):
-        ours, theirs, record = create(a / name), create(b / name), bytearray(random.randbytes(3 * MIB))
-        os.write(ours, b"heading\n"), os.fsync(ours), os.pwrite(theirs, b"theirs\n", 8), os.fsync(theirs)
-        assert by_io_uring(WRITE, ours, record, 0, os.RWF_APPEND) == len(record)
-        os.fsync(ours), ring()
-        wrong += [name] * ((b / name).read_bytes() != b"heading\ntheirs\n" + record)
-    return not wrong, f"these files were wrong: {wrong}"
-
-
-@case("B5")
-def an_old_entry_of_io_uring_is_taken_for_an_append(cluster, a, b):
-    """A ring still shows an append of some bytes. A write of those at the end that this node knows must land there."""
-    ours, theirs, line = create(a / "f"), create(b / "f"), bytearray(b"TH")
-    os.write(theirs, b"theirs\n"), os.fsync(theirs)
-    assert by_io_uring(WRITE, ours, line, 0, older=(WRITE, ours, line, 0, os.RWF_APPEND)) == 2
-    os.fsync(ours)
-    log = (b / "f").read_bytes()
-    return log == b"THeirs\n", f"the file has {log}"
 
 
 def torn_appends(a, b, append):
@@ -585,16 +593,9 @@ def appends_by_io_submit_are_torn(cluster, a, b):
 
 
 @case("B12")
-@by_hand
-def appends_by_io_uring_are_torn(cluster, a, b):
-    """The mount waits only a second for the rest of each."""
-    return torn_appends(a, b, lambda file, buffers: by_io_uring(WRITEV, file, buffers, 0, count=300))
-
-
-@case("B12")
 @expected_to_fail
-def unseen_appends_are_torn(cluster, a, b):
-    return appends_by_io_uring_are_torn(cluster, mount_under(cluster, *OWN_PROCESSES), b)
+def appends_by_io_uring_are_torn(cluster, a, b):
+    return torn_appends(a, b, lambda file, buffers: by_io_uring(WRITEV, file, buffers, 0, count=300))
 
 
 @case("B12")

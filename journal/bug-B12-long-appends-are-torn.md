@@ -9,16 +9,15 @@ State: partly mended
 **Mend.** For an append of 256 bytes or more, the mount reads the call's whole length from `/proc`, for `io_submit` too. It keeps the first parts of a call of up to 1 MiB until the last has
 come, or until the thread has left that call (`mount/src/ops/writes.rs`).
 
-For io_uring it finds the length in the ring ([B5](bug-B5-append-by-flag-overwrites.md)), and keeps a part only if that ends just where the kernel must cut. Nothing shows whether such a transfer is still under way, so its parts wait
-for a second at most, and not beyond an `fsync` or a `close`.
-
-**What is left.** A call by a thread that the mount could not trace is still cut. So is one by io_uring whose entry has been written over, whose rest comes late, or that goes through the cache. If a call stops at a bad address, its first parts wait up to 100
+**What is left.** A call through io_uring, or one by a thread that the mount could not trace, is still cut. If a call stops at a bad address, its first parts wait up to 100
 ms, or for the next write, `fsync` or `close`.
 The kernel holds the file's lock throughout a call, so a touch by the helper would show where an unseen call ends. But a last part looks like any other, and the lock is given back only after its answer. So every unseen append of 256 bytes or more
 would have to return before its commit, which is [B46](bug-B46-appends-by-io-uring-are-held-back.md) again and lets it land after a rerun's (A45). That was not built. Nor was the other way, in which the rank holds other nodes' appends back until the call has ended.
 
-**Test.** The cases of B12. The one with a bad address only guards the mend, and passed before it. `appends_by_io_uring_are_torn` had 328 broken runs before the mount read rings, and none after. `unseen_appends_are_torn` is expected to fail.
+**Test.** The cases of B12. The one with a bad address only guards the mend, and passed before it. `appends_by_io_uring_are_torn` is expected to fail.
 
 **Cost.** A read of `/proc` for each such append. 5,000 appends of 4 KiB took 0.58 s before and 1.58 s after (medians of three, on an overloaded machine).
+
+**Tried and failed.** Finding the length of an append by io_uring in the program's ring. The case then had no broken runs in place of 328. But each `writev` of two buffers took 4.1 ms with a ring of 256 entries and 52 ms with 4,096, in place of 0.7 ms, and an old entry could pass for the request's. It was taken out with [B79](bug-B79-a-read-overwrites-a-mapped-file.md).
 
 **Review.** Someone who did not write it read it for ways to lose parts that were acknowledged, and found none. They ran its cases, and staged nothing new.

@@ -8,11 +8,11 @@ mapped output, while another process mapped that too. Whole pages stayed zeros.
 **Cause.** For a read round the cache, the kernel picks the pages before it asks. An `mmap` or an `open` of the output drops them all the same, and the bytes go to pages
 that belong to no file.
 
-**Mend.** If a reader's user has pages here that could be stored to, the mount looks in `/proc` for where the bytes will land. It sees those of `io_submit` too, and one by io_uring if its rings show just one read that it could be ([B5](bug-B5-append-by-flag-overwrites.md)). Those for a shared mapping of its own files,
+**Mend.** If a reader's user has pages here that could be stored to, the mount looks in `/proc` for where the bytes will land. It sees those of `io_submit` too. Those for a shared mapping of its own files,
 or of another mount's, it also writes itself, before it answers (`mount/src/ops/mappings.rs`). Where that could not work, the opening goes through the cache as it used to: if the mount cannot
 trace the opener, if that has a ring for asynchronous calls, or if it has a writable shared mapping on another mount (`mount/src/process/reading.rs`).
 
-**What is left.** A read by a thread that the mount cannot trace, or one by io_uring that a worker makes, that names a registered file or that has an older twin in a ring, on a descriptor that goes round the cache. It does if it was opened before the ring was made or by another process, with `O_DIRECT` or `O_APPEND`, or while
+**What is left.** A read by io_uring or by a thread that the mount cannot trace, on a descriptor that goes round the cache. It does if it was opened before the ring was made or by another process, with `O_DIRECT` or `O_APPEND`, or while
 the file was open only for writing on that mount. A mount that lacks `CAP_SYS_ADMIN` also cannot reach another mount's file. Read into a buffer, and copy.
 
 For a read that the mount cannot see, no mend is possible but to send every opening through the cache, which would bring zeros to every follower of a log ([B6](bug-B6-a-growing-log-reads-as-zeros.md)).
@@ -22,10 +22,12 @@ For a read that the mount cannot see, no mend is possible but to send every open
 - `fuse_file_read_iter` goes by the flags of the opening's first answer, which nothing can change.
 - Failing each unseen read that comes near a write-back would fail programs that read into ordinary buffers.
 
-**Test.** The cases of B21. `a_read_into_a_mapping_by_a_later_io_uring_is_lost` lost 312 KiB before the mount read rings. `an_unseen_direct_read_into_a_mapping_is_lost` is expected to fail.
+**Test.** The cases of B21. `a_read_into_a_mapping_by_a_later_io_uring_is_lost` is expected to fail.
 
 **Cost.** Such a read waits for a commit. [B32](bug-B32-the-mount-overlooks-a-mapping.md) says which reads take a look at `/proc`. Each `open` for reading reads `/proc/PID/statm`, and the mappings too if that has changed. So does each read, on a machine with several mounts. Not measured. Openings that go through the
 cache have B6 to B9 and B11 again.
+
+**Tried and failed.** Finding a read by io_uring in the program's ring, if just one entry there fitted. That mended the case, but wrote reads over mapped files that they were not aimed at ([B79](bug-B79-a-read-overwrites-a-mapped-file.md)), which is worse. It was taken out.
 
 **Review.** Someone who did not write the first mend staged its three gaps. Each lost 90 to 320 KB of 8 MiB. The rule for openings is theirs. They found no way to hold a
 drop back: the pages are picked before the mount hears of the read.

@@ -6,7 +6,6 @@
 
 mod family;
 mod reading;
-mod rings;
 mod transfers;
 
 use std::{

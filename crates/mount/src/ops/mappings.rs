@@ -178,7 +178,7 @@ impl Call {
         if mappings.is_empty() {
             return Ok(());
         }
-        for call in Transfer::reads_of(self.pid, (source.0, offset)).await {
+        for call in Transfer::reads_of(self.pid, source.0).await {
             let Some(skipped) = call.start(self.pid).await.and_then(|start| offset.checked_sub(start)) else {
                 continue;
             };

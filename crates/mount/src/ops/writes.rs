@@ -6,9 +6,8 @@
 
 use std::{
     mem,
-    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -25,7 +24,6 @@ const RWF_NOAPPEND: i32 = 0x20;
 const SHORTEST_CUT_PART: usize = 256;
 const LONGEST_WHOLE_APPEND: u64 = 1 << 20;
 const LOOK_FOR_THE_REST_EVERY: Duration = Duration::from_millis(100);
-const PATIENCE_WITH_A_RING: Duration = Duration::from_secs(1);
 
 /// What one opening's writes have shown so far.
 #[derive(Default)]
@@ -33,8 +31,6 @@ pub struct Writes {
     /// One of them was by a call that can have flags.
     has_used_flags: bool,
     unfinished: Option<Unfinished>,
-    /// The thread of an append by io_uring, and the offsets that the kernel will give its other parts. Those begin like no entry of its ring.
-    rest_of_append: Option<(u32, Range<u64>)>,
     /// Parts that were acknowledged could not be written after all.
     failure: Option<Errno>,
 }
@@ -46,7 +42,6 @@ struct Unfinished {
     bytes: Vec<u8>,
     /// The offset that the kernel will give the next part.
     next: u64,
-    began: Instant,
 }
 
 /// What became of one request's bytes.
@@ -100,10 +95,6 @@ impl Call {
     ) -> Result<Taken> {
         let (length, end) = (data.len() as u64, offset + data.len() as u64);
         let mut writes = open.writes.lock().await;
-        let rest =
-            writes.rest_of_append.take().filter(|(pid, rest)| (*pid, rest.start) == (self.pid, offset));
-        writes.rest_of_append =
-            rest.as_ref().filter(|(_, rest)| end < rest.end).map(|(pid, rest)| (*pid, end..rest.end));
         if let Some(unfinished) = &mut writes.unfinished
             && (unfinished.pid, unfinished.next) == (self.pid, offset)
         {
@@ -117,25 +108,13 @@ impl Call {
             return Ok(Taken::Appended { length: length as u64 });
         }
         self.finish_append(open, &mut writes).await?;
-        let (appends, call) = match rest {
-            Some(_) => (true, None),
-            None => self.is_append(open, &mut writes, offset, appends, &data).await,
-        };
-        if let Some(call) = call.as_ref().filter(|call| call.is_from_ring && call.length() > length) {
-            writes.rest_of_append = Some((self.pid, end..offset.saturating_add(call.length())));
-        }
+        let (appends, call) = self.is_append(open, &mut writes, offset, appends, &data).await;
         if let Some(call) = call.filter(|call| appends && call.length() <= LONGEST_WHOLE_APPEND)
             && call.goes_on(self.pid, data.len(), end).await
         {
             // If the whole would be refused, this part must be.
             self.buffer(open, None, Bytes::new()).await?;
-            writes.unfinished = Some(Unfinished {
-                pid: self.pid,
-                call,
-                bytes: data.to_vec(),
-                next: end,
-                began: Instant::now(),
-            });
+            writes.unfinished = Some(Unfinished { pid: self.pid, call, bytes: data.to_vec(), next: end });
             tokio::spawn(self.clone().watch_unfinished(open.clone()));
             return Ok(Taken::Kept);
         }
@@ -214,10 +193,7 @@ impl Call {
     async fn watch_unfinished(self, open: Arc<OpenFile>) {
         loop {
             tokio::time::sleep(LOOK_FOR_THE_REST_EVERY).await;
-            let is_expected =
-                |it: &Unfinished| it.call.is_from_ring && it.began.elapsed() < PATIENCE_WITH_A_RING;
-            let waits = open.writes.lock().await.unfinished.as_ref().is_some_and(is_expected);
-            if !waits && self.settle_appends(&open).await != Ok(false) {
+            if self.settle_appends(&open).await != Ok(false) {
                 return;
             }
         }

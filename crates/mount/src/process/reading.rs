@@ -13,7 +13,7 @@ use crate::{readers::spawn_blocking, table};
 
 const MAX_THREADS: usize = 4096;
 /// The names that `/proc/PID/maps` gives the rings of `io_setup` and of io_uring.
-const RINGS: [&str; 2] = [" /[aio] (deleted)", super::rings::NAME];
+const RINGS: [&str; 2] = [" /[aio] (deleted)", " anon_inode:[io_uring]"];
 /// The name that it gives the memory of `memfd_secret`. The kernel refuses to pin that, as a call round the cache needs.
 const SECRET_MEMORY: &str = " /secretmem (deleted)";
 

@@ -1,7 +1,7 @@
 //! The `read` or `write` in which a thread waits, and the files that it has mapped.
 //!
 //! A request says neither where its bytes lie in the caller's memory, nor whether more parts will follow, nor which flags
-//! the call has. The mount sees these only in threads that it could trace, and for io_uring only while its [ring](rings) shows them. A thread can
+//! the call has. The mount sees these only in threads that it could trace, and not for io_uring. A thread can
 //! forge them, and so misplace only what it may write anyway.
 
 use std::{
@@ -25,7 +25,7 @@ use nix::{
 use rustc_hash::FxHashMap;
 use rustix::fs::{major, minor};
 
-use super::{LOOKS_FOR_SLEEP, field, read, rings};
+use super::{LOOKS_FOR_SLEEP, field, read};
 use crate::readers::spawn_blocking;
 
 /// The kernel refuses a call with more.
@@ -37,16 +37,14 @@ const COMPARED_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
-    pub(super) descriptor: u64,
-    pub(super) writes: bool,
+    descriptor: u64,
+    writes: bool,
     /// Their addresses, in order.
     pub buffers: Vec<Range<u64>>,
     /// None for the descriptor's own position.
-    pub(super) offset: Option<u64>,
+    offset: Option<u64>,
     /// Such as `RWF_APPEND`. None for the calls that can have none.
     pub flags: Option<i32>,
-    /// It is io_uring's, so nothing shows whether it is still under way.
-    pub is_from_ring: bool,
 }
 
 /// A shared mapping of a file.
@@ -63,16 +61,12 @@ pub struct Mapping {
 impl Transfer {
     /// The one in which the thread waits, or all those of its `io_submit`. The kernel runs them in turn, within that call.
     pub async fn all_of(pid: u32) -> Vec<Transfer> {
-        spawn_blocking(move || transfers(pid, &sleeping_call(pid))).await.unwrap_or_default()
+        spawn_blocking(move || transfers(pid)).await.unwrap_or_default()
     }
 
-    /// Those that read the file which shows this inode number, for a request at that offset.
-    pub async fn reads_of(pid: u32, (ino, offset): (u64, u64)) -> Vec<Transfer> {
-        let find = move || match sleeping_call(pid) {
-            call if enters_a_ring(&call) => rings::read_of(pid, (ino, offset)).into_iter().collect(),
-            call => transfers_of_file(pid, &call, ino, false),
-        };
-        spawn_blocking(find).await.unwrap_or_default()
+    /// Those that read the file which shows this inode number.
+    pub async fn reads_of(pid: u32, ino: u64) -> Vec<Transfer> {
+        spawn_blocking(move || transfers_of_file(pid, ino, false)).await.unwrap_or_default()
     }
 
     /// The one that a request to write these bytes to that file is a part of. `appends` says whether a transfer with
@@ -84,13 +78,14 @@ impl Transfer {
         appends: impl Fn(Option<i32>) -> bool + Send + 'static,
     ) -> Option<Transfer> {
         let find = move || {
-            let call = sleeping_call(pid);
-            if enters_a_ring(&call) || super::stack_of(&call) == Some(0) {
-                return rings::append_of(pid, (ino, offset), &data, appends);
-            }
-            let mut calls = transfers_of_file(pid, &call, ino, true);
+            let mut calls = transfers_of_file(pid, ino, true);
             if calls.len() > 1 {
-                calls.retain(|call| appends(call.flags) || call.reaches(offset));
+                let reaches = |call: &Transfer| {
+                    call.offset
+                        .and_then(|start| offset.checked_sub(start))
+                        .is_some_and(|skip| skip < call.length())
+                };
+                calls.retain(|call| appends(call.flags) || reaches(call));
                 // A later part of a long call begins like none of them.
                 calls.sort_by_cached_key(|call| {
                     let is_alike = call.begins_with(pid, &data);
@@ -102,11 +97,7 @@ impl Transfer {
         spawn_blocking(find).await.ok()?
     }
 
-    pub(super) fn reaches(&self, offset: u64) -> bool {
-        self.offset.and_then(|start| offset.checked_sub(start)).is_some_and(|skip| skip < self.length())
-    }
-
-    pub(super) fn begins_with(&self, pid: u32, data: &[u8]) -> bool {
+    fn begins_with(&self, pid: u32, data: &[u8]) -> bool {
         self.buffers.iter().find(|buffer| !buffer.is_empty()).is_some_and(|buffer| {
             let length = (buffer.end - buffer.start).min(data.len().min(COMPARED_BYTES) as u64);
             memory(pid, buffer.start, length).is_some_and(|bytes| data.starts_with(&bytes))
@@ -120,9 +111,6 @@ impl Transfer {
     /// Whether the kernel will send more of this write, once `sent` bytes have brought it to the offset `end`. It stops
     /// early at the thread's limit on the size of files, and at an address that cannot be read.
     pub async fn goes_on(&self, pid: u32, sent: usize, end: u64) -> bool {
-        if self.is_from_ring && !rings::is_cut_at(&self.buffers, sent as u64) {
-            return false;
-        }
         let Some(next) = self.buffers.iter().cloned().flatten().nth(sent) else { return false };
         let goes_on = move || {
             let limits = read(pid, "limits");
@@ -184,26 +172,19 @@ pub fn read_shared_mappings(pid: u32) -> Option<Vec<Mapping>> {
 }
 
 /// It says "running" until the thread has gone to sleep for the answer.
-fn sleeping_call(pid: u32) -> String {
+fn sleeping_call(pid: u32) -> Option<String> {
     let call = (0..LOOKS_FOR_SLEEP).find_map(|look| {
         thread::sleep(Duration::from_micros(u64::from(look) * 20));
         Some(read(pid, "syscall")).filter(|call| !call.starts_with("running"))
     });
-    call.unwrap_or_default()
+    call.filter(|call| super::can_be_believed(call))
 }
 
-fn number_of(call: &str) -> Option<libc::c_long> {
-    call.split_whitespace().next().filter(|_| super::can_be_believed(call))?.parse().ok()
-}
-
-fn enters_a_ring(call: &str) -> bool {
-    number_of(call) == Some(libc::SYS_io_uring_enter)
-}
-
-fn transfers(pid: u32, call: &str) -> Vec<Transfer> {
-    let Some(number) = number_of(call) else { return Vec::new() };
-    let arguments: Vec<_> =
-        call.split_whitespace().skip(1).take(6).filter_map(|word| hex(word.strip_prefix("0x")?)).collect();
+fn transfers(pid: u32) -> Vec<Transfer> {
+    let call = sleeping_call(pid).unwrap_or_default();
+    let mut words = call.split_whitespace();
+    let Some(number) = words.next().and_then(|number| number.parse().ok()) else { return Vec::new() };
+    let arguments: Vec<_> = words.take(6).filter_map(|word| hex(word.strip_prefix("0x")?)).collect();
     match (number, &arguments[..]) {
         (libc::SYS_io_submit, &[_, count, at, ..]) => {
             let blocks = words_at(pid, at, count.min(MAX_SUBMITTED)).unwrap_or_default();
@@ -213,19 +194,15 @@ fn transfers(pid: u32, call: &str) -> Vec<Transfer> {
     }
 }
 
-pub(super) fn is_descriptor_of(pid: u32, descriptor: u64, ino: u64) -> bool {
-    field(&read(pid, &format!("fdinfo/{descriptor}")), "ino:").parse() == Ok(ino)
-}
-
-fn transfers_of_file(pid: u32, call: &str, ino: u64, writes: bool) -> Vec<Transfer> {
-    let mut calls = transfers(pid, call);
+fn transfers_of_file(pid: u32, ino: u64, writes: bool) -> Vec<Transfer> {
+    let mut calls = transfers(pid);
     if calls.len() > 1 {
         let mut known = FxHashMap::default();
+        let is_of_file =
+            |descriptor| field(&read(pid, &format!("fdinfo/{descriptor}")), "ino:").parse() == Ok(ino);
         calls.retain(|call| {
             call.writes == writes
-                && *known
-                    .entry(call.descriptor)
-                    .or_insert_with(|| is_descriptor_of(pid, call.descriptor, ino))
+                && *known.entry(call.descriptor).or_insert_with(|| is_of_file(call.descriptor))
         });
     }
     calls
@@ -252,7 +229,6 @@ fn parse_block(pid: u32, at: u64) -> Option<Transfer> {
         buffers,
         offset: Some(offset),
         flags: Some((key_and_flags >> 32) as i32),
-        is_from_ring: false,
     })
 }
 
@@ -270,22 +246,15 @@ fn parse_call(pid: u32, number: libc::c_long, arguments: &[u64]) -> Option<Trans
     let has_offset = !is_any(&[SYS_read, SYS_write, SYS_readv, SYS_writev]) && offset != u64::MAX;
     let flags = is_any(&[SYS_preadv2, SYS_pwritev2]).then_some(flags as i32);
     let writes = is_any(&[SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2]);
-    Some(Transfer {
-        descriptor,
-        writes,
-        buffers,
-        offset: has_offset.then_some(offset),
-        flags,
-        is_from_ring: false,
-    })
+    Some(Transfer { descriptor, writes, buffers, offset: has_offset.then_some(offset), flags })
 }
 
-pub(super) fn buffers_at(pid: u32, at: u64, count: u64) -> Option<Vec<Range<u64>>> {
+fn buffers_at(pid: u32, at: u64, count: u64) -> Option<Vec<Range<u64>>> {
     let words = words_at(pid, at, 2 * count.min(MAX_BUFFERS))?;
     words.as_chunks().0.iter().map(|&[start, length]| Some(start..start.checked_add(length)?)).collect()
 }
 
-pub(super) fn words_at(pid: u32, at: u64, count: u64) -> Option<Vec<u64>> {
+fn words_at(pid: u32, at: u64, count: u64) -> Option<Vec<u64>> {
     Some(memory(pid, at, 8 * count)?.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word)).collect())
 }
 
