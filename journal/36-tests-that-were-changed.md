@@ -222,7 +222,7 @@ Again most verdicts are in the entries. These were read by somebody who did not 
 | `tear` in the database's `damage.rs`, and the case `older_segment_after_every_daemon_has_died` | The bookmark goes back by the torn bytes. The case holds the bookmark, and accepts a sync that waits for it | As strict for E2's mend: nothing that was told to be safe may be missing |
 
 ## From `1a1109b9`
-These cases of names and permissions were read by somebody who did not change them.
+These were read by somebody who did not change them.
 
 | Test | Change | Verdict |
 |---|---|---|

@@ -8,6 +8,10 @@ State: open
 
 **Cause.** A handle names the rank where its inode was, and only that rank's stub says where it went. Nobody tells a client of a move until it asks.
 
-**Mend.** None was built. The client could ask the other ranks for the inode, as it does for shadows. But a change that it has already sent may have taken effect, so that must still wait for the successor, and the client learns that a holder is dead mostly by sending one. The wait is one takeover if there is a standby.
+**Mend.** None. The client could ask the other ranks for the inode, as it does for shadows. But a change that it has already sent may have taken effect, so that must still wait for the successor, and the client learns that a holder is dead mostly by sending one. The wait is one takeover if there is a standby.
+
+**Tried and failed.** After 4 s without a holder, the client asked every other rank for the inode of each change that it had not sent, and took the change to the rank that had it.
+In the simulator that freed a change which was made a second after a `kill -9`, and broke no other script. A change that was made at once, or a second after a power cut, still waited, since it had gone out on the old connection.
+It was taken out again. It left reads and commits waiting too, and in any longer outage every waiting client would have opened a session with every rank, which the search for shadows takes care to avoid.
 
 **Test.** `handles::a_handle_does_without_the_dead_rank_that_its_directory_has_left` in the simulator, which is expected to fail.
