@@ -34,3 +34,5 @@ anything else has touched the inode meanwhile, and then only an error is not zer
 
 **Review.** Someone who did not write it ran fsx, `git clone`, `repack` and `fsck`, rsync, tar, and two linkers whose programs were run at once on the other mount. All were
 right. They narrowed the mend for B21's sake.
+
+**Review of the later mend.** The two cases of a lengthening truncation fail without its rule and pass with it. Together with the mend of B77, at `8f45713`, that rule made one node's own lengthenings wait a second each.

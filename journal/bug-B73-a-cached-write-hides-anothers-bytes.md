@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B73, which failed without the mend.
 
 **Cost.** That of [B71](bug-B71-a-cached-write-is-undone.md).
+
+**Review.** Its case fails without the mend, and passed nine times with it. The mend was read, and not attacked further.

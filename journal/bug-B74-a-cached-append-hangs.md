@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B74, which hung without the mend.
 
 **Cost.** None.
+
+**Review.** Its case hangs just before the mend, and passed nine times with it. In 228 files, 1,824 cached appends of 1 byte to 1 MiB began and ended at and beside the ends of pages, with the page cached or not and the caller seen or not. None hung, and every file was right.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B75, which failed without the mend.
 
 **Cost.** A trip to the helper for such a `stat`.
+
+**Review.** Its case fails just before the mend, and passed nine times with it. The first tester's script found no refusal any more, by descriptor or by path.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B76. Without the mend 8 of 10 stores were lost.
 
 **Cost.** None.
+
+**Review.** Its case fails just before the mend, and lost none of 100 stores with it. But at `8f45713` the first tester's script still lost 10 of 360 stores for which `msync` had succeeded, and its job died of SIGBUS 21 times. A job that gave the emptied file its former size by `ftruncate` or `fallocate`, and not a header, lost its store in all 36 tries.

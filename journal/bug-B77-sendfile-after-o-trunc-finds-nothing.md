@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B77, which failed without the mend.
 
 **Cost.** Until the descriptor that truncated is first used or closed, each `read` and `stat` of the file takes a notice or a trip to the helper.
+
+**Review.** Its case fails without the mend, and passed nine times with it. The first tester's script had no wrong answer in 1,129 files. Beside an unused descriptor that had truncated, `fstat` took 1 ms where it had taken 0.04. And at `8f45713` each `ftruncate` that lengthened the file, with its last page dirty, waited a second.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B78, which failed without the mend.
 
 **Cost.** None.
+
+**Review.** Its case fails just before the mend, and made 1,277 reads with it. The cases of B25, whose turn this shortens, ended as they are expected to.

@@ -14,3 +14,5 @@ It had used the read's `iovec` again after submitting it, or had let the ring pi
 **Test.** The cases of B79, which both failed while the mount read rings.
 
 **Cost.** None but those bugs.
+
+**Review.** Both cases fail on the program that read rings, and pass on the one just before it. That the reading has been taken out whole was checked by comparing the code.

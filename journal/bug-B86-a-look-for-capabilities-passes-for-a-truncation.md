@@ -17,3 +17,5 @@ State: mended
 **Cost.** One reading of `/proc` for each such truncation. Not measured.
 
 **Review.** The case fails on the old program and passes. Seven kinds of failed write after such a look kept the bytes of the other node, and truncations by `ftruncate` and io_uring still worked. At `abacfb2` the bytes were still lost if one worker of io_uring made both the look and the write. That has been mended since.
+
+**Review of the later mend.** The worker's case fails on the old program, and passed nine times. A ring with a polling thread also kept the other node's bytes, and truncations by io_uring still worked.

@@ -15,3 +15,5 @@ State: mended
 **Test.** The case `a_cached_append_is_also_written_over_anothers` lost 33 records without the mend, and none in nine runs with it. `the_bytes_of_a_write_that_is_under_way_are_no_stores` stages it exactly.
 
 **Cost.** None was measured.
+
+**Review.** Its case lost 48 records on the old program, and none with the mend. With up to four neighbours that stored and three that looked, none of 44,700 records was lost, nor any in 877 files of an earlier tester's mixed load.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `close_moves_the_mtime_of_a_fragmented_file`, which fails without the mend.
 
 **Cost.** None.
+
+**Review.** Its case fails just before the mend, and passed 25 times with it. Over 150 runs of large, scattered or single writes, `close` never moved the times that `fstat` had shown.

@@ -16,3 +16,5 @@ With no fault at all, the same held for `truncate`, `touch` and `chmod` of a fil
 **Cost.** Changes that overlap can leave times a few microseconds apart, by the order in which they commit.
 
 **Review.** Both cases fail on the old program and pass. Through six takeovers under load, 1,849 looks at a busy directory never saw its mtime stand, go back or run ahead. At `abacfb2` a write in place after a fast node still moved the mtime by only a nanosecond, which Python did not see. That has been mended since.
+
+**Review of the later mend.** The case with a write fails on the old program and passes. The larger step for writes brought [B90](bug-B90-close-moves-the-mtime-of-a-fragmented-file.md) to light.

@@ -15,3 +15,5 @@ State: mended
 **Cost.** See D10.
 
 **Review.** The case fails on the old program and passes. Trees were also freed whose open file had come by an exchange, a link, two renames, a rename of its directory, io_uring or another node. At `abacfb2` they were not, after a plain rename, on a mount that cannot see its callers.
+
+**Review of the later mend.** The unseen caller's case fails on the old program and passes. By reading, a directory notes at most 16,384 such names, and an open file that was given a later one would still keep its tree.

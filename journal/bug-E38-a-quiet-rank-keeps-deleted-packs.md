@@ -13,3 +13,5 @@ State: mended
 **Test.** `a_quiet_rank_frees_the_packs_of_deleted_files_even_if_its_predecessor_deleted_them` in `crates/database/tests/database/packs.rs`, and the case `quiet_rank_keeps_the_packs_of_deleted_files`. Both failed without the mend.
 
 **Cost.** A rank on which files are deleted slowly takes more, and smaller, checkpoints: at most one more in 30 s. Not measured. The sample sees about one deletion in 8 MiB of packs, so less than that may wait for the next.
+
+**Review.** Its case fails on the old program and passes. A holder that was killed just after 1,500 deletions left 91 MiB of packs. Its successor had 4 MiB after 602 s, with the other files whole and `rankfs check` content.

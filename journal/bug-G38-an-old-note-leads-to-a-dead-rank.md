@@ -13,3 +13,5 @@ State: mended
 **Test.** `handles::a_path_does_not_lead_by_an_old_note_to_a_rank_that_is_down` in the simulator, which fails without the mend.
 
 **Cost.** One more look in a table for each directory on a path. Not measured.
+
+**Review.** The tester's case hangs on the old program and passes. Four directories were moved at random among four ranks while a mount used them, and then a rank that had none of them was paused. Calls by path hung in 6 of 17 such rounds on the old program, and in none of 38 with the mend.

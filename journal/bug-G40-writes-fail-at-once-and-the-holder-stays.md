@@ -13,3 +13,5 @@ State: mended
 **Test.** The cases `holder_whose_writes_fail_at_once` and `holder_whose_renames_fail_at_once`, which failed without the mend.
 
 **Cost.** A few system calls for each refused swap, and one fewer for any other.
+
+**Review.** Both cases fail on the old program and pass. When every server's writes failed for 20 s, no rank moved and calls went on afterwards. A holder that alone gets ENOSPC or EDQUOT keeps its rank, since that counts as a full store. One that could neither rename nor delete lost its rank in 9 s, and left 64 drafts.

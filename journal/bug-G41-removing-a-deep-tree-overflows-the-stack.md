@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `removal_of_a_deep_tree_overflows_the_stack`, which failed without the mend.
 
 **Cost.** None.
+
+**Review.** Its case fails on the old program and passes. A directory of 3,000 subdirectories and links, with a chain of 500 on another rank, was removed whole although its holder was killed, and the links' targets stayed.

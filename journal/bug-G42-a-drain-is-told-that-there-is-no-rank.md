@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `drain_is_told_that_its_rank_does_not_exist`, which failed without the mend.
 
 **Cost.** None.
+
+**Review.** Its case fails on the old program and passes. The waits of the other commands were only read.

@@ -14,3 +14,5 @@ A daemon that wrote its own record would have raced with the next `up`. This cov
 **Test.** The case `interrupted_up_leaves_an_unrecorded_daemon`, which fails without the mend.
 
 **Cost.** `up` needs `/bin/sh`, and runs it once for each daemon.
+
+**Review.** Its case fails on the old program, and passed ten times. `up` was interrupted or killed 336 times within its first 20 ms. No process outlived the next `down`, and each `up` that was tried afterwards worked. On the old program one failed in the eighth round.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `administrator_cannot_list_snapshots`, which fails without the mend. It takes `client` out of a local cluster's folder, since `init` needs Ceph.
 
 **Cost.** None.
+
+**Review.** Its case fails on the old program, and passed ten times. A folder from `rankfs init` was not tried.
