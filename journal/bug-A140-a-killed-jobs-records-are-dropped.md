@@ -20,3 +20,6 @@ State: partly mended
 - by reading, between holes of whole chunks, if more than eight were punched meanwhile.
 
 An exact record would need rows without bound for each chunk, and a client that can split one stored piece over several commits. Neither was built.
+
+**Review.** On real processes, the case fails on the old program and passes on the new. In 194 random layouts on the local store and 110 on RADOS, with records of 700 bytes or more, a killed job lost nothing and covered nothing of the other node's. A file with 40 chunks of 6,000 ranges each came through writes, a move between ranks and a takeover.
+But the mend as it was at `7c23973` does not help if the other node stores its records through a mapping. A write-back of over 64 parts is joined, and all between them counts as changed. So 199 of a killed job's 200 records were dropped, as on the old program.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `stranger_that_shares_a_file_waits_for_anothers_lock`.
 
 **Cost.** None.
+
+**Review.** On real processes, the case fails before the mend and passes with it. A job that kept writing to the stranger's file was still stopped: once another node had its lock, none of its writes landed. That was run once.

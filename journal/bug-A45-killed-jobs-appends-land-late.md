@@ -33,3 +33,5 @@ A `writev` whose later buffers could not be read, on a node that was cut off, di
 **Review.** Of the attempt to name a version always, which was undone afterwards. The case failed just before the mend, and passed with it. No line was lost, doubled or out of order in any run below, each made once through the C library on an overloaded machine.
 Sixty clients made 190 appends a second, from 2,240, and the longest took 4.4 s, from 0.1. A slow client among nine was not starved: its longest took 4 s.
 A slow store is far worse. With a journal that took appends every half second, 150 clients had made 241 of their 450 appends after 70 s, and some were still in their first. Before, none took over 1.7 s.
+
+**Review.** Of the undoing. It restores the code and the unit test exactly. On real processes, the other cases pass, and that of the busy log fails as expected. Eight mounts appended 8,000 lines to one log, each once and in order, and no call took over 0.03 s.

@@ -51,3 +51,6 @@ Three new defects were staged. Each new opening kept its own list of its job's l
 A lock stayed named by a file's commits for as long as somebody kept writing to it, so another user's later writes stalled and were lost with that lock.
 And held-up changes that filled their credential's share waited for ever after a reconnection, since their retries found no room.
 The case of the missed eviction is as strict as before, since its second eviction is made only if the lock has stayed. With `--partly`, `chaos` evicts as it did, by reading.
+
+**Review.** Of `client evict`, on real processes. The case of the missed eviction still fails on the old program, and passes on the new. With one rank dead, the command refused after 4 s, and the silent client's lock at the other rank was free after 44 s. It worked during a takeover and after a drain.
+With `--partly` it evicts at the ranks that answer, and then exits with 1. Slurm's script does not give that option, and was only read.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `job_that_locks_each_file_it_makes_fills_its_mounts_memory`.
 
 **Cost.** A job that takes a lock between any two changes still has a list made for each, which lasts until that change is safe.
+
+**Review.** On real processes, the case's mount grew by 302 MiB before the mend, by 51 with it, and by 47 before the defect. A job that also wrote to each of 4,000 locked files grew it by 110 MiB.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `held_up_changes_that_fill_a_share_wait_for_ever_after_a_reconnection`.
 
 **Cost.** It loses its place in the queue.
+
+**Review.** On real processes, none of the case's 11,700 calls returned before the mend, and all did with it. Renames, removals and appends were also held up behind a stalled journal, while their mount's connections were reset before, around and after its return. All 36 succeeded, and none was made twice.

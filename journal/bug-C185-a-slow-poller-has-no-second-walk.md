@@ -15,3 +15,5 @@ Calls that look alike and come within a second of the ESTALE still count as one,
 **Test.** `a_thread_that_has_left_its_call_is_forgotten_before_it_can_make_the_same_one_again`. By hand, since it needs a look within 1.5 s, the case `a_slow_poller_is_refused_its_later_calls` fails without the mend.
 
 **Cost.** Three reads of `/proc` for each look. Not measured.
+
+**Review.** On real processes, the case fails before the mend and passes with it. About 43,000 walks by three processes, beside another node's moves of their directories, gave only success or ENOENT.

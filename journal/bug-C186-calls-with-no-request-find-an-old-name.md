@@ -13,3 +13,5 @@ State: mended
 **Test.** The cases `calls_that_the_kernel_answers_alone_find_a_directorys_old_name` and `calls_that_want_a_directory_find_an_open_files_old_name`, which fail without the mend. They share the staging of C184's case, which was moved into a function for that.
 
 **Cost.** These calls now pay what C184 lists, and each look-up of such a name reads one more file of `/proc`.
+
+**Review.** On real processes, both cases fail before the mend and pass with it. C184's case makes the same calls and demands the same as before. Of 22 more calls, 19 gave ENOENT. As the mend was at `7c23973`, `stat`, `open` and `chmod` of a file's old name with a trailing slash still gave ENOTDIR, as on the old program.

@@ -14,3 +14,5 @@ The kernel then does not see that one name lies below the other, and finds anoth
 **Test.** The case `a_move_is_not_followed_soon_after_another`, which fails without the mend. Seed 13 now passes 1,700 steps.
 
 **Cost.** A read of `/proc` each time that the mount needs to know, within that second. Not measured.
+
+**Review.** On real processes, the case fails before the mend, and passed seven times of seven with it. Seed 13 was not run again.
