@@ -1302,6 +1302,69 @@ def a_synced_store_after_an_open_has_emptied_the_file_is_lost(cluster, a, b):
     return not lost, f"{lost} of 10 synced stores were lost"
 
 
+def store_after_emptying(a, b, lengthen, allowed=("kept", "SIGBUS")):
+    """As in B76, but the job gives the file its former size again, and stores near the end."""
+    def work():
+        os.ftruncate(file := create(a / name), size)
+        (mapping := mmap.mmap(file, 0))[:] = b"o" * size
+        may_open.set()
+        while (b / name).stat().st_size:
+            pass
+        lengthen(file, size)
+        mapping[at:at + 3] = b"NEW"
+        mapping.flush(at, 4096), os.fsync(file)
+
+    size, at, seen = 32 * MIB, 32 * MIB - 8192, []
+    for name in map(str, range(6)):
+        may_open = multiprocessing.Event()
+        worker = start(work)
+        may_open.wait(), os.close(os.open(a / name, os.O_WRONLY | os.O_TRUNC)), worker.join()
+        assert worker.exitcode in (0, -signal.SIGBUS)
+        seen.append("SIGBUS" if worker.exitcode else "kept" if (b / name).read_bytes()[at:at + 3] == b"NEW" else "lost")
+    return set(seen) <= set(allowed), f"the stores ended so: {seen}"
+
+
+@case("B80")
+@by_hand
+def a_store_after_emptying_and_ftruncate_is_lost(cluster, a, b):
+    return store_after_emptying(a, b, os.ftruncate)
+
+
+@case("B80")
+@by_hand
+def a_store_after_emptying_and_fallocate_is_lost(cluster, a, b):
+    return store_after_emptying(a, b, lambda file, size: os.posix_fallocate(file, 0, size))
+
+
+@case("B80")
+@by_hand
+def a_store_after_emptying_and_a_write_at_the_end_is_lost(cluster, a, b):
+    return store_after_emptying(a, b, lambda file, size: os.pwrite(file, b"x", size - 1))
+
+
+@case("B82")
+@expected_to_fail
+def an_open_that_truncates_cuts_a_later_lengthening_off(cluster, a, b):
+    """The lengthening has succeeded and lasts, so a store within it must be kept."""
+    return store_after_emptying(a, b, os.ftruncate, allowed=["kept"])
+
+
+@case("B81")
+@by_hand
+def lengthening_waits_beside_an_unused_descriptor_that_truncated(cluster, a, b):
+    """The file's last mapped page is dirty each time."""
+    (a / "f").write_bytes(b"x")
+    os.open(a / "f", os.O_WRONLY | os.O_TRUNC)
+    os.ftruncate(file := create(a / "f"), 100)
+    mapping, began = mmap.mmap(file, 100), time.monotonic()
+    for n in range(2, 8):
+        mapping[-1] = 65
+        mapping.resize(100 * n)
+    took = time.monotonic() - began
+    mapping.flush()
+    return took < 3 and (b / "f").read_bytes() == (bytes(99) + b"A") * 6 + bytes(100), f"six lengthenings took {took:.2f} s"
+
+
 @case("B77")
 def sendfile_finds_nothing_after_an_append_beside_an_open_that_truncates(cluster, a, b):
     """Both calls have returned, and the descriptor that truncated is unused. What a read shows, sendfile must give."""

@@ -8,6 +8,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | B5, B12 | A look at `/proc` for some appends | Loaded: 5,000 appends of 4 KiB took 1.58 s, from 0.58 |
 | B67, B68 | The first `read` or `stat` that shows what another node has added to an open file also tells the kernel its size | No |
 | B6 | Lengthening a file that another node has added to waits a second if its last mapped page is dirty | |
+| B80 | `fallocate` and most writes wait while an `open` with `O_TRUNC` drops the file's mapped pages | No |
 | B71 | A write through the cache drops its page if that has just been read, and waits 15 ms if it has gone meanwhile | No |
 | B2 | A mount keeps up to 256 MiB of the pages that it served | Loaded: filling 64 MiB through a mapping took 2.65 s, from 1.35 |
 | H7 to H9 | The kernel checks permissions on root's mounts, at one more trip for each step of a path | Not by itself |

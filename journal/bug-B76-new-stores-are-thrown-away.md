@@ -8,7 +8,7 @@ State: mended
 
 **Cause.** Every write-back was thrown away while the old pages were being dropped, even that of a page which had been read again since.
 
-**Mend.** Only stores to pages from before the truncation are thrown away, and a write through the cache drops its pages meanwhile. Until the `open` returns, the kernel may still set its size to zero and drop stores that are not synced, as it always could.
+**Mend.** Only stores to pages from before the truncation are thrown away, and a write through the cache drops its pages meanwhile. Until the `open` returns, the kernel may still set its size to zero and drop stores that are not synced, as it always could ([B82](bug-B82-the-kernel-empties-a-file-late.md)). Other ways to lengthen the file were left, and are [B80](bug-B80-a-lengthening-brings-old-pages-back.md).
 
 **Test.** The case of B76. Without the mend 8 of 10 stores were lost.
 

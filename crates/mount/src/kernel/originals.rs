@@ -10,6 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{Arc, LazyLock, Weak},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -24,6 +25,7 @@ const DROPPED_AT_ONCE: usize = 8 << 20;
 /// What it takes to keep a page, apart from its bytes.
 const OVERHEAD: usize = 128;
 const MANY_PAGES: usize = 16;
+const LOOK_AT_EMPTYING_EVERY: Duration = Duration::from_millis(1);
 
 /// Before Linux 6.16, a page counts as written back once it has been copied.
 static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| {
@@ -195,6 +197,14 @@ impl Kernel {
 
     pub fn is_being_emptied(&self, id: INodeNo) -> bool {
         self.originals.lock().files.get(&id).is_some_and(|file| file.emptying.strong_count() > 0)
+    }
+
+    /// For a change that may lengthen the file, and that holds up no write-back. The pages from before the file was emptied must not
+    /// come to lie within it again, since stores to them are thrown away.
+    pub async fn outwait_emptying(&self, id: INodeNo) {
+        while self.is_being_emptied(id) {
+            tokio::time::sleep(LOOK_AT_EMPTYING_EVERY).await;
+        }
     }
 
     /// [Writes back](Kernel::write_back) every file, for a sync of the whole mount. The pages stay, unless the helper cannot reach them.

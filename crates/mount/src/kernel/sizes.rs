@@ -100,11 +100,12 @@ impl Kernel {
 
     /// Whether the kernel's size may be smaller than this.
     pub fn may_end_before(&self, id: INodeNo, end: u64) -> bool {
-        self.inodes.with(id, |known| {
-            let it = &known.size;
-            let least = it.least.max(it.raised).max(it.surely_taken().unwrap_or(0));
-            end > if it.emptying > 0 { 0 } else { least }
-        })
+        self.inodes.with(id, |known| end > if known.size.emptying > 0 { 0 } else { known.size.least_given() })
+    }
+
+    /// The same, unless only an `open` with `O_TRUNC` could make it so. That leaves no page whose tail could be zeroed.
+    pub fn may_have_tail_before(&self, id: INodeNo, end: u64) -> bool {
+        self.inodes.with(id, |known| known.size.least_given() < end)
     }
 
     /// Gives the kernel at least this size, which was found within the turn.
@@ -496,6 +497,10 @@ impl Size {
 
     pub fn least(&self) -> u64 {
         self.least
+    }
+
+    fn least_given(&self) -> u64 {
+        self.least.max(self.raised).max(self.surely_taken().unwrap_or(0))
     }
 
     fn surely_taken(&self) -> Option<u64> {

@@ -97,11 +97,21 @@ impl Call {
         if let Some(size) = set.size.filter(|_| kernel.may_have_pages(id))
             && let Ok(core) = self.core_with_own_writes(handle).await
             && core.size < size
+            && kernel.may_have_tail_before(id, core.size)
         {
             _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, kernel.grow_before_change(id, core.size)).await;
         }
         let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
         if set.size.is_some() {
+            // An `open` that has emptied the file keeps this turn until it has begun to drop the old pages.
+            if kernel.may_have_stores(id) {
+                drop(kernel.turn_to_write(id).await);
+            }
+            // Stores to those pages are thrown away, and their drop waits for this call. So the kernel is to cut them off now,
+            // as it would once that `open` is answered.
+            if kernel.is_being_emptied(id) {
+                attr.core.size = 0;
+            }
             kernel.outwait_notices(id).await;
             return Ok(kernel.answer_truncation(id, self.pid, attr));
         }

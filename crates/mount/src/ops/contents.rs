@@ -336,6 +336,7 @@ impl Call {
         let turn = kernel.turn_to_write(open.id).await;
         open.file.allocate(&self.caller, min_size, zero.clone()).await?;
         drop(turn);
+        kernel.outwait_emptying(open.id).await;
         kernel.make_way_for_write(open.id, min_size).await?;
         kernel.grow_before_change(open.id, min_size).await;
         // The kernel would put the zeros into pages that it keeps, where they would look like stores.
