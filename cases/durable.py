@@ -151,11 +151,11 @@ def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, before_opening=lam
     return set(seen) <= {b"nnn", "Input/output error"}, f"where it had written nnn, the job read {seen}"
 
 
-def safe_rows_outlast(look, cluster, a, b):
+def safe_rows_outlast(look, cluster, a, b, begin_anew="echo header > table"):
     """A job's program adds to a table of safe rows, and stays. An eviction loses what it added. The script then begins the table anew, if a look at it fails."""
     (a / "table").write_text("row\n" * 1000), sync(a / "table")
     program = "import os, time; os.pwrite(os.open('table', os.O_WRONLY), bytes(8 << 20), 4000); print(flush=True); time.sleep(600)"
-    script = f'python3 -c "{program}" & read resumed; {look} || echo header > table'
+    script = f'python3 -c "{program}" & read resumed; {look} || {begin_anew}'
     job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
     job.stdout.readline(), evict(cluster, cluster.mounts[a].pid), time.sleep(3)
     job.stdin.write(b"\n"), job.wait(120), os.killpg(job.pid, signal.SIGKILL)
@@ -166,6 +166,24 @@ def safe_rows_outlast(look, cluster, a, b):
 @case("A115")
 def script_empties_a_safe_file_that_it_cannot_stat(cluster, a, b):
     return safe_rows_outlast("[ -f table ]", cluster, a, b)
+
+
+@case("A115")
+@by_hand
+def script_empties_a_safe_file_from_another_process_group(cluster, a, b):
+    return safe_rows_outlast("grep -q row table", cluster, a, b, "timeout 9 sh -c 'echo header > table'")
+
+
+@case("A115")
+@by_hand
+def script_replaces_a_safe_file_from_another_process_group(cluster, a, b):
+    return safe_rows_outlast("grep -q row table", cluster, a, b, "timeout 9 sh -c 'echo header > new; mv new table || { rm table; mv new table; }'")
+
+
+@case("A115")
+@expected_to_fail
+def script_empties_a_safe_file_later_from_another_process_group(cluster, a, b):
+    return safe_rows_outlast("grep -q row table", cluster, a, b, "timeout 20 sh -c 'sleep 7; echo header > table'")
 
 
 @case("A115")

@@ -986,3 +986,36 @@ def held_up_changes_that_fill_a_share_wait_for_ever_after_a_reconnection(cluster
     count = sum(done.acquire(timeout=max(0, deadline - time.monotonic())) for _ in range(programs * threads))
     end(*jobs)
     return count == programs * threads, f"{count} of {programs * threads} calls succeeded"
+
+
+def kill_beside_a_mapping(cluster, a, b, length, count=200):
+    """Two nodes write alternate records, the other through a mapping. This node's job is killed while the holder pauses."""
+    (a / "f").write_bytes(b"." * 2 * length * count), sync(a / "f")
+    holder, has_written = cluster.status()["ranks"][0]["pid"], multiprocessing.Event()
+
+    def write(mount, letter, first):
+        file = os.open(mount / "f", os.O_WRONLY)
+        [os.pwrite(file, letter * length, 2 * length * nth + first) for nth in range(count)]
+        return file
+
+    job = start(lambda: (write(a, b"a", 0), has_written.set(), signal.pause()))
+    assert has_written.wait(60)
+    with open(b / "f", "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+        for nth in range(count):
+            pages[2 * length * nth + length : 2 * length * nth + 2 * length] = b"b" * length
+        pages.flush()
+    os.kill(holder, signal.SIGSTOP), job.kill(), job.join(), os.kill(holder, signal.SIGCONT), sync(a / "f")
+    seen = (b / "f").read_bytes()
+    return seen == (b"a" * length + b"b" * length) * count, f"{count - seen.count(b'a') // length} of the job's {count} records are missing"
+
+
+@case("A140")
+@by_hand
+def killed_jobs_records_are_dropped_between_anothers_stores(cluster, a, b):
+    return kill_beside_a_mapping(cluster, a, b, length=1000)
+
+
+@case("A140")
+@expected_to_fail
+def killed_jobs_short_records_are_dropped_between_anothers_stores(cluster, a, b):
+    return kill_beside_a_mapping(cluster, a, b, length=64)

@@ -1140,3 +1140,10 @@ def mounts_inside_survive_the_truth_about_an_old_name(cluster, a, b):
     (a / "0/ref").mkdir(parents=True), subprocess.run(["mount", "-t", "tmpfs", "none", a / "0/ref"], check=True), (a / "0/ref/mark").touch()
     lost_at = rename_while_the_old_name_is_opened(a, lambda new: (new / "ref/mark").exists())
     return not lost_at, f"the mount was detached at rename {lost_at}" if lost_at else "the mount stayed"
+
+
+@case("C186")
+@expected_to_fail
+def a_trailing_slash_finds_an_open_files_old_name(cluster, a, b):
+    calls = dict(stat=lambda old: os.stat(f"{old}/"), open=lambda old: os.open(f"{old}/", os.O_RDONLY))
+    return use_an_old_name_while_a_rename_waits(cluster, a, b, calls, make=lambda file: os.open(file, os.O_CREAT | os.O_WRONLY))

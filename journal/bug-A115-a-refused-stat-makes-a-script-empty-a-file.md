@@ -1,6 +1,6 @@
 # A115. A refused `stat` makes a script empty a safe file
 
-State: mended
+State: partly mended
 
 **How it showed.** A job's program added to a table and kept it open, and an eviction lost that. Its script then ran `[ -f table ] || echo header > table`, which destroyed 1,000 safe rows and exited 0.
 
@@ -9,11 +9,14 @@ State: mended
 **Cause.** That mend refused the job's `stat` and reads of the file, and none of its changes. Scripts take any error for "missing".
 
 **Mend.** The first such look makes the writes a lost change of the job. Its looks then fail only while its changes do, so the truncation gets EIO too (`check_own_writes` in `mount/src/ops/contents.rs`).
-The C library refuses a `stat` by path on the same terms. By reading: a job that has been told, by a failed sync or by 5 s of refusals, and still acts on a look from before, is not stopped.
+The C library refuses a `stat` by path on the same terms.
+A tester of that mend then emptied the file under `timeout`, which is another job. So for 5 s after a refused look, the user's other jobs on that mount may not empty, replace or remove that file either.
 
-**Test.** The two cases of A115, which failed without the mend. The library's case of A160 now calls `fstat` where it called `stat`.
+**What is left.** A script that takes EIO for "missing" still destroys the file if it acts on that over 5 s later, or on another node, or after its job has been told by a failed sync. The mend of A160 is kept all the same: without it the job reads the file without its own writes, and hears of no error at all.
 
-**Cost.** Such a look brings on all the refusals of [A7](bug-A7-second-half-of-a-lost-sequence.md) for that job.
+**Test.** Four cases of A115, which failed without the mend. The fifth acts after 7 s, and is expected to fail. The library's case of A160 now calls `fstat` where it called `stat`.
+
+**Cost.** Such a look brings on all the refusals of [A7](bug-A7-second-half-of-a-lost-sequence.md) for that job, and those 5 s for its user's others.
 
 **Review.** Both cases failed just before the mend, and passed with it, as did the script that first showed the defect. The rows also stayed when an earlier look had been followed by a failed sync, or by a refused append.
 They were still destroyed when the look was the job's own and the truncation ran under `timeout`, which makes it another job's. The library's case no longer tests a `stat` by path, so it covers less than it did.

@@ -191,6 +191,7 @@ impl Call {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
         if access.truncate {
             self.check_job().await?;
+            self.check_no_look_was_refused(id)?;
             self.learn_groups_if_set_gid(id);
         }
         let losses = self.mount.files.losses();
@@ -249,7 +250,21 @@ impl Call {
                 }
             }
         }
-        if has_lost { self.mount.client.check_read(&self.caller, file) } else { Ok(()) }
+        if !has_lost {
+            return Ok(());
+        }
+        self.mount
+            .client
+            .check_read(&self.caller, file)
+            .inspect_err(|_| self.mount.tasks.note_refused_look(file, job))
+    }
+
+    /// Before a change that would destroy the file. See [`Tasks::may_be_misled`](crate::tasks::Tasks::may_be_misled).
+    pub(super) fn check_no_look_was_refused(&self, id: INodeNo) -> Result<()> {
+        match self.handle(id).ok().zip(self.caller.job()) {
+            Some((file, job)) if self.mount.tasks.may_be_misled(file.ino, job) => Err(Errno::Io),
+            _ => Ok(()),
+        }
     }
 
     pub async fn read(self, file: FileHandle, offset: u64, length: u32, fills_cache: bool) -> Result<Bytes> {
