@@ -227,11 +227,15 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A111 | [The exit helper outlives its program](bug-A111-exit-helper-outlives-its-program.md) | mended |
 | A112 | [Two waits for locks that were given up wait for each other](bug-A112-given-up-waits-wait-for-each-other.md) | mended |
 | A113 | [The exit helper is not found once a program's first thread has ended](bug-A113-exit-helper-is-not-found-without-the-first-thread.md) | mended |
+| A114 | [Stores through a mapping count for a stranger's job, so `fsync` and a removal do not wait for them](bug-A114-stores-count-for-a-strangers-job.md) | **partly mended** |
+| A115 | [A refused `stat` makes a script empty a safe file](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md) | **partly mended** |
 | A120 | [`rankfs up` hides a mount's loss from the next `down`](bug-A120-up-hides-a-loss-from-down.md) | mended |
 | A121 | [New maps let a holder that no monitor hears take away a lock that is still trusted](bug-A121-new-maps-let-an-unheard-holder-evict.md) | mended |
 | A122 | [Tasks that share a file lose their writes to another task's lost lock](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md) | mended |
 | A123 | [The simulator's judge of contents fails a read that is rightly refused to its job](bug-A123-the-judge-of-contents-knows-no-refused-read.md) | mended |
 | A124 | [A lost truncation fails another job's reads for good](bug-A124-a-lost-truncation-fails-a-strangers-reads.md) | mended |
+| A140 | [A killed job's writes are dropped where nobody else wrote](bug-A140-a-killed-jobs-records-are-dropped.md) | **partly mended** |
+| A141 | [A stranger loses its writes to the lock of a job that wrote long before](bug-A141-a-stranger-loses-writes-to-an-old-writers-lock.md) | mended |
 | A160 | [Writes that an eviction has lost are read back as the old bytes, with no error](bug-A160-lost-writes-read-back-as-old-bytes.md) | **partly mended** |
 | A161 | [A job reads a file that it has closed without the writes that an eviction lost, and gets no error](bug-A161-a-job-reads-a-closed-file-without-its-writes.md) | **partly mended** |
 
@@ -284,11 +288,32 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B47 | [Zeros that are stored over a write beyond an earlier end are lost](bug-B47-stored-zeros-are-lost.md) | mended |
 | B60 | [On a full store, readers of a shared log get EIO](bug-B60-a-full-store-fails-reads-with-eio.md) | mended |
 | B61 | [On a mount that cannot see its callers, emptying a busy log gives EINVAL](bug-B61-an-unseen-truncation-beside-a-writer.md) | mended |
-| B62 | [A store at the new end of a file is lost if the helper is late](bug-B62-a-late-helper-loses-stores.md) | **partly mended** |
+| B62 | [A store at the new end of a file is lost if the helper is late](bug-B62-a-late-helper-loses-stores.md) | mended |
 | B63 | [The helper overlooks a lease, and breaks it](bug-B63-the-helper-overlooks-a-lease.md) | **partly mended** |
 | B64 | [Stored zeros are lost because a job that computes seems to be truncating still](bug-B64-a-busy-job-seems-to-be-truncating.md) | mended |
-| B65 | [While rank 0 is down, a store to another rank's file is lost](bug-B65-the-helper-waits-for-another-rank.md) | **partly mended** |
+| B65 | [While rank 0 is down, a store to another rank's file is lost](bug-B65-the-helper-waits-for-another-rank.md) | mended |
+| B66 | [A detached mount loses stores at a file's new end](bug-B66-a-detached-mount-loses-stores.md) | mended |
+| B67 | [Bytes that a `read` has shown cannot be sent or stored to](bug-B67-a-read-shows-bytes-beyond-the-kernels-size.md) | mended |
+| B68 | [Mapping as much of a file as `fstat` shows gives SIGBUS](bug-B68-mapping-the-size-of-fstat-gives-sigbus.md) | mended |
+| B69 | [A write-back lands after an `open` has emptied its file](bug-B69-a-write-back-lands-after-o-trunc.md) | mended |
+| B70 | [`fallocate` or a write beyond the end turns another node's bytes into zeros](bug-B70-lengthening-zeroes-anothers-bytes.md) | mended |
+| B71 | [A write through the cache is undone by a store to another byte](bug-B71-a-cached-write-is-undone.md) | mended |
+| B72 | [A file's first store, beside an `open`, turns another node's bytes into zeros](bug-B72-a-first-store-zeroes-anothers-bytes.md) | mended |
+| B73 | [A write through the cache hides another node's bytes from a mapping](bug-B73-a-cached-write-hides-anothers-bytes.md) | mended |
+| B74 | [An append through the cache hangs where it crosses the end of a page](bug-B74-a-cached-append-hangs.md) | mended |
+| B75 | [After `fstat` of a file that has grown, the kernel keeps its old owner](bug-B75-fstat-leaves-the-old-owner.md) | mended |
+| B76 | [A store just after an `open` has emptied the file is thrown away](bug-B76-new-stores-are-thrown-away.md) | mended |
+| B77 | [After an append beside an `open` with `O_TRUNC`, `sendfile` finds the file empty](bug-B77-sendfile-after-o-trunc-finds-nothing.md) | mended |
+| B78 | [A follower's `read` waits while a neighbour computes](bug-B78-a-follower-waits-for-a-neighbour.md) | mended |
+| B79 | [A read by io_uring is written over a mapped file that it was not aimed at](bug-B79-a-read-overwrites-a-mapped-file.md) | mended |
+| B80 | [A synced store is thrown away if its job lengthened a file that an `open` was emptying](bug-B80-a-lengthening-brings-old-pages-back.md) | mended |
+| B81 | [Each lengthening of a mapped file waits a second, with no other writer](bug-B81-a-lengthening-waits-a-second.md) | mended |
+| B82 | [An `open` with `O_TRUNC` cuts off what a neighbour has mapped since the truncation](bug-B82-the-kernel-empties-a-file-late.md) | **open** |
 | B86 | [A program's own look for capabilities lets a failed write truncate the file](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md) | mended |
+| B87 | [A program that merely has a ring tears its plain appends](bug-B87-a-program-with-a-ring-tears-its-appends.md) | **partly mended** |
+| B88 | [The position after an append is not the end of the caller's record](bug-B88-the-position-after-an-append.md) | **partly mended** |
+| B89 | [An append through the cache is also written over another node's](bug-B89-a-cached-append-is-written-twice.md) | mended |
+| B90 | [`close` moves the mtime of a fragmented file](bug-B90-close-moves-the-mtime-of-a-fragmented-file.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -357,13 +382,25 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C94 | [A name can leave a directory before another rank's directory has counted it](bug-C94-directories-counts-disagree.md) | **open** |
 | C95 | [`rmdir` gives ESTALE if its directory has just been moved there, and is then replaced](bug-C95-rmdir-of-a-moved-directory-gives-estale.md) | mended |
 | C96 | [`access` refuses writing to an overlay that lies on a sealed tree](bug-C96-access-refuses-an-overlay-on-a-sealed-tree.md) | mended |
-| C97 | [A rename by a caller that the mount cannot see can wait 10 s for its own lock](bug-C97-an-unseen-rename-waits-for-its-own-lock.md) | **open** |
+| C97 | [A rename by a caller that the mount cannot see can wait 10 s for its own lock](bug-C97-an-unseen-rename-waits-for-its-own-lock.md) | mended |
 | C110 | [A wait for a lock that was given up gets another caller refused](bug-C110-a-wait-that-was-given-up-gets-another-refused.md) | mended |
+| C111 | [A job that locks each file that it makes fills its mount's memory](bug-C111-locked-files-fill-a-mounts-memory.md) | mended |
+| C112 | [Held-up changes that fill a credential's share wait for ever after a reconnection](bug-C112-held-up-changes-keep-their-retries-out.md) | mended |
 | C150 | [A rename of a name to itself can give EBUSY](bug-C150-rename-to-its-own-name-gives-ebusy.md) | mended |
 | C151 | [A rename between two links of one file can give EACCES](bug-C151-rename-between-links-is-refused.md) | mended |
 | C152 | [`RENAME_NOREPLACE` can give ENOENT for what another node has just moved](bug-C152-rename-of-what-has-just-moved.md) | mended |
-| C160 | [A slow walk through two directories that have moved gives ESTALE](bug-C160-a-slow-walk-through-two-moves-gives-estale.md) | **open** |
-| C180 | [`getcwd` names a moved directory that its own node has removed](bug-C180-getcwd-names-a-removed-directory.md) | **open** |
+| C160 | [A slow walk through two directories that have moved gives ESTALE](bug-C160-a-slow-walk-through-two-moves-gives-estale.md) | mended |
+| C180 | [`getcwd` names a moved directory that its own node has removed](bug-C180-getcwd-names-a-removed-directory.md) | **partly mended** |
+| C181 | [`listxattr` and `getxattr` give ESTALE in a removed working directory](bug-C181-xattrs-of-a-purged-directory.md) | **partly mended** |
+| C182 | [The library enters a closed directory, and `rankfs_mkdirs` gives ESTALE](bug-C182-library-working-directories.md) | mended |
+| C183 | [`getcwd` goes on failing in a directory that has its name back](bug-C183-getcwd-fails-after-a-name-is-back.md) | mended |
+| C184 | [While a node renames a directory, its old name still works there](bug-C184-an-old-name-works-during-a-rename.md) | mended |
+| C185 | [A thread that polls slowly is taken to be on its second walk](bug-C185-a-slow-poller-has-no-second-walk.md) | mended |
+| C186 | [Calls that the kernel answers alone still find an old name](bug-C186-calls-with-no-request-find-an-old-name.md) | **partly mended** |
+| C187 | [A move is not followed within a second of another](bug-C187-a-move-is-not-followed-soon-after-another.md) | mended |
+| C200 | [When clocks differ by seconds, changes move neither mtime nor ctime](bug-C200-times-stand-still-when-clocks-differ.md) | mended |
+| C201 | [A write leaves an mtime that lies in the future](bug-C201-a-write-keeps-a-future-mtime.md) | mended |
+| C202 | [Three errors of the C library differ from Linux's](bug-C202-three-errors-of-the-library.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -377,7 +414,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D7 | [An ordinary user's seal takes the mount to 3.4 GiB](bug-D7-seal-fills-the-mount.md) | mended |
 | D8 | [A reader, or `df`, keeps a drain going for ever](bug-D8-reader-keeps-a-drain-going.md) | mended |
 | D9 | [While a drain waits, its heir frees no deleted file](bug-D9-waiting-drain-stops-freeing.md) | **partly mended** |
-| D10 | [A removed tree is never freed, if a file was opened before the seal](bug-D10-removed-tree-stays.md) | **partly mended** |
+| D10 | [A removed tree is never freed, if a file was opened before the seal](bug-D10-removed-tree-stays.md) | mended |
 | D11 | [A removed tree is never freed, if it left a confined mount's path first](bug-D11-tree-stays-for-a-confined-mount.md) | mended |
 | D12 | [A stranger's empty `chown` fails every seal](bug-D12-empty-chown-fails-a-seal.md) | mended |
 | D13 | [A sealed file waits for a dead rank that has only its neighbour](bug-D13-sealed-file-waits-for-a-neighbour.md) | mended |
@@ -388,6 +425,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D18 | [A sealed file's link count and ctime stand still](bug-D18-a-sealed-files-link-count-stands-still.md) | **open** |
 | D19 | [Before Linux 6.18, a deleted file is not freed if another node has looked at it](bug-D19-a-deleted-file-stays-on-an-older-kernel.md) | mended |
 | D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | mended |
+| D21 | [A removed tree is never freed, if an open file was renamed into it](bug-D21-removed-tree-stays-for-a-renamed-file.md) | mended |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
@@ -426,6 +464,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E34 | [A pack that lands after its rank has retired stays for ever](bug-E34-a-pack-outlives-its-rank.md) | mended |
 | E35 | [The balancer misjudges a client that repeats a cycle of requests](bug-E35-the-balancer-misjudges-a-cycle.md) | mended |
 | E36 | [Time in which the bookmark is silent counts as the clients' silence](bug-E36-a-silent-bookmark-counts-as-the-clients-silence.md) | mended |
+| E37 | [After the rank map has gone back, running clients wait for a holder that never served](bug-E37-clients-wait-for-a-holder-that-never-served.md) | **partly mended** |
+| E38 | [A quiet rank keeps the packs of deleted small files](bug-E38-a-quiet-rank-keeps-deleted-packs.md) | mended |
 | E50 | [A full store refuses to make a name that exists](bug-E50-a-full-store-hides-that-a-name-exists.md) | mended |
 
 ### F. Snapshots, backups and restores
@@ -441,7 +481,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F8 | [A mount that outlives a restore keeps showing a tree that was undone](bug-F8-mount-outlives-a-restore.md) | mended |
 | F9 | [A snapshot keeps giving EIO after its table is put back](bug-F9-snapshot-keeps-mended-damage.md) | mended |
 | F10 | [A restore makes revoked credentials valid again](bug-F10-restore-undoes-revocations.md) | mended |
-| F11 | [A snapshot keeps blocks that were written and deleted after it](bug-F11-snapshot-keeps-later-blocks.md) | **partly mended** |
+| F11 | [A snapshot keeps blocks that were written and deleted after it](bug-F11-snapshot-keeps-later-blocks.md) | mended |
 | F12 | [A restore does not fence a server that was left running](bug-F12-restore-beside-a-running-server.md) | mended |
 | F13 | [A trial restore shares the data pool with the live cluster](bug-F13-trial-restore-shares-the-data-pool.md) | mended |
 | F14 | [A schedule that keeps 63 snapshots fails every backup but the first](bug-F14-schedule-crowds-out-backups.md) | mended |
@@ -451,6 +491,11 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F18 | [With one small object lost, a restore gives inode numbers and block ids again](bug-F18-generation-comes-twice.md) | mended |
 | F19 | [A job's open directories cost each of its calls their square](bug-F19-open-directories-cost-their-square.md) | mended |
 | F20 | [A restore takes a pack that has lost its end for whole](bug-F20-restore-takes-a-cut-pack-for-whole.md) | mended |
+| F21 | [With the rank map lost too, a restore still gives inode numbers again](bug-F21-generation-comes-twice-without-the-map.md) | mended |
+| F22 | [After an interrupted restore, the old file system never frees its blocks](bug-F22-interrupted-restore-keeps-blocks.md) | mended |
+| F23 | [A snapshot keeps the blocks of files that were deleted just before it](bug-F23-snapshot-keeps-what-was-just-deleted.md) | **open** |
+| F24 | [A backup that does not fit leaves its disk full](bug-F24-a-failed-backup-leaves-its-disk-full.md) | mended |
+| F25 | [A restore brings an import that the backup's snapshot did not show](bug-F25-a-restore-brings-an-import-that-the-snapshot-lacked.md) | mended |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -488,10 +533,17 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G31 | [A request that is set aside costs its node early replies, and fails other users' requests](bug-G31-innocent-requests-are-set-aside.md) | mended |
 | G32 | [A server ignores `kill -ABRT`](bug-G32-a-server-ignores-sigabrt.md) | mended |
 | G33 | [A server that clients have turned out is the next successor](bug-G33-a-turned-out-server-is-the-next-successor.md) | mended |
-| G34 | [The simulator strikes the new holder of a rank that it means to spare](bug-G34-the-simulator-strikes-a-spared-ranks-new-holder.md) | **partly mended** |
+| G34 | [The simulator strikes the new holder of a rank that it means to spare](bug-G34-the-simulator-strikes-a-spared-ranks-new-holder.md) | mended |
 | G35 | [The backup's index changed its layout and kept its version](bug-G35-the-backups-index-kept-its-version.md) | mended |
 | G36 | [A call hangs after its mount was at the limit on threads](bug-G36-a-call-hangs-after-the-limit-on-threads.md) | mended |
 | G37 | [A large read kills a mount that is at the limit on threads](bug-G37-a-large-read-kills-a-mount-at-the-limit-on-threads.md) | mended |
+| G38 | [A path leads to a dead rank that its directory has left](bug-G38-an-old-note-leads-to-a-dead-rank.md) | mended |
+| G39 | [A job waits for the dead rank that its directory has left](bug-G39-a-handle-waits-for-the-rank-that-it-has-left.md) | **open** |
+| G40 | [A holder whose writes to the local store fail at once keeps its rank](bug-G40-writes-fail-at-once-and-the-holder-stays.md) | mended |
+| G41 | [`rankfs fs rm -r` crashes on a deep tree](bug-G41-removing-a-deep-tree-overflows-the-stack.md) | mended |
+| G42 | [`rankfs rank drain` says that there is no such rank, while the monitors restart](bug-G42-a-drain-is-told-that-there-is-no-rank.md) | mended |
+| G43 | [An interrupted `up` leaves a daemon that no command knows of](bug-G43-an-interrupted-up-leaves-a-daemon.md) | mended |
+| G44 | [The administrator's own folder cannot list snapshots](bug-G44-the-administrator-cannot-list-snapshots.md) | mended |
 | G50 | [`rank handover` waits two minutes for a handover that was called off](bug-G50-a-handover-that-is-called-off-waits-on.md) | mended |
 
 ### H. Access
@@ -535,6 +587,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H36 | [One monitor's wrong clock makes new mounts fail](bug-H36-one-monitors-clock-refuses-mounts.md) | mended |
 | H37 | [Files that were closed long ago slow every unlock](bug-H37-closed-files-slow-every-unlock.md) | mended |
 | H38 | [A job on a healthy rank waits for a dead one at each level of its path](bug-H38-each-check-waits-for-a-dead-rank.md) | mended |
+| H39 | [A holder that hears no monitor serves a revoked credential](bug-H39-a-deaf-holder-serves-a-revoked-credential.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
