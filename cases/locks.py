@@ -1019,3 +1019,16 @@ def killed_jobs_records_are_dropped_between_anothers_stores(cluster, a, b):
 @expected_to_fail
 def killed_jobs_short_records_are_dropped_between_anothers_stores(cluster, a, b):
     return kill_beside_a_mapping(cluster, a, b, length=64)
+
+
+@case("A140")
+@by_hand
+def a_dense_fill_of_a_mapping_is_not_sent_in_parts(cluster, a, b):
+    """One byte in 800 stays as it was, so the stored parts are long and their gaps are not."""
+    data = (b"x" * 799 + b"\0") * 84_000
+    os.ftruncate(file := create(a / "f"), len(data))
+    began = time.monotonic()
+    (pages := mmap.mmap(file, 0))[:] = data
+    pages.flush(), os.fsync(file)
+    took = time.monotonic() - began
+    return (b / "f").read_bytes() == data and took < 5, f"it took {took:.2f} s"

@@ -10,7 +10,7 @@ State: partly mended
 
 **Mend.** A chunk now remembers exactly what its last 128 commits changed, in up to 6,144 ranges (`namespace/src/rows/contents.rs`). A commit's ranges are noted in one pass, and a long list counts against the task's budget.
 
-A tester of this mend showed the same loss where the other node stored through a mapping: a write-back of over 64 parts was joined, gaps and all. Parts of 700 bytes on average are no longer joined.
+A tester of this mend showed the same loss where the other node stored through a mapping: a write-back of over 64 parts was joined, gaps and all. Parts of 700 bytes on average, with gaps as long, are no longer joined. At first the gaps did not count, and another tester found that filling 64 MiB with one unchanged byte in 800 then took 8.7 s, from 0.78.
 
 **Test.** `killed_jobs_records_are_dropped_between_anothers_stores` for that, `a_change_of_many_ranges_hides_nothing_between_them`, `a_chunks_list_stays_short_for_a_log_and_is_bounded_for_any_writer`, and the case `killed_jobs_records_are_dropped_between_anothers`.
 
@@ -19,7 +19,7 @@ A tester of this mend showed the same loss where the other node stored through a
 **What is left.** A killed job's last bytes can still be dropped, with no error:
 - if the chunk has had over 128 commits since that job last wrote, or has over 6,144 ranges;
 - if later writes cut one of its commits into over 128 more pieces, which keeps the extents of a chunk bounded. The longest are kept. `killed_jobs_long_write_is_dropped_between_anothers_records` shows that, and is expected to fail;
-- between over 64 shorter parts that another node stores through a mapping: `killed_jobs_short_records_are_dropped_between_anothers_stores` is expected to fail;
+- between over 64 shorter or closer parts that another node stores through a mapping: `killed_jobs_short_records_are_dropped_between_anothers_stores` is expected to fail;
 - by reading, between holes of whole chunks, if more than eight were punched meanwhile.
 
 An exact record would need rows without bound for each chunk, and a client that can split one stored piece over several commits. Neither was built.

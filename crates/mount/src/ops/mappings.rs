@@ -26,8 +26,8 @@ use crate::{
 /// Each part becomes an extent. An array of small numbers would make one for each, so beyond this many in one
 /// write-back they are joined, with what the file has between them.
 const MAX_SEPARATE_PARTS: usize = 64;
-/// Unless they are this long on average. What lies between joined parts counts as written, and so hides a killed job's
-/// last bytes there. A chunk can remember all its ranges of this length.
+/// Unless they and their gaps are this long on average. What lies between joined parts counts as written, and so hides
+/// a killed job's last bytes there. A chunk can remember all its ranges of this length.
 const LONG_PART_BYTES: usize = 700;
 /// Then the parts go separately after all, which is slow, but which no other writer can hold up.
 const MAX_JOININGS: usize = 32;
@@ -113,7 +113,8 @@ impl Call {
                 return Ok(());
             }
         }
-        let are_long = stored.iter().map(Range::len).sum::<usize>() >= stored.len() * LONG_PART_BYTES;
+        let stored_bytes = stored.iter().map(Range::len).sum::<usize>();
+        let are_long = stored_bytes.min(pages.len() - stored_bytes) >= stored.len() * LONG_PART_BYTES;
         if stored.len() <= MAX_SEPARATE_PARTS
             || are_long
             || !self.write_joined(&open.file, offset, &pages, &stored).await?
