@@ -181,6 +181,12 @@ def script_replaces_a_safe_file_from_another_process_group(cluster, a, b):
 
 
 @case("A115")
+@by_hand
+def script_truncates_a_safe_file_from_another_process_group(cluster, a, b):
+    return safe_rows_outlast("grep -q row table", cluster, a, b, "timeout 9 truncate -s 0 table")
+
+
+@case("A115")
 @expected_to_fail
 def script_empties_a_safe_file_later_from_another_process_group(cluster, a, b):
     return safe_rows_outlast("grep -q row table", cluster, a, b, "timeout 20 sh -c 'sleep 7; echo header > table'")

@@ -10,11 +10,11 @@ State: partly mended
 
 **Mend.** The first such look makes the writes a lost change of the job. Its looks then fail only while its changes do, so the truncation gets EIO too (`check_own_writes` in `mount/src/ops/contents.rs`).
 The C library refuses a `stat` by path on the same terms.
-A tester of that mend then emptied the file under `timeout`, which is another job. So for 5 s after a refused look, the user's other jobs on that mount may not empty, replace or remove that file either.
+A tester of that mend then emptied the file under `timeout`, which is another job. So for 5 s after a refused look, the user's other jobs on that mount may not empty, replace or remove that file either. Another tester showed that `ftruncate` had been left out of that.
 
 **What is left.** A script that takes EIO for "missing" still destroys the file if it acts on that over 5 s later, or on another node, or after its job has been told by a failed sync. The mend of A160 is kept all the same: without it the job reads the file without its own writes, and hears of no error at all.
 
-**Test.** Four cases of A115, which failed without the mend. The fifth acts after 7 s, and is expected to fail. The library's case of A160 now calls `fstat` where it called `stat`.
+**Test.** Five cases of A115, which failed without the mend. The sixth acts after 7 s, and is expected to fail. The library's case of A160 now calls `fstat` where it called `stat`.
 
 **Cost.** Such a look brings on all the refusals of [A7](bug-A7-second-half-of-a-lost-sequence.md) for that job, and those 5 s for its user's others.
 
