@@ -1,6 +1,6 @@
 # B76. A store just after an `open` has emptied the file is thrown away
 
-State: mended
+State: partly mended
 
 **How it showed.** It came with the mend of [B69](bug-B69-a-write-back-lands-after-o-trunc.md). One job opened a file with many dirty pages with `O_TRUNC`. Before that returned, another saw that it was empty, wrote a header, stored to that and synced. The store was lost.
 
