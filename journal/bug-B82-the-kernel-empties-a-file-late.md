@@ -11,7 +11,7 @@ In 1 of 150 tries of [B76](bug-B76-new-stores-are-thrown-away.md)'s case the sto
 
 **Mend.** One is known, and was tried but not kept. Without `FUSE_ATOMIC_O_TRUNC` (`mount/src/filesystem.rs`) the kernel sends a truncation of its own, under that lock. Then this case and those of B69, B76, B77 and B80 passed, with every store kept, and so did
 120 of 120 tries of the tester's script. But the mount then no longer knows that an opening empties its file, so it counts one with `O_RDWR` as a reader, and every such `open` takes another trip. A run of the cases of losses and evictions with it
-did not finish, and A102's broke. Whether the change caused either is not known. Holding a write back until the `open` has returned cannot work: the write has the file's lock, which that `open` takes before it ends.
+did not finish: 84 passed, and A102's, which must run alone and did not, got stuck in `sync`. So the change is too little tested. Holding a write back until the `open` has returned cannot work: the write has the file's lock, which that `open` takes before it ends.
 Take a lock before emptying a file that others map.
 
 **Test.** The case of B82 is expected to fail. Those of B76 and B80 now and then fail by it too.
