@@ -45,7 +45,9 @@ impl LocalCluster {
     pub fn add_server(&self) -> Result<String> {
         let mut layout = self.layout.lock();
         let name = server_name(layout.servers.len());
-        layout.servers.push(free_address(&self.launch, &name)?);
+        let address = free_address(&self.launch, &name)?;
+        self.claims.lock().extend(crate::ports::claim(&address));
+        layout.servers.push(address);
         layout.save(&self.dir)?;
         drop(layout);
         self.start_node(&name)?;

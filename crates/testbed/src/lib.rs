@@ -20,7 +20,7 @@ mod watch;
 
 use std::{
     fs,
-    net::SocketAddr,
+    net::{SocketAddr, UdpSocket},
     path::{self, Path, PathBuf},
 };
 
@@ -46,6 +46,8 @@ pub struct LocalCluster {
     pub launch: Launch,
     layout: Mutex<Layout>,
     admin: Admin,
+    /// So that no other cluster takes the port of a node while that is down.
+    claims: Mutex<Vec<UdpSocket>>,
 }
 
 impl LocalCluster {
@@ -60,7 +62,10 @@ impl LocalCluster {
     /// A cluster that was made before, running or not. Call it inside a tokio runtime.
     pub fn open(dir: &Path, launch: Launch) -> Result<LocalCluster> {
         let dir = path::absolute(dir)?;
-        Ok(LocalCluster { admin: Admin::open(&dir)?, layout: Mutex::new(Layout::load(&dir)?), launch, dir })
+        let (admin, layout, config) = (Admin::open(&dir)?, Layout::load(&dir)?, ClusterConfig::load(&dir)?);
+        let addresses = layout.servers.iter().chain(&config.monitors).chain(&config.web);
+        let claims = Mutex::new(addresses.filter_map(|address| ports::claim(address)).collect());
+        Ok(LocalCluster { admin, layout: Mutex::new(layout), claims, launch, dir })
     }
 
     /// Keeps other commands from starting the same nodes, until the file is dropped.
