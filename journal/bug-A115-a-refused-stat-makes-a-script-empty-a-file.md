@@ -20,3 +20,6 @@ A tester of that mend then emptied the file under `timeout`, which is another jo
 
 **Review.** Both cases failed just before the mend, and passed with it, as did the script that first showed the defect. The rows also stayed when an earlier look had been followed by a failed sync, or by a refused append.
 They were still destroyed when the look was the job's own and the truncation ran under `timeout`, which makes it another job's. The library's case no longer tests a `stat` by path, so it covers less than it did.
+
+**Review.** Of the 5 s of refusals, on real processes: under `timeout`, `cp`, `install` and `ln -sf` were refused. `sort -o` and `truncate` destroyed the rows until truncations were refused too, and now they stay. By reading, a plain overwrite or a punched hole is not refused.
+On the program from before A160 was mended the look succeeds and the rows stay, also in the case that is expected to fail. So what is left here came with that mend.

@@ -15,6 +15,7 @@ A tester of this mend showed the same loss where the other node stored through a
 **Test.** `killed_jobs_records_are_dropped_between_anothers_stores` for that, `a_change_of_many_ranges_hides_nothing_between_them`, `a_chunks_list_stays_short_for_a_log_and_is_bounded_for_any_writer`, and the case `killed_jobs_records_are_dropped_between_anothers`.
 
 **Cost.** The row of a chunk that is written in many small pieces is larger, by about 14 bytes a range, and each change of it journals the whole row. Not measured. No format changed.
+A mapping that is filled in long parts with long gaps is written back more slowly: 32 MiB of 1,000-byte parts and gaps took 1.4 s, against 0.35 s.
 
 **What is left.** A killed job's last bytes can still be dropped, with no error:
 - if the chunk has had over 128 commits since that job last wrote, or has over 6,144 ranges;
@@ -26,3 +27,6 @@ An exact record would need rows without bound for each chunk, and a client that 
 
 **Review.** On real processes, the case fails on the old program and passes on the new. In 194 random layouts on the local store and 110 on RADOS, with records of 700 bytes or more, a killed job lost nothing and covered nothing of the other node's. A file with 40 chunks of 6,000 ranges each came through writes, a move between ranks and a takeover.
 But the mend as it was at `7c23973` does not help if the other node stores its records through a mapping. A write-back of over 64 parts is joined, and all between them counts as changed. So 199 of a killed job's 200 records were dropped, as on the old program.
+
+**Review.** Of the mend for mappings, on real processes: its case fails on the old program and passes on the new. Its first form made a dense fill with one unchanged byte in 800 eleven times slower, which is mended: 64 MiB take 0.87 s, against 0.78 s before.
+A killed job's records of 100 bytes between stores of 1,000 are still dropped, 199 of 200, as on the old program.

@@ -16,3 +16,5 @@ It had used the read's `iovec` again after submitting it, or had let the ring pi
 **Cost.** None but those bugs.
 
 **Review.** Both cases fail on the program that read rings, and pass on the one just before it. That the reading has been taken out whole was checked by comparing the code.
+
+**Review.** The revert's change to the code was compared again, and is exactly the reverse of the one that read rings. Both cases pass on real processes.

@@ -14,3 +14,6 @@ Its answer tells the kernel that the file is empty, which cuts them off, as that
 **Test.** The cases of B80. Without the mend 18 of 18 stores were lost. With it none of 180 was: 179 got SIGBUS. They are run by hand, since B82 can fail them.
 
 **Cost.** Those calls wait for that `open`. Before B69 was mended the `open` was over sooner, so more such jobs got through: all 6 that wrote at the end did.
+
+**Review.** On real processes, no store was lost in 430 tries, with files of 64 KiB to 32 MiB, new mappings and appends. Four openers that truncated beside writes, `fallocate`, `ftruncate` and stores did not hang, though a call waited up to 2 s, against 1.1 s before B69 was mended.
+SIGBUS is commoner than it was then: these cases got it in 72 of 72 tries, against 35 of 72 with 4 stores lost. It also comes if the job stores only after the `open` has returned (36 of 36, against 28), but not if it maps the file again.

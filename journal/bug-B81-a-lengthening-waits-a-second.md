@@ -13,3 +13,5 @@ State: mended
 **Test.** The case of B81. Six lengthenings took 5.03 s without the mend, and 0.02 s with it.
 
 **Cost.** None.
+
+**Review.** On real processes the case's six lengthenings took 0.03 s, as they did before B77 was mended, and the bytes were right. That no tail is left unguarded was only read.

@@ -14,3 +14,6 @@ What a killed backup leaves goes when the next one ends, either way.
 **Test.** The case `failed_backup_leaves_its_disk_full`, which fails without the mend. A failure at the draft itself is not staged.
 
 **Cost.** None: the next backup never reused those objects.
+
+**Review.** On real processes, the case fails on the old program and passes on the new. A disk was then enlarged by 4 KiB at a time until a second backup fitted. Each of the 30 failures left the folder byte for byte as it was, and left no snapshot.
+By reading, an index that is damaged or another cluster's stops the backup before anything is deleted.

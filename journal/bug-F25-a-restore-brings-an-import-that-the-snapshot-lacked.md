@@ -16,3 +16,6 @@ It searches the rows, since a predecessor may have left one. It passes over rows
 
 **Cost.** An import's last step waits while its rank writes a snapshot's checkpoint. A snapshot waits for an imported tree to get its name, and is tried again if that takes 5 s.
 Backups that were made before the mend stay as they are.
+
+**Review.** On real processes, eight backups were made beside three importers, and each was restored. The top directory always had just the names that the snapshot showed. On the old program 7 of the 8 differed.
+In 50 s of imports beside constant snapshots, with names taken meanwhile and two holders killed, all 285 snapshots succeeded, no command took over 0.6 s, and `rankfs check` found nothing. RADOS was not tried.

@@ -24,3 +24,6 @@ The second only takes an excuse away. A follower is not judged while its client 
 **Review.** Somebody else read the changes to the differential test. Each excuse is narrower than before. But where those protections are on, no mount had `nodefault_permissions` any more, so seeds now take turns. That branch has not been run, since this machine has them off. Seeds 4101 and 4102 passed 8,000 steps each.
 
 **Review.** Of the `fstat` before `fchmod`, by reading: it is stricter. The old test made it always. The new one makes it only after EPERM on a descriptor whose owner another mount has changed, and only once, and a call that wrongly succeeds is no longer hidden.
+
+**Review.** Of the reopening that draws another path, by reading: it is as strict about all that the test meant to compare. No comparison or excuse changed. No name has a dot, so it only passes over paths with `.` or `..` on the mount without `default_permissions`, to which no other step sends them.
+It does give up that accidental coverage, and changes what a seed draws from such a step on. So seed 23's passing shows nothing about the difference that it met, which stays documented.
