@@ -1266,3 +1266,21 @@ def accepted_write_vanishes_before_any_error(cluster, a, b):
         if (size := (a / "output").stat().st_size) < written:
             return False, f"{written} bytes were accepted with no error, and the file has {size}"
     return True, f"{written} bytes were accepted, and stayed until a write failed"
+
+
+@case("B91")
+@on(small_data_pool)
+def librarys_stat_misses_a_write_that_a_full_store_refused(cluster, a, b):
+    """The write was accepted, and another descriptor's close sent it. Until its writer has had the error, `stat` must count it or fail."""
+    (a / "f").touch()
+    pool = cluster.folder / "cluster/store/data"
+    library, fs, room = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p(), ctypes.create_string_buffer(256)
+    assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+    other, file = [library.rankfs_open(fs, b"/f", flags, 0) for flags in (os.O_RDWR | os.O_APPEND, os.O_RDWR)]
+    used = os.statvfs(pool)
+    subprocess.run(["mount", "-o", f"remount,size={(used.f_blocks - used.f_bfree) * used.f_bsize + MIB}", pool], check=True)
+    assert library.rankfs_write(fs, file, b"x" * 2 * MIB, ctypes.c_size_t(2 * MIB), ctypes.c_int64(0)) == 2 * MIB
+    library.rankfs_close(fs, other), time.sleep(0.5)
+    said, size = library.rankfs_stat(fs, b"/f", room), int.from_bytes(room[48:56], sys.byteorder)
+    assert library.rankfs_fsync(fs, file) == -errno.ENOSPC
+    return said < 0 or size == 2 * MIB, f"stat gave {said}, and the size {size}"

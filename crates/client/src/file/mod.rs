@@ -227,7 +227,8 @@ impl Files {
             let has_writes = self.0.client.contents(|contents| contents.has_any_backlog());
             let attr = if follow { paths.stat(path).await } else { paths.lstat(path).await }?;
             if !has_writes || attr.core.kind != Kind::File {
-                return Ok(attr);
+                // Writes that a full store has refused have left the backlog, and still count until their writer has heard.
+                return Ok(self.0.client.contents(|contents| contents.with_refused_writes(attr)));
             }
             // Until now we did not know which file to keep, so its writes may be neither here nor in that answer.
             match self.getattr(paths.caller(), attr.handle).await {

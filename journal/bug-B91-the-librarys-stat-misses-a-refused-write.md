@@ -1,0 +1,15 @@
+# B91. The C library's `stat` misses a write that a full store has refused
+
+State: mended
+
+**How it showed.** On a full store, `rankfs_stat` gave a size of 0 and no error for a file whose write had been accepted, before the writer had had its ENOSPC.
+
+**Found by.** The [last outside check](158-an-outside-check-after-the-last-mends.md), in the record of a run under faults.
+
+**Cause.** The mend of [B40](bug-B40-a-refused-write-vanishes-before-its-error.md) counts such writes. But a `stat` by path skipped that if the client had nothing left to send, and refused writes have left its backlog.
+
+**Mend.** It counts them there too (`Files::stat`).
+
+**Test.** The case `librarys_stat_misses_a_write_that_a_full_store_refused`, which fails without the mend.
+
+**Cost.** None.
