@@ -143,6 +143,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 155 [What the mends cost](155-what-the-mends-cost.md)
 - 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
 - 157 [An outside check after the third mends](157-an-outside-check-after-the-third-mends.md)
+- 158 [An outside check after the last mends](158-an-outside-check-after-the-last-mends.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.

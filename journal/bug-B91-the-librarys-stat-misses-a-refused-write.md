@@ -13,3 +13,7 @@ State: mended
 **Test.** The case `librarys_stat_misses_a_write_that_a_full_store_refused`, which fails without the mend.
 
 **Cost.** None.
+
+**Review.** By its finder, on real processes. The script that showed it gave a size of 0 three times in three before the mend, and the written size with it. A hard link and a symbolic link then gave that too, also after another client's `chmod`.
+The size went back to the stored one once the writer had had its error or closed, and followed its own truncation, another client's lengthening and a replacement of the name. An idle open file showed each of 300 sizes and times that another client set.
+After another client's shortening the refused size stays until the writer has heard. By reading, this `stat` still lacks the times of the refused write. The seed that found it was run again, and showed no wrong size.
