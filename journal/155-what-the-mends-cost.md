@@ -25,6 +25,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | H10 | Under root squash, root's files that others may only write or run cannot be opened | |
 | A14, A17 | A mount with no loop device, and any before Linux 6.18, waits for the journal at each change, unless it has `-o async` | Loaded: 1,000 writes took 19 s, from 0.5 |
 | A140 | A chunk's row lists up to 6,144 changed ranges, where it had 128 | No |
+| A140 | Long mapped stores with long gaps are committed one by one | Filling records of 1,000 bytes with such gaps took four times as long |
 | A45 | An append is committed before it returns | Loaded: 80 bytes took 1.9 ms, from 0.04 |
 | A7 | A job's removal, rename, truncation or overwrite waits until its changes at other ranks are safe | No |
 | A7 | Through a mount or the C library, its other changes wait for that too, unless such a rank is 100 ms late | Loaded: a job that alternates between two ranks ran at 28 to 61% of its rate on one, from 64% or more |
@@ -32,6 +33,7 @@ Each [bug's entry](README.md#bugs) has its own costs. These are the ones that a 
 | A9, C56 | A job with an exclusive lock on a rank that it has not reached for 30 s can change nothing on the others, unless most monitors say that nobody there could have evicted it | |
 | C56 | Nobody is evicted for silence while most monitors are down | |
 | A160, A161 | After an eviction, a job's reads, `stat`s, listings and look-ups of what lost its changes fail | |
+| A115 | For 5 s after such a refused look, the user's other jobs on that mount cannot empty, replace or remove the file | |
 | A55 | A script's changes fail for a while if a program that it waited for has lost its output unawares | |
 | A114 | Jobs on one node that have a file open to read and write wait for each other's stores to it, and share their loss | No |
 | A104 | A task waits for a neighbour's dead rank to destroy a file that its job has read elsewhere, or a link that has been followed | |
@@ -74,6 +76,7 @@ The warm starts also made 2,125 requests of the ranks, where they had made 4. Th
 
 The later mends, from `324734a` to `511461a`, took the whole run from 36.8 s (35.9 to 38.3) to 39.8 s (38.1 to 40.9), measured in the same way but at another time.
 Those from `8c7dbf9` to `754015a` made no difference that this could show: 43.0 s (37.7 to 43.2) before, and 38.0 s (37.0 to 43.1) after.
+Nor did the last ones, from `1a1109b` to `4a275f9`: 40.3 s (38.8 to 42.3) before, and 40.5 s (39.6 to 43.3) after.
 
 ## Formats
 There is no upgrade from the earlier ones. An old store, peer or certificate gets an error that says so, and nothing of it is changed.
