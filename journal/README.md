@@ -303,7 +303,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B73 | [A write through the cache hides another node's bytes from a mapping](bug-B73-a-cached-write-hides-anothers-bytes.md) | mended |
 | B74 | [An append through the cache hangs where it crosses the end of a page](bug-B74-a-cached-append-hangs.md) | mended |
 | B75 | [After `fstat` of a file that has grown, the kernel keeps its old owner](bug-B75-fstat-leaves-the-old-owner.md) | mended |
-| B76 | [A store just after an `open` has emptied the file is thrown away](bug-B76-new-stores-are-thrown-away.md) | mended |
+| B76 | [A store just after an `open` has emptied the file is thrown away](bug-B76-new-stores-are-thrown-away.md) | **partly mended** |
 | B77 | [After an append beside an `open` with `O_TRUNC`, `sendfile` finds the file empty](bug-B77-sendfile-after-o-trunc-finds-nothing.md) | mended |
 | B78 | [A follower's `read` waits while a neighbour computes](bug-B78-a-follower-waits-for-a-neighbour.md) | mended |
 | B79 | [A read by io_uring is written over a mapped file that it was not aimed at](bug-B79-a-read-overwrites-a-mapped-file.md) | mended |
@@ -315,6 +315,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B88 | [The position after an append is not the end of the caller's record](bug-B88-the-position-after-an-append.md) | **partly mended** |
 | B89 | [An append through the cache is also written over another node's](bug-B89-a-cached-append-is-written-twice.md) | mended |
 | B90 | [`close` moves the mtime of a fragmented file](bug-B90-close-moves-the-mtime-of-a-fragmented-file.md) | mended |
+| B91 | [The C library's `stat` misses a write that a full store has refused](bug-B91-the-librarys-stat-misses-a-refused-write.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -545,6 +546,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G42 | [`rankfs rank drain` says that there is no such rank, while the monitors restart](bug-G42-a-drain-is-told-that-there-is-no-rank.md) | mended |
 | G43 | [An interrupted `up` leaves a daemon that no command knows of](bug-G43-an-interrupted-up-leaves-a-daemon.md) | mended |
 | G44 | [The administrator's own folder cannot list snapshots](bug-G44-the-administrator-cannot-list-snapshots.md) | mended |
+| G45 | [On an overloaded machine, the worst day took 85 s and cost a healthy server its rank](bug-G45-worst-day-took-85-s.md) | **open** |
 | G50 | [`rank handover` waits two minutes for a handover that was called off](bug-G50-a-handover-that-is-called-off-waits-on.md) | mended |
 
 ### H. Access
@@ -612,3 +614,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I40 | [A short stall of the store calls a handover off, and its command waits on](bug-I40-a-stall-calls-a-handover-off.md) | mended |
 | I41 | [Tests that a slow disk or a neighbour could fail](bug-I41-tests-that-a-slow-disk-could-fail.md) | mended |
 | I42 | [Two judges excuse an ended session that no fault explains](bug-I42-judges-excuse-ended-sessions.md) | mended |
+| I43 | [Another cluster takes the port of a test's stopped node](bug-I43-a-test-loses-its-port.md) | mended |
