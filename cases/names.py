@@ -526,7 +526,7 @@ def a_slow_walk_through_two_moved_directories_gives_estale(cluster, a, b):
 
 
 @case("C160")
-@by_hand
+@expected_to_fail
 def a_slow_walk_through_a_move_and_a_new_owner_gives_estale(cluster, a, b):
     """Only one directory of each path has moved, but a third node keeps changing the owner of one above it."""
     def change_owner(dir):

@@ -107,7 +107,7 @@ The first showed no wrong size, though a seed does not fix the timing. Its one f
 ## Storms and long journals
 These figures are the maintainers', and were not checked again. Each is one run on RADOS, with seed 901 and an optimised build of `5711b2c`, on a busy machine.
 `storm` took 1.7 s, though its clients reached only about 440 capabilities each, `double-failure` 1.4 s, `long-journal` 12.1 s, and `worst-day --witnesses 0` 15.9 s.
-But **`worst-day` took 84.5 s,** and a healthy server was deposed, at a load of about 135. That was not traced, and is G45. They also report that 100,800 new seeds of the simulator passed at `839ddab`.
+But **`worst-day` took 84.5 s,** and a healthy server was deposed, at a load of about 135. That was not traced, and is [G45](bug-G45-worst-day-took-85-s.md). They also report that 100,800 new seeds of the simulator passed at `839ddab`.
 
 ## The original cases
 The 180 cases that first showed the defects were run once, whole and unchanged, at `4a275f9`, five at a time and as starved as the runs. None was left out. **Five failed.**
@@ -146,7 +146,7 @@ The last column names the defects whose entries are not marked as mended. Each b
 | 12 | Listings are true | **Broken** | Held in O and X | C82 |
 | 13 | Renames and links are all or nothing | **Broken** | Held in O and X | C94 (a directory's counts until the reply); C186 |
 | 14 | A race for a name has one winner | Held | Held in O and X |  |
-| 15 | Calls give POSIX's results | **Broken** | Held in O and X. O files 158124 here | A100, B36 (late errors); B45, B63, B82, B88; C15, C30, C33, C37, C38, C62; H13 |
+| 15 | Calls give POSIX's results | **Broken** | Held in O and X. O files 158124 here | A100, B36 (late errors); B45, B63, B82, B88; C15, C30, C33, C37, C38, C62, C160 (reopened after this check); H13 |
 | 16 | Users get what modes allow | **Broken** | Held in O | C30, C33 (`access` and `fchmod`); H13 (a bind is detached) |
 | 17 | Closed or unlocked bytes are seen | **Broken** | **Broken in O,** 158151, by B91, since mended | A160, A161 (after an eviction) |
 | 18 | Reads show only written bytes | **Broken** | Held in O and X. O files 158103 here too | B6, B7, B8 (zeros while a size changes); B87 |

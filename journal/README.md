@@ -391,7 +391,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C150 | [A rename of a name to itself can give EBUSY](bug-C150-rename-to-its-own-name-gives-ebusy.md) | mended |
 | C151 | [A rename between two links of one file can give EACCES](bug-C151-rename-between-links-is-refused.md) | mended |
 | C152 | [`RENAME_NOREPLACE` can give ENOENT for what another node has just moved](bug-C152-rename-of-what-has-just-moved.md) | mended |
-| C160 | [A slow walk through two directories that have moved gives ESTALE](bug-C160-a-slow-walk-through-two-moves-gives-estale.md) | mended |
+| C160 | [A slow walk through two directories that have moved gives ESTALE](bug-C160-a-slow-walk-through-two-moves-gives-estale.md) | **partly mended** |
 | C180 | [`getcwd` names a moved directory that its own node has removed](bug-C180-getcwd-names-a-removed-directory.md) | **partly mended** |
 | C181 | [`listxattr` and `getxattr` give ESTALE in a removed working directory](bug-C181-xattrs-of-a-purged-directory.md) | **partly mended** |
 | C182 | [The library enters a closed directory, and `rankfs_mkdirs` gives ESTALE](bug-C182-library-working-directories.md) | mended |

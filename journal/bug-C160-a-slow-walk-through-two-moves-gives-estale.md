@@ -1,6 +1,6 @@
 # C160. A slow walk through two directories that have moved gives ESTALE
 
-State: mended
+State: partly mended
 
 **How it showed.** In seed 157040 of [journal 157](157-an-outside-check-after-the-third-mends.md), a read of a file by its path waited 1.4 s for a takeover, and gave ESTALE. Another client had just moved two directories on that path, and given two of them new owners.
 Seed 157015 had the same after a move and a wait of 1.8 s, but its mount was evicted too.
@@ -18,3 +18,5 @@ A tester's run of the outside check (seed 901014) gave ESTALE after one move, a 
 **Cost.** Two reads of `/proc` for each ESTALE and each move, which were not measured.
 
 **Review.** On real processes, both cases fail on the old program and pass on the new. The mend as it was at `2a08049` brought a defect. A thread that called `stat` from one buffer every 2.5 s was taken to be on its second walk in all its later calls. It got EINTR four times in four where directories with mounts inside had been replaced, and three of three directories that it then found moved got aliases. The old program, and a new process for each call, had neither. That is [C185](bug-C185-a-slow-poller-has-no-second-walk.md).
+
+**What is left.** In a run of all the cases at `5d603c9`, on a busy machine, `a_slow_walk_through_a_move_and_a_new_owner_gives_estale` still got ESTALE for 1 of its 200 listings, where it had got 179. That was not traced. The case is unchanged, and is now expected to fail.
