@@ -527,6 +527,13 @@ def a_slow_walk_through_two_moved_directories_gives_estale(cluster, a, b):
 
 @case("C160")
 @expected_to_fail
+def a_slow_walk_still_gives_estale_now_and_then(cluster, a, b):
+    """The next case, which a busy machine has failed once."""
+    return a_slow_walk_through_a_move_and_a_new_owner_gives_estale(cluster, a, b)
+
+
+@case("C160")
+@by_hand
 def a_slow_walk_through_a_move_and_a_new_owner_gives_estale(cluster, a, b):
     """Only one directory of each path has moved, but a third node keeps changing the owner of one above it."""
     def change_owner(dir):

@@ -76,12 +76,12 @@ def a_write_keeps_an_mtime_in_the_future(cluster, a, b):
 
 
 @case("C201")
-def imported_file_from_the_future_keeps_its_mtime_through_writes(cluster, a, b):
+def imported_file_from_the_future_keeps_its_mtime_through_writes(cluster, a, b, mode="r+"):
     """An import has no ctime to go by but the mtime."""
     source = cluster.folder / "source"
     source.mkdir(), (source / "log").touch(), os.utime(source / "log", (time.time() + 365 * 86400,) * 2)
     cluster.run("import", "/old", "--tree", source).check_returncode()
-    with open(a / "old/log", "r+") as file:
+    with open(a / "old/log", mode) as file:
         file.write("line\n"), file.flush()
         shown = times(file.fileno())
     ahead = max(*shown, *times(b / "old/log")) - time.time()
@@ -100,3 +100,8 @@ def close_moves_the_mtime_of_a_fragmented_file(cluster, a, b):
         after = os.stat(b / str(n))
         moved += [after.st_mtime_ns - shown.st_mtime_ns] * (after.st_mtime != shown.st_mtime)
     return not moved, f"Python sees another mtime after the close in {len(moved)} of 5 files, by {moved} ns"
+
+
+@case("C201")
+def imported_file_from_the_future_keeps_its_mtime_through_appends(cluster, a, b):
+    return imported_file_from_the_future_keeps_its_mtime_through_writes(cluster, a, b, "a")

@@ -13,3 +13,5 @@ State: mended
 **Test.** `a_clusters_claim_outlasts_any_number_of_later_ones`.
 
 **Cost.** None.
+
+**Review.** By reading: claims end with their process, so a cluster that `rankfs up` has left has none, and those of Ceph's ports still expire. The test covers the claim, and not its use by a cluster.
