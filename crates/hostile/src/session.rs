@@ -114,7 +114,7 @@ impl Session {
                     (self.waiting, self.due) = (false, env.now + env.mood.pause);
                 }
             }
-            ToClient::Reply { outcome, early, .. } => self.on_reply(open, outcome, early, env),
+            ToClient::Reply { ref outcome, early, .. } => self.on_reply(open, outcome.clone(), early, env),
             ToClient::Busy(_) => env.tally.deferred += 1,
             ToClient::Revoke { serial, .. } if env.mood.answers_revokes => {
                 self.send(ToRank::Revoked { serial }, env)
@@ -193,7 +193,7 @@ impl Session {
     /// Sends capabilities that it never had, a true replay, or a new change under a true receipt.
     fn rejoin(&mut self, env: &mut Env) {
         let (outcome, receipt) =
-            self.early.last().map_or((Outcome::Done, Receipt::default()), |it| (it.1, it.2));
+            self.early.last().map_or((Outcome::Done, Receipt::default()), |it| (it.1.clone(), it.2));
         let (request, outcome, receipt) = match env.inventor.invent(&env.mood, &mut self.blocks) {
             _ if !self.early.is_empty() && env.rng.random_bool(0.3) => self.early.remove(0),
             // The server keeps what comes before the rank is ready for it.

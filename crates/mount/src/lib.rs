@@ -74,7 +74,7 @@ impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
         let no_root = |error| Error::Root(options.root.clone(), error);
         let top = if options.sealed { Some(sealed::own_mount_top(&client, options).await?) } else { None };
-        let root = match top {
+        let root = match &top {
             Some(top) => top.handle,
             None => directory(&client, &options.root).await.map_err(no_root)?,
         };

@@ -36,7 +36,7 @@ impl Kind {
 
 /// The half that a path walk or an open needs. Links and new entries leave it alone, so it stays
 /// cached however busy the inode is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Core {
     pub kind: Kind,
     /// Permission bits, with set-id and sticky.
@@ -87,7 +87,7 @@ impl Counts {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attr {
     pub handle: Handle,
     pub core: Core,

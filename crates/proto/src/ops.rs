@@ -158,7 +158,7 @@ pub struct WholeDirectory {
     pub files: Vec<WholeFile>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WholeFile {
     pub ino: Ino,
     pub core: Core,
@@ -532,7 +532,7 @@ pub struct Seen {
 }
 
 /// A change's result. It is journaled with the change, and a retry gets the same one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Done,
     Node(Attr),

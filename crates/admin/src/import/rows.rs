@@ -71,7 +71,7 @@ impl Site {
         };
         let directory =
             (core.kind == Kind::Directory).then(|| Directory { name, pinned, ..Directory::default() });
-        let inode = Inode::new(core, parent, directory);
+        let inode = Inode::new(core.clone(), parent, directory);
         let counts = Counts { links, entries, atime: mtime, mtime, ctime: mtime.min(self.begun) };
         let ino = self.handle(number).ino;
         sink((Key::Inode(ino).encode(), encode(&Place::Here(inode))))?;

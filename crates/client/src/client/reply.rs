@@ -61,7 +61,7 @@ impl Reply {
 
     /// The same, for a change whose outcome is a `Node`.
     pub fn node(self) -> Result<Reply<Attr>> {
-        match self.outcome {
+        match self.outcome.clone() {
             Outcome::Node(attr) => Ok(self.with(attr)),
             _ => self.done().and(Err(Errno::Io.into())),
         }

@@ -191,13 +191,13 @@ impl Contents {
             }
         };
         let pieces = file.backlog.end_commit();
-        file.on_changed(now, attr);
+        file.on_changed(now, attr.clone());
         file.has_compacted = false;
         file.most_pieces = file.most_pieces.saturating_add(1);
         let (appends, waiting) = (commit.appends(), file.waiting.clone());
         for (chunk, load) in commit.loads {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
-            file.compactor.note_load(chunk, load, attr.core, &settings);
+            file.compactor.note_load(chunk, load, attr.core.clone(), &settings);
         }
         let (share, mut writers) = (file.share, Writers::new());
         if appends {

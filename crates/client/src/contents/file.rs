@@ -144,7 +144,7 @@ impl File {
 
     pub fn on_changed(&mut self, now: Instant, attr: Attr) {
         if attr.core.version >= self.seen.version {
-            (self.handle, self.changed, self.changed_at) = (attr.handle, Some(attr), now);
+            (self.handle, self.changed, self.changed_at) = (attr.handle, Some(attr.clone()), now);
         }
         self.see(attr.core);
     }
@@ -220,7 +220,7 @@ impl File {
 
     /// `attr` may have been read before this client's last change.
     fn newest(&self, attr: Attr) -> Attr {
-        self.changed.filter(|changed| changed.core.version > attr.core.version).unwrap_or(attr)
+        self.changed.clone().filter(|changed| changed.core.version > attr.core.version).unwrap_or(attr)
     }
 }
 

@@ -36,7 +36,7 @@ impl Layouts {
         let (key, window) = self.windows.range((file, 0)..=(file, range.start)).next_back()?;
         (window.core.version >= version && window.end >= range.end).then(|| {
             self.by_age.note_use(key);
-            (window.core, within(&window.extents, range).collect())
+            (window.core.clone(), within(&window.extents, range).collect())
         })
     }
 

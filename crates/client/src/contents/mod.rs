@@ -327,7 +327,7 @@ impl Contents {
     /// The attributes as they will be once this client's writes are committed. It never waits, so the size may
     /// lack another client's appends: see [`is_size_unsure`](Contents::is_size_unsure).
     pub fn with_own_writes(&self, attr: Attr) -> Attr {
-        self.files.get(&attr.handle.ino).map_or(attr, |file| file.with_own_writes(attr))
+        self.files.get(&attr.handle.ino).map_or(attr.clone(), |file| file.with_own_writes(attr))
     }
 
     /// The same with only the writes that a full store has refused, and whose writers do not know that yet.

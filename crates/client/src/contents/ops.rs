@@ -514,11 +514,10 @@ impl Contents {
     fn is_set_already(&self, client: &mut ClientMachine, run: &Running, set: SetAttr) -> Option<Attr> {
         let (node, now) = (run.file(), self.now.instant);
         let file = self.files.get(&node.ino).filter(|file| now < file.changed_at + CTIME_TICK)?;
-        let Ok(Value::Attr(attr @ Attr { core, .. })) =
-            client.cached(now, run.caller(), &Read::GetAttr { node })?
-        else {
+        let Ok(Value::Attr(attr)) = client.cached(now, run.caller(), &Read::GetAttr { node })? else {
             return None;
         };
+        let core = &attr.core;
         let is_the_same = set.mode.is_none_or(|mode| mode & 0o7777 == core.mode)
             && set.uid.is_none_or(|uid| uid == core.uid)
             && set.gid.is_none_or(|gid| gid == core.gid)
@@ -526,8 +525,11 @@ impl Contents {
         // A chown takes set-id bits and capabilities, and any change must meet a seal's marks.
         let has_other_effects =
             core.mode & (SET_UID | SET_GID) != 0 || core.has_xattrs || core.seal.has_marks();
-        (is_the_same && !has_other_effects && client.owns(run.caller(), &core) && file.is_as_changed(attr))
-            .then_some(attr)
+        (is_the_same
+            && !has_other_effects
+            && client.owns(run.caller(), core)
+            && file.is_as_changed(attr.clone()))
+        .then_some(attr)
     }
 
     /// A change of bytes or length names the version that it is meant for. So if its caller is killed while it is
@@ -575,7 +577,7 @@ impl Contents {
 
     /// The file as it was at some time during the operation.
     pub(super) fn core(&mut self, client: &mut ClientMachine, run: &mut Running) -> Step<Core> {
-        if let Some(core) = run.core {
+        if let Some(core) = run.core.clone() {
             return Ok(core);
         }
         let (caller, read) = (run.caller().clone(), Read::Core { node: run.file() });
@@ -586,9 +588,9 @@ impl Contents {
             };
         let Value::Core(core) = answer else { return Err(Errno::Io.into()) };
         if let Some(file) = self.files.get_mut(&run.file().ino) {
-            file.see(core);
+            file.see(core.clone());
         }
-        Ok(*run.core.insert(core))
+        Ok(run.core.insert(core).clone())
     }
 
     /// Makes the call, or gives its answer if this run is for that.

@@ -109,7 +109,7 @@ impl Contents {
         opening: OpeningId,
         wanted: Range<u64>,
     ) -> Step<()> {
-        let (ino, sealed) = self.opening(opening).map(|it| (it.file.ino, it.sealed))?;
+        let (ino, sealed) = self.opening(opening).map(|it| (it.file.ino, it.sealed.clone()))?;
         if sealed.is_some() {
             // The file can have a backlog, from a writer that was evicted before the seal. The rank will refuse that.
             run.reading.overlay = Some(Default::default());
@@ -122,10 +122,10 @@ impl Contents {
             run.reading.overlay = Some(self.files[&ino].backlog.overlay(wanted.clone()));
             run.reading.overlay_holds_until = self.files[&ino].overlay_holds_until();
         }
-        let core = sealed.map_or_else(|| self.core(client, run), Ok)?;
+        let core = sealed.clone().map_or_else(|| self.core(client, run), Ok)?;
         let (core, mut extents) = self.committed_extents(run, core, wanted.clone())?;
         let (overlay, written_to) = run.reading.overlay.take().expect("it was just made");
-        if let Some(sealed) = sealed {
+        if let Some(sealed) = &sealed {
             // Its tree was taken apart while this client was evicted, and it has changed under another name.
             if core.version != sealed.version {
                 return Err(Errno::Stale.into());
@@ -182,7 +182,7 @@ impl Contents {
         let Value::Extents(found) = self.ask(run, call)?.map_err(Errno::from)? else {
             return Err(Errno::Io.into());
         };
-        let known = (found.core, within(&found.extents, range).collect());
+        let known = (found.core.clone(), within(&found.extents, range).collect());
         self.layouts.insert(file.ino, first_chunk, found);
         Ok(known)
     }

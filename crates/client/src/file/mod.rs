@@ -106,7 +106,11 @@ impl Files {
                 SetAttr { size: Some(0), mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
             core = self.setattr(caller, handle, empty).await?.core;
         } else if access.read {
-            self.settle_size(Attr { handle, core, counts: Counts::default() }, SizeFor::Reading).await;
+            self.settle_size(
+                Attr { handle, core: core.clone(), counts: Counts::default() },
+                SizeFor::Reading,
+            )
+            .await;
             // A read through the kernel's cache may never come here, as when the file is empty again.
             self.0.client.check_read(caller, handle.ino)?;
         }
@@ -119,7 +123,7 @@ impl Files {
         if access.write || access.truncate {
             return Err(Errno::NotPermitted);
         }
-        Ok(self.share(caller, attr.handle, access).kept_to_sealed(attr.core))
+        Ok(self.share(caller, attr.handle, access).kept_to_sealed(attr.core.clone()))
     }
 
     /// An opening of anything that the caller has open in another way, such as a directory.
@@ -210,7 +214,7 @@ impl Files {
             return Ok(self.with_own_writes(attr).await);
         }
         let sure = |contents: &Contents| {
-            (!contents.is_size_unsure(attr, purpose)).then(|| contents.with_own_writes(attr))
+            (!contents.is_size_unsure(attr.clone(), purpose)).then(|| contents.with_own_writes(attr))
         };
         if let Some(attr) = self.0.client.contents(sure) {
             return Ok(attr);
@@ -240,7 +244,7 @@ impl Files {
 
     /// The same for attributes that were read in another way.
     pub async fn with_own_writes(&self, attr: Attr) -> Attr {
-        let _kept = self.settle_size(attr, SizeFor::Showing).await;
+        let _kept = self.settle_size(attr.clone(), SizeFor::Showing).await;
         self.0.client.contents(|contents| contents.with_own_writes(attr))
     }
 
@@ -258,7 +262,7 @@ impl Files {
 
     /// Commits, if only that can tell where our appends end. The file's new size is known while the result is kept.
     async fn settle_size(&self, attr: Attr, purpose: SizeFor) -> Option<File> {
-        let is_unsure = self.0.client.contents(|contents| contents.is_size_unsure(attr, purpose));
+        let is_unsure = self.0.client.contents(|contents| contents.is_size_unsure(attr.clone(), purpose));
         let kept = is_unsure.then(|| self.share(&Caller::root(), attr.handle, Access::default()))?;
         kept.inode.commit().await;
         Some(kept)

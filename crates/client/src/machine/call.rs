@@ -147,7 +147,7 @@ pub enum Value {
     Done,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Step {
     pub entry: Entry,
     pub core: Core,
@@ -234,7 +234,7 @@ pub struct Casualty {
 impl Casualty {
     /// The file and the version that its early reply gave, if that was taken back and will be given out again.
     pub fn lost_version(&self) -> Option<(Ino, u64)> {
-        match (&self.change, self.told, self.fate) {
+        match (&self.change, self.told.clone(), self.fate.clone()) {
             (
                 Change::Write { .. } | Change::SetAttr { set: SetAttr { size: Some(_), .. }, .. },
                 Some(Outcome::Node(attr)),

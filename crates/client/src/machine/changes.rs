@@ -99,7 +99,7 @@ impl ClientMachine {
         cacheable: bool,
         hurried: bool,
     ) {
-        self.learn_from_reply(rank, id, outcome, cacheable);
+        self.learn_from_reply(rank, id, outcome.clone(), cacheable);
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
@@ -109,7 +109,7 @@ impl ClientMachine {
                     env.stats.early_replies += 1;
                     env.finish(
                         sent.order.ticket,
-                        Ok(Value::Changed { outcome, early: true, session: session.id }),
+                        Ok(Value::Changed { outcome: outcome.clone(), early: true, session: session.id }),
                     );
                 }
                 session.window.answered_early(
@@ -134,16 +134,16 @@ impl ClientMachine {
         if sent.early.is_none() {
             let (now, change, touched) = (self.env.now, &sent.order.change, mem::take(&mut sent.touched));
             if let (Change::SetAttr { node, set: SetAttr { size: Some(0), .. } }, Outcome::Node(_)) =
-                (change, outcome)
+                (change, outcome.clone())
             {
                 self.losses.on_emptied(node.ino, sent.order.losses_before);
             }
-            if let (Change::Make { .. }, Outcome::Node(made)) = (change, outcome) {
+            if let (Change::Make { .. }, Outcome::Node(made)) = (change, outcome.clone()) {
                 self.losses.on_made(made.handle.ino);
             }
             session.served_at = now;
             session.deferrals.note_progress();
-            session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome));
+            session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome.clone()));
         }
         if let Outcome::Node(attr) = outcome {
             self.routes.note_sighting(attr.handle);
@@ -161,8 +161,8 @@ impl ClientMachine {
         let Some(session) = self.sessions.get(&rank) else { return };
         let id = session.id;
         for _ in 0..session.window.early_through(through) {
-            if let Some(sent @ Sent { early: Some(early), .. }) =
-                self.session(rank).0.window.close_oldest_early()
+            if let Some(sent) = self.session(rank).0.window.close_oldest_early()
+                && let Some(early) = sent.early.clone()
             {
                 self.settle(id, sent, Ok(early.outcome));
             }
@@ -174,16 +174,16 @@ impl ClientMachine {
     /// Tells the caller the change's final fate at one rank, or sends it on to another.
     pub(super) fn settle(&mut self, session: SessionId, sent: Sent, fate: Result<Outcome, Lost>) {
         let ticket = sent.order.ticket;
-        if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate) {
+        if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate.clone()) {
             self.locks.granted(file.ino, lock, session, &sent.order.caller);
         }
-        if let Some(result) = sent.told().map(|told| fate_of_early(told, fate)) {
-            if let (Err(lost), Some(early)) = (result, sent.early) {
+        if let Some(result) = sent.told().map(|told| fate_of_early(told, fate.clone())) {
+            if let (Err(lost), Some(early)) = (result.clone(), sent.early) {
                 self.note_lost_change(session.rank, &sent.order, early, lost);
             }
             return self.env.notices.push_back(Notice::Settled { ticket, result });
         }
-        if let (Ok(Outcome::Error(Errno::Stale)), Some(given)) = (fate, &sent.order.given) {
+        if let (Ok(Outcome::Error(Errno::Stale)), Some(given)) = (fate.clone(), &sent.order.given) {
             self.routes.forget(file_of(given).ino);
             let (change, detours) = (Change::clone(given), sent.order.detours + 1);
             return self.place(Order { change, detours, given: None, ..sent.order });

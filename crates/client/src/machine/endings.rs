@@ -215,7 +215,7 @@ impl ClientMachine {
                 committed
                     .iter()
                     .find(|(listed, _)| *listed == id)
-                    .map(|(_, outcome)| *outcome)
+                    .map(|(_, outcome)| outcome.clone())
                     .ok_or(Lost::Discarded)
             });
             let told = sent.told();
@@ -223,7 +223,7 @@ impl ClientMachine {
             if told.is_some()
                 || !(misled || matches!(fate, Ok(Outcome::Moved(_) | Outcome::Error(Errno::LockLost))))
             {
-                let fate = told.map_or(fate, |told| fate_of_early(told, fate));
+                let fate = told.clone().map_or(fate.clone(), |told| fate_of_early(told, fate.clone()));
                 let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
                 casualties.push(Casualty { ticket, change, told, fate });
             }

@@ -75,7 +75,7 @@ impl OpenRead {
 
     /// The value of a read that wanted this inode's attributes.
     pub fn value(&self, handle: Handle, node: &Node) -> Result<Value> {
-        let core = node.core.value;
+        let core = node.core.value.clone();
         Ok(match self.read {
             Read::Step { .. } => Value::Step(Step { entry: Entry { handle, kind: core.kind }, core }),
             Read::Core { .. } => Value::Core(core),
@@ -287,7 +287,7 @@ impl ClientMachine {
         answer: Answer,
     ) {
         if let Answer::Sealed { dir: core, page } = &answer {
-            self.sealed.learn(dir.ino, *core, span.clone(), page);
+            self.sealed.learn(dir.ino, core.clone(), span.clone(), page);
         }
         let name = match &open.read {
             Read::Step { name, .. } | Read::Lookup { name, .. } | Read::SealedLookup { name, .. } => {
@@ -297,9 +297,10 @@ impl ClientMachine {
         };
         let result = match (answer, name) {
             (Answer::Sealed { page, .. }, None) => Ok(Value::Page(sealed::listing(&open.read, &page))),
-            (Answer::Sealed { page, .. }, Some(name)) if page.reaches(name) => {
-                page.find(name).map(|found| sealed::looked_up(&open.read, found.attr)).ok_or(Errno::NotFound)
-            }
+            (Answer::Sealed { page, .. }, Some(name)) if page.reaches(name) => page
+                .find(name)
+                .map(|found| sealed::looked_up(&open.read, found.attr.clone()))
+                .ok_or(Errno::NotFound),
             (Answer::Sealed { .. } | Answer::Error(Errno::Denied | Errno::Again), Some(name))
                 if matches!(span, Span::After(_)) =>
             {
@@ -346,7 +347,7 @@ fn is_dead(answer: &Answer) -> bool {
 }
 
 fn attr(handle: Handle, node: &Node) -> Option<Attr> {
-    Some(Attr { handle, core: node.core.value, counts: node.counts.as_ref()?.value })
+    Some(Attr { handle, core: node.core.value.clone(), counts: node.counts.as_ref()?.value })
 }
 
 fn page_entry(rank: RankId, listed: Listed) -> PageEntry {

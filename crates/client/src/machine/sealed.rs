@@ -70,12 +70,12 @@ impl SealedCache {
     /// Takes note of a top that a read has shown.
     pub fn note(&mut self, value: &Value) {
         let (Value::Step(Step { entry: Entry { handle, .. }, core })
-        | Value::Attr(Attr { handle, core, .. })) = *value
+        | Value::Attr(Attr { handle, core, .. })) = value
         else {
             return;
         };
         if core.seal.is_top() {
-            self.note_top(handle.ino, core);
+            self.note_top(handle.ino, core.clone());
         }
     }
 
@@ -90,7 +90,7 @@ impl SealedCache {
         generation.bytes += page.bytes();
         for SealedEntry { attr, target, .. } in &page.entries {
             match attr.core.kind {
-                Kind::Directory => _ = generation.directory(attr.handle.ino, attr.core),
+                Kind::Directory => _ = generation.directory(attr.handle.ino, attr.core.clone()),
                 Kind::Symlink => _ = generation.targets.insert(attr.handle.ino, target.clone()),
                 _ => {}
             }
@@ -115,7 +115,7 @@ impl SealedCache {
 
     /// None if the directory is not known to be sealed.
     pub fn core(&self, dir: Ino) -> Option<Core> {
-        self.directories(dir).next().map(|dir| dir.core)
+        self.directories(dir).next().map(|dir| dir.core.clone())
     }
 
     fn target(&self, link: Ino) -> Option<Bytes> {
@@ -177,7 +177,7 @@ impl ClientMachine {
                 if self.may_list_sealed(caller, dir.ino) =>
             {
                 let page = listing(read, self.sealed.page_after(dir.ino, after)?);
-                let mut attrs = page.entries.iter().filter_map(|listed| listed.attr);
+                let mut attrs = page.entries.iter().filter_map(|listed| listed.attr.clone());
                 let has_tokens =
                     attrs.all(|it| self.tokens.covers(it.handle.ino, it.core.kind, Some(&it.core)));
                 Ok(Value::Page(has_tokens.then_some(page)?))
@@ -212,7 +212,7 @@ impl ClientMachine {
         if let Err(errno) = self.may(caller, EXECUTE, &self.sealed.core(dir)?).and_then(|()| name.check()) {
             return Some(Err(errno));
         }
-        let Some(&SealedEntry { attr, .. }) = self.sealed.page_for(dir, name)?.find(name) else {
+        let Some(attr) = self.sealed.page_for(dir, name)?.find(name).map(|found| found.attr.clone()) else {
             return Some(Err(Errno::NotFound));
         };
         self.tokens.covers(attr.handle.ino, attr.core.kind, Some(&attr.core)).then_some(Ok(attr))
@@ -238,7 +238,7 @@ pub(super) fn listing(read: &Read, page: &SealedPage) -> Page {
     let listed = |it: &SealedEntry| PageEntry {
         name: it.name.clone(),
         entry: entry_of(&it.attr),
-        attr: attrs.then_some(it.attr),
+        attr: attrs.then_some(it.attr.clone()),
     };
     let next = if limit < rest.len() { Some(rest[limit - 1].name.clone()) } else { page.next.clone() };
     Page { entries: rest.iter().take(limit).map(listed).collect(), next }

@@ -68,8 +68,10 @@ impl ClientMachine {
 
     fn awaited_by(&self, sync: &Sync) -> Vec<(RankId, u64)> {
         let last_of_each = self.sessions.iter().filter_map(|(&rank, session)| {
-            let last =
-                session.window.early().rfind(|(_, sent, early)| sync.covers(rank, &sent.order, *early));
+            let last = session
+                .window
+                .early()
+                .rfind(|(_, sent, early)| sync.covers(rank, &sent.order, early.clone()));
             last.map(|(_, _, early)| (rank, early.serial))
         });
         last_of_each.collect()
@@ -83,7 +85,7 @@ impl ClientMachine {
             others.flat_map(move |(&rank, session)| {
                 let early = session.window.early();
                 let covered = early.filter(move |(_, sent, early)| {
-                    sync.covers(rank, &sent.order, *early) && !sent.order.is_by_any(&sync.beside)
+                    sync.covers(rank, &sent.order, early.clone()) && !sent.order.is_by_any(&sync.beside)
                 });
                 covered.filter_map(|(_, sent, _)| Holdup::of(sync.ticket, &sync.caller, &sent.order))
             })
@@ -132,11 +134,11 @@ impl ClientMachine {
     }
 
     pub(super) fn note_lost_change(&mut self, rank: RankId, order: &Order, early: Early, lost: Lost) {
-        for sync in self.syncs.iter_mut().filter(|sync| sync.covers(rank, order, early)) {
+        for sync in self.syncs.iter_mut().filter(|sync| sync.covers(rank, order, early.clone())) {
             sync.lost = Some(lost.into());
         }
         if order.alters_files() && !matches!(early.outcome, Outcome::Error(_)) {
-            self.losses.note_change(order, early.outcome, self.routes.map.resolve(rank), lost);
+            self.losses.note_change(order, early.outcome.clone(), self.routes.map.resolve(rank), lost);
             let open = order.touched(Some(early.outcome)).filter(|ino| self.held.contains_key(ino));
             open.for_each(|ino| self.losses.note_open(ino, lost.into()));
         }

@@ -140,7 +140,7 @@ pub(super) struct Sent {
     pub early: Option<Early>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Early {
     pub outcome: Outcome,
     pub receipt: Receipt,
@@ -153,7 +153,7 @@ impl Sent {
     /// The early outcome that the caller has been given. An early `Moved` is kept back until it is safe:
     /// acting on it sooner could run the change at two ranks.
     pub fn told(&self) -> Option<Outcome> {
-        self.early.map(|early| early.outcome).filter(|outcome| !matches!(outcome, Outcome::Moved(_)))
+        self.early.clone().map(|early| early.outcome).filter(|outcome| !matches!(outcome, Outcome::Moved(_)))
     }
 
     pub fn request(&self, id: RequestId, acked: Acked) -> Request {
@@ -282,7 +282,7 @@ impl Window {
     pub fn early(&self) -> impl DoubleEndedIterator<Item = (RequestId, &Sent, Early)> {
         self.early.iter().filter_map(|&id| {
             let sent = self.sent.get(&id)?;
-            Some((id, sent, sent.early?))
+            Some((id, sent, sent.early.clone()?))
         })
     }
 

@@ -233,7 +233,7 @@ fn link_targets_and_extended_attributes_live_under_the_core() {
 
     let mut link = attr(handle(6, 0), Kind::Symlink);
     link.core.has_xattrs = true;
-    stage.fetch(0, lookup("l"), found(link)).unwrap();
+    stage.fetch(0, lookup("l"), found(link.clone())).unwrap();
     let reads = [(xattr(6), "value"), (Read::ReadLink { node: link.handle }, "target")];
     for (read, bytes) in reads.clone() {
         stage.fetch(0, read.clone(), Answer::Bytes(leased(Bytes::from(bytes)))).unwrap();

@@ -45,7 +45,9 @@ impl Writers {
             self.contents.submit(now, &mut self.stage.machine, op, self.last_id);
             while let Some(output) = self.next_output(now) {
                 let (ticket, result) = match output {
-                    Output::Call { ticket, call: Call::Read { .. } } => (ticket, Ok(Value::Core(attr.core))),
+                    Output::Call { ticket, call: Call::Read { .. } } => {
+                        (ticket, Ok(Value::Core(attr.core.clone())))
+                    }
                     Output::Call { ticket, call } => (ticket, Ok(self.reserve(call))),
                     other => {
                         began |= matches!(other, Output::Transfer(_));
@@ -105,12 +107,14 @@ impl Jobs {
             self.contents.poll(Now::default(), &mut self.stage.machine);
             let (ticket, result) = match self.contents.next_output()? {
                 Output::Done { result, .. } => return Some(result.map(drop)),
-                Output::Call { ticket, call: Call::Read { .. } } => (ticket, Ok(Value::Core(self.attr.core))),
+                Output::Call { ticket, call: Call::Read { .. } } => {
+                    (ticket, Ok(Value::Core(self.attr.core.clone())))
+                }
                 Output::Call { ticket, call } => {
                     let commit = self.stage.call(call);
                     let mut sent = self.stage.requests(1);
                     assert!(sent.len() <= 1, "one commit was sent as {sent:?}");
-                    self.stage.reply_early(1, sent.pop()?.id, Outcome::Node(self.attr));
+                    self.stage.reply_early(1, sent.pop()?.id, Outcome::Node(self.attr.clone()));
                     (ticket, self.stage.result(commit).unwrap())
                 }
                 Output::Transfer(_) => unreachable!("so few bytes go with their commit"),
@@ -190,7 +194,7 @@ fn a_change_names_its_version_however_often_it_is_overtaken() {
                     assert!(write.seen.is_some(), "commit {}", tries[1]);
                     Err(Errno::Again.into())
                 }
-                _ => Ok(Value::Core(attr.core)),
+                _ => Ok(Value::Core(attr.core.clone())),
             };
             contents.on_notice(&mut stage.machine, &Notice::Done { ticket, result });
         }

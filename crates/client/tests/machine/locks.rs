@@ -66,7 +66,7 @@ impl Node {
     fn show(&mut self, file: Attr) {
         for sent in self.stage.sent(0) {
             let ToRank::Query { id, .. } = sent else { panic!("{sent:?}") };
-            let mut found = node(file);
+            let mut found = node(file.clone());
             found.core.cacheable = false;
             self.stage.tell(0, ToClient::Answer { id, answer: Answer::Node(found) });
         }
@@ -119,7 +119,7 @@ fn what_was_written_beside_an_exclusive_lock_goes_with_the_session() {
     let (mut node, data) = (Node::new(), file(6, 0));
     node.open(7, file(5, 0));
     lock(&mut node.stage, 7, handle(5, 0), LockMode::Exclusive);
-    let opening = node.open(7, data);
+    let opening = node.open(7, data.clone());
     node.append(7, opening, data);
     node.evict();
     node.submit(Op::Flush { opening });
@@ -129,12 +129,12 @@ fn what_was_written_beside_an_exclusive_lock_goes_with_the_session() {
 #[test]
 fn a_lost_lock_fails_only_its_own_users_writes() {
     let (mut node, table) = (Node::new(), file(5, 0));
-    node.open(7, table);
+    node.open(7, table.clone());
     lock(&mut node.stage, 7, table.handle, LockMode::Shared);
     node.evict();
     for uid in [8, 7] {
-        let opening = node.open(uid, table);
-        node.append(uid, opening, table);
+        let opening = node.open(uid, table.clone());
+        node.append(uid, opening, table.clone());
     }
     assert_eq!(node.results, [Ok(()), Err(Errno::Io)]);
 }
@@ -142,10 +142,10 @@ fn a_lost_lock_fails_only_its_own_users_writes() {
 #[test]
 fn a_truncation_that_was_refused_is_not_sent_again_once_its_lock_has_gone() {
     let (mut node, table) = (Node::new(), file(5, 0));
-    node.open(7, table);
+    node.open(7, table.clone());
     lock(&mut node.stage, 7, table.handle, LockMode::Shared);
     node.submit(Op::SetAttr { caller: user(7), file: table.handle, set: emptying() });
-    node.show(table);
+    node.show(table.clone());
     let id = node.stage.request(0).id;
     node.stage.tell(0, ToClient::Evicted { committed: Some(vec![(id, Outcome::Error(Errno::Again))]) });
     node.settle();
@@ -159,7 +159,7 @@ fn a_truncation_that_was_refused_is_not_sent_again_once_its_lock_has_gone() {
 fn a_killed_jobs_truncation_or_hole_happens_only_if_a_rank_has_it_already() {
     for truncates in [true, false] {
         let (mut node, out) = (Node::new(), file(5, 0));
-        let (opening, caller) = (node.open(7, out), user(7));
+        let (opening, caller) = (node.open(7, out.clone()), user(7));
         node.submit(match truncates {
             true => Op::SetAttr { caller, file: out.handle, set: emptying() },
             false => Op::Allocate { opening, caller, min_size: 0, zero: 0..9 },
@@ -176,24 +176,24 @@ fn a_killed_jobs_truncation_or_hole_happens_only_if_a_rank_has_it_already() {
 #[test]
 fn a_killed_process_does_not_make_late_what_another_wrote_through_their_descriptor() {
     let (mut node, out) = (Node::new(), file(5, 0));
-    let opening = node.open(7, out);
+    let opening = node.open(7, out.clone());
     node.contents.note_begun(opening);
     for process in [1, 2] {
         let caller = Caller { process: Some(process), ..user(7) };
         node.submit(Op::Write { opening, caller, offset: Some(process.into()), data: "x".into() });
-        node.show(out);
+        node.show(out.clone());
     }
     node.submit(Op::FlushBy { opening, process: 2 });
     node.contents.abandon(&mut node.stage.machine, node.last_op);
     let id = node.stage.request(0).id;
     node.stage.reply(0, id, Outcome::Error(Errno::Again));
     node.settle();
-    node.show(out);
+    node.show(out.clone());
     for is_late in [false, true] {
         let request = node.stage.request(0);
         let Change::Write { write, .. } = request.change else { panic!("{request:?}") };
         assert_eq!((write.extents.len(), write.seen.unwrap().late), (1, is_late));
-        node.stage.reply(0, request.id, Outcome::Node(out));
+        node.stage.reply(0, request.id, Outcome::Node(out.clone()));
         node.settle();
     }
 }
@@ -226,7 +226,7 @@ fn overtake(node: &mut Node, id: u64, log: &mut Attr) -> Option<(u64, Option<u64
     log.core.version += 1;
     node.stage.reply(0, id, Outcome::Error(Errno::Again));
     node.settle();
-    node.show(*log);
+    node.show(log.clone());
     next_commit(node)
 }
 
@@ -241,9 +241,9 @@ fn next_commit(node: &mut Node) -> Option<(u64, Option<u64>)> {
 fn an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone() {
     for is_killed in [false, true] {
         let (mut node, mut log) = (Node::new(), file(5, 0));
-        let opening = node.open(7, log);
+        let opening = node.open(7, log.clone());
         node.submit(Op::Append { opening, caller: user(7), data: "x".into() });
-        node.show(log);
+        node.show(log.clone());
         let (id, if_version) = next_commit(&mut node).unwrap();
         assert_eq!(if_version, Some(0));
         if is_killed {
@@ -312,10 +312,10 @@ fn a_commit_of_several_processes_writes_fails_for_a_lost_lock_only_if_one_of_the
         node.stage.reply(0, id, Outcome::Done);
         node.evict();
 
-        let opening = node.open(7, log);
+        let opening = node.open(7, log.clone());
         for caller in [process(&[13, 10]), process(&[14, parent, 10])] {
             node.submit(Op::Write { opening, caller, offset: None, data: "x".into() });
-            node.show(log);
+            node.show(log.clone());
         }
         node.submit(Op::Flush { opening });
         assert_eq!(next_commit(&mut node).is_none(), is_refused);
@@ -331,11 +331,11 @@ fn a_commit_fails_for_a_lost_lock_that_any_of_its_writers_in_another_process_gro
         lock(&mut node.stage, 8, locked, LockMode::Exclusive);
         node.evict();
 
-        let opening = node.open(7, log);
+        let opening = node.open(7, log.clone());
         for owner in owners {
             let caller = Caller { locks: Some(Arc::new([(locked.ino, owner)].into())), ..job(7, 20) };
             node.submit(Op::Write { opening, caller, offset: None, data: "x".into() });
-            node.show(log);
+            node.show(log.clone());
         }
         node.submit(Op::Flush { opening });
         assert_eq!(next_commit(&mut node).is_none(), is_refused);

@@ -279,7 +279,7 @@ impl Stage {
 
     pub fn settled(&self, ticket: Ticket) -> Option<Result<Outcome, rankfs_client::Lost>> {
         self.notices.iter().find_map(|notice| match notice {
-            Notice::Settled { ticket: of, result } if *of == ticket => Some(*result),
+            Notice::Settled { ticket: of, result } if *of == ticket => Some(result.clone()),
             _ => None,
         })
     }
@@ -319,7 +319,7 @@ fn name_answer(entry: Option<Entry>, node: Option<Node>) -> Answer {
 }
 
 pub fn found(attr: Attr) -> Answer {
-    name_answer(Some(entry(attr)), Some(node(attr)))
+    name_answer(Some(entry(attr.clone())), Some(node(attr)))
 }
 
 pub fn found_elsewhere(attr: Attr) -> Answer {

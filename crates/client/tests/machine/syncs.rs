@@ -110,7 +110,7 @@ fn a_sync_whose_caller_has_gone_takes_no_news_with_it() {
 #[test]
 fn a_lost_rename_is_told_to_its_file_and_keeps_that_from_being_overwritten() {
     let (mut stage, data, stranger) = (Stage::new(1).joined(&[0]), file(5, 0), job(2, 2));
-    stage.fetch(0, lookup("data"), found(data)).unwrap();
+    stage.fetch(0, lookup("data"), found(data.clone())).unwrap();
     stage.answered_early(0, &job(1, 1), rename("data", "data.1"));
     stage.evict(0);
     assert!(stage.sync_fails(&stranger, Some(handle(6, 0))));
@@ -144,13 +144,13 @@ fn a_job_that_has_lost_a_change_can_make_no_other_until_it_has_heard() {
 #[test]
 fn a_file_that_has_lost_writes_gets_no_new_name_until_it_is_written_anew() {
     let (mut stage, new, caller) = (Stage::new(1).joined(&[0]), file(5, 0), job(1, 1));
-    stage.fetch(0, lookup("new"), found(new)).unwrap();
+    stage.fetch(0, lookup("new"), found(new.clone())).unwrap();
     stage.machine.note_lost_writes(Ino(5), &caller, Errno::NoSpace);
     let link = || Change::Link { file: new.handle, dir: ROOT, name: Name::new("result") };
     assert!(stage.refuses(&caller, rename("new", "result")) && stage.refuses(&caller, link()));
 
     assert!(!stage.refuses(&caller, truncation(new.handle)));
-    stage.reply(0, 0, Outcome::Node(new));
+    stage.reply(0, 0, Outcome::Node(new.clone()));
     assert!(!stage.refuses(&caller, link()) && !stage.sync_fails(&caller, Some(new.handle)));
     assert!(stage.sync_fails(&caller, None), "a sync of everything reports every loss");
 }
@@ -160,7 +160,7 @@ fn a_truncation_does_not_hide_writes_that_were_lost_while_it_was_on_its_way() {
     let (mut stage, log, caller) = (Stage::new(1).joined(&[0]), file(5, 0), job(1, 1));
     assert!(!stage.refuses(&caller, truncation(log.handle)));
     stage.machine.note_lost_writes(Ino(5), &caller, Errno::NoSpace);
-    stage.reply(0, 0, Outcome::Node(log));
+    stage.reply(0, 0, Outcome::Node(log.clone()));
     assert!(stage.sync_fails(&caller, Some(log.handle)));
 }
 

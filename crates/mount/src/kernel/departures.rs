@@ -80,7 +80,7 @@ impl Kernel {
     /// The answer for a look-up that has found nothing, if it is one of a cached name.
     pub fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
         let (id, ended_at) = *self.departures.0.lock().get(&(dir, name.clone()))?;
-        let attr = self.inodes.with(id, |known| Some(known.attr)).filter(|_| is_recent(ended_at))?;
+        let attr = self.inodes.with(id, |known| Some(known.attr.clone())).filter(|_| is_recent(ended_at))?;
         Some(Found { node: Node::Departed(id), ..Found::new(dir, name.clone(), attr) })
     }
 }

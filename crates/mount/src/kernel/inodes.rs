@@ -98,7 +98,8 @@ impl Kernel {
 
     /// A directory's attributes as they were last seen. None for anything else.
     pub fn directory(&self, id: INodeNo) -> Option<Attr> {
-        self.inodes.with(id, |known| Some(known.attr).filter(|attr| attr.core.kind == Kind::Directory))
+        self.inodes
+            .with(id, |known| Some(known.attr.clone()).filter(|attr| attr.core.kind == Kind::Directory))
     }
 
     /// The way by which the kernel last found an inode, for the log.
@@ -190,7 +191,7 @@ impl Kernel {
 
     /// Notes the attributes that the kernel has asked for on behalf of the thread `pid`, which may be shown them.
     pub fn answer_stat(&self, id: INodeNo, pid: u32, attr: Attr) -> Attr {
-        self.inodes.with(id, |known| known.offer(attr));
+        self.inodes.with(id, |known| known.offer(attr.clone()));
         if attr.counts.links == 1 {
             self.note_one_link(id, pid);
         }
@@ -199,7 +200,7 @@ impl Kernel {
 
     /// Notes attributes that the kernel has asked for only to learn the size, and returns what to tell it.
     pub fn answer_size(&self, id: INodeNo, attr: Attr) -> Attr {
-        self.inodes.with(id, |known| known.offer(attr));
+        self.inodes.with(id, |known| known.offer(attr.clone()));
         Attr { counts: with_spare_link(attr.counts), ..attr }
     }
 
@@ -207,7 +208,7 @@ impl Kernel {
     pub fn answer_setattr(&self, id: INodeNo, attr: Attr) -> Attr {
         self.inodes.with(id, |known| {
             known.permissions.set(&attr.core);
-            known.attr = attr;
+            known.attr = attr.clone();
             known.size.set(attr.core.size);
             known.programs.note_mode(attr.core.mode);
         });
@@ -254,7 +255,7 @@ impl Known {
 
     fn offer(&mut self, attr: Attr) {
         self.permissions.offer(&attr.core);
-        self.attr = attr;
+        self.attr = attr.clone();
         self.size.offer(attr.core.size);
         if !self.pages.may_have_any {
             self.size.settled = attr.core.size.max(self.size.settled);
@@ -321,7 +322,7 @@ impl Inodes {
         let (mut shard, now) = (self.shard(id).lock(), Instant::now());
         shard.added += usize::from(!shard.known.contains_key(&id));
         let known = shard.known.entry(id).or_insert_with(|| Known {
-            attr: Attr { handle, core, counts: Counts::default() },
+            attr: Attr { handle, core: core.clone(), counts: Counts::default() },
             found_at: now,
             found_as: found_as.clone(),
             found_otherwise_at: None,

@@ -89,9 +89,9 @@ impl Kernel {
     /// The attributes with which to answer a check. It shows them to nobody, so the counts may be old.
     pub fn answer_check(&self, id: INodeNo, core: Core) -> Option<Attr> {
         self.inodes.with(id, |known| {
-            known.attr.core = core;
+            known.attr.core = core.clone();
             known.permissions.offer(&core);
-            Some(known.attr)
+            Some(known.attr.clone())
         })
     }
 

@@ -140,7 +140,7 @@ impl Kernel {
     /// so that whoever is working in it is not disturbed. On a tree's own mount a file has no names outside the tree,
     /// so it needs no id of its own either.
     pub fn remember_sealed(&self, dir: INodeNo, name: Name, node: Arc<SealedNode>) -> INodeNo {
-        let Attr { handle, core, .. } = node.attr;
+        let Attr { handle, core, .. } = node.attr.clone();
         let is_own_mount = self.sealed(INodeNo::ROOT).is_some();
         let which = if core.kind == Kind::Directory || is_own_mount { Node::Shared } else { Node::Sealed };
         let (id, _) = self.remember(Found { dir, name, handle, core, counts: None, node: which });

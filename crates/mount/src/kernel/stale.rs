@@ -156,7 +156,7 @@ impl Kernel {
             if known.pages.openings > 0 {
                 return None;
             }
-            Some(Attr { counts: Counts { links: 0, entries: 0, ..known.attr.counts }, ..known.attr })
+            Some(Attr { counts: Counts { links: 0, entries: 0, ..known.attr.counts }, ..known.attr.clone() })
         })
     }
 }

@@ -50,7 +50,7 @@ impl Call {
                 self.show_reader(id, attr.handle, attr.core.size).await?;
             }
         }
-        if found.as_ref().is_ok_and(|attr| self.mount.core_to_keep(attr.core) != attr.core) {
+        if found.as_ref().is_ok_and(|attr| self.mount.core_to_keep(attr.core.clone()) != attr.core) {
             kernel.drop_pending_answers(id);
         }
         match found {

@@ -31,11 +31,11 @@ impl Call {
         let mut step =
             self.mount.client.step(&self.caller, self.handle(dir)?, &name).await.map_err(Errno::from);
         if let (Some(obstacle), Err(Errno::NotFound)) =
-            (kernel.take_obstacle(self.pid, (dir, &name), asked_at), step)
+            (kernel.take_obstacle(self.pid, (dir, &name), asked_at), step.clone())
         {
             step = Ok(obstacle);
         }
-        let mut entry = step.map(|step| step.entry).map_err(|errno| self.gone_if_stale(errno));
+        let mut entry = step.as_ref().map(|step| step.entry).map_err(|&errno| self.gone_if_stale(errno));
         let moved_from = match entry {
             Ok(entry) => self.moved_from((dir, &name), entry, asked_at).await,
             Err(_) => None,
@@ -262,7 +262,7 @@ impl Call {
             if let Ok(step) = client.step(&self.caller, self.handle(dir)?, &name).await
                 && step.entry.kind != Kind::File
             {
-                kernel.note_obstacle(self.pid, (dir, name), step, client.hold(step.entry.handle.ino));
+                kernel.note_obstacle(self.pid, (dir, name), step.clone(), client.hold(step.entry.handle.ino));
                 return Err(Errno::Stale);
             }
         }

@@ -116,7 +116,7 @@ impl Call {
     /// For an `open`, at which the kernel drops old pages by itself.
     pub(super) async fn refresh_size(&self, open: &OpenFile, core: Core) {
         let kernel = &self.mount.kernel;
-        if !kernel.has_size(open.id, self.size_with_own_writes(open, core)) {
+        if !kernel.has_size(open.id, self.size_with_own_writes(open, core.clone())) {
             let _turn = kernel.turn_to_renew(open.id).await;
             kernel.renew_size(open.id, self.size_with_own_writes(open, core)).await;
         }

@@ -147,7 +147,7 @@ impl Call {
         let matters = if has_flag { may_be_cut } else { writes.has_used_flags };
         if !matters
             && let Ok(core) = self.mount.client.core(&self.caller, file).await
-            && self.mount.files.core_with_own_writes(file.ino, core).size == offset
+            && self.mount.files.core_with_own_writes(file.ino, core.clone()).size == offset
             && (has_flag || core.size < offset)
         {
             return (has_flag, None);

@@ -64,7 +64,7 @@ impl Call {
     }
 
     async fn find_sealed(self, dir: INodeNo, parent: &SealedNode, name: Name) -> Result<Lookup> {
-        let Attr { handle, core, .. } = parent.attr;
+        let Attr { handle, ref core, .. } = parent.attr;
         parent.tree.check_not_lost()?;
         let is_name_kept =
             self.mount.sealed.kernel_decides || core.mode & SEARCHABLE_BY_ALL == SEARCHABLE_BY_ALL;
@@ -163,7 +163,7 @@ impl Answer<(u32, Lookup)> for ReplyEntry {
                 self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &remember(mount, found), GENERATION)
             }
             Lookup::Sealed(dir, name, node) => {
-                let (attr, is_name_kept) = (node.attr, node.is_name_kept());
+                let (attr, is_name_kept) = (node.attr.clone(), node.is_name_kept());
                 let keeps_attributes = mount.keeps_attributes_of(&node);
                 let id = mount.kernel.remember_sealed(dir, name.clone(), node);
                 mount.kernel.note_given(pid, (dir, name), id);

@@ -41,7 +41,7 @@ pub fn make(view: &mut View, author: &Author, dir: Ino, name: &Name, new: &NewNo
     view.part(rank).inodes_added += 1;
     view.set_entry(&dir, name, Some(node.entry()))?;
     view.count_entries(&dir, 1, is_directory.into())?;
-    Ok(Outcome::Node(Attr { handle: node.handle(), core: *node.core(), counts }))
+    Ok(Outcome::Node(Attr { handle: node.handle(), core: node.core().clone(), counts }))
 }
 
 fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {

@@ -171,7 +171,7 @@ fn remove(view: &mut View, caller: &Caller, dir: &Node, name: &Name) -> Step<()>
 fn make_permanent(view: &mut View, mut dir: Node) -> Step<()> {
     require(!dir.directory()?.removed, Errno::NotFound)?;
     if dir.ino != Ino::ROOT {
-        let parent = *view.node(dir.parent())?.core();
+        let parent = view.node(dir.parent())?.core().clone();
         require(parent.seal == Seal::Permanent, Errno::Invalid)?;
         require(parent.mode & SEARCHABLE_BY_ALL == SEARCHABLE_BY_ALL, Errno::Denied)?;
     }

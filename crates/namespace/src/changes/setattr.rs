@@ -26,7 +26,7 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
     if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
         node.check_not_permanent()?;
     }
-    let old = *node.core();
+    let old = node.core().clone();
     check_times(caller, &old, set)?;
     // Before the version, since a writer that is refused for that gets a turn at the file.
     if set.size.is_some() && !set.opened && old.kind == Kind::File {

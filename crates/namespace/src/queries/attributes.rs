@@ -45,7 +45,7 @@ impl Stat {
     }
 
     pub fn lease(self, view: &mut View, worth_a_grant: bool) -> ops::Node {
-        let (ino, scope, core) = (self.node.ino, self.node.scope(), *self.node.core());
+        let (ino, scope, core) = (self.node.ino, self.node.scope(), self.node.core().clone());
         let counts = self.counts.map(|stored| {
             let value = stored.into();
             match stored.are_steady(self.node.is_directory()) {

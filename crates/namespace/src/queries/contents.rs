@@ -28,7 +28,8 @@ pub fn extents(view: &mut View, reader: &Reader, ino: Ino, first_chunk: u64) -> 
     let file = open(view, reader, ino)?;
     let (extents, next_chunk) = view.extents(&file, first_chunk)?;
     // The readers of a sealed tree have the core already, and each read grant would be a record in the journal.
-    let core = view.lease_if(!file.core().seal.has_marks(), Resource::core(ino), file.scope(), *file.core());
+    let core =
+        view.lease_if(!file.core().seal.has_marks(), Resource::core(ino), file.scope(), file.core().clone());
     Ok(Answer::Extents { core, extents, next_chunk })
 }
 
@@ -67,7 +68,7 @@ fn layout(view: &mut View, reader: &Reader, ino: Ino) -> Step<Layout> {
     reader.caller.may(READ, file.core())?;
     require(file.core().size <= CHUNK_BYTES, Errno::FileTooBig)?;
     let (extents, _) = view.extents(&file, 0)?;
-    Ok(Layout { ino, core: *file.core(), extents })
+    Ok(Layout { ino, core: file.core().clone(), extents })
 }
 
 /// The file, if the credential could open it for reading.

@@ -50,7 +50,7 @@ fn read(view: &mut View, caller: &Caller, dir: Ino, limit: usize) -> Step<Option
     }
     let (entries, None) = view.entries(dir.ino, &Name::default(), limit + 1)? else { return Ok(None) };
     let Some(files) = files(view, &dir, &entries)? else { return Ok(None) };
-    Ok(Some(WholeDirectory { core: *dir.core(), counts, parent: dir.parent(), entries, files }))
+    Ok(Some(WholeDirectory { core: dir.core().clone(), counts, parent: dir.parent(), entries, files }))
 }
 
 /// The attributes of those files whose changes revoke this directory's capability. None if one has been written
@@ -70,7 +70,7 @@ fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<
         if counts.is_some_and(|counts| !is_quiet(view, counts.mtime)) {
             return Ok(None);
         }
-        files.push(WholeFile { ino, core: *file.core(), counts });
+        files.push(WholeFile { ino, core: file.core().clone(), counts });
     }
     Ok(Some(files))
 }

@@ -24,7 +24,7 @@ pub fn lookup(view: &mut View, caller: &Caller, dir: Ino, name: &Name, counts: b
         None => None,
     };
     Ok(Answer::Lookup {
-        dir: view.lease(Resource::core(dir.ino), dir.ino, *dir.core()),
+        dir: view.lease(Resource::core(dir.ino), dir.ino, dir.core().clone()),
         entry: view.lease(Resource::name(dir.ino, name), dir.ino, entry),
         node: stat.map(|stat| stat.lease(view, true)),
     })

@@ -77,7 +77,7 @@ pub fn read(view: &mut View, ready: &mut ReadyPages, caller: &Caller, dir: Ino, 
         }
         Span::After(after) => page(view, ready, &dir, seal, after)?,
     };
-    Ok(Answer::Sealed { dir: *dir.core(), page })
+    Ok(Answer::Sealed { dir: dir.core().clone(), page })
 }
 
 fn page(
@@ -135,7 +135,7 @@ fn describe(view: &mut View, seal: SealId, name: Name, entry: Entry) -> Step<Sea
         _ => Default::default(),
     };
     let counts = Counts { links: mark.links, ctime: mark.ctime, ..counts };
-    Ok(SealedEntry { name, attr: Attr { handle: node.handle(), core: *node.core(), counts }, target })
+    Ok(SealedEntry { name, attr: Attr { handle: node.handle(), core: node.core().clone(), counts }, target })
 }
 
 pub fn is_sealed(view: &mut View, ino: Ino) -> Step<Answer> {

@@ -162,7 +162,7 @@ impl Shadow {
             handle,
             parent: inode.parent,
             name: directory.name.clone(),
-            core: inode.core,
+            core: inode.core.clone(),
             pinned,
             spread,
         }

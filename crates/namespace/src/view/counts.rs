@@ -54,7 +54,7 @@ impl View<'_> {
 
     pub fn attr(&mut self, node: &Node) -> Step<Attr> {
         let counts = self.rough_counts(node)?;
-        Ok(Attr { handle: node.handle(), core: *node.core(), counts })
+        Ok(Attr { handle: node.handle(), core: node.core().clone(), counts })
     }
 
     pub fn adjust(&mut self, rank: RankId, adjust: Adjust) -> Step<()> {

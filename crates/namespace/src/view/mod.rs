@@ -68,7 +68,7 @@ pub struct View<'a> {
 }
 
 /// What intents and capabilities need to know of a stored inode.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Whereabouts {
     core: Core,
     pub(super) parent: Ino,
@@ -80,7 +80,7 @@ impl Whereabouts {
     fn of(ino: Ino, value: Option<&[u8]>) -> Option<Whereabouts> {
         match rows::decode(value?)? {
             Place::Here(inode) => Some(Whereabouts {
-                core: inode.core,
+                core: inode.core.clone(),
                 parent: inode.parent,
                 scope: inode.scope(ino),
                 leaving_for: inode.leaving_for,
@@ -396,11 +396,11 @@ impl<'a> View<'a> {
     }
 
     pub(super) fn whereabouts(&mut self, ino: Ino) -> Step<Option<Whereabouts>> {
-        if let Some(&(_, found)) = self.recent.iter().rfind(|(recent, _)| *recent == ino) {
-            return Ok(found);
+        if let Some((_, found)) = self.recent.iter().rfind(|(recent, _)| *recent == ino) {
+            return Ok(found.clone());
         }
         let found = Whereabouts::of(ino, self.host.get(&Key::Inode(ino).encode())?);
-        self.remember(ino, found);
+        self.remember(ino, found.clone());
         Ok(found)
     }
 

@@ -153,7 +153,7 @@ pub fn climb(view: &mut View, dir: Handle, mut visit: impl FnMut(Ino, &Name, &Co
                 let here = matches!(view.peek(near, &Key::Inode(at.ino))?, Some(Place::Here(_)));
                 let node = view.node(Handle { rank: if here { near } else { at.rank }, ..at })?;
                 near = node.rank;
-                (node.directory()?.name.clone(), *node.core(), node.parent())
+                (node.directory()?.name.clone(), node.core().clone(), node.parent())
             }
         };
         if !visit(at.ino, &name, &core) || at.ino == Ino::ROOT {

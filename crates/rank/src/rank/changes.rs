@@ -139,7 +139,7 @@ impl Rank {
             edits.clear();
             refusal(stop, &mut plan)
         })?;
-        match (&request.change, outcome) {
+        match (&request.change, outcome.clone()) {
             (Change::Lock { file, lock }, Outcome::Done) => {
                 self.yield_to_waiter(file.ino, author.client, lock)?
             }

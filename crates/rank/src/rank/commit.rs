@@ -81,7 +81,7 @@ impl Rank {
         ) = (task, proposal);
         let id = request.id;
         let conn = self.sessions.change_ended(no, id);
-        let made_directory = directory_made_at(self.cx.id, &request.change, outcome);
+        let made_directory = directory_made_at(self.cx.id, &request.change, outcome.clone());
         let uncovered = self.coherence.use_intents(&mut self.cx, self.txns.locks(), no, &plan);
         let has_its_range = self.sessions.range_journaled(no) <= self.cx.db.durable();
         let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
@@ -96,12 +96,12 @@ impl Rank {
         if let Some(dir) = made_directory {
             self.coherence.grant_new_directory(&mut self.cx, no, dir, &mut edits);
         }
-        self.add_result(no, &request, outcome, &mut edits);
+        self.add_result(no, &request, outcome.clone(), &mut edits);
         let scope = plan.claims.first().and_then(|claim| claim.scope);
         self.tell_background(&request.change, scope);
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(&plan, edits, rows, early.then_some(no));
-        self.overtaken.note(&mut self.cx, (no, &request), outcome, seq);
+        self.overtaken.note(&mut self.cx, (no, &request), outcome.clone(), seq);
         if early || (replay.is_some() && !Breach::ReplaysReadNothing.planted()) {
             self.coherence.read_early(&plan, seq, no);
         }
@@ -124,7 +124,7 @@ impl Rank {
         }
 
         // A reply that is held back could be overtaken by a revoke, unless nobody else can see the inode yet.
-        let cacheable = match (outcome, scope) {
+        let cacheable = match (outcome.clone(), scope) {
             (Outcome::Node(attr), Some(scope)) if early || made_directory.is_some() => {
                 self.lease_outcome(no, &request.change, &attr, scope)
             }
@@ -142,8 +142,13 @@ impl Rank {
         let record = self.cx.db.ledger().sessions.get(&no).filter(|_| early);
         let receipt =
             record.map(|record| self.cx.key.receipt(record.token, &request, &outcome, self.cx.now.wall));
-        let reply =
-            ToClient::Reply { id, outcome, early: receipt, cacheable, hurried: self.cx.db.is_hurried() };
+        let reply = ToClient::Reply {
+            id,
+            outcome: outcome.clone(),
+            early: receipt,
+            cacheable,
+            hurried: self.cx.db.is_hurried(),
+        };
         if Breach::EagerSafe.planted() {
             self.cx
                 .send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false });

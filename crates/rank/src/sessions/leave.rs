@@ -33,7 +33,7 @@ impl Sessions {
         mark!("rank: tells a client that it was evicted");
         let record = tombstone.and_then(|no| cx.db.ledger().tombstones.get(&no));
         let committed =
-            record.map(|record| record.results.iter().map(|(&id, &outcome)| (id, outcome)).collect());
+            record.map(|record| record.results.iter().map(|(&id, outcome)| (id, outcome.clone())).collect());
         cx.outbox.set_link(conn, Link::Ended(tombstone));
         cx.send_after(cx.db.submitted(), conn, ToClient::Evicted { committed });
     }

@@ -74,7 +74,7 @@ impl Sessions {
         if cx.outbox.redirect((no, id), conn) {
             return Ok(());
         }
-        if let Some(&outcome) = record.results.get(&id).filter(|_| !Breach::NoResults.planted()) {
+        if let Some(outcome) = record.results.get(&id).cloned().filter(|_| !Breach::NoResults.planted()) {
             mark!("rank: a retry gets the original result");
             let (seq, identity) = (cx.db.submitted(), session.identity.clone());
             cx.accounts.keep_until_durable(seq, charge);

@@ -231,7 +231,7 @@ impl Transactions {
     fn release_result(&mut self, cx: &mut Context, (session, id): (SessionNo, RequestId)) {
         let conn = cx.outbox.stop_withholding((session, id));
         let outcome = cx.db.ledger().sessions.get(&session).and_then(|record| record.results.get(&id));
-        if let Some((conn, &outcome)) = conn.zip(outcome) {
+        if let Some((conn, outcome)) = conn.zip(outcome.cloned()) {
             cx.send_without_lease(
                 conn,
                 ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false },

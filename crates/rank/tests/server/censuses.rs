@@ -302,8 +302,9 @@ fn a_confined_credential_keeps_only_what_it_could_use() {
 /// Root's, with the id that follows the last one answered.
 fn change(rig: &mut Rig, conn: Conn, change: Change) -> Outcome {
     let replies = |rig: &Rig| {
-        let outcome =
-            |told: &ToClient| if let ToClient::Reply { outcome, .. } = *told { Some(outcome) } else { None };
+        let outcome = |told: &ToClient| {
+            if let ToClient::Reply { outcome, .. } = told { Some(outcome.clone()) } else { None }
+        };
         rig.told[&conn].iter().filter_map(outcome).collect::<Vec<_>>()
     };
     let (id, (acked, released, kept, proviso)) = (replies(rig).len() as u64, Default::default());
@@ -315,7 +316,7 @@ fn change(rig: &mut Rig, conn: Conn, change: Change) -> Outcome {
     while replies(rig).len() as u64 == id {
         rig.run(10);
     }
-    replies(rig)[id as usize]
+    replies(rig)[id as usize].clone()
 }
 
 fn make(rig: &mut Rig, conn: Conn, dir: Handle, kind: Kind) -> Handle {

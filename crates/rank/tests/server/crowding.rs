@@ -89,7 +89,7 @@ fn a_credential_that_lets_its_sessions_die_does_not_make_a_rank_forget_anothers_
 fn change_all(rig: &mut Rig, conn: Conn, living: &[Conn], changes: &[Change]) -> Vec<Outcome> {
     let outcomes = |rig: &Rig| -> BTreeMap<_, _> {
         let outcome = |told: &ToClient| match *told {
-            ToClient::Reply { id, outcome, .. } => Some((id, outcome)),
+            ToClient::Reply { id, ref outcome, .. } => Some((id, outcome.clone())),
             _ => None,
         };
         rig.told[&conn].iter().filter_map(outcome).collect()
@@ -161,7 +161,7 @@ fn only_a_request_that_was_given_up_is_refused_without_the_holders_answer() {
     };
     let outcome_of = |rig: &Rig, conn, request| {
         rig.told[&conn].iter().find_map(|told| match *told {
-            ToClient::Reply { id, outcome, .. } if id == request => Some(outcome),
+            ToClient::Reply { id, ref outcome, .. } if id == request => Some(outcome.clone()),
             _ => None,
         })
     };

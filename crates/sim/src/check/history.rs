@@ -62,7 +62,7 @@ impl Record {
 
     pub fn outcome(&self) -> Option<Outcome> {
         match self.result()? {
-            Ok(Value::Changed { outcome, .. }) => Some(*outcome),
+            Ok(Value::Changed { outcome, .. }) => Some(outcome.clone()),
             _ => None,
         }
     }
@@ -147,8 +147,8 @@ impl History {
 
     fn settle(&mut self, id: CallId, moment: Moment, result: Result<Outcome, Lost>) -> CallId {
         let record = &mut self.records[id];
-        let awaited = record.was_early() && record.settled.replace((moment, result)).is_none();
-        let as_told = result.ok() == record.outcome() || result == Err(Lost::Discarded);
+        let awaited = record.was_early() && record.settled.replace((moment, result.clone())).is_none();
+        let as_told = result.clone().ok() == record.outcome() || result == Err(Lost::Discarded);
         promise!(awaited && as_told, "an early reply did not come true: {}", self.describe(id));
         self.taken_back.extend(result.is_err().then_some(id));
         id

@@ -62,7 +62,7 @@ fn steps(history: &History) -> Vec<Step> {
         let (from, until) = (record.began.tick, answered.tick);
         let saw_lost = |fact: &Fact| {
             lost.iter().any(|lost| {
-                let learned = lost.settled.map_or(u64::MAX, |settled| settled.0.tick);
+                let learned = lost.settled.clone().map_or(u64::MAX, |settled| settled.0.tick);
                 lost.client == record.client
                     && lost.began.tick < until
                     && from < learned
@@ -143,7 +143,9 @@ fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
         ) => vec![],
         (Call::Change { change, .. }, _, Some(outcome)) => match outcome {
             Outcome::Error(errno) => vec![(Claim::Refused(change.clone(), errno), None)],
-            Outcome::Node(attr) => vec![(Claim::Did(change.clone(), outcome), Some(attr.handle.rank))],
+            Outcome::Node(ref attr) => {
+                vec![(Claim::Did(change.clone(), outcome.clone()), Some(attr.handle.rank))]
+            }
             _ => vec![(Claim::Did(change.clone(), outcome), None)],
         },
         (Call::Read { read, .. }, Some(Ok(value)), _) => {
@@ -164,7 +166,7 @@ fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
 fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
     let halves = |attr: &Attr| {
         let ino = attr.handle.ino;
-        [(Fact::Core(ino, attr.core), None), (Fact::Counts(ino, attr.counts), Some(attr.handle.rank))]
+        [(Fact::Core(ino, attr.core.clone()), None), (Fact::Counts(ino, attr.counts), Some(attr.handle.rank))]
     };
     let mut facts = Vec::new();
     let main = match (read.clone(), value.clone()) {
@@ -189,7 +191,7 @@ fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
         (Read::GetXattr { node, name }, Value::Bytes(value)) => Fact::Xattr(node.ino, name, value),
         (Read::ListXattrs { node }, Value::Names(names)) => Fact::XattrNames(node.ino, names),
         (Read::Extents { file, first_chunk }, Value::Extents(found)) => {
-            facts.push((Fact::Core(file.ino, found.core), None));
+            facts.push((Fact::Core(file.ino, found.core.clone()), None));
             let chunks = (first_chunk, found.next_chunk);
             Fact::Contents { file: file.ino, version: found.core.version, chunks, extents: found.extents }
         }

@@ -40,7 +40,7 @@ impl History {
         }
         for &id in self.taken_back.iter().filter(came_before).filter(|&&id| self.records[id].alters_files()) {
             let record = &self.records[id];
-            let lost_at = record.settled.map_or(0, |(moment, _)| moment.tick);
+            let lost_at = record.settled.clone().map_or(0, |(moment, _)| moment.tick);
             let hearings = || self.hearings.iter().filter(|it| it.client == client && it.tick > lost_at);
             let by_its_job = |hearing: &Hearing| hearing.caller.job() == caller.job();
             let alike = || hearings().filter(|it| it.of.map(|node| node.ino) == of.map(|node| node.ino));

@@ -78,7 +78,7 @@ impl Wiretap {
     /// Whether or not the client ever hears it, a request has only one safe result.
     fn result(&mut self, link: usize, id: RequestId, outcome: Outcome) {
         let (rank, token) = self.sessions[&link];
-        let original = *self.results.entry((token, id)).or_insert(outcome);
+        let original = self.results.entry((token, id)).or_insert(outcome.clone()).clone();
         promise!(
             original == outcome,
             "rank {rank} answered request {id} with {original:?}, then {outcome:?}"
@@ -108,11 +108,11 @@ impl Watcher for Wiretap {
             }
             Message::ToClient(ToClient::Reply { early: Some(_), .. }) => self.cue(CueKind::EarlyReply, route),
             Message::ToClient(ToClient::Reply { id, outcome, .. }) => {
-                self.result(route.2, *id, *outcome);
+                self.result(route.2, *id, outcome.clone());
                 self.cue(CueKind::SafeReply, route);
             }
             Message::ToClient(ToClient::Evicted { committed: Some(results) }) => {
-                results.iter().for_each(|&(id, outcome)| self.result(route.2, id, outcome));
+                results.iter().cloned().for_each(|(id, outcome)| self.result(route.2, id, outcome));
                 self.cue(CueKind::BreaksTheNews, route);
             }
             Message::ToClient(ToClient::Census(_)) => self.cue(CueKind::Census, route),

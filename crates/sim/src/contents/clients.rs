@@ -148,7 +148,7 @@ impl Clients {
     pub fn stat(&mut self, cluster: &Cluster, opening: usize, attr: Attr) {
         let Opening { client, opened: began, .. } = self.record.openings[opening];
         let contents = &self.clients[&client].contents;
-        if !contents.is_size_unsure(attr, SizeFor::Showing) {
+        if !contents.is_size_unsure(attr.clone(), SizeFor::Showing) {
             let (action, result) =
                 (Action::Stat(contents.with_own_writes(attr).core.size), Some(Ok(Bytes::new())));
             let (time, ended) = (cluster.now(), self.record.tick());
@@ -468,7 +468,7 @@ impl Client {
 fn check_touch(caller: &Caller, result: Result<Done, Errno>) -> Result<Done, Errno> {
     match result {
         Err(Errno::NotPermitted) if !caller.is_root() => Ok(Done::Nothing),
-        Ok(Done::Attr(attr)) => {
+        Ok(Done::Attr(ref attr)) => {
             promise!(caller.is_root() && attr.counts.mtime == TOUCHED, "a touch by {caller:?} gave {attr:?}");
             result
         }

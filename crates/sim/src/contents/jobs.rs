@@ -193,8 +193,12 @@ impl Workload {
         let job = &mut self.jobs[index];
         let closes = match job.state {
             State::Opening(call) => match cluster.history.records[call].result() {
-                Some(&Ok(Value::Attr(attr))) if attr.counts.links > 0 => {
-                    clients.stat(cluster, job.open.last().expect("it has a descriptor").opening, attr);
+                Some(Ok(Value::Attr(attr))) if attr.counts.links > 0 => {
+                    clients.stat(
+                        cluster,
+                        job.open.last().expect("it has a descriptor").opening,
+                        attr.clone(),
+                    );
                     false
                 }
                 _ => true,

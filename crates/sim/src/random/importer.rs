@@ -73,7 +73,7 @@ impl Importer {
         };
         let loader = Loader::new(Arc::new(cluster.metadata.clone()), self.rank, layer, Tuning::tiny());
         // The store may be full.
-        let Some(layer) = store(loader, attr).now_or_never().flatten() else { return };
+        let Some(layer) = store(loader, attr.clone()).now_or_never().flatten() else { return };
         let mkdir = cluster.history.begin(
             cluster.world.now(),
             self.client,
@@ -84,7 +84,7 @@ impl Importer {
     }
 
     fn end(&mut self, cluster: &mut Cluster, attached: bool) {
-        let Some((mkdir, attr)) = self.mkdir else { return };
+        let Some((mkdir, attr)) = self.mkdir.clone() else { return };
         let made = Value::Changed {
             outcome: Outcome::Node(attr),
             early: false,

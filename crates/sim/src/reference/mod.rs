@@ -152,7 +152,7 @@ impl FileSystem {
         let reported = match (subject, outcome) {
             (Some(ino), Outcome::Node(attr)) => {
                 attr.handle.ino == ino
-                    && next.holds(context, &Fact::Core(ino, attr.core))
+                    && next.holds(context, &Fact::Core(ino, attr.core.clone()))
                     && next.has_counts(context, ino, &attr.counts)
             }
             (None, Outcome::Done) => true,

@@ -31,7 +31,7 @@ impl Witness {
         let is_frozen = matches!(read, Read::SealedLookup { .. } | Read::SealedList { .. });
         let (dir, found) = match (read, result) {
             (Read::Lookup { dir, name } | Read::SealedLookup { dir, name }, Ok(Value::Attr(attr))) => {
-                (dir, vec![(name.clone(), Some(*attr))])
+                (dir, vec![(name.clone(), Some(attr.clone()))])
             }
             (Read::Lookup { dir, name } | Read::SealedLookup { dir, name }, Err(error))
                 if error.errno() == Errno::NotFound =>
@@ -42,18 +42,21 @@ impl Witness {
                 let Page { entries, next } = page;
                 let names = entries.iter().map(|listed| listed.name.clone()).collect();
                 self.dirs.entry(dir.ino).or_default().pages.push((after.clone(), next.clone(), names));
-                (dir, entries.iter().filter_map(|it| Some((it.name.clone(), Some(it.attr?)))).collect())
+                (
+                    dir,
+                    entries.iter().filter_map(|it| Some((it.name.clone(), Some(it.attr.clone()?)))).collect(),
+                )
             }
             _ => panic!("broken promise: in a sealed tree, {read:?} gave {result:?}"),
         };
         let seen = self.dirs.entry(dir.ino).or_default();
         for (name, attr) in &found {
-            let first = *seen.names.entry(name.clone()).or_insert(attr.map(lasting));
+            let first = seen.names.entry(name.clone()).or_insert(attr.clone().map(lasting)).clone();
             promise!(
-                first == attr.map(lasting),
+                first == attr.clone().map(lasting),
                 "in the sealed {dir:?}, {name:?} was {first:?} and is {attr:?}"
             );
-            if let Some(Attr { counts, .. }) = attr.filter(|_| is_frozen) {
+            if let Some(Attr { counts, .. }) = attr.clone().filter(|_| is_frozen) {
                 let first = *seen.counts.entry(name.clone()).or_insert(counts);
                 promise!(first == counts, "in the sealed {dir:?}, {name:?} had {first:?} and has {counts:?}");
             }

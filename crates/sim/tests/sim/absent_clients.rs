@@ -271,7 +271,7 @@ fn an_open_file_outlives_its_name_a_takeover_and_its_holders_absence() {
     scene.lift(away);
     scene.run_for(seconds(30));
     let read = scene.by(A).read(Read::GetAttr { node: file });
-    assert!(matches!(read, Ok(Value::Attr(attr)) if attr.counts.links == 0), "{read:?}");
+    assert!(matches!(&read, Ok(Value::Attr(attr)) if attr.counts.links == 0), "{read:?}");
     scene.end();
 }
 

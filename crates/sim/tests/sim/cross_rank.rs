@@ -206,7 +206,7 @@ fn opposed_file_renames_do_not_deadlock() {
         scene.by(B).make(d2, "f", Kind::File);
         [rename((d1, "f"), (d2, "f")), rename((d2, "f"), (d1, "f"))]
     };
-    race(prepare, |outcomes| assert_eq!(outcomes, [Outcome::Done; 2]));
+    race(prepare, |outcomes| assert_eq!(outcomes, [Outcome::Done, Outcome::Done]));
 }
 
 #[test]

@@ -190,7 +190,7 @@ fn a_file_that_keeps_its_name_is_never_shown_without_links() {
     scene.block(participant, &[coordinator]);
     scene.kill(1);
     let read = scene.by(B).read(Read::GetAttr { node: file });
-    assert!(matches!(read, Ok(Value::Attr(attr)) if attr.counts.links == 1), "{read:?}");
+    assert!(matches!(&read, Ok(Value::Attr(attr)) if attr.counts.links == 1), "{read:?}");
     scene.run_for(seconds(50));
     scene.heal();
     scene.finish(doomed);

@@ -685,7 +685,10 @@ fn a_sealed_listing_that_does_without_a_dead_rank_shows_no_later_counts() {
         let listed = scene.by(B).read(Read::SealedList { dir: top, after: Name::default() });
         let Ok(Value::Page(page)) = listed else { panic!("a listing gave {listed:?}") };
         assert_eq!(page.entries.len(), 2);
-        page.entries.iter().filter_map(|listed| listed.attr).for_each(|attr| assert_eq!(attr, sealed));
+        page.entries
+            .iter()
+            .filter_map(|listed| listed.attr.clone())
+            .for_each(|attr| assert_eq!(attr, sealed));
         scene.run_for(millis(100));
     }
 }

@@ -151,10 +151,10 @@ impl Table {
     /// What a whole directory's lease says of the directory itself, or of one of its files.
     pub(super) fn covered(&mut self, ino: Ino) -> Option<(Core, Option<Counts>)> {
         let Some(home) = self.home_of(ino) else {
-            return self.whole(ino).map(|whole| (whole.core, whole.counts));
+            return self.whole(ino).map(|whole| (whole.core.clone(), whole.counts));
         };
         let files = &self.whole(home)?.files;
-        let file = files[files.binary_search_by_key(&ino, |file| file.ino).ok()?];
+        let file = files[files.binary_search_by_key(&ino, |file| file.ino).ok()?].clone();
         Some((file.core, file.counts))
     }
 
@@ -176,7 +176,7 @@ impl Table {
 fn a_file_with_several_names_in_a_directory_is_forgotten_wholly() {
     use rankfs_proto::Kind;
     let (core, counts) = (Core::new(Kind::File, 0), Counts::default());
-    let files = [7, 8, 7].map(|ino| WholeFile { ino: Ino(ino), core, counts: None }).into();
+    let files = [7, 8, 7].map(|ino| WholeFile { ino: Ino(ino), core: core.clone(), counts: None }).into();
     let directory = WholeDirectory { core, counts, parent: Handle::ROOT, entries: Vec::new(), files };
     let mut whole = Whole::new(Ino(2), &directory);
     whole.forget_file(Ino(7));

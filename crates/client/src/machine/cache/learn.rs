@@ -69,7 +69,7 @@ impl Table {
         touched.all().for_each(|resource| self.invalidations.change_answered(resource));
         if let Some(Outcome::Node(attr)) = leased {
             let mut intake = self.intake(stamp);
-            intake.core(attr.handle.ino, attr.core);
+            intake.core(attr.handle.ino, attr.core.clone());
             intake.counts(attr.handle.ino, attr.counts);
             match change {
                 Change::Make { node, .. } if node.kind == Kind::Directory => {
@@ -136,7 +136,7 @@ impl Intake<'_> {
 
     fn leased_core(&mut self, ino: Ino, core: &Leased<Core>) {
         if core.cacheable {
-            self.core(ino, core.value);
+            self.core(ino, core.value.clone());
         }
     }
 

@@ -192,7 +192,7 @@ impl Table {
 
     pub fn core_and_extras(&mut self, ino: Ino) -> Option<(Core, Option<&Extras>)> {
         match self.get(Resource::core(ino))? {
-            Cached::Core { ino: of, core, extras } if *of == ino => Some((*core, extras.as_deref())),
+            Cached::Core { ino: of, core, extras } if *of == ino => Some((core.clone(), extras.as_deref())),
             _ => None,
         }
     }

@@ -38,30 +38,20 @@ pub async fn list(fs: &Paths, path: &[u8], long: bool, heading: bool) -> Result<
 }
 
 async fn show(fs: &Paths, name: &[u8], attr: Option<Attr>) -> Result<()> {
-    let Some(attr @ Attr { core, counts, .. }) = attr else { return say_bytes(&printable(name)) };
+    let Some(attr @ Attr { core, counts, .. }) = &attr else { return say_bytes(&printable(name)) };
     let Core { uid, gid, size, .. } = core;
-    let details = format!(
-        "{} {:>3} {uid:>5} {gid:>5} {size:>12} {:.0} ",
-        mode(&core),
-        counts.links,
-        time(counts.mtime)
-    );
-    say_bytes(&[details.into_bytes(), printable(name), arrow(fs, &attr).await?].concat())
+    let details =
+        format!("{} {:>3} {uid:>5} {gid:>5} {size:>12} {:.0} ", mode(core), counts.links, time(counts.mtime));
+    say_bytes(&[details.into_bytes(), printable(name), arrow(fs, attr).await?].concat())
 }
 
 pub async fn stat(fs: &Paths, path: &[u8], follow: bool) -> Result<()> {
     let attr = if follow { fs.stat(path).await? } else { fs.lstat(path).await? };
-    let Attr { handle, core, counts } = attr;
-    let rank = locate(fs.client(), handle).await?.rank;
+    let Attr { handle, core, counts } = &attr;
+    let rank = locate(fs.client(), *handle).await?.rank;
     say_bytes(&[b"path:  ".into(), printable(path), arrow(fs, &attr).await?].concat())?;
     say(format_args!("type:  {}\ninode: {}\nrank:  {rank}", name_of(core.kind), handle.ino.0))?;
-    say(format_args!(
-        "mode:  {:04o} ({})\nuid:   {}\ngid:   {}",
-        core.mode,
-        mode(&core),
-        core.uid,
-        core.gid
-    ))?;
+    say(format_args!("mode:  {:04o} ({})\nuid:   {}\ngid:   {}", core.mode, mode(core), core.uid, core.gid))?;
     say(format_args!("links: {}\nsize:  {}", counts.links, core.size))?;
     say(format_args!(
         "atime: {}\nmtime: {}\nctime: {}",

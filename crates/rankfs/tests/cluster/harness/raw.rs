@@ -105,9 +105,9 @@ impl Raw {
         let safe = self.until(|message| match message {
             ToClient::Reply { id: answered, outcome, early, .. } if answered == id => {
                 unsafe_outcome = Some(outcome);
-                unsafe_outcome.filter(|_| early.is_none())
+                unsafe_outcome.clone().filter(|_| early.is_none())
             }
-            ToClient::Safe { through } if through == id => unsafe_outcome,
+            ToClient::Safe { through } if through == id => unsafe_outcome.clone(),
             _ => None,
         });
         safe.await.expect("a safe reply")

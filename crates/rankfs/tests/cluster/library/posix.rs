@@ -89,7 +89,10 @@ async fn making(Users { root, alice, bob }: Users) {
     let made = alice.create("a/f", 0o640).await.unwrap().outcome;
     assert_eq!((made.core.kind, made.core.mode, made.core.uid, made.core.gid), (Kind::File, 0o640, 10, 10));
     assert_eq!((made.core.size, made.counts.links), (0, 1));
-    assert_eq!((bob.stat("a/f").await.unwrap(), alice.stat("a/f").await.unwrap()), (made, made));
+    assert_eq!(
+        (bob.stat("a/f").await.unwrap(), alice.stat("a/f").await.unwrap()),
+        (made.clone(), made.clone())
+    );
     let after = bob.stat("a").await.unwrap();
     assert!(after.counts.mtime > before.counts.mtime && after.counts.mtime == made.counts.ctime);
 

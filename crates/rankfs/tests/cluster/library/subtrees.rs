@@ -78,7 +78,7 @@ async fn a_subtree_moves_under_load_with_its_open_handles() {
     }
     check_workers(&rig, workers, 1).await;
     let large = rig.admin.list("/busy/large", true).await.unwrap();
-    assert!(large.len() == 3000 && large.iter().all(|listed| listed.attr.unwrap().handle.rank == 1));
+    assert!(large.len() == 3000 && large.iter().all(|listed| listed.attr.clone().unwrap().handle.rank == 1));
     assert_eq!(rig.admin.stat("/busy/stays").await.unwrap().handle.rank, 2, "it has a pin of its own");
 }
 
