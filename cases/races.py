@@ -1,0 +1,34 @@
+"""The race tester, `crates/races`, for a few seconds in each shape. It must lie beside the program."""
+
+import subprocess
+
+from rig import by_hand, case, expected_to_fail
+
+
+def race(defect, shape):
+    def run(cluster, a, b):
+        command = [cluster.binary.with_name("rankfs-races"), a, b, shape, "--seed", "1", "--seconds", "5"]
+        result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+        return result.returncode == 0, result.stdout.strip()
+
+    run.__name__ = "race_" + shape.replace("-", "_")
+    return case(defect)(run)
+
+
+race("B2", "one-node")
+race("B2", "one-node-watched")
+race("B2", "turns")
+race("B71", "writes")
+race("B2", "stores")
+race("B2", "writes-and-stores")
+race("B87", "log-read")
+race("B25", "log-stores")
+race("B25", "log-cut")
+race("B8", "shrinking")
+race("B25", "truncations")
+race("B2", "anything")
+# What is left of B6 is a rare race inside the kernel, so this passes only most of the time.
+by_hand(race("B6", "log-pages"))
+expected_to_fail(race("B24", "flag"))
+expected_to_fail(race("B12", "long-appends"))
+expected_to_fail(race("B82", "emptying"))
