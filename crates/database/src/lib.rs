@@ -37,9 +37,10 @@ pub use database::{
 };
 pub use failure::{Failure, Halt};
 pub use follower::Follower;
-pub use format::envelope::VERSION as FORMAT_VERSION;
+pub use format::envelope::{READABLE as READABLE_FORMATS, VERSION as FORMAT_VERSION};
+pub use journal::frame::Label as FrameLabel;
 pub use ledger::Ledger;
-pub use pack::Packing;
+pub use pack::{Packing, Pointer as PackPointer};
 pub use tuning::Tuning;
 pub use waits::{Cold, Miss};
 pub use work::Done;

@@ -9,9 +9,10 @@ use rankfs_proto::{
 };
 use rankfs_store::{SharedStore, StoreError, create_exactly};
 
+pub use crate::record::Record;
 use crate::{
     map_store::{FIRST_EPOCH, load},
-    record::{RankDetails, Record},
+    record::RankDetails,
     second_copy,
 };
 

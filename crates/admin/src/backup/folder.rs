@@ -93,8 +93,12 @@ impl Folder {
         })?;
         let sound = bytes.split_last_chunk().filter(|(body, hash)| xxh3_64(body).to_le_bytes() == **hash);
         let (body, _) = sound.with_context(|| format!("its file {INDEX} is damaged"))?;
-        let index =
-            body.strip_prefix(&*header()).and_then(|fields| postcard::from_bytes::<Index>(fields).ok());
+        let index = match body.strip_prefix(MAGIC) {
+            Some([format, fields @ ..]) if rankfs_database::READABLE_FORMATS.contains(format) => {
+                postcard::from_bytes::<Index>(fields).ok()
+            }
+            _ => None,
+        };
         let index = index.context("its backup was made by another version of rankfs")?;
         ensure!(
             index.cluster == cluster,

@@ -3,11 +3,17 @@
 //! The header's checksum also covers the object's name and the offset, so bytes that are sound but in
 //! the wrong place do not pass. The header's layout is the same in every version.
 
+use std::ops::RangeInclusive;
+
 use crc32c::{crc32c, crc32c_append};
 
 use crate::failure::{Fallible, Flaw};
 
-pub const VERSION: u8 = 11;
+/// It rises with each release that stores anything which the one before would not understand.
+pub const VERSION: u8 = 12;
+/// Each of these only adds kinds of rows and variants to the one before. So one decoder reads them all, a journal or a
+/// manifest may mix them, and an upgrade converts nothing.
+pub const READABLE: RangeInclusive<u8> = 11..=VERSION;
 pub const HEADER_BYTES: usize = 13;
 
 #[derive(Clone, Copy)]
@@ -24,14 +30,10 @@ impl Place<'_> {
 
     /// Appends an envelope whose body is `pieces`, joined.
     pub fn wrap(self, pieces: &[&[u8]], out: &mut Vec<u8>) {
-        self.wrap_as(VERSION, pieces, out);
-    }
-
-    pub fn wrap_as(self, version: u8, pieces: &[&[u8]], out: &mut Vec<u8>) {
         let length: usize = pieces.iter().map(|piece| piece.len()).sum();
         let start = out.len();
         out.reserve(HEADER_BYTES + length);
-        out.push(version);
+        out.push(VERSION);
         out.extend(u32::try_from(length).expect("an envelope holds under 4 GiB").to_le_bytes());
         out.extend(pieces.iter().fold(0, |sum, piece| crc32c_append(sum, piece)).to_le_bytes());
         out.extend(self.checksum(&out[start..]).to_le_bytes());
@@ -44,7 +46,7 @@ impl Place<'_> {
         if self.checksum(&header[..9]) != word(header, 9) {
             return Err(Flaw::Checksum);
         }
-        if header[0] != VERSION {
+        if !READABLE.contains(&header[0]) {
             return Err(Flaw::Version(header[0]));
         }
         Ok(HEADER_BYTES + word(header, 1) as usize)

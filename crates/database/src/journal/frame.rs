@@ -8,7 +8,7 @@ use crate::{
     failure::{Fallible, Flaw},
     format::{
         self,
-        envelope::{HEADER_BYTES, Place, VERSION},
+        envelope::{HEADER_BYTES, Place, READABLE},
         row::Row,
     },
     objects::Id,
@@ -154,7 +154,7 @@ impl<'a> Span<'a> {
             Err(flaw) => return Err(flaw.at(self.object, offset)),
         };
         let later = (offset + 1..self.offset + self.bytes.len() as u64)
-            .filter(|start| self.from(*start)[0] == VERSION)
+            .filter(|start| READABLE.contains(&self.from(*start)[0]))
             .find_map(|start| Frame::open(self.place(start), self.from(start)).ok());
         match later {
             Some(frame) if frame.label.cut.is_some_and(|cut| cut <= offset) => Ok(Some(frame)),

@@ -1,0 +1,100 @@
+//! Whatever a release has stored must decode in every later build.
+//!
+//! Encodings are positional, so a field that is added, or a variant that moves, makes old bytes mean something else,
+//! often without an error. The archives in `fixtures/` hold only the common types. So each release also leaves the layout
+//! of every stored type there, and this test fails if a line of that no longer holds. New types, and new variants at the
+//! end of an enum, only add lines.
+
+mod layout;
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use itertools::Itertools;
+use rankfs_database::{FrameLabel, PackPointer, inspect::RankImage};
+use rankfs_monitor::backup::Record;
+use rankfs_namespace::rows::{self, Key};
+use rankfs_proto::{Entry, Ino, Name, TxnId, snapshot::Snapshot};
+use rankfs_rank::{Edit, Ledger};
+use rankfs_store::Places;
+
+use self::layout::Layouts;
+
+fn present_layouts() -> BTreeSet<String> {
+    let mut layouts = Layouts::new();
+    layouts.add::<Record>("rank map 4");
+    layouts.add::<(Places, Snapshot, RankImage)>("manifest, and the rest of a backup's index");
+    layouts.add::<FrameLabel>("journal frame");
+    layouts.add::<Edit>("journal record");
+    layouts.add::<Ledger>("ledger");
+    layouts.add::<PackPointer>("packed row");
+    layouts.add::<Entry>("Entry row");
+    layouts.add::<rows::Place>("Inode row");
+    layouts.add::<rows::StoredCounts>("Counts row");
+    layouts.add::<rows::LockTable>("Locks row");
+    layouts.add::<rows::HeldLock>("Lock row");
+    layouts.add::<rows::Chunk>("Chunk row");
+    layouts.add::<rows::Shadow>("Shadow row");
+    layouts.add::<rows::Export>("Export row");
+    layouts.add::<rows::Arrival>("Arrival row");
+    layouts.add::<rows::Purge>("Purge row");
+    layouts.add::<Vec<rows::Mark>>("Marks row");
+    layouts.add::<rows::Dismantle>("Dismantle row");
+    layouts.lines.into_iter().chain(keys()).collect()
+}
+
+/// Rows' keys are encoded by hand, so that they sort well.
+fn keys() -> impl Iterator<Item = String> {
+    let (ino, name) = (Ino(0x0102), || Name::new("a"));
+    let of_an_inode = [
+        Key::Inode,
+        Key::Counts,
+        Key::Target,
+        Key::Xattrs,
+        Key::Marks,
+        Key::Locks,
+        Key::Shadow,
+        Key::Export,
+        Key::Sweep,
+        Key::Gather,
+        Key::Arrival,
+        Key::Dismantle,
+    ];
+    let others = [
+        Key::Entry(ino, name()),
+        Key::Lock(ino, name()),
+        Key::ShadowName(ino, name()),
+        Key::Chunk(ino, 7),
+        Key::Session(3, 9),
+        Key::Purge(5, 6),
+        Key::Freed(5, 6),
+        Key::Watched { due: 4, seq: 5, at: 6 },
+        Key::Transaction(TxnId { coordinator: 1, epoch: 2, serial: 3 }),
+    ];
+    let all = of_an_inode.map(|key| key(ino)).into_iter().chain(others);
+    all.map(|key| format!("[key] {key:?} {:02x}", key.encode().iter().format("")))
+}
+
+#[test]
+fn no_stored_type_of_a_release_has_been_altered() {
+    let present = present_layouts();
+    // The next release's file is a copy of this one.
+    let draft = Path::new(env!("CARGO_TARGET_TMPDIR")).join("present.layouts");
+    fs::write(&draft, present.iter().map(|line| format!("{line}\n")).join("")).unwrap();
+
+    let fixtures = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures")).unwrap();
+    let releases = fixtures.map(|entry| entry.unwrap().path());
+    let releases = releases.filter(|path| path.extension().is_some_and(|it| it == "layouts")).collect_vec();
+    assert!(!releases.is_empty());
+    for release in releases {
+        let released = fs::read_to_string(&release).unwrap();
+        let altered = released.lines().filter(|line| !present.contains(*line)).join("\n");
+        assert!(
+            altered.is_empty(),
+            "stores of {} have these, which this build would misread:\n{altered}\n\
+             Add a new row or a last variant instead. If only a name has changed, change it in that file too. \
+             This build's layouts are in {}",
+            release.display(),
+            draft.display()
+        );
+    }
+}
