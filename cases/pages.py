@@ -1343,7 +1343,6 @@ def a_store_after_emptying_and_a_write_at_the_end_is_lost(cluster, a, b):
 
 
 @case("B82")
-@expected_to_fail
 def an_open_that_truncates_cuts_a_later_lengthening_off(cluster, a, b):
     """The lengthening has succeeded and lasts, so a store within it must be kept."""
     return store_after_emptying(a, b, os.ftruncate, allowed=["kept"])

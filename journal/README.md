@@ -303,13 +303,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B73 | [A write through the cache hides another node's bytes from a mapping](bug-B73-a-cached-write-hides-anothers-bytes.md) | mended |
 | B74 | [An append through the cache hangs where it crosses the end of a page](bug-B74-a-cached-append-hangs.md) | mended |
 | B75 | [After `fstat` of a file that has grown, the kernel keeps its old owner](bug-B75-fstat-leaves-the-old-owner.md) | mended |
-| B76 | [A store just after an `open` has emptied the file is thrown away](bug-B76-new-stores-are-thrown-away.md) | **partly mended** |
+| B76 | [A store just after an `open` has emptied the file is thrown away](bug-B76-new-stores-are-thrown-away.md) | mended |
 | B77 | [After an append beside an `open` with `O_TRUNC`, `sendfile` finds the file empty](bug-B77-sendfile-after-o-trunc-finds-nothing.md) | mended |
 | B78 | [A follower's `read` waits while a neighbour computes](bug-B78-a-follower-waits-for-a-neighbour.md) | mended |
 | B79 | [A read by io_uring is written over a mapped file that it was not aimed at](bug-B79-a-read-overwrites-a-mapped-file.md) | mended |
 | B80 | [A synced store is thrown away if its job lengthened a file that an `open` was emptying](bug-B80-a-lengthening-brings-old-pages-back.md) | mended |
 | B81 | [Each lengthening of a mapped file waits a second, with no other writer](bug-B81-a-lengthening-waits-a-second.md) | mended |
-| B82 | [An `open` with `O_TRUNC` cuts off what a neighbour has mapped since the truncation](bug-B82-the-kernel-empties-a-file-late.md) | **open** |
+| B82 | [An `open` with `O_TRUNC` cuts off what a neighbour has mapped since the truncation](bug-B82-the-kernel-empties-a-file-late.md) | mended |
 | B86 | [A program's own look for capabilities lets a failed write truncate the file](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md) | mended |
 | B87 | [A program that merely has a ring tears its plain appends](bug-B87-a-program-with-a-ring-tears-its-appends.md) | **partly mended** |
 | B88 | [The position after an append is not the end of the caller's record](bug-B88-the-position-after-an-append.md) | **partly mended** |

@@ -1,6 +1,6 @@
 # B76. A store just after an `open` has emptied the file is thrown away
 
-State: partly mended
+State: mended
 
 **How it showed.** It came with the mend of [B69](bug-B69-a-write-back-lands-after-o-trunc.md). One job opened a file with many dirty pages with `O_TRUNC`. Before that returned, another saw that it was empty, wrote a header, stored to that and synced. The store was lost.
 
@@ -15,3 +15,5 @@ State: partly mended
 **Cost.** None.
 
 **Review.** Its case fails just before the mend, and lost none of 100 stores with it. But at `8f45713` the first tester's script still lost 10 of 360 stores for which `msync` had succeeded, and its job died of SIGBUS 21 times. A job that gave the emptied file its former size by `ftruncate` or `fallocate`, and not a header, lost its store in all 36 tries.
+
+**In the end.** That mend is gone, with its cause: the kernel now makes the truncation itself ([B82](bug-B82-the-kernel-empties-a-file-late.md)).

@@ -30,13 +30,13 @@ const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
 /// Without these, read-ahead and direct I/O are calls of the reader's own. The client reads ahead by itself.
 const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::FUSE_ASYNC_DIO);
 /// Each is asked for if the kernel has it. The kernel's write-back cache is not among them, because
-/// with it the kernel keeps its own idea of each file's size and time.
-const CAPABILITIES: [InitFlags; 11] = [
+/// with it the kernel keeps its own idea of each file's size and time. Nor is `FUSE_ATOMIC_O_TRUNC`: the kernel would cut
+/// its pages some time after the answer to the `open`, with nothing to keep stores and write-backs away meanwhile.
+const CAPABILITIES: [InitFlags; 10] = [
     // The rule for a new program's set-gid bit goes by the mode from before the umask.
     InitFlags::FUSE_DONT_MASK,
     InitFlags::FUSE_POSIX_LOCKS,
     InitFlags::FUSE_FLOCK_LOCKS,
-    InitFlags::FUSE_ATOMIC_O_TRUNC,
     InitFlags::FUSE_DO_READDIRPLUS,
     InitFlags::FUSE_READDIRPLUS_AUTO,
     InitFlags::FUSE_PARALLEL_DIROPS,

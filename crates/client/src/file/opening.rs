@@ -35,8 +35,13 @@ impl File {
 
     /// It has made the file, or emptied it.
     pub(super) fn begun(self) -> File {
-        self.client().note_begun(self.opening);
+        self.note_begun();
         self
+    }
+
+    /// This client has truncated the file since it was opened.
+    pub fn note_begun(&self) {
+        self.client().note_begun(self.opening);
     }
 
     pub fn handle(&self) -> Handle {

@@ -79,10 +79,6 @@ impl Kernel {
         if size < offset && self.inodes.with(id, |known| known.pages.has_padding_in(page + 1..size + 1)) {
             self.drop_unless_locked(id, size..size + 1).await;
         }
-        // Stores to a page from before the file was emptied are thrown away, and those that follow this write must not be.
-        if self.is_being_emptied(id) {
-            self.drop_unless_locked(id, written.clone()).await;
-        }
         match later.within(&written) {
             // The locked page is the last, and cannot have been read since the write arrived.
             Some(reread) if !later.are_merged => self.drop_overwritten_pages(id, reread).await?,

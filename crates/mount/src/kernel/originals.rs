@@ -10,7 +10,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{Arc, LazyLock, Weak},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,14 +17,13 @@ use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Kernel, PATIENCE_UNDER_A_LOCK, inodes::WriteTurn, pages};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, pages};
 
 const MAX_BYTES: usize = 256 << 20;
 const DROPPED_AT_ONCE: usize = 8 << 20;
 /// What it takes to keep a page, apart from its bytes.
 const OVERHEAD: usize = 128;
 const MANY_PAGES: usize = 16;
-const LOOK_AT_EMPTYING_EVERY: Duration = Duration::from_millis(1);
 
 /// Before Linux 6.16, a page counts as written back once it has been copied.
 static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| {
@@ -60,10 +58,6 @@ struct Mappable {
     written_to: u64,
     /// It is alive while the helper has the file's pages written back.
     errand: Weak<()>,
-    /// It is alive while the kernel drops the pages that it had when an `open` emptied the file.
-    emptying: Weak<()>,
-    /// The serial number of the last of those pages.
-    last_emptied: u64,
     writing: Weak<CachedWrite>,
 }
 
@@ -183,30 +177,6 @@ impl Kernel {
         if self.may_have_stores(id) { self.drop_all_pages(id).await } else { Ok(()) }
     }
 
-    /// For an `open` that has emptied the file. Unlike `ftruncate`, that does not stop the kernel's write-backs, which would bring old
-    /// bytes back. So the pages go now, and what is written back of them meanwhile is thrown away. `turn` has kept that waiting so far.
-    pub async fn discard_stores(self: &Arc<Self>, id: INodeNo, turn: Option<WriteTurn>) {
-        let emptying = self.originals.lock().begin_emptying(id);
-        drop(turn);
-        if let Some(emptying) = emptying {
-            // In a task, since the caller may be killed.
-            let kernel = self.clone();
-            _ = tokio::spawn(async move { (kernel.drop_all_pages(id).await, drop(emptying)) }).await;
-        }
-    }
-
-    pub fn is_being_emptied(&self, id: INodeNo) -> bool {
-        self.originals.lock().files.get(&id).is_some_and(|file| file.emptying.strong_count() > 0)
-    }
-
-    /// For a change that may lengthen the file, and that holds up no write-back. The pages from before the file was emptied must not
-    /// come to lie within it again, since stores to them are thrown away.
-    pub async fn outwait_emptying(&self, id: INodeNo) {
-        while self.is_being_emptied(id) {
-            tokio::time::sleep(LOOK_AT_EMPTYING_EVERY).await;
-        }
-    }
-
     /// [Writes back](Kernel::write_back) every file, for a sync of the whole mount. The pages stay, unless the helper cannot reach them.
     pub async fn write_all_back(&self) {
         let files: Vec<_> = self.originals.lock().files.keys().copied().collect();
@@ -286,14 +256,6 @@ impl Originals {
         }
     }
 
-    /// Returns something to keep until the file's pages are dropped, if it may have any with stores.
-    fn begin_emptying(&mut self, id: INodeNo) -> Option<Arc<()>> {
-        let file = self.files.get_mut(&id).filter(|file| !file.pages.is_empty())?;
-        let emptying = file.emptying.upgrade().unwrap_or_default();
-        (file.emptying, file.last_emptied) = (Arc::downgrade(&emptying), self.last_serial);
-        Some(emptying)
-    }
-
     /// Returns something to keep while the helper has the rest written back, if it should.
     fn note_write_back(&mut self, id: INodeNo, written: &Range<u64>) -> Option<Arc<()>> {
         let file = self.files.get_mut(&id)?;
@@ -349,20 +311,13 @@ impl Originals {
         }
     }
 
-    /// A page with no original differs all over. No zero does, from that offset to the end of its page. Nothing does in a page
-    /// from before the file was emptied.
+    /// A page with no original differs all over. No zero does, from that offset to the end of its page.
     fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8], zeroed_from: u64) -> Vec<Range<usize>> {
         let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
         let writing = self.files.get(&id).and_then(|file| file.writing.upgrade());
         for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
             let file = self.files.get(&id);
             let original = file.and_then(|file| file.pages.get(&start));
-            if file.zip(original).is_some_and(|(file, page)| {
-                file.emptying.strong_count() > 0 && page.serial <= file.last_emptied
-            }) {
-                at += part.len();
-                continue;
-            }
             for (index, byte) in (skip..).zip(part) {
                 let is_kernels = *byte == 0 && (start..=start + index as u64).contains(&zeroed_from);
                 let is_written = writing.as_ref().is_some_and(|write| write.has(start + index as u64, *byte));

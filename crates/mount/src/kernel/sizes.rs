@@ -65,9 +65,6 @@ pub(super) struct Size {
     /// Its size before the helper's look-ups that are under way, if any are.
     before_look_ups: Weak<AtomicU64>,
     renewal: Renewal,
-    /// How many `open`s with `O_TRUNC` may yet set it to zero. They do that some time after their answer, and
-    /// others' writes can come in between.
-    emptying: u32,
     turns: Option<Arc<tokio::sync::Mutex<()>>>,
 }
 
@@ -93,18 +90,12 @@ impl Kernel {
 
     /// The sizes that the kernel may have. It gives an append one of them as its offset.
     pub fn possible_sizes(&self, id: INodeNo) -> RangeInclusive<u64> {
-        let bounds = |size: &Size| (if size.emptying > 0 { 0 } else { size.least }, size.most);
-        let (least, most) = self.inodes.with(id, |known| bounds(&known.size));
+        let (least, most) = self.inodes.with(id, |known| (known.size.least, known.size.most));
         least..=most
     }
 
     /// Whether the kernel's size may be smaller than this.
     pub fn may_end_before(&self, id: INodeNo, end: u64) -> bool {
-        self.inodes.with(id, |known| end > if known.size.emptying > 0 { 0 } else { known.size.least_given() })
-    }
-
-    /// The same, unless only an `open` with `O_TRUNC` could make it so. That leaves no page whose tail could be zeroed.
-    pub fn may_have_tail_before(&self, id: INodeNo, end: u64) -> bool {
         self.inodes.with(id, |known| known.size.least_given() < end)
     }
 
@@ -399,22 +390,6 @@ impl Kernel {
         self.helper.look_up(id, 0).await
     }
 
-    /// For the answer to an `open` with `O_TRUNC`.
-    pub fn begin_emptying(&self, id: INodeNo) {
-        self.inodes.with(id, |known| {
-            known.size.set(0);
-            known.size.emptying += 1;
-        });
-    }
-
-    /// Once that `open` has surely returned.
-    pub fn end_emptying(&self, id: INodeNo) {
-        self.inodes.with(id, |known| {
-            known.size.offer(0);
-            known.size.emptying = known.size.emptying.saturating_sub(1);
-        });
-    }
-
     /// The kernel may take the end of a short read for the end of the file.
     pub fn note_short_read(&self, id: INodeNo, end: u64) {
         self.inodes.with(id, |known| {
@@ -490,7 +465,6 @@ impl Size {
             lengthening: None,
             before_look_ups: Weak::new(),
             renewal: Renewal::Idle,
-            emptying: 0,
             turns: None,
         }
     }
@@ -504,11 +478,11 @@ impl Size {
     }
 
     fn surely_taken(&self) -> Option<u64> {
-        self.taken.filter(|_| self.before_look_ups.strong_count() == 0 && self.emptying == 0)
+        self.taken.filter(|_| self.before_look_ups.strong_count() == 0)
     }
 
     fn is(&self, size: u64) -> bool {
-        self.sure == Some(size) && self.renewal == Renewal::Idle && (self.emptying == 0 || size == 0)
+        self.sure == Some(size) && self.renewal == Renewal::Idle
     }
 
     /// For an answer that the kernel cannot drop.

@@ -15,32 +15,18 @@ use crate::process::UNSEEN;
 /// More threads than this do not change one file at once. The oldest notes are of calls that went no further.
 const MAX_THREADS: usize = 4096;
 
+/// The threads that have looked, and have yet to ask for their change.
 #[derive(Default)]
-pub(super) struct Truncations(Vec<(u32, Note)>);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Note {
-    HasLooked,
-    /// It is opening the file with `O_TRUNC`, for which the kernel looks and then asks nothing more.
-    IsEmptying,
-}
+pub(super) struct Truncations(Vec<u32>);
 
 impl Kernel {
     pub fn note_look_for_capabilities(&self, id: INodeNo, pid: u32) {
-        self.inodes.with(id, |known| {
-            if !known.truncations.take(pid, Note::IsEmptying) {
-                known.truncations.add(pid, Note::HasLooked);
-            }
-        });
-    }
-
-    pub fn note_open_that_truncates(&self, id: INodeNo, pid: u32) {
-        self.inodes.with(id, |known| known.truncations.add(pid, Note::IsEmptying));
+        self.inodes.with(id, |known| known.truncations.add(pid));
     }
 
     /// Whether the thread has looked, for the change that it now asks for.
     pub fn use_look_for_capabilities(&self, id: INodeNo, pid: u32) -> bool {
-        self.inodes.with(id, |known| known.truncations.take(pid, Note::HasLooked))
+        self.inodes.with(id, |known| known.truncations.take(pid))
     }
 
     /// Whether a truncation by descriptor is a caller's. Threads that the mount cannot see take each other's looks, and
@@ -63,27 +49,22 @@ impl Kernel {
     pub fn size_at_unseen_look(&self, id: INodeNo) -> Option<u64> {
         self.inodes.with(id, |known| known.size.at_look)
     }
-
-    /// Once the `open` has returned. It may have failed before the look, and then the next one is for something else.
-    pub fn end_open_that_truncates(&self, id: INodeNo, pid: u32) {
-        self.inodes.with(id, |known| known.truncations.take(pid, Note::IsEmptying));
-    }
 }
 
 impl Truncations {
-    fn add(&mut self, pid: u32, note: Note) {
+    fn add(&mut self, pid: u32) {
         // One number stands for all the threads that the mount cannot see, so their notes add up.
         if pid != UNSEEN {
-            self.0.retain(|&(other, _)| other != pid);
+            self.0.retain(|&other| other != pid);
         }
         if self.0.len() == MAX_THREADS {
             self.0.remove(0);
         }
-        self.0.push((pid, note));
+        self.0.push(pid);
     }
 
-    fn take(&mut self, pid: u32, note: Note) -> bool {
-        let found = self.0.iter().position(|&noted| noted == (pid, note));
+    fn take(&mut self, pid: u32) -> bool {
+        let found = self.0.iter().position(|&noted| noted == pid);
         found.map(|index| self.0.remove(index)).is_some()
     }
 }

@@ -1,17 +1,21 @@
 //! Attributes, plain and extended.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Instant};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
 
 use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
 use rankfs_client::{StatFs, contents::SizeFor, file::CAPABILITIES};
 use rankfs_proto::{
-    Attr, Core, Errno, Kind, Name,
+    Attr, Core, Errno, Ino, Kind, Name,
     access::WRITE,
     attr::{SET_GID, SET_UID},
     ops::{SetAttr, XattrMode},
 };
 
+use super::{OpenFile, open_files::Group};
 use crate::{
     kernel::PATIENCE_UNDER_A_LOCK,
     process::{self, UNSEEN},
@@ -100,21 +104,15 @@ impl Call {
         if let Some(size) = set.size.filter(|_| kernel.may_have_pages(id))
             && let Ok(core) = self.core_with_own_writes(handle).await
             && core.size < size
-            && kernel.may_have_tail_before(id, core.size)
+            && kernel.may_end_before(id, core.size)
         {
             _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, kernel.grow_before_change(id, core.size)).await;
         }
+        // A truncation orders the writes of an `open` with `O_TRUNC` after all earlier ones, which saves them a request.
+        let openings = if set.size.is_some() { self.own_writable_openings(handle.ino) } else { Vec::new() };
         let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
         if set.size.is_some() {
-            // An `open` that has emptied the file keeps this turn until it has begun to drop the old pages.
-            if kernel.may_have_stores(id) {
-                drop(kernel.turn_to_write(id).await);
-            }
-            // Stores to those pages are thrown away, and their drop waits for this call. So the kernel is to cut them off now,
-            // as it would once that `open` is answered.
-            if kernel.is_being_emptied(id) {
-                attr.core.size = 0;
-            }
+            openings.iter().for_each(|open| open.file.note_begun());
             kernel.outwait_notices(id).await;
             return Ok(kernel.answer_truncation(id, self.pid, attr));
         }
@@ -125,6 +123,10 @@ impl Call {
         }
         let attr = kernel.answer_setattr(id, attr);
         Ok(Attr { core: self.mount.core_to_keep(attr.core), ..attr })
+    }
+
+    fn own_writable_openings(&self, file: Ino) -> Vec<Arc<OpenFile>> {
+        self.caller.job().map_or_else(Vec::new, |job| self.mount.open_files.all_in(Group::Writers(file, job)))
     }
 
     /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, or had it

@@ -59,8 +59,6 @@ pub struct OpenFile {
     trusting_writer: AtomicU32,
     /// Its lost writes have been counted as a lost change of its opener's job.
     is_loss_counted: AtomicBool,
-    /// It was opened with `O_TRUNC`, and nothing has shown yet that the `open` has returned.
-    is_emptying: AtomicBool,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
     syncs: bool,
     /// If it is being run, with rights of its own.
@@ -85,7 +83,6 @@ impl OpenFile {
             has_appended: false.into(),
             trusting_writer: UNSEEN.into(),
             is_loss_counted: false.into(),
-            is_emptying: false.into(),
             syncs: flags & libc::O_DSYNC != 0,
             program: None,
             is_sealed: false,
@@ -131,14 +128,6 @@ impl OpenFile {
     fn note_result(&self, result: Result<()>) -> Result<()> {
         result.inspect_err(|_| self.trusting_writer.store(UNSEEN, Relaxed))
     }
-
-    /// For a program's call on the opening, which shows that its `open` has returned.
-    fn note_in_use(&self, mount: &Shared) {
-        if self.is_emptying.swap(false, Relaxed) {
-            mount.kernel.end_emptying(self.id);
-            mount.kernel.end_open_that_truncates(self.id, self.locking.opener_thread);
-        }
-    }
 }
 
 impl Call {
@@ -174,9 +163,7 @@ impl Call {
             Ok((file, mut attr)) => {
                 // Another client may just have moved a file here that the kernel has pages of.
                 let id = self.mount.kernel.id(attr.handle.ino);
-                if access.truncate {
-                    self.mount.kernel.discard_stores(id, None).await;
-                } else if self.mount.kernel.may_have_pages(id) {
+                if self.mount.kernel.may_have_pages(id) {
                     attr.core.size = self.mount.kernel.size_for_change(id, self.pid, attr.core.size).await;
                 }
                 let open =
@@ -187,13 +174,9 @@ impl Call {
         }
     }
 
-    pub async fn open(mut self, id: INodeNo, flags: i32) -> Result<OpenFile> {
+    /// The kernel leaves `O_TRUNC` out of the flags, and truncates the file afterwards.
+    pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
-        if access.truncate {
-            self.check_job().await?;
-            self.check_no_look_was_refused(id)?;
-            self.learn_groups_if_set_gid(id);
-        }
         let losses = self.mount.files.losses();
         if let Some(node) = self.mount.kernel.sealed(id) {
             let (file, version) =
@@ -206,14 +189,8 @@ impl Call {
             return Err(Errno::Stale);
         }
         let is_direct = self.goes_round_cache(Some(id), flags).await;
-        let holds_write_backs = access.truncate && self.mount.kernel.may_have_stores(id);
-        let turn = if holds_write_backs { Some(self.mount.kernel.turn_to_write(id).await) } else { None };
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        if access.truncate {
-            self.mount.kernel.discard_stores(id, turn).await;
-            self.mount.kernel.outwait_notices(id).await;
-        }
-        if access.read && !access.truncate && !access.execute {
+        if access.read && !access.execute {
             self.check_own_writes(file.handle().ino)?;
             self.mount.tasks.note_reading(file.handle().ino, &self.caller);
         }
@@ -222,11 +199,7 @@ impl Call {
             let program = self.as_program(&open.file, &core).await?;
             open.program = self.mount.kernel.begin_program(id, program).await?;
         }
-        if access.truncate {
-            open.is_emptying.store(true, Relaxed);
-            self.mount.kernel.begin_emptying(id);
-            self.mount.kernel.note_open_that_truncates(id, self.pid);
-        } else if flags == libc::O_RDONLY {
+        if flags == libc::O_RDONLY {
             // For `chattr` the kernel opens the file by itself, with the file's lock held. Only a program of 32 bits
             // leaves out `O_LARGEFILE` as it does.
             _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, self.refresh_size(&open, core)).await;
@@ -269,7 +242,6 @@ impl Call {
 
     pub async fn read(self, file: FileHandle, offset: u64, length: u32, fills_cache: bool) -> Result<Bytes> {
         let open = self.mount.open_files.get(file)?;
-        open.note_in_use(&self.mount);
         // By its first read, the kernel has dropped what it had to.
         self.mount.kernel.note_no_pages_before(open.id, open.version);
         if fills_cache {
@@ -308,7 +280,6 @@ impl Call {
         match source {
             Source::Program { appends, syncs } => {
                 self.learn_groups_if_set_gid(open.id);
-                open.note_in_use(&self.mount);
                 self.copy_directory_locks().await?;
                 self.check_job().await?;
                 self.name_process();
@@ -351,7 +322,6 @@ impl Call {
         let turn = kernel.turn_to_write(open.id).await;
         open.file.allocate(&self.caller, min_size, zero.clone()).await?;
         drop(turn);
-        kernel.outwait_emptying(open.id).await;
         kernel.make_way_for_write(open.id, min_size).await?;
         kernel.grow_before_change(open.id, min_size).await;
         // The kernel would put the zeros into pages that it keeps, where they would look like stores.
@@ -368,7 +338,6 @@ impl Call {
     /// Comes with every `close`. Even a read-only file needs it, for its `fcntl` locks end here.
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
-        open.note_in_use(&self.mount);
         // If the caller is killed, its unlock and its flush must have begun, whatever the appends wait for.
         let flushing = async {
             let mut settling = pin!(self.settle_appends(&open));
@@ -429,7 +398,6 @@ impl Call {
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.
     pub async fn release(self, file: FileHandle) -> Result<()> {
         let open = self.mount.open_files.remove(file)?;
-        open.note_in_use(&self.mount);
         _ = self.settle_appends(&open).await;
         if !open.is_sealed {
             self.mount.kernel.note_release(open.id, open.access.read);

@@ -99,20 +99,14 @@ impl Call {
         let kernel = &self.mount.kernel;
         self.check_mappers(open).await?;
         let _shared = self.share_write_back(open);
-        let mut stored = kernel.stored_parts(open.id, offset, &pages);
+        let stored = kernel.stored_parts(open.id, offset, &pages);
         kernel.note_zeroing_from(open.id, offset + pages.len() as u64);
-        if stored.is_empty() && !kernel.is_being_emptied(open.id) {
+        if stored.is_empty() {
             // Storing what was there already is still a write, and `make` goes by its time.
             let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
             self.mount.files.setattr(&self.caller, open.file.handle(), now).await?;
         }
         let turn = kernel.turn_to_write(open.id).await;
-        if kernel.is_being_emptied(open.id) {
-            stored = kernel.stored_parts(open.id, offset, &pages);
-            if stored.is_empty() {
-                return Ok(());
-            }
-        }
         let stored_bytes = stored.iter().map(Range::len).sum::<usize>();
         let are_long = stored_bytes.min(pages.len() - stored_bytes) >= stored.len() * LONG_PART_BYTES;
         if stored.len() <= MAX_SEPARATE_PARTS

@@ -74,9 +74,6 @@ impl Call {
         let taken = self.take_part(open, offset, appends, data.clone()).await?;
         if let Some(earlier_reads) = earlier_reads {
             kernel.finish_cached_write(open.id, offset, &data, earlier_reads).await?;
-        } else if offset > 0 {
-            // One at the start drops all the pages that it brings into the file.
-            kernel.outwait_emptying(open.id).await;
         }
         match taken {
             Taken::Appended { .. } if open.is_direct => self.after_append(open, end).await,
