@@ -1,5 +1,7 @@
 //! An inode's attributes, in two halves that are locked and cached apart.
 
+mod stored;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Handle, Timestamp, seal::Seal};
@@ -37,6 +39,7 @@ impl Kind {
 /// The half that a path walk or an open needs. Links and new entries leave it alone, so it stays
 /// cached however busy the inode is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "stored::StoredCore", into = "stored::StoredCore")]
 pub struct Core {
     pub kind: Kind,
     /// Permission bits, with set-id and sticky.
@@ -46,6 +49,8 @@ pub struct Core {
     pub rdev: u32,
     /// Zero for a directory.
     pub size: u64,
+    /// How many of a file's bytes lie in holes. It may be too small, and is never too large.
+    pub holes: u64,
     /// Rises by one with each write or truncation.
     pub version: u64,
     pub has_xattrs: bool,
@@ -55,7 +60,18 @@ pub struct Core {
 impl Core {
     /// Empty, and owned by root.
     pub fn new(kind: Kind, mode: u16) -> Core {
-        Core { kind, mode, uid: 0, gid: 0, rdev: 0, size: 0, version: 0, has_xattrs: false, seal: Seal::None }
+        Core {
+            kind,
+            mode,
+            uid: 0,
+            gid: 0,
+            rdev: 0,
+            size: 0,
+            holes: 0,
+            version: 0,
+            has_xattrs: false,
+            seal: Seal::None,
+        }
     }
 
     /// The file got its size from an import, and has never been written. Its bytes are unknown, not zeros.

@@ -53,7 +53,9 @@ impl ContentsShell {
         while let Some(output) = self.machine.next_output() {
             match output {
                 Output::Done { op, result } => {
-                    _ = self.waiters.remove(&op).map(|(_, waiter)| waiter.send(result))
+                    if let Some((_, waiter)) = self.waiters.remove(&op) {
+                        _ = waiter.send(result);
+                    }
                 }
                 Output::Call { ticket, call } => client.submit(now, call, ticket, out),
                 Output::Transfer(transfer) => {

@@ -22,17 +22,7 @@ const ROOT: Handle = Handle::ROOT;
 struct Story(History);
 
 fn file(number: u64, links: u32) -> Attr {
-    let core = Core {
-        kind: Kind::File,
-        mode: 0o777,
-        uid: 0,
-        gid: 0,
-        rdev: 0,
-        size: 0,
-        version: 0,
-        has_xattrs: false,
-        seal: Default::default(),
-    };
+    let core = Core::new(Kind::File, 0o777);
     Attr { handle: Handle { ino: Ino(number), rank: 0 }, core, counts: Counts { links, ..Counts::default() } }
 }
 
