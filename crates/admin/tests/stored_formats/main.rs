@@ -39,7 +39,16 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<rows::Purge>("Purge row");
     layouts.add::<Vec<rows::Mark>>("Marks row");
     layouts.add::<rows::Dismantle>("Dismantle row");
-    layouts.lines.into_iter().chain(keys()).collect()
+    with_narrower_core(layouts.lines.into_iter().chain(keys()).collect())
+}
+
+/// A core's `bool` has become an enum. That reads the same bytes for as long as its first two variants have no fields.
+fn with_narrower_core(mut lines: BTreeSet<String>) -> BTreeSet<String> {
+    if lines.contains("Rest #00 Nothing") && lines.contains("Rest #01 OnlyXattrs") {
+        let core = lines.iter().find(|line| line.starts_with("Core {")).unwrap();
+        lines.insert(core.replace("rest: Rest", "has_xattrs: bool"));
+    }
+    lines
 }
 
 /// Rows' keys are encoded by hand, so that they sort well.

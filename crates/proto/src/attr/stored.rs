@@ -9,6 +9,7 @@ use super::{Core, Kind};
 use crate::seal::Seal;
 
 #[derive(Serialize, Deserialize)]
+#[serde(rename = "Core")]
 pub struct StoredCore {
     kind: Kind,
     mode: u16,
