@@ -11,8 +11,13 @@ pub enum Manage {
     Blocked,
     /// Takes up again the background tasks that were set aside. `status` shows when that is done.
     Resume,
-    /// Cuts the client's session off, and evicts it once its cache lease has ended. A takeover in between
-    /// forgets this, so repeat it until the answer, a list of clients, is empty.
+    /// The first step of an eviction, for every rank: once this is answered, the client can change nothing here until it
+    /// has heard of its eviction. It keeps its locks for now. The answer lists its sessions, and is never empty.
+    CutOff {
+        client: u64,
+    },
+    /// The second step: evicts the client's sessions once their cache leases have ended, which frees their locks. Repeat
+    /// it until the answer, a list of sessions, is empty.
     Evict {
         client: u64,
         /// Later ones are spared, or a repeat would evict the new session that a live client opens at once.

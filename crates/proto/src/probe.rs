@@ -130,6 +130,8 @@ pub enum Breach {
     NoLocks,
     /// A client is evicted after a second of silence.
     HastyEviction,
+    /// A rank that a client has not used does not tell it of an administrator's eviction.
+    NoStandIn,
     /// Each rank's first holder is deposed for nothing, after some seconds.
     HastyTakeover,
     /// A writer whose session may hold no more block ids loses its bytes, and does not wait.

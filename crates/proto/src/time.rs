@@ -22,8 +22,10 @@ pub const CACHE_LEASE: Duration = Duration::from_secs(1);
 pub const SLOW_STORE_CACHE_LEASE: Duration = Duration::from_secs(10);
 /// How often a session says that it lives, even if it has nothing to ask.
 pub const RENEW_EVERY: Duration = Duration::from_secs(3);
-/// A session is evicted after this much of its own silence.
+/// After this much of its own silence, a session is evicted as soon as somebody waits for what it holds.
 pub const EVICT_AFTER: Duration = Duration::from_secs(45);
+/// After this much it is evicted in any case. Until then a dead client only puts off the freeing of deleted files.
+pub const EVICT_REGARDLESS_AFTER: Duration = Duration::from_secs(600);
 
 /// A client's connection breaks once the far machine has acknowledged nothing for this long. Its kernel does
 /// that however busy the daemon is, so a connection that stands leads to a daemon that is merely slow.

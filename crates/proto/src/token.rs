@@ -76,6 +76,7 @@ enum Purpose {
     Client,
     Hashing,
     Snapshot,
+    Eviction,
 }
 
 impl ClusterKey {
@@ -110,6 +111,11 @@ impl ClusterKey {
     /// the holder of the same credential and secret can have the same one.
     pub fn client_id(&self, credential: &str, secret: u64) -> u64 {
         self.sign(Purpose::Client, (credential, secret)).0
+    }
+
+    /// Of the session that stands in for an evicted client at a rank that it has not used. No client can guess it.
+    pub fn stand_in_token(&self, client: u64) -> SessionToken {
+        SessionToken(self.sign(Purpose::Eviction, client).0.into())
     }
 
     /// For hash tables whose keys a client chooses.

@@ -155,8 +155,14 @@ impl<Q: Questions> Census<Q> {
     }
 
     /// Whom it waits for, in words, if it has been running for so long.
-    pub fn waits_for(&self, cx: &Context, patience: Duration) -> Option<String> {
-        let oldest = self.awaited.keys().min().filter(|_| cx.now.instant - self.began >= patience)?;
+    pub fn waits_for(
+        &self,
+        cx: &Context,
+        patience: Duration,
+        is_notable: impl Fn(SessionNo) -> bool,
+    ) -> Option<String> {
+        let notable = self.awaited.keys().filter(|&&no| is_notable(no));
+        let oldest = notable.min().filter(|_| cx.now.instant - self.began >= patience)?;
         Some(format!("{} (of {} in all)", cx.name_of(*oldest), self.awaited.len()))
     }
 }

@@ -215,6 +215,11 @@ impl Background {
     }
 
     /// A session that has ended has nothing open.
+    pub fn waits_for_session(&self, cx: &Context, no: SessionNo) -> bool {
+        let seal_waits = self.writers.running.as_ref().is_some_and(|census| census.place_of(no).is_some());
+        seal_waits || self.drain.is_closed() || (cx.db.needs_all_room() && self.purge.waits_for(no))
+    }
+
     pub fn session_ended(&mut self, no: SessionNo) {
         self.defiant.remove(&no);
         self.purge.census().into_iter().for_each(|census| census.excuse(no));

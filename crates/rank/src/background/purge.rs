@@ -32,7 +32,6 @@ const ITEMS_PER_TASK: usize = 128;
 const ITEMS_PER_LOOK: usize = 1024;
 /// The rest of the queue waits for the next round.
 const MAX_PER_ROUND: usize = 1 << 20;
-/// A dead client has been evicted by then.
 const SLOW_CENSUS: Duration = Duration::from_secs(90);
 /// Only an administrator can tell whether a client has reason to keep this many deleted files, so the log names it.
 const MANY_KEPT: usize = 1000;
@@ -95,6 +94,10 @@ impl Purger {
         self.state = State::Purging;
     }
 
+    pub(super) fn waits_for(&self, no: SessionNo) -> bool {
+        matches!(&self.state, State::Counting(census) if census.place_of(no).is_some())
+    }
+
     pub(super) fn census(&mut self) -> Option<&mut Census<Round>> {
         if let State::Counting(census) = &mut self.state { Some(census) } else { None }
     }
@@ -153,10 +156,10 @@ impl Background {
         }
     }
 
-    /// The clients that keep deleted files from being freed, in words.
-    pub fn purge_waits_for(&self, cx: &Context) -> Option<String> {
+    /// The clients that keep deleted files from being freed, in words. The dead do so for a bounded time, and are left out.
+    pub fn purge_waits_for(&self, cx: &Context, sessions: &Sessions) -> Option<String> {
         let State::Counting(census) = &self.purge.state else { return None };
-        let clients = census.waits_for(cx, SLOW_CENSUS)?;
+        let clients = census.waits_for(cx, SLOW_CENSUS, |no| sessions.seems_alive(no, cx.now.instant))?;
         Some(format!("{clients} to say what it has open; until then no deleted file is freed"))
     }
 

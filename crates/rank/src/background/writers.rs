@@ -135,7 +135,7 @@ impl Background {
 
     /// The clients that keep a tree from being sealed, in words.
     pub fn seal_waits_for(&self, cx: &Context) -> Option<String> {
-        let clients = self.writers.running.as_ref()?.waits_for(cx, SLOW_CENSUS)?;
+        let clients = self.writers.running.as_ref()?.waits_for(cx, SLOW_CENSUS, |_| true)?;
         Some(format!("{clients} to say what it is writing; until then no tree is sealed"))
     }
 }

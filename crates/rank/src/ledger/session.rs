@@ -10,6 +10,7 @@ use rankfs_proto::{
     ops::Outcome,
     probe::Breach,
     session::{Acked, RequestId, SessionToken},
+    time::EVICT_AFTER,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -39,6 +40,7 @@ pub(crate) struct SessionRecord {
     /// Reserved, and not yet part of a file.
     pub blocks: BlockIds,
     pub absence: Absence,
+    /// It is cut off, and is evicted once its absence has been proven for `EVICT_AFTER`.
     pub expelled: bool,
     /// Its cache may hold what has been changed since.
     pub is_behind: bool,
@@ -68,6 +70,10 @@ impl SessionRecord {
             is_behind: false,
             roams: false,
         }
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.expelled && self.absence.proven >= EVICT_AFTER
     }
 
     pub fn place(&self) -> Place {
@@ -127,8 +133,15 @@ impl From<SessionRecord> for Tombstone {
 pub struct Absence {
     /// Each term up to when its holder was last caught up. This counts towards `EVICT_AFTER`.
     pub proven: Duration,
-    /// With the time in which they were behind. This counts only towards `EVICT_REGARDLESS_AFTER`.
+    /// With the time in which they were behind. This counts towards `EVICT_REGARDLESS_AFTER`.
     pub total: Duration,
+}
+
+impl Absence {
+    /// An order to evict stands for the proof. It adds nothing to the total, by which a successor knows that a lease is over.
+    pub fn given_up(self) -> Absence {
+        Absence { proven: self.proven.max(EVICT_AFTER), ..self }
+    }
 }
 
 /// How much an intent covers.

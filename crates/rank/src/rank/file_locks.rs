@@ -5,8 +5,7 @@ use std::time::Duration;
 use rankfs_namespace::{FileLocks, RemoteRows, View, rows::HeldLock};
 use rankfs_proto::{
     Ino, Instant,
-    lock::{FileLock, HOLDERS_TIME, WaitMark},
-    session::ToClient,
+    lock::{FileLock, HOLDERS_TIME},
     time::RENEW_EVERY,
 };
 
@@ -42,7 +41,7 @@ impl Rank {
         remote: &mut RemoteRows,
     ) -> Progress<()> {
         let ((file, client, _), now) = (wanted, self.cx.now.instant);
-        if let Some((held, holder)) = self.holder_in_the_way(wanted, remote)
+        if let Some((held, holder)) = self.holder_in_the_way(wanted, remote)?
             && held.client != client
             && self
                 .sessions
@@ -55,27 +54,22 @@ impl Rank {
         Ok(())
     }
 
-    pub(super) fn pass_mark(&mut self, wanted: Wanted, mark: WaitMark, hops: u8, remote: &mut RemoteRows) {
-        if let Some((held, holder)) = self.holder_in_the_way(wanted, remote) {
-            let awaited = ToClient::LockAwaited { file: wanted.0, held: held.lock, mark, hops };
-            self.lock_holders.pass_mark(&mut self.cx, holder, awaited);
-        }
-    }
-
-    fn holder_in_the_way(
+    /// If that holder has long been silent, the request waits for its eviction instead.
+    pub(super) fn holder_in_the_way(
         &mut self,
         (file, client, lock): Wanted,
         remote: &mut RemoteRows,
-    ) -> Option<(HeldLock, Holder)> {
+    ) -> Progress<Option<(HeldLock, Holder)>> {
         let test = |view: &mut View| FileLocks::open(view, file)?.conflicts(client, lock);
-        let held = self.operate(Actor::Rank, remote, test).0.ok()?.err()?;
+        let Ok(Err(held)) = self.operate(Actor::Rank, remote, test).0 else { return Ok(None) };
         let no = if held.rank == self.cx.id {
-            held.session
+            self.await_eviction(held.session)?;
+            Some(held.session)
         } else {
             // It took the lock before the file came here.
             let sessions = self.cx.db.ledger().sessions.iter();
-            sessions.filter(|(_, record)| record.client == held.client).map(|(&no, _)| no).max()?
+            sessions.filter(|(_, record)| record.client == held.client).map(|(&no, _)| no).max()
         };
-        Some((held, (no, self.sessions.welcomed_conn(no))))
+        Ok(no.map(|no| (held, (no, self.sessions.welcomed_conn(no)))))
     }
 }

@@ -26,7 +26,9 @@ impl Rank {
         let asker = self.cx.db.ledger().sessions.get(&session).map(|record| record.client);
         match request {
             // It would never hear the answer, and would ask again from each new session.
-            Manage::Evict { client, .. } if Some(client) == asker => Answer::Error(Errno::Invalid),
+            Manage::CutOff { client } | Manage::Evict { client, .. } if Some(client) == asker => {
+                Answer::Error(Errno::Invalid)
+            }
             request => Answer::Report(self.manage(request)),
         }
     }
@@ -42,6 +44,10 @@ impl Rank {
                 let blocked = self.blocked();
                 self.cx.budget.count(blocked.len());
                 Report::Blocked(blocked)
+            }
+            Manage::CutOff { client } => {
+                self.sessions.cut_off_client(&mut self.cx, &mut self.coherence, client);
+                Report::Clients(self.clients(|_, record| record.client == client))
             }
             Manage::Evict { client, up_to_session } => {
                 let doomed = |no, record: &SessionRecord| record.client == client && no <= up_to_session;

@@ -2,6 +2,7 @@
 
 mod changes;
 mod commit;
+mod evictions;
 mod file_locks;
 mod manage;
 mod messages;
@@ -26,6 +27,7 @@ use rankfs_proto::{
     machine::{Effect, Event, Machine},
     probe::Breach,
     session::ToClient,
+    time::EVICT_REGARDLESS_AFTER,
     token::ClusterKey,
 };
 use rankfs_store::SharedStore;
@@ -54,15 +56,23 @@ const TICKS_PER_UPKEEP: u64 = 5;
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// None is part of a stored format, but a cluster's servers should agree on them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     pub work: WorkLimits,
     pub memory: MemoryLimits,
+    /// How long a client that nobody waits for may be silent. It counts only from `EVICT_AFTER` up.
+    pub silence: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits { work: <_>::default(), memory: <_>::default(), silence: EVICT_REGARDLESS_AFTER }
+    }
 }
 
 impl Limits {
     pub fn tiny() -> Limits {
-        Limits { work: WorkLimits::tiny(), memory: MemoryLimits::default() }
+        Limits { work: WorkLimits::tiny(), ..Limits::default() }
     }
 }
 
@@ -143,7 +153,7 @@ impl Rank {
             catalog_change: (0, 0),
         };
         let mut coherence = Coherence::new(&cx);
-        let sessions = Sessions::inherit(&mut cx, &mut coherence);
+        let sessions = Sessions::inherit(&mut cx, &mut coherence, limits.silence);
         let mut rank = Rank {
             takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
             background: Background::new(now.instant, cx.id, epoch, data, cx.db.ledger()),
@@ -296,7 +306,7 @@ impl Rank {
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.txns.remind(&mut self.cx, None);
             self.coherence.fit_leases_to_the_store(&mut self.cx);
-            self.sessions.judge_silence(&mut self.cx, &self.coherence);
+            self.judge_silence();
             self.sessions.measure_accounts(&mut self.cx, &self.coherence);
             self.coherence.drop_idle_intents(&mut self.cx);
             self.coherence.stop_roaming(&mut self.cx);
@@ -323,6 +333,7 @@ impl Rank {
         self.cx.tasks.ring_alarms(self.cx.now.instant);
         self.notice_database();
         self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
+        self.evict_for_snapshot();
         self.run_tasks();
         self.coherence.flush_revokes(&mut self.cx);
         let phase_ends = self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);

@@ -62,11 +62,14 @@ impl Rank {
         {
             self.coherence.unclaimed.claim(node);
         }
-        if let (&Query::AwaitLock { file, ref lock, mark, hops }, Answer::Lock(Some(_))) =
+        if let (Query::AwaitLock { file, lock, .. } | Query::TestLock { file, lock }, Answer::Lock(Some(_))) =
             (&task.query, &answer)
             && let Some(client) = self.cx.db.ledger().sessions.get(&task.session).map(|record| record.client)
+            && let Some((held, holder)) = self.holder_in_the_way((*file, client, lock), remote)?
+            && let Query::AwaitLock { mark, hops, .. } = task.query
         {
-            self.pass_mark((file, client, lock), mark, hops, remote);
+            let awaited = ToClient::LockAwaited { file: *file, held: held.lock, mark, hops };
+            self.lock_holders.pass_mark(&mut self.cx, holder, awaited);
         }
         let cx = &mut self.cx;
         if let (&Query::TestLock { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
@@ -75,7 +78,7 @@ impl Rank {
             self.lock_waiters.note_turned_away(file, record.client, lock, cx.now.instant);
         }
         let depends_on = match task.query {
-            Query::Manage(Manage::Evict { .. }) => cx.db.submitted(),
+            Query::Manage(Manage::CutOff { .. } | Manage::Evict { .. }) => cx.db.submitted(),
             _ => plan.depends_on,
         };
         self.background.count_request(plan.claims.first().and_then(|claim| claim.scope));

@@ -137,7 +137,7 @@ impl Rank {
         waits.extend(self.sessions.silent_clients(&self.cx));
         waits.extend(self.background.drain_waits_for(&self.cx));
         waits.extend(self.background.migration_waits_for(&self.cx));
-        waits.extend(self.background.purge_waits_for(&self.cx));
+        waits.extend(self.background.purge_waits_for(&self.cx, &self.sessions));
         waits.extend(self.background.seal_waits_for(&self.cx));
         let mut in_doubt = BTreeMap::<_, usize>::new();
         let coordinators = self.cx.db.ledger().prepared.keys().map(|txn| txn.coordinator);

@@ -94,7 +94,10 @@ impl Rank {
                     background.session_ended(no);
                 }
             }
-            Goal::PeerRead(ref read) => txns.serve_rows(cx, coherence, read, remote)?,
+            Goal::PeerRead(ref read) => {
+                self.await_evictions_for_peer(&read.keys)?;
+                self.txns.serve_rows(&mut self.cx, &mut self.coherence, read, remote)?
+            }
             Goal::Prepare(txn) => {
                 if txns.brings_names(txn) && !cx.db.throttled() {
                     background.reopen_for_migration();
@@ -129,6 +132,7 @@ impl Rank {
                             cx.db.insist(block);
                         }
                     }
+                    Wait::Session(no) => _ = self.sessions.demand(cx, &self.coherence, no),
                     Wait::LockSweep(file) => self.background.sweep_locks(cx, file),
                     Wait::Throttle | Wait::RoomForContents => cx.counters.throttled_total += 1,
                     _ => {}

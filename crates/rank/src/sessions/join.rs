@@ -15,11 +15,11 @@ use rankfs_proto::{
     mark,
     ops::Outcome,
     probe::Breach,
-    session::{Hello, Request, ToClient, WINDOW},
+    session::{Hello, Request, SessionToken, ToClient, WINDOW},
     token::Receipt,
 };
 
-use super::{Replay, Session, Sessions, Stage, Violation, leave::is_expelled};
+use super::{Replay, Session, Sessions, Stage, Violation};
 use crate::{
     coherence::Coherence,
     context::Context,
@@ -28,7 +28,7 @@ use crate::{
     tasks::Goal,
 };
 
-const MAX_SESSIONS: usize = 1 << 16;
+pub(super) const MAX_SESSIONS: usize = 1 << 16;
 /// A credential has at most this many sessions for each place that is still free, so it cannot shut the others out.
 const SESSIONS_PER_FREE_PLACE: usize = 3;
 
@@ -56,7 +56,9 @@ impl Sessions {
         }
         cx.accounts.recognise(&identity);
         let free = MAX_SESSIONS.saturating_sub(self.sessions.len());
-        match known {
+        let client = cx.key.client_id(&identity.name, hello.secret);
+        let stand_in = || cx.db.ledger().tokens.get(&cx.key.stand_in_token(client)).filter(|_| hello.new);
+        match known.or_else(|| stand_in().copied()) {
             Some(no) if self.sessions.contains_key(&no) => {
                 self.attach(cx, coherence, no, conn, identity, &hello)
             }
@@ -75,7 +77,8 @@ impl Sessions {
                 self.close(cx, coherence, conn);
             }
             None if hello.new => {
-                let no = self.open_session(cx, coherence, &identity, &hello);
+                let label = hello.label.escape_default().take(MAX_LABEL_BYTES).collect();
+                let no = self.open_session(cx, coherence, hello.token, client, label, identity.name.clone());
                 self.attach(cx, coherence, no, conn, identity, &hello);
             }
             // Its tombstone would give away a result that is withheld. It will dial again.
@@ -84,20 +87,20 @@ impl Sessions {
         }
     }
 
-    fn open_session(
+    pub(super) fn open_session(
         &mut self,
         cx: &mut Context,
         coherence: &mut Coherence,
-        identity: &Identity,
-        hello: &Hello,
+        token: SessionToken,
+        client: u64,
+        label: String,
+        credential: String,
     ) -> SessionNo {
         let (no, now) = (cx.db.ledger().next_session(), cx.now.instant);
-        let label = hello.label.escape_default().take(MAX_LABEL_BYTES).collect();
-        let client = cx.key.client_id(&identity.name, hello.secret);
-        let open = Edit::Open { token: hello.token, client, label, credential: identity.name.clone() };
+        let account = cx.accounts.open(&credential);
+        let open = Edit::Open { token, client, label, credential };
         cx.db.commit([(Key::Session(cx.id, no).encode(), Some(Value::new()))], [open]);
         self.rows_written += 1;
-        let account = cx.accounts.open(&identity.name);
         coherence.open_cache(no, account.clone(), now);
         self.sessions.insert(no, Session::new(account, now));
         no
@@ -113,7 +116,7 @@ impl Sessions {
         hello: &Hello,
     ) {
         let Some(session) = self.sessions.get(&no) else { return };
-        if hello.attempt < session.attempt || is_expelled(cx, no) {
+        if hello.attempt < session.attempt || session.is_cut_off {
             return self.close(cx, coherence, conn);
         }
         if let Some(old) = session.conn {

@@ -2,15 +2,10 @@
 
 use rankfs_database::Seq;
 use rankfs_namespace::rows::{Garbage, Key, LateUpload, Purge, SessionNo};
-use rankfs_proto::{control::RankMap, machine::Conn, mark, session::ToClient};
+use rankfs_proto::{machine::Conn, mark, session::ToClient};
 
 use super::Sessions;
-use crate::{
-    coherence::Coherence,
-    context::Context,
-    ledger::{Edit, SessionRecord},
-    outbox::Link,
-};
+use crate::{coherence::Coherence, context::Context, ledger::Edit, outbox::Link};
 
 impl Sessions {
     pub fn goodbye(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo, conn: Conn) {
@@ -38,25 +33,11 @@ impl Sessions {
         cx.send_after(cx.db.submitted(), conn, ToClient::Evicted { committed });
     }
 
-    /// Cuts sessions off, to be evicted once their cache leases have ended.
-    pub fn expel_where(
-        &mut self,
-        cx: &mut Context,
-        coherence: &mut Coherence,
-        unwanted: impl Fn(&RankMap, SessionNo, &SessionRecord) -> bool,
-    ) {
-        let sessions = cx.db.ledger().sessions.iter();
-        let chosen = sessions.filter(|(no, record)| !record.expelled && unwanted(&cx.map, **no, record));
-        for no in chosen.map(|(no, _)| *no).collect::<Vec<_>>() {
-            let conn = self.sessions.get(&no).and_then(|session| session.conn);
-            cx.edit_ledger(Edit::Expel { session: no });
-            conn.into_iter().for_each(|conn| self.close(cx, coherence, conn));
-        }
-    }
-
     pub fn evict(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo) {
-        tracing::info!(session = no, "evicting a client");
-        cx.counters.evictions_total += 1;
+        if cx.db.ledger().sessions.get(&no).is_some_and(|it| it.token != cx.key.stand_in_token(it.client)) {
+            tracing::info!(session = no, "evicting a client");
+            cx.counters.evictions_total += 1;
+        }
         let conn = self.sessions.get(&no).and_then(|session| session.conn);
         self.end_session(cx, coherence, no, true);
         conn.into_iter().for_each(|conn| self.close(cx, coherence, conn));
@@ -89,9 +70,4 @@ impl Sessions {
         let rows = unused.map(|purge| purge.row(seq, 0)).into_iter().chain([(key.encode(), None)]);
         cx.db.commit(rows, [Edit::End { session: no, tombstone }])
     }
-}
-
-/// Whether it is cut off, to be evicted as soon as its cache lease has ended.
-pub fn is_expelled(cx: &Context, no: SessionNo) -> bool {
-    cx.db.ledger().sessions.get(&no).is_some_and(|record| record.expelled)
 }

@@ -1,6 +1,7 @@
 //! A client's session with this rank: joining, staying alive and leaving.
 //! `rankfs_proto::session` describes the conversation.
 
+mod expulsion;
 mod join;
 mod leave;
 mod requests;
@@ -39,6 +40,8 @@ impl Violation {
 
 pub struct Sessions {
     sessions: HashMap<SessionNo, Session>,
+    /// Of a client that nobody waits for.
+    longest_silence: Duration,
     /// When a client was last heard that may have been kept waiting.
     last_straggler: Instant,
     counted_silence_at: Option<Instant>,
@@ -70,6 +73,8 @@ struct Session {
     range_journaled: Seq,
     /// The record of its latest early reply.
     last_early: Seq,
+    /// Its client may not come back to it, and only its eviction is left.
+    is_cut_off: bool,
     eviction_queued: bool,
 }
 
@@ -107,6 +112,7 @@ impl Session {
             open_queries: 0,
             range_journaled: 0,
             last_early: 0,
+            is_cut_off: false,
             eviction_queued: false,
         }
     }
@@ -118,15 +124,17 @@ impl Session {
 
 impl Sessions {
     /// Takes over the sessions in the ledger.
-    pub fn inherit(cx: &mut Context, coherence: &mut Coherence) -> Sessions {
+    pub fn inherit(cx: &mut Context, coherence: &mut Coherence, longest_silence: Duration) -> Sessions {
         let now = cx.now.instant;
         let sessions = cx.db.ledger().sessions.clone().into_iter().map(|(no, record)| {
             let account = cx.accounts.open(&record.credential);
             coherence.inherit_cache(cx, no, account.clone());
-            (no, Session { inherited_silence: Some(record.absence), ..Session::new(account, now) })
+            let (inherited_silence, is_cut_off) = (Some(record.absence), record.expelled);
+            (no, Session { inherited_silence, is_cut_off, ..Session::new(account, now) })
         });
         Sessions {
             sessions: sessions.collect(),
+            longest_silence,
             last_straggler: now,
             counted_silence_at: None,
             waiters: Default::default(),

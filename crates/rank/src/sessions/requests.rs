@@ -150,12 +150,14 @@ impl Sessions {
     }
 
     /// Whether the change has been held up, and its client could have withdrawn it unheard. It must not be made
-    /// until that client is back.
+    /// until that client is back, which one that has been cut off never is.
     pub fn may_be_withdrawn(&self, change: &ChangeTask, began: Instant, now: Instant) -> bool {
         let is_silent = |session: &Session| now - session.last_message_at > IN_TOUCH_FOR;
+        let session = self.sessions.get(&change.session);
+        let is_held_up = now - began > IN_TOUCH_FOR || session.is_some_and(|it| it.is_cut_off);
         change.replay.is_none()
-            && now - began > IN_TOUCH_FOR
-            && (self.sessions.get(&change.session).is_some_and(is_silent) || self.will_be_sent_again(change))
+            && is_held_up
+            && (session.is_some_and(is_silent) || self.will_be_sent_again(change))
     }
 
     /// Whether the connection that it last came on has ended.

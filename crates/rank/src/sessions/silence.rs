@@ -1,7 +1,8 @@
 //! Telling a dead client from one that this rank has not got round to.
 //!
-//! An eviction can lose early replies, so silence is held against nobody while the rank is paused, behind or cut off,
-//! nor against a client that tells the monitors or the standbys that it cannot connect.
+//! An eviction can lose early replies and locks, so silence is held against nobody while the rank is paused, behind or cut
+//! off, nor against a client that tells the monitors or the standbys that it cannot connect. And a silent client may only be
+//! behind a switch that is down, so it keeps its session for long unless somebody waits for it (`rank/evictions.rs`).
 //! It is journaled as it grows, so that takeovers do not keep a dead client's locks for ever.
 
 use std::{sync::Arc, time::Duration};
@@ -13,10 +14,10 @@ use rankfs_proto::{
     control::{BEACON_EVERY, VOUCH_EVERY},
     mark,
     probe::Breach,
-    time::{EVICT_AFTER, RENEW_EVERY},
+    time::{EVICT_AFTER, EVICT_REGARDLESS_AFTER, RENEW_EVERY},
 };
 
-use super::{Session, Sessions, leave::is_expelled};
+use super::{Session, Sessions, join::MAX_SESSIONS};
 use crate::{
     coherence::Coherence,
     context::Context,
@@ -28,13 +29,20 @@ use crate::{
 const STRAGGLING: Duration = Duration::from_secs(10);
 /// Those get this long to follow it.
 const AFTER_STRAGGLER: Duration = RENEW_EVERY;
-/// Clients on bad links could straggle for ever, and must not keep a dead one's locks as long.
-const EVICT_REGARDLESS_AFTER: Duration = Duration::from_secs(600);
 /// A client that has missed two renewals may be cut off, and then cannot say that its jobs wait.
 const REPORT_AFTER: Duration = Duration::from_secs(8);
 const JOURNAL_EVERY: Duration = Duration::from_secs(2);
+/// Beyond `EVICT_AFTER` nobody waits for the figure, and a dead rack has hundreds of sessions.
+const JOURNAL_SELDOM: Duration = Duration::from_secs(30);
 /// A holder that is behind journals first after this long, and then each time that its term has doubled.
 const JOURNAL_WHILE_BEHIND: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Keep,
+    EvictIfAwaited,
+    Evict,
+}
 
 impl Session {
     /// For administrators, who should see it grow although the client appeals.
@@ -53,22 +61,32 @@ impl Session {
     fn grown_absence(&self, journaled: Absence, now: Instant, caught_up: bool) -> Option<Absence> {
         let absence = self.absence(now);
         if caught_up {
-            return (absence.proven >= journaled.proven + JOURNAL_EVERY).then_some(absence);
+            let step = if journaled.proven < EVICT_AFTER { JOURNAL_EVERY } else { JOURNAL_SELDOM };
+            return (absence.proven >= journaled.proven + step).then_some(absence);
         }
         let step = JOURNAL_WHILE_BEHIND.max((now - self.heard) / 2);
         let due = self.inherited_silence.is_some() && absence.total >= journaled.total + step;
         due.then_some(Absence { total: absence.total, ..journaled })
     }
 
-    fn is_overdue(&self, cx: &Context, coherence: &Coherence, no: SessionNo, caught_up: bool) -> bool {
+    fn verdict(&self, cx: &Context, coherence: &Coherence, no: SessionNo, caught_up: bool) -> Verdict {
         let now = cx.now.instant;
         let Absence { proven, total } = self.absence(now);
-        if !caught_up && proven >= EVICT_AFTER {
+        let is_given_up = || cx.db.ledger().sessions.get(&no).is_some_and(|record| record.is_given_up());
+        if Breach::HastyEviction.planted() && (now - self.heard).as_secs() > 0 {
+            Verdict::Evict
+        } else if !coherence.has_lapsed(no, now) {
+            Verdict::Keep
+        } else if total >= EVICT_REGARDLESS_AFTER || (self.is_cut_off && is_given_up()) {
+            Verdict::Evict
+        } else if proven < EVICT_AFTER {
+            Verdict::Keep
+        } else if caught_up {
+            Verdict::EvictIfAwaited
+        } else {
             mark!("rank: puts off an eviction while stragglers arrive");
+            Verdict::Keep
         }
-        let too_long = (caught_up && proven >= EVICT_AFTER) || total >= EVICT_REGARDLESS_AFTER;
-        (too_long || is_expelled(cx, no)) && coherence.has_lapsed(no, now)
-            || Breach::HastyEviction.planted() && (now - self.heard).as_secs() > 0
     }
 
     fn excuse(&mut self, time: Duration, now: Instant) {
@@ -112,7 +130,7 @@ impl Sessions {
 
     /// Its client lives, so its silence starts afresh, for this holder and for the next.
     pub fn vouch_for(&mut self, cx: &mut Context, no: SessionNo, limits: Option<&Identity>) {
-        let Some(session) = self.sessions.get_mut(&no) else { return };
+        let Some(session) = self.sessions.get_mut(&no).filter(|session| !session.is_cut_off) else { return };
         if let Some(limits) = limits.filter(|_| session.inherited_silence.is_some()) {
             session.identity = Arc::new(limits.clone());
         }
@@ -120,6 +138,10 @@ impl Sessions {
         session.vouched_until = cx.now.instant + VOUCH_EVERY;
         session.inherited_silence.iter_mut().for_each(|earlier| *earlier = Absence::default());
         self.end_absence(cx, no);
+    }
+
+    pub fn seems_alive(&self, no: SessionNo, now: Instant) -> bool {
+        self.sessions.get(&no).is_some_and(|session| session.absence(now).proven < EVICT_AFTER)
     }
 
     pub fn nodes_heard_since(&self, time: Instant) -> impl Iterator<Item = Node> {
@@ -149,19 +171,48 @@ impl Sessions {
         cx.now.instant - self.last_straggler >= AFTER_STRAGGLER
     }
 
-    /// Each eviction is a task, so that thousands of them take their turns with the living clients' work.
-    pub fn judge_silence(&mut self, cx: &mut Context, coherence: &Coherence) {
-        let caught_up = self.is_caught_up(cx);
-        let mut overdue = Vec::new();
-        for (&no, session) in &mut self.sessions {
-            if session.is_overdue(cx, coherence, no, caught_up)
-                && !std::mem::replace(&mut session.eviction_queued, true)
-            {
-                overdue.push(no);
+    pub fn judge_silence(
+        &mut self,
+        cx: &mut Context,
+        coherence: &Coherence,
+        is_awaited: impl Fn(&Context, SessionNo) -> bool,
+    ) {
+        let (caught_up, is_crowded) = (self.is_caught_up(cx), self.sessions.len() > MAX_SESSIONS / 2);
+        let is_overdue = |no, session: &Session| match session.verdict(cx, coherence, no, caught_up) {
+            Verdict::Keep => false,
+            // The living also wait for the room that it takes.
+            Verdict::EvictIfAwaited if is_crowded || !session.account.may_cache() => true,
+            Verdict::EvictIfAwaited => {
+                is_awaited(cx, no) || session.absence(cx.now.instant).proven >= self.longest_silence
             }
+            Verdict::Evict => true,
+        };
+        let overdue = self.sessions.iter().filter(|&(&no, session)| is_overdue(no, session));
+        for no in overdue.map(|(&no, _)| no).collect::<Vec<_>>() {
+            self.queue_eviction(cx, no);
         }
-        overdue.into_iter().for_each(|no| cx.spawn(Goal::Evict(no)));
         self.journal_absences(cx, caught_up);
+    }
+
+    /// Somebody needs what this session holds. Returns whether it has been silent for long enough to be evicted for that.
+    pub fn demand(&mut self, cx: &mut Context, coherence: &Coherence, no: SessionNo) -> bool {
+        let is_overdue = self.may_evict(cx, coherence, no);
+        if is_overdue {
+            self.queue_eviction(cx, no);
+        }
+        is_overdue
+    }
+
+    fn may_evict(&self, cx: &Context, coherence: &Coherence, no: SessionNo) -> bool {
+        let verdict = |session: &Session| session.verdict(cx, coherence, no, self.is_caught_up(cx));
+        self.sessions.get(&no).is_some_and(|session| verdict(session) != Verdict::Keep)
+    }
+
+    /// Each eviction is a task, so that thousands of them take their turns with the living clients' work.
+    fn queue_eviction(&mut self, cx: &mut Context, no: SessionNo) {
+        if self.sessions.get_mut(&no).is_some_and(|it| !std::mem::replace(&mut it.eviction_queued, true)) {
+            cx.spawn(Goal::Evict(no));
+        }
     }
 
     /// The client may have been heard while the task waited. Returns whether it evicted it.
@@ -172,10 +223,8 @@ impl Sessions {
         no: SessionNo,
     ) -> Progress<bool> {
         cx.admit()?;
-        let caught_up = self.is_caught_up(cx);
-        let Some(session) = self.sessions.get_mut(&no) else { return Ok(false) };
-        session.eviction_queued = false;
-        let overdue = session.is_overdue(cx, coherence, no, caught_up);
+        self.sessions.entry(no).and_modify(|session| session.eviction_queued = false);
+        let overdue = self.may_evict(cx, coherence, no);
         if overdue {
             self.evict(cx, coherence, no);
         }

@@ -70,6 +70,10 @@ impl CatalogJournal {
 }
 
 impl Snapshots {
+    pub fn has_part(&self) -> bool {
+        self.member.has_part()
+    }
+
     /// Returns the answer, and the record that it must wait for.
     pub fn request(&mut self, cx: &mut Context, request: &SnapshotRequest) -> (Option<SnapshotList>, Seq) {
         let list = (cx.id == LEADER).then(|| self.leader.request(cx, &mut self.journal, request)).flatten();

@@ -207,6 +207,10 @@ impl Tasks {
         self.parked.len()
     }
 
+    pub fn any_wait_for(&self, wait: Wait) -> bool {
+        self.parked.contains_key(&wait)
+    }
+
     pub fn parked(&self) -> impl Iterator<Item = (Wait, &Task)> {
         self.parked.iter().flat_map(|(&wait, tasks)| tasks.iter().map(move |task| (wait, task)))
     }

@@ -1,12 +1,15 @@
 //! `rankfs client`: lists sessions, and evicts a client.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use rankfs_admin::output::{say, table};
 use rankfs_client::Client;
-use rankfs_proto::manage::{ClientInfo, Manage, Report};
+use rankfs_proto::{
+    RankId,
+    manage::{ClientInfo, Manage, Report},
+};
 
 use super::{
     Format, session,
@@ -124,14 +127,26 @@ async fn evict(
         let is_known = survey.found.iter().any(|at| is_called(&at.item, name));
         ensure!(is_known, "no rank knows a client or host {name}: see `rankfs client list`");
     }
-    let evictions = survey.found.iter().map(async |AtRank { rank, item }| {
-        let order = Manage::Evict { client: item.client, up_to_session: item.session };
-        while !clients(survey::ask(admin, *rank, order).await?).is_empty() {
-            tokio::time::sleep(REPEAT_EVERY).await;
-        }
-        say(format_args!("client {} is evicted from rank {rank}", show_id(item.client)))
-    });
-    try_join_all(evictions).await?;
+    let map = admin.map();
+    let ranks: Vec<_> = map.living().filter(|rank| !survey.silent_ranks.contains(rank)).collect();
+    let doomed: BTreeSet<_> = survey.found.iter().map(|at| at.item.client).collect();
+    try_join_all(doomed.into_iter().map(|client| evict_everywhere(admin, &ranks, client))).await?;
+    for AtRank { rank, item } in &survey.found {
+        say(format_args!("client {} is evicted from rank {rank}", show_id(item.client)))?;
+    }
     ensure!(survey.silent_ranks.is_empty(), "it may have sessions at the ranks that did not answer");
     Ok(())
+}
+
+/// No rank frees the client's locks until all have cut it off, since those locks may guard files on any of them.
+async fn evict_everywhere(admin: &Client, ranks: &[RankId], client: u64) -> Result<()> {
+    let cut_off = try_join_all(ranks.iter().map(|&rank| survey::ask(admin, rank, Manage::CutOff { client })));
+    let evictions = ranks.iter().zip(cut_off.await?).map(async |(&rank, report)| {
+        let up_to_session = clients(report).iter().map(|it| it.session).max().unwrap_or_default();
+        while !clients(survey::ask(admin, rank, Manage::Evict { client, up_to_session }).await?).is_empty() {
+            tokio::time::sleep(REPEAT_EVERY).await;
+        }
+        Ok(())
+    });
+    try_join_all(evictions).await.map(drop)
 }

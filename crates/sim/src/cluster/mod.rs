@@ -21,6 +21,7 @@ use rankfs_proto::{
     manage::Manage,
     ops::Query,
     snapshot::SnapshotId,
+    time::EVICT_AFTER,
     token::ClusterKey,
 };
 use rankfs_rank::{
@@ -66,7 +67,8 @@ impl Shape {
             standbys,
             witnesses: 0,
             tuning: Tuning::tiny(),
-            limits: Limits::default(),
+            // Scripts stage an eviction by silence alone.
+            limits: Limits { silence: EVICT_AFTER, ..Limits::default() },
             weather: Weather::FAIR,
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rankfs_database::Tuning;
 use rankfs_proto::RankId;
+use rankfs_proto::time::EVICT_AFTER;
 use rankfs_rank::Limits;
 
 use super::{
@@ -88,7 +89,7 @@ pub struct Plan {
 impl Plan {
     pub fn draw(dice: &mut Dice, jobs: Jobs) -> Plan {
         let plan = Plan::mixed(dice);
-        match jobs {
+        let mut plan = match jobs {
             Jobs::Mixed | Jobs::Sealing => plan,
             Jobs::Hostile | Jobs::LittleMemory => plan.little_memory(),
             Jobs::Sharing => plan.sharing(dice),
@@ -102,7 +103,12 @@ impl Plan {
             Jobs::Snapshots => plan.snapshots(dice),
             Jobs::Witnesses => plan.witnesses(dice),
             Jobs::Intents => plan.intents(dice),
+        };
+        // No outage here lasts ten minutes, so with the default only a client that somebody waits for would be evicted.
+        if plan.episodes % 2 == 0 {
+            plan.shape.limits.silence = EVICT_AFTER;
         }
+        plan
     }
 
     fn large(mut self, dice: &mut Dice) -> Plan {

@@ -9,6 +9,7 @@ use rankfs_proto::{
     control::{Action, RankStatus},
     manage::{Manage, Report},
     ops::{Answer, Change, Outcome, Query},
+    time::EVICT_AFTER,
 };
 use rankfs_rank::{
     Limits,
@@ -157,7 +158,8 @@ fn a_file_that_is_written_without_pause_can_be_linked_from_another_rank() {
 
 #[test]
 fn many_dead_clients_are_evicted_a_few_at_a_time() {
-    let limits = Limits { work: WorkLimits { turn: 4, ..WorkLimits::tiny() }, ..Limits::tiny() };
+    let work = WorkLimits { turn: 4, ..WorkLimits::tiny() };
+    let limits = Limits { work, silence: EVICT_AFTER, ..Limits::tiny() };
     let mut scene = Scene::with(Shape { limits, ..Shape::new(1, 0) }, 0);
     let dir = scene.dirs[0];
     let clients: Vec<_> = (0..15).map(|_| scene.add_client(0)).collect();

@@ -10,7 +10,7 @@ use rankfs_sim::{
 };
 
 use crate::{
-    absent_clients, bounds, cache_leases, censuses, cross_rank, exactly_once, fencing, garbage,
+    absent_clients, bounds, cache_leases, censuses, cross_rank, evictions, exactly_once, fencing, garbage,
     shared_directories, snapshots, store_limits, witnesses,
 };
 
@@ -43,6 +43,11 @@ fn is_noticed_by_chance(breach: Breach, jobs: Jobs, verdict: &str) {
 #[test]
 fn no_fence() {
     is_noticed(Breach::NoFence, fencing::write_through_a_deposed_holder);
+}
+
+#[test]
+fn no_stand_in() {
+    is_noticed_by_script(Breach::NoStandIn, evictions::change_a_new_rank_after_an_eviction);
 }
 
 #[test]

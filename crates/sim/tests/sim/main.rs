@@ -15,6 +15,7 @@ mod cross_rank;
 mod damaged_rows;
 mod doors;
 mod every_harm;
+mod evictions;
 mod exactly_once;
 mod fencing;
 mod file_locks;
