@@ -45,7 +45,12 @@ pub use sealed::control::{remove_sealed, seal, seal_report};
 pub use table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
 use tokio::sync::oneshot;
 
-use crate::{filesystem::Filesystem, sealed::Sealed, serve::Shared};
+use crate::{
+    attach::{Attached, Tripwire},
+    filesystem::Filesystem,
+    sealed::Sealed,
+    serve::Shared,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -66,6 +71,7 @@ pub enum Error {
 /// A mounted file system. Requests wait until [`Mount::serve`]. The program must also have a [`HELPER_COMMAND`].
 pub struct Mount {
     session: fuser::Session<Filesystem>,
+    tripwire: Option<Tripwire>,
     shared: Arc<Shared>,
     entry: Mounted,
 }
@@ -121,8 +127,9 @@ impl Mount {
                 shared.client.make_synchronous();
             }
         };
-        let session = attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
-            .map_err(|error| Error::Mount(path.to_owned(), error))?;
+        let Attached { session, tripwire } =
+            attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
+                .map_err(|error| Error::Mount(path.to_owned(), error))?;
         let device = std::os::fd::AsFd::as_fd(&session).try_clone_to_owned().map_err(Error::Session)?;
         shared.kernel.connect(session.notifier(), device);
         let readers =
@@ -130,7 +137,7 @@ impl Mount {
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);
-        Ok(Mount { session, shared, entry })
+        Ok(Mount { session, tripwire, shared, entry })
     }
 
     /// Its line in the machine's table of mounts.
@@ -141,7 +148,7 @@ impl Mount {
     /// Serves until it is unmounted, then makes all changes safe, however long that takes, and closes the client. Where the kernel
     /// [tells](attach) of the unmount, that ends only afterwards, unless it is killed.
     pub async fn serve(self) -> Result<(), Error> {
-        let Mount { session, shared, entry } = self;
+        let Mount { session, tripwire, shared, entry } = self;
         let (readers, path) = (shared.readers.get().cloned(), entry.path.clone());
         readers::spawn_blocking(move || {
             _ = entry.until_detached();
@@ -156,6 +163,9 @@ impl Mount {
         };
         let closing = async {
             let kernel_waits = unmounting.await;
+            if let Some(tripwire) = tripwire {
+                tripwire.disarm().await;
+            }
             shared.outwait_mappers().await;
             let letting_go = async {
                 kills::until_unmounters_are_dying(&path).await;

@@ -145,6 +145,12 @@ impl Shared {
         }
     }
 
+    /// Makes all changes safe, those in mapped pages too, for a caller that may not hear of an error.
+    pub async fn save_all_unheard(&self) -> Result<()> {
+        self.kernel.write_all_back().await;
+        self.files.sync_as(&Caller::root(), ready(false)).await
+    }
+
     pub async fn close(&self) -> Result<()> {
         let synced = self.files.sync().await;
         synced.and(self.client.close().await.map_err(Errno::from))

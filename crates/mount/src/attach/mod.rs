@@ -2,70 +2,64 @@
 //!
 //! The kernel tells an ordinary FUSE mount of neither `syncfs` nor `umount`, so both would succeed with nothing saved. It
 //! does tell one of the type `fuseblk`, and waits for its answer. That type is for file systems on a block device, so the
-//! mount is given an empty loop device, which it never reads. Only root can do this.
+//! mount is given a loop device, which holds no data. Only root can do this. Before Linux 6.18 even such a mount is not told
+//! of `syncfs`, and learns of it through a [`tripwire`] in that device.
 //!
 //! Any other mount cannot know when those calls are made, and so must have nothing to save at any time.
+
+mod loop_device;
+mod tripwire;
 
 use std::{
     ffi::CString,
     fs::{self, File},
     io,
     os::{
-        fd::{AsRawFd, FromRawFd, IntoRawFd, OwnedFd},
+        fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd},
         unix::{ffi::OsStrExt, fs::MetadataExt},
     },
     path::Path,
-    ptr::null,
     thread,
 };
 
 use fuser::{Config, MountOption, Session, SessionACL};
 use rustix::{
     fs::{CWD, FileType, MemfdFlags, Mode, OFlags, memfd_create, mknodat},
+    mount::{
+        FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount, fsopen,
+    },
     process::{chroot, fchdir},
 };
 
+pub use self::tripwire::Tripwire;
+use self::tripwire::Wire;
 use crate::{filesystem::Filesystem, table};
 
-/// From Linux's `loop.h`.
-const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4c82;
-const LOOP_CONFIGURE: libc::Ioctl = 0x4c0a;
-const LO_FLAGS_AUTOCLEAR: u32 = 4;
-/// From its `mount.h`.
-const CLOSE_ON_EXEC: libc::c_long = 1;
-const FSCONFIG_CMD_CREATE: libc::c_long = 6;
-/// Others may take a free loop device first.
-const TRIES: usize = 1000;
-
-/// Linux's `struct loop_config`, with names only for the fields that are set.
-#[repr(C)]
-struct LoopConfig {
-    file: u32,
-    before_flags: [u32; 14],
-    flags: u32,
-    after_flags: [u64; 30],
+pub struct Attached {
+    pub session: Session<Filesystem>,
+    pub tripwire: Option<Tripwire>,
 }
 
-/// Calls `if_not_told`, with the reason, if the kernel will keep `syncfs` or `umount` from a mount that can be written.
+/// Calls `if_not_told`, with the reason, if the kernel will keep `syncfs` and `umount` from a mount that can be written.
 pub fn attach(
     filesystem: Filesystem,
     path: &Path,
     config: Config,
     if_not_told: impl FnOnce(String),
-) -> io::Result<Session<Filesystem>> {
+) -> io::Result<Attached> {
     if !config.mount_options.contains(&MountOption::RO) {
         match mount_on_a_device(path, &config) {
-            Ok(connection) => {
-                if !passes_syncfs_on(&rustix::system::uname().release().to_string_lossy()) {
-                    if_not_told("this kernel is older than Linux 6.18".to_owned());
-                }
-                let session = Session::from_fd(filesystem, connection, config.acl, config);
-                return session.inspect_err(|_| _ = table::unmount(path));
+            Ok((connection, wire)) => {
+                let attached = wire.map(|wire| wire.arm(&filesystem.0)).transpose().and_then(|tripwire| {
+                    let session = Session::from_fd(filesystem, connection, config.acl, config)?;
+                    Ok(Attached { session, tripwire })
+                });
+                return attached.inspect_err(|_| _ = table::unmount(path));
             }
             Err(error) => if_not_told(format!("it cannot use a loop device: {error}")),
         }
     }
-    Session::new(filesystem, path, &config)
+    Ok(Attached { session: Session::new(filesystem, path, &config)?, tripwire: None })
 }
 
 fn passes_syncfs_on(release: &str) -> bool {
@@ -74,12 +68,18 @@ fn passes_syncfs_on(release: &str) -> bool {
 }
 
 /// Returns the connection to the kernel.
-fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<OwnedFd> {
-    let (device, open_until_mounted) = empty_loop_device()?;
+fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, Option<Wire>)> {
     // If a killed process is the last in its mount namespace, the kernel ends that before it closes the process's files. It
     // would then wait for ever for the dead to answer the unmount. An open namespace ends only after those files.
     _ = File::open("/proc/self/ns/mnt")?.into_raw_fd();
     let connection = open_to_write("/dev/fuse")?;
+    let (wire, backing) = if passes_syncfs_on(&rustix::system::uname().release().to_string_lossy()) {
+        (None, memfd_create("rankfs", MemfdFlags::CLOEXEC)?)
+    } else {
+        Wire::lay().map(|(wire, backing)| (Some(wire), backing))?
+    };
+    let (device, open_until_mounted) = loop_device::backed_by(backing.as_fd())?;
+    let wire = wire.map(|wire| wire.tie_to(&open_until_mounted)).transpose()?;
     let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
     let mut words =
         format!("fd={},rootmode=40000,user_id={uid},group_id={gid},blksize=4096", connection.as_raw_fd());
@@ -112,7 +112,7 @@ fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<OwnedFd> {
     if !matches!(named, Ok(Ok(Ok(())))) {
         mount(&device, path, flags, &words)?;
     }
-    Ok(connection.into())
+    Ok((connection.into(), wire))
 }
 
 #[allow(unsafe_code, reason = "a call of the C library")]
@@ -126,48 +126,24 @@ fn mount(device: &str, path: &Path, flags: libc::c_ulong, words: &str) -> io::Re
     .map(drop)
 }
 
+/// A new file system, which is in no table of mounts and goes with its last descriptor.
+fn mount_nowhere(kind: &str, settings: &[(&str, String)]) -> io::Result<OwnedFd> {
+    let draft = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    settings.iter().try_for_each(|(key, value)| fsconfig_set_string(&draft, *key, value))?;
+    fsconfig_create(&draft)?;
+    Ok(fsmount(&draft, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+}
+
 /// Gives this thread a root directory of its own, which holds only that block device, and goes when the thread does.
-#[allow(unsafe_code, reason = "calls of the C library")]
+#[allow(unsafe_code, reason = "a call of the C library")]
 fn enter_a_root_with(path: &Path, device: u64) -> io::Result<()> {
-    // SAFETY: each result is a new descriptor, or is checked and dropped. The kernel only reads the one string, and the
-    // thread goes on sharing its descriptors with the others.
-    let root = unsafe {
-        let own = |result| checked(result as libc::c_int).map(|number| OwnedFd::from_raw_fd(number));
-        let tmpfs = own(libc::syscall(libc::SYS_fsopen, c"tmpfs".as_ptr(), CLOSE_ON_EXEC))?;
-        let (number, nothing) = (tmpfs.as_raw_fd(), null::<u8>());
-        checked(libc::syscall(libc::SYS_fsconfig, number, FSCONFIG_CMD_CREATE, nothing, nothing, 0)
-            as libc::c_int)?;
-        checked(libc::unshare(libc::CLONE_FS))?;
-        own(libc::syscall(libc::SYS_fsmount, number, CLOSE_ON_EXEC, 0))?
-    };
+    let root = mount_nowhere("tmpfs", &[])?;
+    // SAFETY: the thread goes on sharing its descriptors with the others.
+    checked(unsafe { libc::unshare(libc::CLONE_FS) })?;
     fchdir(root)?;
     chroot(".")?;
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
     Ok(mknodat(CWD, path, FileType::BlockDevice, Mode::RUSR | Mode::WUSR, device)?)
-}
-
-/// Its path. The kernel frees it once it is neither open nor mounted, however this process ends.
-#[allow(unsafe_code, reason = "calls of the C library")]
-fn empty_loop_device() -> io::Result<(String, File)> {
-    let (control, nothing) =
-        (open_to_write("/dev/loop-control")?, memfd_create("rankfs", MemfdFlags::CLOEXEC)?);
-    let file = nothing.as_raw_fd() as u32;
-    let config = LoopConfig { file, before_flags: [0; 14], flags: LO_FLAGS_AUTOCLEAR, after_flags: [0; 30] };
-    for _ in 0..TRIES {
-        // SAFETY: this request takes no argument.
-        let number = checked(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) })?;
-        let path = format!("/dev/loop{number}");
-        let configured = open_to_write(&path).and_then(|device| {
-            // SAFETY: the kernel only reads the structure, which has the size and layout that it expects.
-            checked(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, &raw const config) })
-                .map(|_| device)
-        });
-        match configured {
-            Err(error) if matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO)) => {}
-            configured => return Ok((path, configured?)),
-        }
-    }
-    Err(io::ErrorKind::ResourceBusy.into())
 }
 
 fn open_to_write(path: &str) -> io::Result<File> {

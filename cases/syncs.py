@@ -1,0 +1,88 @@
+"""What `syncfs` and `umount` wait for. They matter most before Linux 6.18, so CI also runs them there."""
+
+import ctypes
+import os
+import signal
+import subprocess
+import time
+
+from durable import earn_early_replies, outcome
+from rig import case
+
+
+def syncfs(path):
+    file = os.open(path, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(file):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    finally:
+        os.close(file)
+
+
+def stop_every_daemon(cluster):
+    status = cluster.status()
+    pids = [daemon["pid"] for kind in ("ranks", "standbys", "monitors") for daemon in status[kind]]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    cluster.undo.append(["kill", "-CONT", *map(str, pids)])
+    return lambda: [os.kill(pid, signal.SIGCONT) for pid in pids]
+
+
+@case("A17")
+def writes_go_on_and_syncfs_waits_while_every_daemon_is_stopped(cluster, a, b):
+    """Twice, since a mount that is not told of `syncfs` must be ready for the next one too."""
+    earn_early_replies(a)
+    seen = []
+    for name in ("first", "second"):
+        file = os.open(a / name, os.O_WRONLY | os.O_CREAT)
+        os.write(file, b"begun "), os.fsync(file)
+        resume = stop_every_daemon(cluster)
+        wrote = outcome(os.write, file, b"and ended", within=20)
+        syncer = subprocess.Popen(
+            ["python3", "-c", f"import ctypes; exit(ctypes.CDLL(None).syncfs({file}))"], pass_fds=[file]
+        )
+        waited = outcome(syncer.wait, within=8)
+        resume()
+        seen.append((wrote, waited, syncer.wait(120), (b / name).read_bytes()))
+        os.close(file)
+    return seen == [("ok", "waits", 0, b"begun and ended")] * 2, f"the write, syncfs, its status and the file: {seen}"
+
+
+@case("A17")
+def syncfs_of_an_idle_mount_needs_no_daemon(cluster, a, b):
+    (a / "f").write_bytes(b"data"), syncfs(a)
+    file = os.open(a, os.O_RDONLY)
+    resume = stop_every_daemon(cluster)
+    said = outcome(ctypes.CDLL(None).syncfs, file, within=20)
+    resume()
+    return said == "ok", said
+
+
+def loop_device_of(mount):
+    number = os.stat(mount).st_dev
+    return f"/sys/dev/block/{os.major(number)}:{os.minor(number)}/loop"
+
+
+@case("A17")
+def a_mount_ends_and_frees_its_loop_device_however_it_is_stopped(cluster, a, b):
+    """The mount is the file behind its own device, so a wrong order at its end would leave it waiting for itself."""
+    seen = []
+    for name, ending in {
+        "unmounted": lambda path, process: subprocess.run(["umount", path], check=True, timeout=60),
+        "killed": lambda path, process: (
+            process.kill(),
+            process.wait(60),
+            subprocess.run(["umount", "-c", path], check=True, timeout=60),
+        ),
+        "detached": lambda path, process: (subprocess.run(["umount", "-l", path], check=True), process.kill()),
+    }.items():
+        path = cluster.mount(name)
+        (path / name).write_bytes(b"data")
+        backing = os.open(f"{loop_device_of(path)}/backing_file", os.O_RDONLY)
+        ending(path, cluster.mounts[path])
+        ended, deadline = outcome(cluster.mounts[path].wait, within=60), time.monotonic() + 30
+        # Another mount may take the device at once, but this entry ends with ours.
+        while (is_kept := outcome(os.pread, backing, 100, 0) == "ok") and time.monotonic() < deadline:
+            os.lseek(backing, 0, os.SEEK_SET), time.sleep(0.1)
+        seen.append((name, ended, "kept" if is_kept else "freed"))
+    return all(it[1:] == ("ok", "freed") for it in seen), seen

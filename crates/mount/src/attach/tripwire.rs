@@ -1,0 +1,145 @@
+//! Hearing of `syncfs` and `sync` from a kernel that does not pass them on.
+//!
+//! Both calls write the dirty pages of a file system's block device, and wait for that. So the mount keeps its loop
+//! device's only page dirty at all times, and is itself the file behind that device: a second FUSE file system, of one
+//! file and mounted nowhere. It answers a write of the page only once all its changes are safe.
+//!
+//! The page is made dirty again *before* that wait begins. A call that comes sooner finds the page being written, and waits
+//! for this answer, which covers all that preceded it. One that comes later finds the page dirty, and has it written once
+//! more. The kernel also writes the page by itself, about twice a minute, which only saves changes a little sooner.
+
+use std::{
+    fs::File,
+    io,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::FileExt,
+    },
+    sync::{Arc, Weak},
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use fuser::{
+    Config, Errno, FileAttr, FileHandle, FileType, FopenFlags, INodeNo, LockOwner, OpenFlags, ReplyAttr,
+    ReplyData, ReplyEmpty, ReplyOpen, ReplyWrite, Request, Session, SessionACL, WriteFlags,
+};
+use parking_lot::Mutex;
+use rustix::io::{DupFlags, dup3, fcntl_dupfd_cloexec};
+
+use super::{mount_nowhere, open_to_write};
+use crate::serve::Shared;
+
+const PAGE: [u8; 4096] = [0; 4096];
+
+/// A tripwire that is not armed yet, and answers each write at once.
+pub struct Wire {
+    /// A descriptor of the loop device, once there is one.
+    device: OwnedFd,
+    armed: Arc<Mutex<Option<Armed>>>,
+}
+
+#[derive(Clone)]
+struct Armed {
+    device: Arc<File>,
+    mount: Weak<Shared>,
+    runtime: tokio::runtime::Handle,
+}
+
+pub struct Tripwire(Arc<Mutex<Option<Armed>>>);
+
+impl Wire {
+    /// Also returns the file for the loop device to stand on.
+    pub fn lay() -> io::Result<(Wire, OwnedFd)> {
+        // The last close of the device writes its page. In a process that has been killed nobody would answer that, unless the
+        // connection has ended by then. Such a process's files end from the highest number down, so the device's is set aside first.
+        let device = OwnedFd::from(File::open("/dev/null")?);
+        let connection = fcntl_dupfd_cloexec(open_to_write("/dev/fuse")?, device.as_raw_fd())?;
+        let settings = [
+            ("fd", connection.as_raw_fd().to_string()),
+            ("rootmode", "100000".to_owned()),
+            ("user_id", rustix::process::getuid().as_raw().to_string()),
+            ("group_id", rustix::process::getgid().as_raw().to_string()),
+        ];
+        let (top, armed) = (mount_nowhere("fuse", &settings)?, Arc::default());
+        let session =
+            Session::from_fd(Backing(Arc::clone(&armed)), connection, SessionACL::All, Config::default())?;
+        thread::Builder::new().name("tripwire".to_owned()).spawn(|| session.run())?;
+        let backing = open_to_write(&format!("/proc/self/fd/{}", top.as_raw_fd()))?;
+        // The loop device takes the size that the kernel has last heard.
+        backing.metadata()?;
+        Ok((Wire { device, armed }, backing.into()))
+    }
+
+    pub fn tie_to(mut self, device: &File) -> io::Result<Wire> {
+        dup3(device, &mut self.device, DupFlags::CLOEXEC)?;
+        Ok(self)
+    }
+
+    /// Mounting empties the device's cache, so this comes afterwards.
+    pub fn arm(self, mount: &Arc<Shared>) -> io::Result<Tripwire> {
+        let (device, runtime) = (Arc::new(File::from(self.device)), tokio::runtime::Handle::current());
+        *self.armed.lock() = Some(Armed { device: device.clone(), mount: Arc::downgrade(mount), runtime });
+        device.write_all_at(&PAGE, 0)?;
+        Ok(Tripwire(self.armed))
+    }
+}
+
+impl Tripwire {
+    /// For the mount's end. A page that was left dirty would be written after this process had gone, and fail.
+    pub async fn disarm(self) {
+        let Some(Armed { device, .. }) = self.0.lock().take() else { return };
+        _ = crate::readers::spawn_blocking(move || device.sync_data()).await;
+    }
+}
+
+/// The file behind the loop device.
+struct Backing(Arc<Mutex<Option<Armed>>>);
+
+#[rustfmt::skip]
+impl fuser::Filesystem for Backing {
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let (size, time) = (PAGE.len() as u64, UNIX_EPOCH);
+        reply.attr(&Duration::from_secs(u32::MAX.into()), &FileAttr {
+            ino, size, blocks: 0, atime: time, mtime: time, ctime: time, crtime: time,
+            kind: FileType::RegularFile, perm: 0o600, nlink: 1, uid: 0, gid: 0, rdev: 0, blksize: 0, flags: 0,
+        });
+    }
+
+    fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.opened(FileHandle(ino.0), FopenFlags::FOPEN_DIRECT_IO);
+    }
+
+    fn read(&self, _: &Request, _: INodeNo, _: FileHandle, offset: u64, size: u32, _: OpenFlags,
+            _: Option<LockOwner>, reply: ReplyData) {
+        let rest = PAGE.get(offset as usize..).unwrap_or_default();
+        reply.data(&rest[..rest.len().min(size as usize)]);
+    }
+
+    fn write(&self, _: &Request, _: INodeNo, _: FileHandle, _: u64, data: &[u8], _: WriteFlags, _: OpenFlags,
+             _: Option<LockOwner>, reply: ReplyWrite) {
+        let (armed, length) = (self.0.lock().clone(), data.len() as u32);
+        match armed.map_or(Ok(()), |armed| armed.trip()) {
+            Ok(()) => reply.written(length),
+            Err(errno) => reply.error(errno),
+        }
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+}
+
+impl Armed {
+    /// The kernel keeps an error for the next `syncfs`. That may be long in coming, so the mount does not count it as told.
+    fn trip(&self) -> Result<(), Errno> {
+        self.device.write_all_at(&PAGE, 0)?;
+        let Some(mount) = self.mount.upgrade() else { return Ok(()) };
+        let saving = self.runtime.spawn(async move { mount.save_all_unheard().await });
+        futures::executor::block_on(saving).ok().and_then(Result::ok).ok_or(Errno::EIO)
+    }
+}
