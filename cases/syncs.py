@@ -24,7 +24,6 @@ def stop_every_daemon(cluster):
     pids = [daemon["pid"] for kind in ("ranks", "standbys", "monitors") for daemon in status[kind]]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
-    cluster.undo.append(["kill", "-CONT", *map(str, pids)])
     return lambda: [os.kill(pid, signal.SIGCONT) for pid in pids]
 
 

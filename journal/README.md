@@ -144,6 +144,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
 - 157 [An outside check after the third mends](157-an-outside-check-after-the-third-mends.md)
 - 158 [An outside check after the last mends](158-an-outside-check-after-the-last-mends.md)
+- 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
+- 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
+- 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.

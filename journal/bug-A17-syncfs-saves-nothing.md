@@ -8,7 +8,8 @@ State: partly mended
 
 **Mend.** Root's writable mounts now have the type `fuseblk`, which does get it: see [A14](bug-A14-umount-does-not-wait.md). That was tried only on Linux 7.3, and kernels before 6.18 may not send it.
 `sync` cannot return an error, so a loss that it meets stays on record for the next `syncfs` or `fsync`.
-A mount with no loop device, or on a kernel before 6.18, makes each change and each `write` safe before it returns, so there is nothing left to save. `-o async` turns that off. No such kernel was at hand, so that choice has only a test of its reading of versions.
+Before 6.18 the mount hears of both calls through [a dirty page of its loop device](197-a-tripwire-for-syncfs.md).
+A mount with no loop device makes each change and each `write` safe before it returns, so there is nothing left to save. `-o async` turns that off.
 
 **Still open.** On such a mount, `syncfs` does not wait for stores through a shared mapping that is still mapped. Call `msync`. The mount cannot mend that: it first hears of a store when the page is written back, and `sync_inodes_sb` in Linux's `fs/fs-writeback.c`
 only starts that and returns, for a file system with `SB_I_NO_DATA_INTEGRITY`, as FUSE is. The one way round is to refuse shared mappings that can be written, which would stop SQLite's WAL and much else.
@@ -17,7 +18,7 @@ Other ways round were looked for in the kernel's source, and none was found. `FU
 
 **Test.** `umount_and_syncfs_wait_for_a_rank_that_is_down`, in `mount/unmounts.rs`, and the cases of A17. `syncfs_without_a_loop_device_misses_mapped_stores` is expected to fail.
 
-**Cost.** A plain `sync` on the machine now waits while a rank that has the mount's changes is down, as it does for NFS. For the mounts that wait at each change, see A14. Those include root's on older kernels.
+**Cost.** A plain `sync` on the machine now waits while a rank that has the mount's changes is down, as it does for NFS. For the mounts that wait at each change, see A14.
 
 **Review.** The original case passes. With every daemon dead, `syncfs` of an idle mount does not wait. On root's mount it also waits for a store through a mapping.
 A later reading found that `sync` could miss such stores there too: [A102](bug-A102-sync-misses-mapped-stores.md).

@@ -40,7 +40,8 @@ impl Rig {
             pid: 1,
             monitors: vec!["a".into()],
             tuning: Tuning::default(),
-            limits: Default::default(),
+            // Tests stage an eviction by silence alone.
+            limits: rankfs_rank::Limits { silence: rankfs_proto::time::EVICT_AFTER, ..Default::default() },
             witnesses: 1,
         };
         let mut rig = Rig {

@@ -1,0 +1,27 @@
+# Hearing of `syncfs` through a loop device
+
+## The problem
+Before Linux 6.18 the kernel tells no FUSE mount of `syncfs` or `sync`. To keep those calls true ([A17](bug-A17-syncfs-saves-nothing.md)), a mount there made every change safe before it returned.
+That is nearly every site, and it had never been run on such a kernel. On 6.1, `seq 1000000 > f` took 32 and 35 s, against 2.1 with `-o async`.
+
+## The design
+Root's mounts are of the type `fuseblk`, on a loop device. Both calls write that device's dirty pages and wait for them, on every kernel. So the device's one page is kept dirty, the file behind it is served by the mount
+itself, and its write is answered once all is safe (`mount/src/attach/tripwire.rs`).
+
+| Choice | Why |
+|---|---|
+| The page is always dirty, not only while something is unsafe | No change pays for it, and there is no moment between a reply and the dirtying. Stores through a mapping, of which the mount hears nothing, are covered too. The price is a sync of the mount whenever the kernel writes the page by itself, about twice a minute |
+| It is dirtied again before the wait | A call that arrives during the wait would else wait only for a write that does not cover its changes |
+| A second FUSE file system, mounted nowhere | A file of the mount itself would keep it busy for ever. `nbd` and `ublk` need modules, and a `memfd` cannot hold a write |
+| Only before 6.18 | `FUSE_SYNCFS` can be killed, and gives the true error |
+
+## What went wrong
+- The first mount failed with ENOSPC. The loop device takes the size that the kernel has, and nothing had asked for it yet.
+- By reading: the last close of a block device writes its page. A killed process that closed the device before its connection would wait for itself for ever. Descriptors end from the highest down, so the device is given a lower one than the connection.
+
+## Limits
+The three calls cannot be killed while they wait, unless the mount's process is. A killed mount leaves three lines about a lost write of its loop device in the kernel's log.
+A mount without a loop device still waits at each change.
+
+## Tests
+`cases/syncs.py` passes on 6.1, 6.12 and 7.3. Its first case fails on 6.1 at `44879182`, where the write waits.
