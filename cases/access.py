@@ -101,7 +101,7 @@ class Raw:
     HELLO, READY, QUERY, CHANGE, RENEW, HOLDING = b"\0", b"\3", b"\4", b"\5", b"\6", b"\x09"
     WELCOME, ANSWER, REPLY, CENSUS, TOKENS = b"\0", b"\3", b"\4", b"\x08", b"\x0b"
     LIST, EXTENTS, MAKE, WRITE, NAMES = b"\4", b"\x09", b"\0", b"\7", b"\x09"
-    CALLER = varint(STRANGER) * 2 + b"\0\0"
+    CALLER = varint(STRANGER) * 2 + b"\0\0\0"
 
     def __init__(self, cluster, credential, address):
         host, port = address.rsplit(":", 1)

@@ -23,8 +23,11 @@ use crate::{
 const NAMES: [&str; 5] = ["a", "b", "c", "d", "e"];
 const MAX_DEPTH: usize = 4;
 const CAPABILITY: &str = "security.capability";
-const XATTRS: [&str; 5] = ["user.a", "user.b", "trusted.a", "security.a", CAPABILITY];
-const XATTR_ROOM: usize = 64;
+const ACCESS_LIST: &str = "system.posix_acl_access";
+const DEFAULT_LIST: &str = "system.posix_acl_default";
+const XATTRS: [&str; 7] =
+    ["user.a", "user.b", "trusted.a", "security.a", CAPABILITY, ACCESS_LIST, DEFAULT_LIST];
+const XATTR_ROOM: usize = 128;
 /// `cap_net_raw=p`, as `setcap` stores it.
 const A_CAPABILITY: [u8; 20] = [0, 0, 0, 2, 0, 32, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 const STEPS_PER_MOVE: u64 = 150;
@@ -168,10 +171,18 @@ impl Chooser {
                 Call::Chown(target, uid, gid)
             }
             30..40 => Call::SetTimes(target, self.time(), self.time()),
-            40..70 => Call::Stat(target),
+            40..62 => Call::Stat(target),
+            62..70 => {
+                let name = self.one_of(&[ACCESS_LIST, DEFAULT_LIST]);
+                Call::SetXattr(target, name, self.access_list(), XattrFlags::empty())
+            }
             70..82 => {
                 let noise = vec![self.random.random(); self.random.random_range(0..12)];
-                let value = if name == CAPABILITY { A_CAPABILITY.to_vec() } else { noise };
+                let value = match name {
+                    CAPABILITY => A_CAPABILITY.to_vec(),
+                    _ if is_a_list(name) && self.percent(90) => self.access_list(),
+                    _ => noise,
+                };
                 let any = XattrFlags::empty();
                 Call::SetXattr(
                     target,
@@ -335,6 +346,27 @@ impl Chooser {
         Bits((special << 9) & self.special_bits | rights)
     }
 
+    /// As Linux encodes one. A few lack the mask that they need.
+    fn access_list(&mut self) -> Vec<u8> {
+        const VERSION: u32 = 2;
+        const NO_ID: u32 = u32::MAX;
+        let [owner, user, owning_group, group, mask, others]: [u16; 6] = [1, 2, 4, 8, 16, 32];
+        let mut entries = vec![(owner, NO_ID)];
+        entries.extend([0, 1001, 1002, 1003].map(|uid| (user, uid)).into_iter().filter(|_| self.percent(30)));
+        entries.push((owning_group, NO_ID));
+        entries.extend(GROUPS.map(|gid| (group, gid)).into_iter().filter(|_| self.percent(25)));
+        if self.percent(if entries.len() > 2 { 97 } else { 40 }) {
+            entries.push((mask, NO_ID));
+        }
+        entries.push((others, NO_ID));
+        let mut value = VERSION.to_le_bytes().to_vec();
+        for (tag, id) in entries {
+            let rights: u16 = if self.percent(55) { 7 } else { self.random.random_range(0..8) };
+            value.extend([&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat());
+        }
+        value
+    }
+
     fn time(&mut self) -> Timespec {
         let tv_nsec = self.random.random_range(0..1_000_000_000);
         let tv_nsec = self.one_of(&[UTIME_NOW, UTIME_OMIT, tv_nsec, tv_nsec]);
@@ -356,6 +388,10 @@ impl Chooser {
     fn one_of<T: Copy>(&mut self, choices: &[T]) -> T {
         *choices.choose(&mut self.random).expect("there is always a choice")
     }
+}
+
+pub fn is_a_list(xattr: &str) -> bool {
+    [ACCESS_LIST, DEFAULT_LIST].contains(&xattr)
 }
 
 fn children(directory: &Path) -> Vec<(String, fs::Metadata)> {

@@ -15,6 +15,7 @@ use rustix::{
 
 use crate::{
     call::{Call, Outcome, Place, Side, Slot, Step, Target},
+    choose::is_a_list,
     cluster::kernel_checks_permissions,
 };
 
@@ -42,12 +43,17 @@ pub fn is_judged_by_the_known_owner(step: &Step) -> Option<Slot> {
         Call::Chmod(Target::Open(slot), _)
         | Call::Chown(Target::Open(slot), ..)
         | Call::SetTimes(Target::Open(slot), ..) => kernel_checks_permissions(step.mount).then_some(slot),
+        // On any mount, only the owner may set a list. The same goes for `user.*` on a sticky directory, which the kernel
+        // knows for one only if it checks permissions.
+        Call::SetXattr(Target::Open(slot), name, ..) | Call::RemoveXattr(Target::Open(slot), name) => {
+            (is_a_list(name) || kernel_checks_permissions(step.mount)).then_some(slot)
+        }
         _ => None,
     }
 }
 
 /// The kernel strips a new file's set-gid bit by the attributes that it last heard of, which no look-up renews for a
-/// descriptor. So an `fstat` of this has to come first.
+/// descriptor. If it checks permissions, it keeps access lists in the same way. So an `fstat` of this has to come first.
 pub fn needs_fresh_attributes(step: &Step) -> Option<Target> {
     const SET_GID_PROGRAM: u32 = 0o2010;
     match &step.call {
@@ -56,6 +62,9 @@ pub fn needs_fresh_attributes(step: &Step) -> Option<Target> {
         {
             let top = Target::Follow(Place { from: None, path: ".".into() });
             (!place.path.contains('/')).then(|| place.from.map_or(top, Target::Open))
+        }
+        Call::GetXattr(target @ Target::Open(_), name, _) if is_a_list(name) => {
+            kernel_checks_permissions(step.mount).then(|| target.clone())
         }
         _ => None,
     }

@@ -256,6 +256,7 @@ impl Inventor {
             uid: self.one_of(&[0, 0, 0, 0, 1000]),
             gid: self.one_of(&[0, 1000]),
             groups: (0..groups as u32).collect(),
+            umask: 0,
             token: self.one_of(&[own, own.or(altered), other, None]),
             process_group: None,
             lineage: None,

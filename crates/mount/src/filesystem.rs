@@ -11,7 +11,7 @@ use fuser::{
 };
 use futures::TryFutureExt;
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
-use rankfs_proto::{Kind, Name, lock::LockFamily, ops::NewNode};
+use rankfs_proto::{Kind, Name, acl::Which, lock::LockFamily, ops::NewNode};
 
 use crate::{
     answer::{Answered, Fail},
@@ -33,7 +33,7 @@ const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::
 /// with it the kernel keeps its own idea of each file's size and time. Nor is `FUSE_ATOMIC_O_TRUNC`: the kernel would cut
 /// its pages some time after the answer to the `open`, with nothing to keep stores and write-backs away meanwhile.
 const CAPABILITIES: [InitFlags; 10] = [
-    // The rule for a new program's set-gid bit goes by the mode from before the umask.
+    // The rank applies the umask, since a default list overrides it.
     InitFlags::FUSE_DONT_MASK,
     InitFlags::FUSE_POSIX_LOCKS,
     InitFlags::FUSE_FLOCK_LOCKS,
@@ -80,6 +80,10 @@ impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         for capability in CAPABILITIES {
             _ = config.add_capabilities(capability);
+        }
+        // This turns `default_permissions` on. Without it, that option would refuse those whom only a list lets in.
+        if self.0.kernel_checks_permissions {
+            _ = config.add_capabilities(InitFlags::FUSE_POSIX_ACL);
         }
         self.0.kernel.note_capabilities(config.capabilities());
         config.remove_capabilities(BACKGROUND_READS);
@@ -205,6 +209,9 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if let Some(which) = Which::named(name.as_bytes()) {
+            return self.0.serve(req, reply, |call| call.get_acl(id, which, room));
+        }
         let name = name_of(name);
         if *name == *FILE_CAPABILITIES && room == 0 { self.0.kernel.note_look_for_capabilities(id, req.pid()) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.getxattr(id, name.clone(), room));
@@ -218,7 +225,8 @@ impl fuser::Filesystem for Filesystem {
     fn setxattr(&self, req: &Request, id: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
                 _: bool, reply: ReplyEmpty) {
         let (name, value) = (name_of(name), Some(Bytes::copy_from_slice(value)));
-        self.0.serve_change(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), value.clone(), flags));
+        let groups = Groups::to_set_xattr(&name);
+        self.0.serve_change(req, reply, groups, move |call| call.setxattr(id, name.clone(), value.clone(), flags));
     }
 
     fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {

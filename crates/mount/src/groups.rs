@@ -16,6 +16,7 @@ use rankfs_client::{Read, Value};
 use rankfs_proto::{
     Caller, Core, Errno,
     access::{EXECUTE, WRITE},
+    acl,
     attr::SET_GID,
     ops::SetAttr,
 };
@@ -88,6 +89,11 @@ impl Groups {
     /// Only a member of a new file's group may give it the set-group-id bit. Others lose that silently.
     pub fn to_make(dir: INodeNo, mode: u16) -> Groups {
         if mode & SET_GID != 0 { Groups::Always } else { Groups::IfNeededIn(dir) }
+    }
+
+    /// The same goes for an access list, which sets the mode.
+    pub fn to_set_xattr(name: &[u8]) -> Groups {
+        if name == acl::ACCESS { Groups::Always } else { Groups::OnceRefused }
     }
 
     pub fn to_set(set: &SetAttr) -> Groups {

@@ -10,7 +10,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Core, Errno, Ino, Kind, attr::STICKY, token::OpenToken};
+use crate::{
+    Core, Errno, Ino, Kind,
+    acl::{Acl, Who},
+    attr::STICKY,
+    token::OpenToken,
+};
 
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
@@ -91,16 +96,32 @@ impl Identity {
 /// it is held back only from what is root's.
 pub fn rights_under_squash(core: &Core) -> u16 {
     let all = READ | WRITE | EXECUTE;
-    match (core.uid, core.gid) {
-        (0, 0) => core.mode & all,
-        (0, _) => (core.mode | core.mode >> 3) & all,
-        _ => all,
+    if core.uid != 0 {
+        return all;
     }
+    let is_not_roots = |who| match who {
+        Who::OwningGroup => core.gid != 0,
+        Who::User(id) | Who::Group(id) => id != 0,
+        _ => false,
+    };
+    let before_mask = match core.acl_in_force() {
+        Some(list) => list.rights_of_any(is_not_roots),
+        None if is_not_roots(Who::OwningGroup) => all,
+        None => 0,
+    };
+    (core.mode | before_mask & core.mode >> 3) & all
 }
 
 /// Whether only root may search this directory.
 pub fn is_closed_under_squash(core: &Core) -> bool {
     rights_under_squash(core) & EXECUTE == 0
+}
+
+/// Whether nobody is kept from searching this directory, so that a path through it needs no check.
+pub fn is_searchable_by_all(core: &Core) -> bool {
+    let lets_all_search =
+        |list: &Acl| list.entries().iter().all(|(who, rights)| who.is_in_mode() || rights & EXECUTE != 0);
+    core.mode & 0o111 == 0o111 && core.acl_in_force().is_none_or(lets_all_search)
 }
 
 /// The user on whose behalf a client asks.
@@ -109,6 +130,8 @@ pub struct Caller {
     pub uid: u32,
     pub gid: u32,
     pub groups: SmallVec<[u32; 4]>,
+    /// The rights that a new inode is made without, unless its directory has a default list.
+    pub umask: u16,
     /// For the file that the request is about. The client's state machine fills this in.
     pub token: Option<OpenToken>,
     /// The process group that asks, if the client serves programs that know only system calls. It is never sent.
@@ -192,6 +215,8 @@ impl Caller {
             READ | WRITE | u16::from(runnable)
         } else if self.uid == core.uid {
             core.mode >> 6
+        } else if let Some(list) = core.acl_in_force() {
+            if list.grants(self, wanted, core) { wanted } else { 0 }
         } else if self.in_group(core.gid) {
             core.mode >> 3
         } else if self.has_unknown_groups() {

@@ -4,7 +4,7 @@ mod stored;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Handle, Timestamp, seal::Seal};
+use crate::{Handle, Timestamp, acl::Acls, seal::Seal};
 
 pub const SET_UID: u16 = 0o4000;
 pub const SET_GID: u16 = 0o2000;
@@ -53,7 +53,9 @@ pub struct Core {
     pub holes: u64,
     /// Rises by one with each write or truncation.
     pub version: u64,
+    /// Apart from its access lists.
     pub has_xattrs: bool,
+    pub acls: Acls,
     pub seal: Seal,
 }
 
@@ -70,6 +72,7 @@ impl Core {
             holes: 0,
             version: 0,
             has_xattrs: false,
+            acls: Acls::default(),
             seal: Seal::None,
         }
     }

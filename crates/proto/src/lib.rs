@@ -2,6 +2,7 @@
 //! machine and whatever drives it. Nothing here does I/O.
 
 pub mod access;
+pub mod acl;
 pub mod attr;
 pub mod block;
 pub mod content;

@@ -97,7 +97,10 @@ impl SealedPage {
 
     /// About how much memory it takes in a cache, with the names that it starts and ends at.
     pub fn bytes(&self) -> usize {
-        let entries = self.entries.iter().map(|it| size_of_val(it) + it.name.len() + it.target.len());
+        let entries = self
+            .entries
+            .iter()
+            .map(|it| size_of_val(it) + it.name.len() + it.target.len() + it.attr.core.acls.bytes());
         2 * MAX_NAME + entries.sum::<usize>()
     }
 }

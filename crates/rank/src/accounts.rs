@@ -287,7 +287,7 @@ impl Accounts {
         self.credentials.values().for_each(|account| account.measured.store(0, Relaxed));
         for (account, record, capabilities) in sessions {
             let bytes = 2 * self.limits.prepaid
-                + record.results.len() * RESULT_BYTES
+                + record.weight_of_results() * RESULT_BYTES
                 + (record.read_grants.len() + record.intents.len() + record.blocks.ranges())
                     * LEDGER_ITEM_BYTES
                 + capabilities * CAPABILITY_BYTES;

@@ -195,8 +195,8 @@ impl Files {
             inode
         });
         drop(open);
-        // Locks belong to one call, and an opening may outlast them.
-        File::new(inode, Caller { locks: None, ..caller.clone() }, access.write)
+        // Locks and the umask belong to one call, and an opening may outlast them.
+        File::new(inode, Caller { locks: None, umask: 0, ..caller.clone() }, access.write)
     }
 
     /// The attributes as they will be once this client's writes are committed.

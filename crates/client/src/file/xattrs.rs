@@ -1,8 +1,8 @@
 //! Extended attributes. A write takes a file's capabilities away, but only when it is committed, so whatever sets or
-//! shows them commits first.
+//! shows them commits first. So does the setting of an access list, whose mask decides whether a write takes set-group-id.
 
 use bytes::Bytes;
-use rankfs_proto::{Caller, Handle, Name, ops::XattrMode};
+use rankfs_proto::{Caller, Handle, Name, acl, ops::XattrMode};
 
 use super::{Files, Result};
 
@@ -36,7 +36,7 @@ impl Files {
         value: Option<Bytes>,
         mode: XattrMode,
     ) -> Result<()> {
-        if name.starts_with(b"security.") {
+        if name.starts_with(b"security.") || name == acl::ACCESS {
             self.commit(node.ino).await;
         }
         Ok(self.0.client.setxattr(caller, node, name, value, mode).await.map(drop)?)

@@ -3,6 +3,7 @@
 use rankfs_proto::{
     Attr, Caller, Core, Entry, Errno, Handle, Instant, Kind, Name, RankId,
     access::{EXECUTE, READ},
+    acl::Which,
     name::first_component,
     ops::MAX_PAGE_ENTRIES,
 };
@@ -47,7 +48,10 @@ impl ClientMachine {
                 Ok(Value::Bytes(self.table_of(*node)?.core_and_extras(node.ino)?.1?.target.clone()?))
             }
             Read::GetXattr { node, name } => self.cached_xattr(caller, *node, name)?,
-            Read::ListXattrs { node } if !self.cached_core(*node)?.has_xattrs => Ok(Value::Names(Vec::new())),
+            Read::ListXattrs { node } => {
+                let core = self.cached_core(*node).filter(|core| !core.has_xattrs)?;
+                Ok(Value::Names(core.acls.names().collect()))
+            }
             _ => return None,
         })
     }
@@ -154,7 +158,9 @@ impl ClientMachine {
     /// Whatever could be refused is left to the rank.
     fn cached_xattr(&mut self, caller: &Caller, node: Handle, name: &Name) -> Hit<Value> {
         let core = self.cached_core(node)?;
-        if !core.has_xattrs {
+        if let Some(which) = Which::named(name) {
+            return Some(core.acl_attribute(which).map(Value::Bytes));
+        } else if !core.has_xattrs {
             return Some(Err(Errno::NoAttribute));
         }
         if !(name.starts_with(b"security.")

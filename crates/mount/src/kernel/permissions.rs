@@ -95,6 +95,11 @@ impl Kernel {
         })
     }
 
+    /// What the kernel was last told of an inode.
+    pub fn last_core(&self, id: INodeNo) -> Option<Core> {
+        self.inodes.with(id, |known| Some(known.attr.core.clone()))
+    }
+
     /// The thread is about to be told ESTALE within a walk. The kernel repeats that walk, and can still repeat the call.
     pub async fn note_second_walk(&self, pid: u32) {
         self.told_to_walk.add(pid).await;

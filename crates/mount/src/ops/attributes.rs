@@ -11,6 +11,7 @@ use rankfs_client::{StatFs, contents::SizeFor, file::CAPABILITIES};
 use rankfs_proto::{
     Attr, Core, Errno, Ino, Kind, Name,
     access::WRITE,
+    acl::Which,
     attr::{SET_GID, SET_UID},
     ops::{SetAttr, XattrMode},
 };
@@ -184,12 +185,14 @@ impl Call {
     }
 
     pub async fn listxattrs(self, id: INodeNo, room: u32) -> Result<Xattr> {
-        if self.is_sealed_without_xattrs(id) {
-            return Ok(Xattr { bytes: Bytes::new(), room });
-        }
-        let names = match self.mount.files.listxattrs(&self.caller, self.handle(id)?).await {
-            Err(errno) if self.is_purged_without_xattrs(id, errno) => Vec::new(),
-            names => names?,
+        let acls = || self.mount.kernel.last_core(id).iter().flat_map(|core| core.acls.names()).collect();
+        let names = if self.is_sealed_without_xattrs(id) {
+            acls()
+        } else {
+            match self.mount.files.listxattrs(&self.caller, self.handle(id)?).await {
+                Err(errno) if self.is_purged_without_xattrs(id, errno) => acls(),
+                names => names?,
+            }
         };
         Ok(Xattr { bytes: names.iter().flat_map(|name| name.iter().copied().chain([0])).collect(), room })
     }
@@ -247,7 +250,11 @@ impl Shared {
     }
 }
 
-/// Access control lists are not enforced, so they are not stored either. `cp -p` then falls back to chmod.
+/// Programs that are told of no other kind of access list, such as that of NFSv4, fall back to POSIX's.
 fn supported(name: &Name) -> Result<&Name> {
-    if name.starts_with(b"system.") { Err(Errno::Unsupported) } else { Ok(name) }
+    if name.starts_with(b"system.") && Which::named(name).is_none() {
+        Err(Errno::Unsupported)
+    } else {
+        Ok(name)
+    }
 }

@@ -1,5 +1,6 @@
 //! The operations. The rank checks permissions, except for `open` and `access`, which never reach it.
 
+mod acls;
 mod attributes;
 mod checks;
 mod contents;

@@ -43,7 +43,7 @@ const MOUNTS_KEPT_FOR: Duration = Duration::from_secs(30);
 pub enum OldName {
     Truth,
     /// The name is good. The caller learns better from its next request.
-    Mislead(Found),
+    Mislead(Box<Found>),
     /// EINTR, which leaves the kernel's entry alone.
     Interrupt,
 }
@@ -207,7 +207,7 @@ impl Call {
         }
         let found = Found { node: Node::Departed(id), ..Found::new(dir, Name::new(name), attr) };
         kernel.note_misled(self.pid, &found, process::waiting_call(self.pid).await);
-        OldName::Mislead(found)
+        OldName::Mislead(Box::new(found))
     }
 
     /// For a look-up that has found nothing, and could not be misled. Says whether it must be interrupted, because a

@@ -8,7 +8,6 @@ use rankfs_client::file::Access;
 use rankfs_proto::{
     Core, Entry, Errno, Handle, Kind, Name,
     access::{READ, WRITE},
-    attr::SET_GID,
     ops::NewNode,
     probe::Breach,
 };
@@ -219,25 +218,8 @@ impl Call {
         Ok(if has_a_right { Node::Shared } else { Node::Private })
     }
 
-    /// A stranger to a new program's group may not give it the set-gid bit. The rank sees to that, unless the umask has
-    /// made it no program.
-    async fn masked(&self, dir: INodeNo, mode: u16, umask: u16) -> u16 {
-        const GROUP_RUNS: u16 = 0o010;
-        if mode & SET_GID != 0
-            && mode & umask & GROUP_RUNS != 0
-            && !self.caller.is_root()
-            && let Ok(dir) = self.handle(dir)
-            && let Ok(dir) = self.mount.client.core(&self.caller, dir).await
-            && dir.mode & SET_GID != 0
-            && !self.caller.in_group(dir.gid)
-        {
-            return mode & !umask & !SET_GID;
-        }
-        mode & !umask
-    }
-
-    pub async fn make(self, dir: INodeNo, name: Name, mut node: NewNode, umask: u16) -> Result<Found> {
-        node.mode = self.masked(dir, node.mode, umask).await;
+    pub async fn make(mut self, dir: INodeNo, name: Name, node: NewNode, umask: u16) -> Result<Found> {
+        self.caller.umask = umask;
         let made = self.mount.client.make(&self.caller, self.handle(dir)?, &name, node).await;
         Ok(Found::new(dir, name, made.map_err(|error| self.gone_if_stale(error))?.outcome))
     }
@@ -245,14 +227,14 @@ impl Call {
     /// A CREATE can be answered only with a file. If another client has given the name to something else since the
     /// kernel looked, the kernel must look again.
     pub async fn create_or_follow(
-        self,
+        mut self,
         dir: INodeNo,
         name: Name,
         mode: u16,
         umask: u16,
         flags: i32,
     ) -> Result<(Found, OpenFile)> {
-        let mode = self.masked(dir, mode, umask).await;
+        self.caller.umask = umask;
         let Shared { client, kernel, .. } = &*self.mount;
         loop {
             match self.clone().create(dir, name.clone(), mode, flags).await {

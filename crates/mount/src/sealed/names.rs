@@ -3,7 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use fuser::{INodeNo, ReplyAttr, ReplyEntry};
-use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Kind, Name, access::WRITE, seal::Seal};
+use rankfs_proto::{
+    Attr, Core, Counts, Errno, Handle, Kind, Name,
+    access::{WRITE, is_searchable_by_all},
+    seal::Seal,
+};
 
 use super::FOR_GOOD;
 use crate::{
@@ -15,7 +19,6 @@ use crate::{
     serve::{Call, Result, Shared},
 };
 
-const SEARCHABLE_BY_ALL: u16 = 0o111;
 const WRITABLE_BY_OTHERS: u16 = 0o022;
 
 pub enum Lookup {
@@ -50,7 +53,7 @@ impl Call {
         {
             match self.answer_old_name(id, (dir, &name), found.is_err()).await {
                 OldName::Truth => self.mount.kernel.note_dropped(id, (dir, &name)),
-                OldName::Mislead(found) => return Ok(Lookup::Ordinary(found)),
+                OldName::Mislead(found) => return Ok(Lookup::Ordinary(*found)),
                 OldName::Interrupt => return Ok(Lookup::Interrupted),
             }
         }
@@ -66,8 +69,7 @@ impl Call {
     async fn find_sealed(self, dir: INodeNo, parent: &SealedNode, name: Name) -> Result<Lookup> {
         let Attr { handle, ref core, .. } = parent.attr;
         parent.tree.check_not_lost()?;
-        let is_name_kept =
-            self.mount.sealed.kernel_decides || core.mode & SEARCHABLE_BY_ALL == SEARCHABLE_BY_ALL;
+        let is_name_kept = self.mount.sealed.kernel_decides || is_searchable_by_all(core);
         match self.mount.client.sealed_lookup(&self.caller, handle, &name).await.map_err(Errno::from) {
             Ok(attr) if matches!(attr.core.kind, Kind::File | Kind::Directory | Kind::Symlink) => {
                 let role = Role::Fixed { parent: handle.ino, is_name_kept };

@@ -57,12 +57,16 @@ fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {
             (mode, size) = (0o777, new.target.len() as u64);
         }
         Kind::Directory if inherits_group => mode |= SET_GID,
-        // Without group execute the bit grants nothing, and stays.
+        // Without group execute the bit grants nothing, and stays. Linux goes by the mode that was asked for.
         _ if mode & 0o010 != 0 && !caller.is_root() && !caller.in_group(gid) => mode &= !SET_GID,
         _ => {}
     }
     let rdev = if is_device { new.rdev } else { 0 };
-    Ok(Core { uid: caller.uid, gid, rdev, size, ..Core::new(new.kind, mode) })
+    let mut core = Core { uid: caller.uid, gid, rdev, size, ..Core::new(new.kind, mode) };
+    if new.kind != Kind::Symlink {
+        core.inherit(parent, caller.umask);
+    }
+    Ok(core)
 }
 
 fn scatter(view: &mut View, dir: &Node, name: &Name) -> RankId {

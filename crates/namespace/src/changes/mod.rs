@@ -1,5 +1,6 @@
 //! The operations that change the namespace, one to a module.
 
+mod acl;
 mod blocks;
 mod link;
 mod lock;

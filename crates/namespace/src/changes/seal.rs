@@ -5,7 +5,7 @@
 
 use rankfs_proto::{
     Caller, Entry, Errno, Handle, Ino, Kind, Name,
-    access::WRITE,
+    access::{WRITE, is_searchable_by_all},
     ops::Outcome,
     seal::{Seal, SealId, SealStep},
 };
@@ -23,7 +23,6 @@ const WORK_PER_NAME: usize = 32;
 const MAX_MARKS: usize = 1024;
 /// From this many on, each new mark of a file pays for checking whether an old one is void.
 const MANY_MARKS: usize = 16;
-const SEARCHABLE_BY_ALL: u16 = 0o111;
 
 pub fn seal(view: &mut View, author: &Author, ino: Ino, step: &SealStep) -> Step<Outcome> {
     (view.plan.safe_only, view.plan.earns_no_intent) = (true, true);
@@ -173,7 +172,7 @@ fn make_permanent(view: &mut View, mut dir: Node) -> Step<()> {
     if dir.ino != Ino::ROOT {
         let parent = view.node(dir.parent())?.core().clone();
         require(parent.seal == Seal::Permanent, Errno::Invalid)?;
-        require(parent.mode & SEARCHABLE_BY_ALL == SEARCHABLE_BY_ALL, Errno::Denied)?;
+        require(is_searchable_by_all(&parent), Errno::Denied)?;
     }
     view.unmark(&mut dir)?;
     dir.inode.core.seal = Seal::Permanent;

@@ -6,10 +6,12 @@ use bytes::Bytes;
 use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind, Name,
     access::{READ, WRITE},
+    acl::Which,
     attr::STICKY,
     ops::{MAX_XATTR_BYTES, Outcome, XattrMode},
 };
 
+use super::acl::set_acl;
 use crate::{
     rows::{self, Key},
     stop::{Step, require},
@@ -28,6 +30,9 @@ pub fn set_xattr(
     value: Option<&Bytes>,
     mode: XattrMode,
 ) -> Step<Outcome> {
+    if let Some(which) = Which::named(name) {
+        return set_acl(view, caller, ino, which, value);
+    }
     let mut node = view.home(ino)?;
     view.unmark(&mut node)?;
     check_namespace(caller, node.core(), name, WRITE)?;

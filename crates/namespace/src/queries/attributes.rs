@@ -3,6 +3,7 @@
 use rankfs_proto::{
     Caller, Entry, Errno, Ino, Kind, Name, Resource,
     access::READ,
+    acl::Which,
     ops::{self, Answer, Leased},
 };
 
@@ -44,6 +45,10 @@ impl Stat {
         }
     }
 
+    pub fn acl_bytes(&self) -> usize {
+        self.node.core().acls.bytes()
+    }
+
     pub fn lease(self, view: &mut View, worth_a_grant: bool) -> ops::Node {
         let (ino, scope, core) = (self.node.ino, self.node.scope(), self.node.core().clone());
         let counts = self.counts.map(|stored| {
@@ -64,6 +69,10 @@ pub fn getattr(view: &mut View, ino: Ino, counts: bool) -> Step<Answer> {
 
 pub fn get_xattr(view: &mut View, caller: &Caller, ino: Ino, name: &Name) -> Step<Answer> {
     let node = view.home(ino)?;
+    if let Some(which) = Which::named(name) {
+        let value = node.core().acl_attribute(which)?;
+        return Ok(Answer::Bytes(view.lease(Resource::core(ino), node.scope(), value)));
+    }
     // First, so that a client can say the same from `has_xattrs` alone.
     let mut xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.ok_or(Errno::NoAttribute)?;
     check_namespace(caller, node.core(), name, READ)?;
@@ -74,7 +83,6 @@ pub fn get_xattr(view: &mut View, caller: &Caller, ino: Ino, name: &Name) -> Ste
 pub fn list_xattrs(view: &mut View, caller: &Caller, ino: Ino) -> Step<Answer> {
     let node = view.home(ino)?;
     let xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
-    Ok(Answer::Names(
-        xattrs.into_keys().filter(|name| caller.is_root() || !name.starts_with(b"trusted.")).collect(),
-    ))
+    let shown = xattrs.into_keys().filter(|name| caller.is_root() || !name.starts_with(b"trusted."));
+    Ok(Answer::Names(node.core().acls.names().chain(shown).collect()))
 }

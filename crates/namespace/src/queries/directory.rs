@@ -10,6 +10,7 @@ use rankfs_proto::{
     ops::{MAX_PAGE_ENTRIES, WholeDirectory, WholeFile},
 };
 
+use super::list::MAX_ACL_BYTES;
 use crate::{
     rows::Key,
     stop::{Obstacle, Step, Stop},
@@ -59,7 +60,7 @@ fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<
     let is_local_file = |entry: &Entry| entry.kind != Kind::Directory && entry.handle.rank == dir.rank;
     let inos = || entries.iter().filter(|(_, entry)| is_local_file(entry)).map(|(_, entry)| entry.handle.ino);
     inos().for_each(|ino| view.prefetch(dir.rank, Key::Inode(ino)));
-    let mut files = Vec::new();
+    let (mut files, mut acl_bytes) = (Vec::new(), 0);
     for ino in inos() {
         let Some(file) = view.local(ino)?.filter(|file| file.scope() == dir.ino) else { continue };
         let stored = view.stored_counts(file.handle())?;
@@ -67,7 +68,8 @@ fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<
         let is_steady =
             stored.are_steady(false) && !view.host.lock_holders(Resource::counts(ino)).may_change_it();
         let counts = is_steady.then(|| Counts::from(stored));
-        if counts.is_some_and(|counts| !is_quiet(view, counts.mtime)) {
+        acl_bytes += file.core().acls.bytes();
+        if counts.is_some_and(|counts| !is_quiet(view, counts.mtime)) || acl_bytes > MAX_ACL_BYTES {
             return Ok(None);
         }
         files.push(WholeFile { ino, core: file.core().clone(), counts });

@@ -16,6 +16,8 @@ use crate::{
 };
 
 const MAX_STAT_AHEAD: u32 = 64;
+/// Once an answer has this much of access lists, the attributes of its other names are left to be asked for separately.
+pub(super) const MAX_ACL_BYTES: usize = 1 << 20;
 
 pub fn list(
     view: &mut View,
@@ -69,8 +71,12 @@ fn page(view: &mut View, caller: &Caller, dir: Ino, after: &Name, limit: u32, at
             view.prefetch(dir.rank, Key::Inode(entry.handle.ino));
         }
     }
-    let stats = entries.iter().map(|(_, entry)| if attrs { stat(view, *entry) } else { Ok(None) });
-    let stats: Vec<_> = stats.collect::<Step<_>>()?;
+    let (mut stats, mut acl_bytes) = (Vec::with_capacity(entries.len()), 0);
+    for (_, entry) in &entries {
+        let found = if attrs && acl_bytes < MAX_ACL_BYTES { stat(view, *entry)? } else { None };
+        acl_bytes += found.as_ref().map_or(0, Stat::acl_bytes);
+        stats.push(found);
+    }
 
     let listed = entries.into_iter().zip(stats).map(|((name, entry), stat)| {
         // Each subdirectory would want a read grant of its own, which a listing does not justify. Hard links to files

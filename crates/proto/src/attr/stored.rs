@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Core, Kind};
-use crate::seal::Seal;
+use crate::{acl::Acls, seal::Seal};
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Core")]
@@ -28,11 +28,15 @@ enum Rest {
     Nothing,
     OnlyXattrs,
     Extended { has_xattrs: bool, holes: u64 },
+    WithAcls { has_xattrs: bool, holes: u64, acls: Acls },
 }
 
 impl From<Core> for StoredCore {
-    fn from(Core { kind, mode, uid, gid, rdev, size, holes, version, has_xattrs, seal }: Core) -> StoredCore {
+    fn from(
+        Core { kind, mode, uid, gid, rdev, size, holes, version, has_xattrs, acls, seal }: Core,
+    ) -> StoredCore {
         let rest = match (has_xattrs, holes) {
+            _ if !acls.is_empty() => Rest::WithAcls { has_xattrs, holes, acls },
             (false, 0) => Rest::Nothing,
             (true, 0) => Rest::OnlyXattrs,
             _ => Rest::Extended { has_xattrs, holes },
@@ -48,6 +52,7 @@ impl From<StoredCore> for Core {
             Rest::Nothing => plain,
             Rest::OnlyXattrs => Core { has_xattrs: true, ..plain },
             Rest::Extended { has_xattrs, holes } => Core { has_xattrs, holes, ..plain },
+            Rest::WithAcls { has_xattrs, holes, acls } => Core { has_xattrs, holes, acls, ..plain },
         }
     }
 }

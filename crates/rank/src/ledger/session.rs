@@ -92,6 +92,13 @@ impl SessionRecord {
         self.ranges.values().any(|range| (number_base(rank) >> RANGE_BITS | range) == ino.0 >> RANGE_BITS)
     }
 
+    /// How many results it has. One that shows long access lists counts once more for each KiB of them.
+    pub fn weight_of_results(&self) -> usize {
+        let acl_bytes =
+            |outcome: &Outcome| if let Outcome::Node(attr) = outcome { attr.core.acls.bytes() } else { 0 };
+        self.results.values().map(|outcome| 1 + acl_bytes(outcome) / 1024).sum()
+    }
+
     pub fn is_worth_noting(&self, acked: &Acked) -> bool {
         acked.below.saturating_sub(self.acked.below) >= if acked.except.is_empty() { 1 } else { ACK_STRIDE }
     }

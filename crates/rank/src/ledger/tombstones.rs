@@ -32,9 +32,9 @@ impl Shares {
     pub fn add(&mut self, session: SessionNo, record: &SessionRecord) {
         let share = self.by_credential.entry(record.credential.clone()).or_default();
         share.sessions.push_back(session);
-        share.results += record.results.len();
+        share.results += record.weight_of_results();
         self.tombstones += 1;
-        self.results += record.results.len();
+        self.results += record.weight_of_results();
     }
 
     pub fn remove(&mut self, session: SessionNo, record: &SessionRecord) {
@@ -45,9 +45,9 @@ impl Shares {
         let is_oldest = sessions.front() == Some(&session);
         let place = if is_oldest { Some(0) } else { sessions.iter().rposition(|&no| no == session) };
         place.and_then(|place| sessions.remove(place));
-        *results -= record.results.len();
+        *results -= record.weight_of_results();
         self.tombstones -= 1;
-        self.results -= record.results.len();
+        self.results -= record.weight_of_results();
         if sessions.is_empty() {
             self.by_credential.remove(&record.credential);
         }

@@ -30,6 +30,8 @@ pub(in crate::machine) struct Whole {
     pub listing: Listing,
     /// By inode number.
     pub files: Vec<WholeFile>,
+    /// What its files' access lists took when it came.
+    pub acl_bytes: usize,
 }
 
 impl Whole {
@@ -44,7 +46,16 @@ impl Whole {
         files.sort_unstable_by_key(|file| file.ino);
         // A file comes once for each of its names, and `forget_file` must leave no copy.
         files.dedup_by_key(|file| file.ino);
-        Whole { ino, core, counts: Some(counts), parent, listing: Listing::new(entries, None), files }
+        let acl_bytes = files.iter().map(|file| file.core.acls.bytes()).sum();
+        Whole {
+            ino,
+            core,
+            counts: Some(counts),
+            parent,
+            listing: Listing::new(entries, None),
+            files,
+            acl_bytes,
+        }
     }
 }
 

@@ -41,10 +41,14 @@ pub(super) enum Cached {
 impl Cached {
     pub fn weight(&self) -> usize {
         1 + match self {
-            Cached::Core { extras: Some(extras), .. } => extras.bytes().div_ceil(SLOT_BYTES),
+            Cached::Core { core, extras, .. } => {
+                (core.acls.bytes() + extras.as_ref().map_or(0, |extras| extras.bytes())).div_ceil(SLOT_BYTES)
+            }
             Cached::Counts { listing: Some(listing), .. } => listing.entries.len(),
             Cached::OwnNames { hashes, .. } => hashes.len() / HASHES_PER_SLOT,
-            Cached::Directory(whole) => whole.listing.entries.len() + whole.files.len(),
+            Cached::Directory(whole) => {
+                whole.listing.entries.len() + whole.files.len() + whole.acl_bytes / SLOT_BYTES
+            }
             _ => 0,
         }
     }

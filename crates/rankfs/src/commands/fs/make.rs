@@ -6,19 +6,18 @@ use rankfs_proto::{
     Errno,
     ops::{SetAttr, SetTime},
 };
-use rustix::{fs::Mode, process::umask};
 
 pub async fn mkdir(fs: &Paths, path: &[u8], parents: bool) -> Result<()> {
     if parents {
-        fs.mkdir_all(path, masked(0o777)).await?;
+        fs.mkdir_all(path, 0o777).await?;
     } else {
-        fs.mkdir(path, masked(0o777)).await?;
+        fs.mkdir(path, 0o777).await?;
     }
     Ok(())
 }
 
 pub async fn touch(fs: &Paths, path: &[u8]) -> Result<()> {
-    match fs.create(path, masked(0o666)).await {
+    match fs.create(path, 0o666).await {
         Err(error) if error.errno() == Errno::Exists => {
             let now = Some(SetTime::Now);
             fs.setattr(path, SetAttr { atime: now, mtime: now, ..SetAttr::default() }).await?
@@ -26,11 +25,4 @@ pub async fn touch(fs: &Paths, path: &[u8]) -> Result<()> {
         made => made?,
     };
     Ok(())
-}
-
-fn masked(mode: u16) -> u16 {
-    // The only way to read the mask is to set it.
-    let mask = umask(Mode::empty());
-    umask(mask);
-    mode & !(mask.bits() as u16)
 }

@@ -13,6 +13,8 @@ use std::{
 use anyhow::{Context, Result};
 use rankfs_admin::output::OutputClosed;
 use rankfs_client::Paths;
+use rankfs_proto::Caller;
+use rustix::{fs::Mode, process::umask};
 
 use super::session;
 
@@ -86,10 +88,11 @@ enum Operation {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    session::run(dir, &args.credential, rankfs_client::current_user(), async |fs| {
-        perform(fs, args.operation).await
-    })
-    .await
+    // The only way to read the mask is to set it.
+    let mask = umask(Mode::empty());
+    umask(mask);
+    let caller = Caller { umask: mask.bits() as u16, ..rankfs_client::current_user() };
+    session::run(dir, &args.credential, caller, async |fs| perform(fs, args.operation).await).await
 }
 
 async fn perform(fs: &Paths, operation: Operation) -> Result<()> {

@@ -91,6 +91,7 @@ fn name_of(kind: Kind) -> &'static str {
 
 fn mode(core: &Core) -> String {
     unix_mode::to_string(core.kind.type_bits() | u32::from(core.mode))
+        + if core.acls.is_empty() { "" } else { "+" }
 }
 
 /// One beyond the year 9999 shows as the last that can be.
