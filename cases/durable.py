@@ -328,64 +328,6 @@ def sync_succeeds_after_a_full_store_lost_the_output(cluster, a, b):
     return left == b"old" or len(left) == 200_000, f"the script ended with {status}, and the result has {len(left)} bytes"
 
 
-@case("A55")
-@on(small_data_pool)
-def script_removes_its_input_after_a_full_store_lost_the_output(cluster, a, b):
-    """The data pool is full, and scripts run `program > output; rm input`. One program leaves the closing of its output to its exit, and one is part of
-    the shell, so neither can hear of the loss. Their inputs must stay. A third gets the error from `close`, and must be able to clean up."""
-    write = "python3 -c 'import os; os.write(1, bytes(200_000)){}'"
-    programs = {"exits": write.format(""), "builtin": "printf %0200000d 0", "closes": "! " + write.format("; os.close(1)")}
-    for name in programs:
-        (a / name).write_text("input"), sync(a / name)
-    with open(cluster.folder / "cluster/store/data/ballast", "wb", 0) as ballast:
-        ballast.write(bytes(16 * MIB))
-    for name, program in programs.items():
-        subprocess.run(["sh", "-ec", f"{program} > {name}.out; rm {name}"], cwd=a, process_group=0, stderr=subprocess.DEVNULL, timeout=120)
-    left = {name: (read(b / name), len(read(b / f"{name}.out"))) for name in programs}
-    return left == {"exits": (b"input", 0), "builtin": (b"input", 0), "closes": (None, 0)}, f"inputs, and lengths of outputs: {left}"
-
-
-def input_outlives(cluster, a, b, program):
-    (a / "input").write_text("input"), sync(a / "input")
-    with open(cluster.folder / "cluster/store/data/ballast", "wb", 0) as ballast:
-        ballast.write(bytes(16 * MIB))
-    # Unlike `sh`, it opens the output in the child, and so has no descriptor of its own to close.
-    subprocess.run(["bash", "-ec", f"{program}; rm input"], cwd=a, process_group=0, stderr=subprocess.DEVNULL, timeout=120)
-    left = read(b / "input"), len(read(b / "output"))
-    return left == (b"input", 0), f"the input, and the length of the output: {left}"
-
-
-@case("A55")
-@on(small_data_pool)
-def script_removes_its_input_after_another_process_group_lost_the_output(cluster, a, b):
-    """The same, but the program has a process group of its own."""
-    return input_outlives(cluster, a, b, "setsid -w python3 -c 'import os; os.write(1, bytes(200_000))' > output")
-
-
-@case("A55")
-@on(small_data_pool)
-def script_removes_its_input_after_another_process_group_lost_what_it_had_opened(cluster, a, b):
-    """The same, but that program opens its output itself."""
-    return input_outlives(cluster, a, b, f"setsid -w {OPENS_ITS_OUTPUT}")
-
-
-OPENS_ITS_OUTPUT = "python3 -c 'import os; os.write(os.open(\"output\", os.O_WRONLY | os.O_CREAT), bytes(200_000))'"
-
-
-@case("A55")
-@on(small_data_pool)
-def script_removes_its_input_after_a_program_two_groups_below_lost_its_output(cluster, a, b):
-    return input_outlives(cluster, a, b, f"timeout 100 setsid -w {OPENS_ITS_OUTPUT}")
-
-
-@case("A55")
-@expected_to_fail
-@on(small_data_pool)
-def script_that_polls_removes_its_input_after_another_process_group_lost_the_output(cluster, a, b):
-    """The script waits for the program as a scheduler would."""
-    return input_outlives(cluster, a, b, f"read ended < <(exec setsid {OPENS_ITS_OUTPUT}) || wait $!")
-
-
 @case("A7")
 @by_hand
 def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):

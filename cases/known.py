@@ -162,17 +162,6 @@ def syncfs_saves_nothing(cluster, a, b):
     return done.value != 0 or sizes[1] == 100_000, f"syncfs returned {done.value}; of 100,000 bytes, {sizes[0]} are left after fsync, and {sizes[1]} after syncfs"
 
 
-@case("A101")
-@on(small_data_pool)
-def a_full_store_refuses_a_script_with_eio(cluster, a, b):
-    """A program's output is refused by a full store as it exits. Its script's next change is refused, and should be told why."""
-    (a / "input").touch(), sync(a / "input")
-    subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
-    script = """python3 -c 'import os; os.write(os.open("output", os.O_CREAT | os.O_WRONLY), os.urandom(500_000)); os._exit(0)' && LC_ALL=C rm input"""
-    said = subprocess.run(script, shell=True, cwd=a, capture_output=True, text=True, start_new_session=True).stderr
-    return "rm: " in said and "No space" in said, said.strip()
-
-
 @case("B7")
 @on(small_data_pool)
 def refused_append_reads_as_zeros(cluster, a, b):
@@ -220,7 +209,7 @@ def a_refused_write_fails_readers_after_room_is_back(cluster, a, b):
 
 
 @case("B36")
-@expected_to_fail
+@by_hand
 @on(small_data_pool)
 def a_refused_overwrite_fails_readers_after_room_is_back(cluster, a, b):
     """The same within the log."""

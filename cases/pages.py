@@ -1420,7 +1420,6 @@ def send_what_has_shrunk(cluster, a, shrink):
 
 
 @case("B7")
-@expected_to_fail
 @on(small_data_pool)
 def sendfile_of_a_refused_write_shows_zeros_if_the_helper_is_late(cluster, a, b):
     """A full store refuses a write at the end, and its writer is told."""

@@ -35,7 +35,7 @@ struct Open {
 
 impl Open {
     async fn close(&self) -> Result<()> {
-        let flushed = self.file.flush().await;
+        let flushed = self.file.close_by(None, std::future::ready(true)).await;
         Ok(flushed.and(self.file.unlock_opening().await)?)
     }
 

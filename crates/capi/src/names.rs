@@ -41,7 +41,7 @@ extern "C" fn rankfs_unlink(fs: Fs, path: Text) -> i32 {
 extern "C" fn rankfs_rename(fs: Fs, from: Text, to: Text) -> i32 {
     status(async {
         let (paths, from) = (paths_to_change(fs).await?, from.bytes()?);
-        connected(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(from).await?).await;
+        connected(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(from).await?).await?;
         Ok(paths.rename(from, to.bytes()?, RenameMode::Replace).await?)
     })
 }
@@ -50,7 +50,7 @@ extern "C" fn rankfs_rename(fs: Fs, from: Text, to: Text) -> i32 {
 extern "C" fn rankfs_link(fs: Fs, existing: Text, path: Text) -> i32 {
     status(async {
         let (paths, existing) = (paths_to_change(fs).await?, existing.bytes()?);
-        connected(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(existing).await?).await;
+        connected(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(existing).await?).await?;
         Ok(paths.link(existing, path.bytes()?).await?)
     })
 }

@@ -305,6 +305,12 @@ pub async fn writes(pid: u32) -> bool {
     }
 }
 
+/// Whether it surely waits in `close`, which unlike `exit` or `dup2` gives the program its error.
+pub async fn is_in_close(pid: u32) -> bool {
+    let call = waiting_call(pid).await.unwrap_or_default();
+    call.split_whitespace().next().and_then(|number| number.parse().ok()) == Some(libc::SYS_close)
+}
+
 /// Whether it is closing a descriptor by some other call than `close`, such as `exit` or `dup2`. Those drop the error.
 pub async fn closes_in_passing(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();

@@ -152,6 +152,7 @@ impl Shared {
     }
 
     pub async fn close(&self) -> Result<()> {
+        self.files.commit_all().await;
         let synced = self.files.sync().await;
         synced.and(self.client.close().await.map_err(Errno::from))
     }

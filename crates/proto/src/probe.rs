@@ -136,6 +136,10 @@ pub enum Breach {
     HastyTakeover,
     /// A writer whose session may hold no more block ids loses its bytes, and does not wait.
     ReservationsFail,
+    /// Writes that were accepted are given up when a full store refuses them.
+    FullStoreDropsBytes,
+    /// Writes whose blocks went with an evicted session are given up, and not uploaded again.
+    StrandedBlocksAreLost,
     /// A mount's readers go through the kernel's cache.
     CachedReads,
     /// A mount lets the kernel find one inode at both names of a rename, which then succeeds by itself.

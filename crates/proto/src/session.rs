@@ -298,6 +298,8 @@ pub enum ToClient {
         mark: WaitMark,
         hops: u8,
     },
+    /// Whether the store has room only for the writes that clients have accepted already. A `Welcome` says that it has more.
+    StoreFull(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -141,6 +141,12 @@ pub struct Space {
 }
 
 impl Space {
+    /// What is left for new writes. The rest of `free_bytes` is a margin for those that clients have accepted, and have
+    /// yet to upload.
+    pub fn writable_bytes(&self) -> u64 {
+        self.free_bytes.saturating_sub((self.reserve_bytes / 4).min(self.total_bytes / 32))
+    }
+
     /// Whether an administrator should be told.
     pub fn is_low(&self) -> bool {
         self.reserve_bytes > 0 && self.free_bytes <= (self.total_bytes / 10).min(4 * self.reserve_bytes)

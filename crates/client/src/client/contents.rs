@@ -141,10 +141,12 @@ impl Client {
         result
     }
 
-    pub(crate) async fn commit(&self, file: Ino) {
+    /// For [`Op::Commit`] and [`Op::HandOver`], which have nothing to do if the file has no backlog.
+    pub(crate) async fn perform_if_written(&self, file: Ino, op: Op) -> Result<(), Errno> {
         if self.contents(|contents| contents.has_backlog(file)) {
-            _ = self.perform(Op::Commit { file }).await;
+            self.perform(op).await?;
         }
+        Ok(())
     }
 }
 

@@ -163,7 +163,7 @@ impl Client {
         let mut last = self.0.last_statfs.lock();
         let mut stat = StatFs { inodes: usage?.inodes, ..last.map(|(_, stat)| stat).unwrap_or_default() };
         if let Ok(Some(space)) = space {
-            (stat.total_bytes, stat.free_bytes) = (space.total_bytes, space.free_bytes);
+            (stat.total_bytes, stat.free_bytes) = (space.total_bytes, space.writable_bytes());
         }
         *last = Some((Instant::now(), stat));
         Ok(stat)

@@ -3,6 +3,9 @@
 //! They gather in buffers. A buffer is *sealed* into *pieces*, which keep their order. Pieces get their block ids
 //! in that order, and a commit takes the stored ones from the front. So no commit needs an id that a later one
 //! holds, and a file never has to be committed whole.
+//!
+//! A piece keeps its bytes until its commit is answered, although they are in the store before that. Its blocks
+//! belong to a session, and go with it if the client is evicted. The piece is then uploaded again.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -12,12 +15,17 @@ use std::{
 use bytes::Bytes;
 use rankfs_proto::{
     access::{Job, JobLocks},
+    block::BlockName,
     content::{CHUNK_BYTES, Data, Extent, MAX_SUPERSEDED, by_chunk, inline_bytes, within},
     mark,
     ops::Seen,
 };
 
-use super::{OpeningId, Parts, Settings, buffer::Buffer, reservations::Reserved};
+use super::{
+    OpeningId, Parts, Settings,
+    buffer::{Buffer, groups},
+    reservations::Reserved,
+};
 use crate::SessionId;
 
 /// Stands for the chunk where appended bytes will land.
@@ -41,9 +49,12 @@ impl Writer {
         Writer { opening, process, job: None, losses: 0 }
     }
 
-    fn may_be(self, other: Writer) -> bool {
-        self.opening == other.opening
-            && self.process.zip(other.process).is_none_or(|(one, other)| one == other)
+    /// None means everybody, and an unknown process may be any.
+    fn is_meant_by(self, other: Option<Writer>) -> bool {
+        other.is_none_or(|other| {
+            self.opening == other.opening
+                && self.process.zip(other.process).is_none_or(|(one, other)| one == other)
+        })
     }
 }
 
@@ -51,12 +62,12 @@ pub struct Piece {
     pub serial: u64,
     /// Or [`LAST_CHUNK`].
     chunk: u64,
-    /// Inline until they are stored. Appended bytes are numbered from zero.
+    /// Inline. Appended bytes are numbered from zero.
     pub extents: Vec<Extent>,
     stage: Stage,
-    /// The ids of its blocks, once they are stored.
-    pub reserved: Option<Reserved>,
     pub writer: Writer,
+    /// Its writer has been given the error of a full store, and so does not count on it.
+    is_told: bool,
     /// Its commit waits or fails with any of these.
     locks: Option<JobLocks>,
     /// The memory that it is charged for.
@@ -67,13 +78,6 @@ pub struct Piece {
 }
 
 impl Piece {
-    /// From its first byte to its last, in a file of this size.
-    pub fn covers(&self, size: u64) -> Range<u64> {
-        let start = if self.chunk == LAST_CHUNK { size } else { 0 };
-        let (first, last) = (self.extents.first(), self.extents.last());
-        start + first.map_or(0, |first| first.offset)..start + last.map_or(0, Extent::end)
-    }
-
     /// Then it was never acknowledged.
     pub fn is_conditional(&self) -> bool {
         self.late.is_some_and(|seen| !seen.late)
@@ -81,10 +85,34 @@ impl Piece {
 
     /// The session that its blocks belong to.
     fn session(&self) -> Option<SessionId> {
-        match self.stage {
-            Stage::Uploading(session) => session,
-            _ => self.reserved.as_ref().map(|reserved| reserved.session),
+        match &self.stage {
+            Stage::Uploading(session, _) => Some(*session),
+            Stage::Stored(_, reserved) => Some(reserved.session),
+            Stage::Sealed { .. } | Stage::Inline | Stage::Bulky => None,
         }
+    }
+
+    /// The ids of its blocks, if they are stored.
+    pub fn reserved(&self) -> Option<&Reserved> {
+        if let Stage::Stored(_, reserved) = &self.stage { Some(reserved) } else { None }
+    }
+
+    pub fn on_stored(&mut self, extents: Vec<Extent>, reserved: Reserved) {
+        self.stage = Stage::Stored(extents, reserved);
+    }
+
+    /// What its commit carries.
+    fn for_commit(&self) -> &[Extent] {
+        if let Stage::Stored(extents, _) = &self.stage { extents } else { &self.extents }
+    }
+
+    /// Gives up its blocks, if it has any. Returns their ids, unless those are with an upload.
+    fn forget_blocks(&mut self, settings: &Settings) -> Option<Reserved> {
+        let reserved = self.reserved().cloned();
+        if self.session().is_some() {
+            self.stage = Stage::Sealed { blocks: groups(&self.extents, settings).len() };
+        }
+        reserved
     }
 }
 
@@ -98,12 +126,14 @@ fn joined(earlier: Option<JobLocks>, more: Option<&JobLocks>) -> Option<JobLocks
 }
 
 enum Stage {
-    /// With the runs of each block that it will make. Only an append makes more than one.
-    Sealed(Vec<Vec<Parts>>),
-    /// Under ids of this session, unless none could be had.
-    Uploading(Option<SessionId>),
-    /// Or small enough to go with any commit.
-    Stored,
+    /// It waits for its upload. Only an append makes more than one block.
+    Sealed { blocks: usize },
+    /// The name of its first block tells this upload from earlier ones.
+    Uploading(SessionId, BlockName),
+    /// With the extents that name its blocks.
+    Stored(Vec<Extent>, Reserved),
+    /// It is small enough to go with any commit.
+    Inline,
     /// A small file's bytes, which go with their commit unless the rank refuses them.
     Bulky,
 }
@@ -148,7 +178,8 @@ impl Commit {
     /// Takes one more piece, if it can.
     fn add(&mut self, piece: &Piece, settings: &Settings) -> bool {
         let session = piece.session();
-        let load = self.loads.get(&piece.chunk).copied().unwrap_or_default().plus(Load::of(&piece.extents));
+        let load =
+            self.loads.get(&piece.chunk).copied().unwrap_or_default().plus(Load::of(piece.for_commit()));
         let chunks = match piece.chunk {
             LAST_CHUNK => load.extents + 1,
             chunk => self.loads.len() + usize::from(!self.loads.contains_key(&chunk)),
@@ -291,7 +322,7 @@ impl Backlog {
         let Some(buffer) = self.buffers.remove(&(chunk, writer)) else { return };
         self.gathering -= buffer.cost();
         let is_small_file = self.stays_small(chunk, &buffer, settings);
-        let groups = buffer.groups(settings);
+        let groups = groups(buffer.extents(), settings);
         // Appended bytes must land together.
         let pieces = if chunk == LAST_CHUNK {
             vec![groups]
@@ -308,11 +339,11 @@ impl Backlog {
                     offset: run.range().start,
                     data: Data::Inline(run.slices().concat().into()),
                 };
-                (runs().map(inline).collect(), if is_bulky { Stage::Bulky } else { Stage::Stored })
+                (runs().map(inline).collect(), if is_bulky { Stage::Bulky } else { Stage::Inline })
             } else {
                 (
                     runs().flat_map(|run| within(buffer.extents(), run.range())).collect(),
-                    Stage::Sealed(blocks),
+                    Stage::Sealed { blocks: blocks.len() },
                 )
             };
             self.last_serial += 1;
@@ -326,8 +357,8 @@ impl Backlog {
                 chunk,
                 extents,
                 stage,
-                reserved: None,
                 writer,
+                is_told: false,
                 locks: buffer.locks.clone(),
                 cost,
                 late: None,
@@ -355,10 +386,38 @@ impl Backlog {
         self.pieces.front().is_none_or(|piece| piece.serial > serial)
     }
 
-    /// From now on, this writer's pieces go beneath whatever `seen` does not include.
-    pub fn make_late(&mut self, writer: Writer, seen: Seen) {
-        let own = self.pieces.iter_mut().filter(|piece| piece.writer.may_be(writer));
+    pub fn first_serial(&self) -> Option<u64> {
+        self.pieces.front().map(|piece| piece.serial)
+    }
+
+    /// Has this piece committed as soon as it can be, and those before it as soon as they can.
+    pub fn await_through(&mut self, serial: u64) {
+        let up_to_it = self.pieces.iter().rev().map(|piece| piece.serial).filter(|&other| other <= serial);
+        self.awaited.extend(up_to_it.take(2));
+    }
+
+    /// Has the pieces whose blocks are stored committed soon, which frees their memory.
+    pub fn await_stored(&mut self) {
+        let last = self.pieces.iter().rfind(|piece| piece.reserved().is_some());
+        self.awaited.extend(last.map(|piece| piece.serial));
+    }
+
+    /// From now on, this writer's pieces, or everybody's, go beneath whatever `seen` does not include.
+    pub fn make_late(&mut self, writer: Option<Writer>, seen: Seen) {
+        let own = self.pieces.iter_mut().filter(|piece| piece.writer.is_meant_by(writer));
         own.for_each(|piece| _ = piece.late.get_or_insert(seen));
+    }
+
+    /// This writer has been given the error of a full store.
+    pub fn note_told(&mut self, writer: Writer) {
+        let own = self.pieces.iter_mut().filter(|piece| piece.writer.is_meant_by(Some(writer)));
+        own.for_each(|piece| piece.is_told = true);
+    }
+
+    /// Whether this writer, or any, is still there and has had no error since it wrote one of the pieces.
+    pub fn is_counted_on_by(&self, writer: Option<Writer>) -> bool {
+        let mut own = self.pieces.iter().filter(|piece| piece.writer.is_meant_by(writer));
+        own.any(|piece| !piece.is_told && piece.late.is_none())
     }
 
     /// These pieces must not go over anything that `seen` does not include, nor be appended after it.
@@ -400,42 +459,32 @@ impl Backlog {
         self.buffers.last_key_value().is_some_and(|(&(chunk, _), _)| chunk == LAST_CHUNK)
     }
 
-    /// How many ids the next piece to upload needs. None goes before a bulky one, which may yet need an id itself.
-    pub fn next_upload(&self) -> Option<usize> {
+    /// The next piece to upload, and how many ids it needs. None goes before a bulky one, which may yet need an id itself.
+    pub fn next_upload(&self) -> Option<(u64, usize)> {
         self.pieces.iter().take_while(|piece| !matches!(piece.stage, Stage::Bulky)).find_map(|piece| {
-            match &piece.stage {
-                Stage::Sealed(blocks) => Some(blocks.len()),
-                _ => None,
-            }
+            if let Stage::Sealed { blocks } = piece.stage { Some((piece.serial, blocks)) } else { None }
         })
     }
 
-    /// Returns that piece's serial, and the runs of each of its blocks. It is committed soon if ids are scarce.
-    pub fn begin_upload(&mut self, ids: Option<&Reserved>) -> Option<(u64, Vec<Vec<Parts>>)> {
-        let piece = self.pieces.iter_mut().find(|piece| matches!(piece.stage, Stage::Sealed(_)))?;
-        let Stage::Sealed(blocks) =
-            std::mem::replace(&mut piece.stage, Stage::Uploading(ids.map(|ids| ids.session)))
-        else {
-            return None;
-        };
-        self.awaited.extend(ids.filter(|ids| ids.scarce).map(|_| piece.serial));
-        Some((piece.serial, blocks))
+    /// Returns the runs of each of the piece's blocks. It is committed soon if ids are scarce.
+    pub fn begin_upload(&mut self, serial: u64, ids: &Reserved, settings: &Settings) -> Vec<Vec<Parts>> {
+        let piece = self.pieces.iter_mut().find(|piece| piece.serial == serial).expect("it is the next");
+        piece.stage = Stage::Uploading(ids.session, ids.names[0]);
+        self.awaited.extend(ids.scarce.then_some(serial));
+        groups(&piece.extents, settings)
     }
 
-    /// Returns the bytes that the piece no longer needs, and what they cost. None if the piece is gone.
-    pub fn on_stored(
-        &mut self,
-        serial: u64,
-        extents: &[Extent],
-        reserved: &Reserved,
-    ) -> Option<(Vec<Extent>, usize)> {
-        let piece = self.pieces.iter_mut().find(|piece| piece.serial == serial)?;
-        (piece.stage, piece.reserved) = (Stage::Stored, Some(reserved.clone()));
-        Some((std::mem::replace(&mut piece.extents, extents.to_vec()), std::mem::take(&mut piece.cost)))
+    /// The piece that is waiting for the upload under these ids, unless it has gone or has given that up.
+    pub fn uploading(&mut self, ids: &Reserved) -> Option<&mut Piece> {
+        let is_its = |stage: &Stage| matches!(*stage, Stage::Uploading(_, first) if first == ids.names[0]);
+        self.pieces.iter_mut().find(|piece| is_its(&piece.stage))
     }
 
-    pub fn has_piece(&self, serial: u64) -> bool {
-        self.pieces.iter().any(|piece| piece.serial == serial)
+    /// This piece is to be uploaded again. So are all later ones, or its commit might wait for the ids that they hold.
+    /// Returns the ids that they no longer need.
+    pub fn upload_again_from(&mut self, serial: u64, settings: &Settings) -> Vec<Reserved> {
+        let later = self.pieces.range_mut(self.committing..).filter(|piece| piece.serial >= serial);
+        later.filter_map(|piece| piece.forget_blocks(settings)).collect()
     }
 
     /// The first piece that is not with the rank, and whose blocks can no longer be committed.
@@ -449,25 +498,62 @@ impl Backlog {
         self.seal_all(settings);
         let kept = self.pieces.partition_point(|piece| piece.serial < serial).max(self.committing);
         let removed = self.pieces.split_off(kept);
-        if removed.front().is_some_and(|first| !self.awaited.split_off(&first.serial).is_empty()) {
-            self.awaited.extend(self.pieces.back().map(|piece| piece.serial));
-        }
+        self.await_in_place_of_removed();
         removed.into()
+    }
+
+    /// Removes this one piece, unless it is with the rank.
+    pub fn withdraw(&mut self, serial: u64) -> Option<Piece> {
+        let index = self.pieces.iter().position(|piece| piece.serial == serial);
+        let piece = self.pieces.remove(index.filter(|&index| index >= self.committing)?);
+        self.await_in_place_of_removed();
+        piece
+    }
+
+    /// Whether it is known what a truncation to `size` leaves of the pieces, in a file of `committed_size`. Only the rank
+    /// can place an append, unless that is dropped anyway: it was never acknowledged, or lies wholly beyond.
+    pub fn can_truncate(&self, size: u64, committed_size: u64) -> bool {
+        size <= committed_size
+            || self.pieces.iter().all(|piece| piece.chunk != LAST_CHUNK || piece.is_conditional())
+    }
+
+    /// For a truncation that has gone ahead of the pieces up to `serial`, none of which has blocks or is with the rank.
+    /// Returns those of which nothing is left.
+    pub fn truncate(&mut self, serial: u64, size: u64) -> Vec<Piece> {
+        for piece in self.pieces.iter_mut().filter(|piece| piece.serial <= serial) {
+            let kept = if piece.chunk == LAST_CHUNK { 0 } else { size };
+            piece.extents = within(&piece.extents, 0..kept).collect();
+        }
+        let (gone, kept): (Vec<_>, _) = self.pieces.drain(..).partition(|piece| piece.extents.is_empty());
+        self.pieces = kept.into();
+        self.await_in_place_of_removed();
+        gone
+    }
+
+    /// Whoever waited for a piece that has been removed still waits for those before it.
+    fn await_in_place_of_removed(&mut self) {
+        let at_or_before = |awaited: &u64| {
+            let count = self.pieces.partition_point(|piece| piece.serial <= *awaited);
+            Some(self.pieces[count.checked_sub(1)?].serial)
+        };
+        self.awaited = self.awaited.iter().filter_map(at_or_before).collect();
     }
 
     /// The next commit, if somebody waits for it or it can grow no more.
     pub fn begin_commit(&mut self, most_pieces: usize, settings: &Settings) -> Option<(Commit, Vec<Extent>)> {
         let mut commit =
             Commit { pieces: 0, loads: BTreeMap::new(), session: None, late: None, is_bulky: false };
-        let mut stored =
-            self.pieces.iter().take_while(|piece| matches!(piece.stage, Stage::Stored | Stage::Bulky));
+        let mut stored = self
+            .pieces
+            .iter()
+            .take_while(|piece| matches!(piece.stage, Stage::Stored(..) | Stage::Inline | Stage::Bulky));
         let is_full = !stored.all(|piece| commit.pieces < most_pieces && commit.add(piece, settings));
         let last = self.pieces[commit.pieces.checked_sub(1)?].serial;
         if !is_full && self.awaited.first().is_none_or(|&awaited| awaited > last) {
             return None;
         }
         self.committing = commit.pieces;
-        let extents = self.pieces.range(..commit.pieces).flat_map(|piece| piece.extents.iter().cloned());
+        let extents = self.pieces.range(..commit.pieces).flat_map(|piece| piece.for_commit().iter().cloned());
         Some((commit, extents.collect()))
     }
 
@@ -485,7 +571,7 @@ impl Backlog {
     pub fn upload_instead(&mut self) {
         let refused = self.pieces.range_mut(..std::mem::take(&mut self.committing));
         for piece in refused.filter(|piece| matches!(piece.stage, Stage::Bulky)) {
-            piece.stage = Stage::Sealed(vec![Parts::runs(&piece.extents)]);
+            piece.stage = Stage::Sealed { blocks: 1 };
         }
     }
 
@@ -497,8 +583,11 @@ impl Backlog {
 
     /// Whether only the rank can tell where some of the bytes belong.
     pub fn has_unplaced(&self) -> bool {
-        self.gathers_appends()
-            || self.pieces.iter().any(|piece| piece.chunk == LAST_CHUNK || piece.late.is_some())
+        self.has_appends() || self.pieces.iter().any(|piece| piece.late.is_some())
+    }
+
+    pub fn has_appends(&self) -> bool {
+        self.gathers_appends() || self.pieces.iter().any(|piece| piece.chunk == LAST_CHUNK)
     }
 
     /// The placed bytes in `range`, oldest first, and where all placed bytes end.

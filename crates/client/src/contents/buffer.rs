@@ -50,24 +50,24 @@ impl Buffer {
     pub fn is_full(&self, settings: &Settings) -> bool {
         self.written >= settings.block_bytes || self.extents.len() >= 32 * usize::from(settings.room.extents)
     }
+}
 
-    /// Its runs of bytes, in groups that each make one block and fit in one commit.
-    pub fn groups(&self, settings: &Settings) -> Vec<Vec<Parts>> {
-        let (mut groups, mut room) = (Vec::<Vec<Parts>>::new(), 0);
-        for Range { mut start, end } in Parts::runs(&self.extents).iter().map(Parts::range) {
-            while start < end {
-                if room == 0 || groups.last().is_some_and(|runs| runs.len() == settings.runs_in_a_commit()) {
-                    groups.push(Vec::new());
-                    room = settings.block_bytes as u64;
-                }
-                let run = start..end.min(start + room);
-                (room, start) = (room - (run.end - run.start), run.end);
-                let last = groups.last_mut().expect("one was just pushed");
-                last.push(Parts::new(run.clone(), within(&self.extents, run).collect()));
+/// The runs of bytes in sorted extents, in groups that each make one block and fit in one commit.
+pub fn groups(extents: &[Extent], settings: &Settings) -> Vec<Vec<Parts>> {
+    let (mut groups, mut room) = (Vec::<Vec<Parts>>::new(), 0);
+    for Range { mut start, end } in Parts::runs(extents).iter().map(Parts::range) {
+        while start < end {
+            if room == 0 || groups.last().is_some_and(|runs| runs.len() == settings.runs_in_a_commit()) {
+                groups.push(Vec::new());
+                room = settings.block_bytes as u64;
             }
+            let run = start..end.min(start + room);
+            (room, start) = (room - (run.end - run.start), run.end);
+            let last = groups.last_mut().expect("one was just pushed");
+            last.push(Parts::new(run.clone(), within(extents, run).collect()));
         }
-        groups
     }
+    groups
 }
 
 #[cfg(test)]
@@ -88,7 +88,7 @@ mod tests {
                 buffer.write(offset, data.clone().into());
                 model.extend((offset..).zip(data));
             }
-            let groups = buffer.groups(&settings);
+            let groups = groups(buffer.extents(), &settings);
             for runs in &groups {
                 prop_assert!(runs.len() <= settings.runs_in_a_commit());
                 prop_assert!(runs.iter().map(Parts::length).sum::<usize>() <= settings.block_bytes);

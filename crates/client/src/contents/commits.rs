@@ -34,12 +34,14 @@ use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
 const SHARED_FOR: Duration = Duration::from_secs(1);
 
 impl Contents {
-    pub(super) fn make_late(&mut self, ino: Ino, writer: Writer) {
+    pub(super) fn make_late(&mut self, ino: Ino, writer: Option<Writer>) {
         self.hurry(ino);
         let file = self.woken(ino);
         if !Breach::LateOnTop.planted() {
             file.backlog.make_late(writer, Seen { late: true, ..file.seen() });
         }
+        // Somebody may wait for room only on that writer's behalf.
+        self.wake_waiters(ino);
     }
 
     /// Until the matching end, each commit of this open file counts as a step of these jobs too.
@@ -65,12 +67,15 @@ impl Contents {
         {
             self.lose_unsent(ino, errno);
         }
-        // They would take with them whatever else was in their commit.
         if let Some(serial) = self.files[&ino].backlog.first_stranded(|session| client.is_live(session)) {
-            self.lose_from(ino, serial, Errno::Io);
+            mark!("contents: blocks that went with their session are uploaded again");
+            if Breach::StrandedBlocksAreLost.planted() {
+                self.lose_from(ino, serial, Errno::Io);
+            }
+            self.upload_again_from(ino, serial);
         }
         let file = self.files.get_mut(&ino).expect("the caller has found it");
-        if !file.is_between_commits() || file.compactor.is_needed() {
+        if !file.is_between_commits() || file.compactor.is_needed() || !file.may_commit() {
             return;
         }
         let Some((commit, mut extents)) = file.backlog.begin_commit(file.most_pieces, &settings) else {
@@ -185,6 +190,10 @@ impl Contents {
                 file.most_pieces = commit.pieces / 2;
                 return file.backlog.cancel_commit();
             }
+            Err(Errno::NoSpace) => {
+                file.backlog.cancel_commit();
+                return self.hold_all(ino);
+            }
             Err(errno) => {
                 file.backlog.cancel_commit();
                 return self.lose_from(ino, 0, errno);
@@ -205,7 +214,7 @@ impl Contents {
         }
         for piece in pieces {
             self.buffers.give_back(share, piece.cost);
-            if let Some(reserved) = piece.reserved {
+            if let Some(reserved) = piece.reserved() {
                 self.reservations.on_used(client, reserved.held());
             }
             writers.insert(piece.writer.opening);
@@ -287,14 +296,6 @@ impl Contents {
         if pieces.is_empty() {
             return;
         }
-        if errno == Errno::NoSpace {
-            // Nobody believes in an append that has not returned, so readers need not be kept from its place.
-            let waiting = self.files[&ino].waiting.iter().filter_map(|op| self.ops.get(op));
-            let appends: Vec<_> = waiting.filter_map(|running| running.unplaced_append()).collect();
-            let acknowledged =
-                pieces.iter().filter(|it| !it.is_conditional() && !appends.contains(&it.serial));
-            self.woken(ino).note_refused(acknowledged);
-        }
         let writers = self.discard(ino, pieces);
         // The kernel would take ESTALE as a reason to look the name up again.
         let errno = match errno {
@@ -307,12 +308,12 @@ impl Contents {
         self.wake_waiters(ino);
     }
 
-    fn discard(&mut self, ino: Ino, pieces: Vec<Piece>) -> Writers {
+    pub(super) fn discard(&mut self, ino: Ino, pieces: Vec<Piece>) -> Writers {
         let (share, mut writers) = (self.files[&ino].share, Writers::new());
         for piece in pieces {
             self.buffers.give_back(share, piece.cost);
-            if let Some(reserved) = piece.reserved {
-                self.reservations.release(&mut self.outbox, reserved);
+            if let Some(reserved) = piece.reserved() {
+                self.reservations.release(&mut self.outbox, reserved.clone());
             }
             writers.insert(piece.writer.opening);
         }

@@ -258,7 +258,11 @@ impl Contents {
         if let (Err(errno), true) = (result, was_needed) {
             file.compactor.needed.clear();
             file.compactor.failure = Some(errno);
-            if file.is_between_commits() && file.backlog.begin_commit(file.most_pieces, &settings).is_some() {
+            if errno == Errno::NoSpace {
+                self.hold_all(ino);
+            } else if file.is_between_commits()
+                && file.backlog.begin_commit(file.most_pieces, &settings).is_some()
+            {
                 let pieces = file.backlog.end_commit();
                 self.lose(ino, pieces, errno);
             }

@@ -10,9 +10,9 @@ use rankfs_proto::{
 
 use super::{
     OpId, OpeningId, SizeFor,
-    backlog::{Backlog, Commit, Piece},
+    backlog::{Backlog, Commit},
     compaction::Compactor,
-    refused::Refused,
+    full::Hold,
     shares::Share,
 };
 
@@ -24,7 +24,8 @@ pub struct File {
     pub handle: Handle,
     pub openings: BTreeSet<OpeningId>,
     pub backlog: Backlog,
-    pub refused: Refused,
+    /// If a full store has refused a part of the backlog.
+    pub hold: Option<Hold>,
     /// For whom the backlog is committed, and who pays for it.
     pub writer: Caller,
     pub share: Share,
@@ -58,6 +59,8 @@ pub struct File {
     pub waiting: BTreeSet<OpId>,
     /// The newest version and size that this client knows of.
     seen: Seen,
+    /// Every version after this one, up to `seen`, was made by this client.
+    alone_since: u64,
     /// What this client's last change made of it.
     changed: Option<Attr>,
     /// When that was answered.
@@ -92,7 +95,7 @@ impl File {
             shared_write_backs: 0,
             storers: BTreeSet::new(),
             backlog,
-            refused: Refused::default(),
+            hold: None,
             share: Share { rank: handle.rank, uid: caller.uid },
             writer: caller,
             users: BTreeSet::new(),
@@ -110,6 +113,7 @@ impl File {
             is_shared_until: Instant(0),
             waiting: BTreeSet::new(),
             seen: Seen::default(),
+            alone_since: 0,
             changed: None,
             changed_at: Instant(0),
         }
@@ -132,6 +136,9 @@ impl File {
     }
 
     pub fn see(&mut self, core: Core) {
+        if core.version > self.seen.version {
+            self.alone_since = core.version;
+        }
         if core.version >= self.seen.version {
             (self.seen.version, self.seen.size) = (core.version, core.size);
         }
@@ -145,6 +152,9 @@ impl File {
     pub fn on_changed(&mut self, now: Instant, attr: Attr) {
         if attr.core.version >= self.seen.version {
             (self.handle, self.changed, self.changed_at) = (attr.handle, Some(attr.clone()), now);
+        }
+        if attr.core.version == self.seen.version + 1 {
+            self.seen.version += 1;
         }
         self.see(attr.core);
     }
@@ -161,10 +171,9 @@ impl File {
     /// The attributes as they will be once the backlog is committed.
     pub fn with_own_writes(&self, attr: Attr) -> Attr {
         let mut attr = self.newest(attr);
-        attr.core.size = self.size_with_own_writes(attr.core.size).max(self.refused.end().unwrap_or(0));
-        let is_written = !self.backlog.is_empty() || self.refused.end().is_some();
+        attr.core.size = self.size_with_own_writes(attr.core.size);
         // `attr` may have the commit that is on its way.
-        if is_written && [attr.counts.mtime, attr.counts.ctime] != [self.written; 2] {
+        if !self.backlog.is_empty() && [attr.counts.mtime, attr.counts.ctime] != [self.written; 2] {
             attr.counts.note_write(self.written);
         }
         attr
@@ -176,21 +185,6 @@ impl File {
             size = size.max(self.backlog.size_after_commit(before));
         }
         self.backlog.size_after_unsent(size)
-    }
-
-    /// For pieces that have left the backlog, since a full store refused the first of them.
-    pub fn note_refused<'a>(&mut self, pieces: impl Iterator<Item = &'a Piece>) {
-        // Those that were refused before may have been written after these, and then their end has these already.
-        let older_end = self.size_with_own_writes(self.seen.size);
-        let mut size = older_end;
-        for piece in pieces {
-            let bytes = piece.covers(size);
-            size = size.max(bytes.end);
-            if self.openings.contains(&piece.writer.opening) {
-                // A hole before the bytes is not there without them.
-                self.refused.add(piece.writer.opening, bytes.start.min(self.seen.size)..bytes.end, older_end);
-            }
-        }
     }
 
     /// The time for the commit that has just been begun. Only the last one gets the time that `fstat` has shown. The rank
@@ -207,6 +201,12 @@ impl File {
             Committer::Sent(commit, seen) => seen.version + u64::from(!commit.appends()),
             Committer::Idle | Committer::Asking => u64::MAX,
         }
+    }
+
+    /// The version over which the backlog will land just as it is, if that is so for the newest known one.
+    pub fn overlay_is_exact_at(&self) -> Option<u64> {
+        let is_exact = !self.backlog.has_appends() && !self.backlog.may_be_hidden_at(self.alone_since);
+        is_exact.then_some(self.seen.version)
     }
 
     /// Whether only the rank can tell the size, since `attr` may or may not include the commit that is on its way,

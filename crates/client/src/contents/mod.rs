@@ -2,14 +2,14 @@
 //!
 //! A write is acknowledged once it is in its file's backlog. From there it is uploaded as an immutable block, under
 //! an id that a rank has reserved, and becomes visible when a commit names that block. Whatever reaches a bound
-//! on the way waits: only an eviction, a lost lock or a full store loses bytes.
+//! on the way waits, and so do bytes that a full store refuses.
 //!
 //! | module | job |
 //! |---|---|
 //! | `ops`, `reads` | what callers ask for, each run again from its start whenever something that it waits for happens |
 //! | `file`, `backlog`, `buffer` | one file's state, and its writes until they are committed |
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
-//! | `refused` | what a file shows of writes that a full store refused, until their writer is told |
+//! | `full` | which writes a full store refuses, and what becomes of those that had been accepted |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
 //! | `layouts`, `fetcher`, `lru` | the extents and the bytes that have been read |
 //! | `neighbours` | reading ahead from one file of a directory to the next |
@@ -21,6 +21,7 @@ mod commits;
 mod compaction;
 mod fetcher;
 mod file;
+mod full;
 mod layouts;
 mod lost_locks;
 mod lru;
@@ -30,7 +31,6 @@ mod ops;
 mod outbox;
 mod parts;
 mod reads;
-mod refused;
 mod reservations;
 mod settings;
 mod shares;
@@ -87,11 +87,15 @@ pub struct Contents {
     due: BTreeSet<(Instant, Ino)>,
     /// The files that have a backlog.
     written: BTreeSet<Ino>,
+    /// Those of them that a full store has refused.
+    held: BTreeSet<Ino>,
 
     /// The memory of all backlogs, the part of it that is not yet sealed, and the writes that wait for some.
     buffers: Pool,
     gathering: Pool,
     writers: Lines<OpId>,
+    /// The memory of the pieces that have been stored since a writer last had them committed. Some may have gone since.
+    stored: Pool,
     uploads: Pool,
     uploaders: Lines<Ino>,
     reservations: Reservations,
@@ -128,9 +132,11 @@ impl Contents {
             woken_files: BTreeSet::new(),
             due: BTreeSet::new(),
             written: BTreeSet::new(),
+            held: BTreeSet::new(),
             buffers: Pool::new(settings.buffer_bytes),
             gathering: Pool::new(settings.buffer_bytes),
             writers: Lines::default(),
+            stored: Pool::new(settings.buffer_bytes),
             uploads: Pool::new(settings.upload_bytes),
             uploaders: Lines::default(),
             reservations: Reservations::new(settings),
@@ -193,9 +199,8 @@ impl Contents {
         let ino = opening.file.ino;
         let file = self.woken(ino);
         file.openings.remove(&id);
-        file.refused.note_closed(id);
         if file.backlog.has_writes_of(id) {
-            self.make_late(ino, Writer::by(id, None));
+            self.make_late(ino, Some(Writer::by(id, None)));
         }
     }
 
@@ -230,7 +235,7 @@ impl Contents {
                 file.backlog.make_conditional(serial..=serial, file.seen());
             }
             if let Some(writer) = running.flushes() {
-                self.make_late(ino, writer);
+                self.make_late(ino, Some(writer));
             }
         }
     }
@@ -255,6 +260,7 @@ impl Contents {
                     Purpose::Commit(ino) => self.on_commit_answer(client, ino, answer, early),
                     Purpose::Overtaken(ino) => self.on_overtaken_answer(ino, answer),
                     Purpose::Compaction(ino) => self.on_compaction_answer(client, ino, answer),
+                    Purpose::Held(ino) => self.on_held_file_seen(ino, answer),
                     Purpose::Neighbours(share) => self.on_neighbours(share, answer),
                     Purpose::Reserve(rank) => self.reservations.on_reserved(self.now.instant, rank, answer),
                     Purpose::Release(held) => self.reservations.on_used(client, held),
@@ -299,6 +305,7 @@ impl Contents {
         while let Some(&(_, ino)) = self.due.first().filter(|(due, _)| *due <= now.instant) {
             self.hurry(ino);
         }
+        self.end_rests(client);
         loop {
             self.unrecorded
                 .drain(..)
@@ -317,6 +324,7 @@ impl Contents {
             }
         }
         self.fetcher.start_fetches(&mut self.outbox);
+        let rested = rested.min(self.next_rest_ends());
         self.due.first().map_or(rested, |&(due, _)| due.min(rested))
     }
 
@@ -330,16 +338,11 @@ impl Contents {
         self.files.get(&attr.handle.ino).map_or(attr.clone(), |file| file.with_own_writes(attr))
     }
 
-    /// The same with only the writes that a full store has refused, and whose writers do not know that yet.
-    pub fn with_refused_writes(&self, mut attr: Attr) -> Attr {
-        let end = self.files.get(&attr.handle.ino).and_then(|file| file.refused.end());
-        attr.core.size = attr.core.size.max(end.unwrap_or(0));
-        attr
-    }
-
     /// Whether only an [`Op::Commit`] can tell the size.
     pub fn is_size_unsure(&self, attr: Attr, purpose: SizeFor) -> bool {
-        self.files.get(&attr.handle.ino).is_some_and(|file| file.is_size_unsure(attr, purpose))
+        self.files
+            .get(&attr.handle.ino)
+            .is_some_and(|file| !file.is_held() && file.is_size_unsure(attr, purpose))
     }
 
     /// Whether the opening has lost writes, so that its reads fail.
@@ -399,12 +402,14 @@ impl Contents {
         if !self.files.contains_key(&ino) {
             return;
         }
+        self.review_hold(ino);
         self.commit(client, ino);
         self.queue_upload(ino);
         self.queue_compaction(ino);
         if !self.has_backlog(ino) {
             self.clear_due(ino);
             self.written.remove(&ino);
+            self.review_hold(ino);
         }
         if self.files[&ino].is_unused() {
             self.retired_serial = self.retired_serial.max(self.files[&ino].backlog.last_serial());

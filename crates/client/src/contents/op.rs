@@ -24,6 +24,9 @@ pub enum Op {
     /// Without an offset it appends. It is acknowledged once the bytes are buffered, all of them or none.
     /// They may be no more than [`Settings::max_write`](super::Settings::max_write).
     Write { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
+    /// The same for bytes that their program has been told are written, such as stores through a mapping. A full store
+    /// refuses them only if there is no memory to hold them in.
+    WriteBack { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
     /// An append and a flush, which gives [`Done::EndsAt`] unless it is empty. If it is abandoned, it lands only before
     /// any change that its client has not seen.
     Append { opening: OpeningId, caller: Caller, data: Bytes },
@@ -33,10 +36,11 @@ pub enum Op {
     /// Gives [`Done::Bytes`], which are fewer than `length` only at the end of the file. It reads a chunk's
     /// worth at most.
     Read { opening: OpeningId, offset: u64, length: usize },
-    /// Commits the file's writes so far, as `close` does. It fails if any of this opening's were ever lost.
+    /// Commits the file's writes so far, as `close` does. It fails if any of this opening's were ever lost, and
+    /// with `NoSpace` while they are held for a full store.
     Flush { opening: OpeningId },
     /// The same by one of the processes that share the opening. If that is killed, the others' writes do not become late.
-    FlushBy { opening: OpeningId, process: u32 },
+    FlushBy { opening: OpeningId, process: Option<u32>, if_held: IfHeld },
     /// Like a flush, and then waits until the writes, the changes that made and named the file, and those of the
     /// caller's job are safe. If the caller gets its error, tell [`Contents::hear`](super::Contents::hear).
     Fsync { opening: OpeningId, caller: Caller },
@@ -44,11 +48,29 @@ pub enum Op {
     Allocate { opening: OpeningId, caller: Caller, min_size: u64, zero: Range<u64> },
     /// Gives [`Done::Attr`]. It comes after the file's writes so far, which would otherwise undo a new size or time.
     SetAttr { caller: Caller, file: Handle, set: SetAttr },
-    /// Commits the file's writes so far, if it has any. Their openings hear of a failure, and this does not.
+    /// Commits the file's writes so far, if it has any. Their openings hear of a loss, and this does not. It fails
+    /// with `NoSpace` while they are held.
     Commit { file: Ino },
+    /// The same before a lock changes hands. It waits for room on behalf of writers who have had no error. What is
+    /// still held after that goes beneath the next owner's writes.
+    HandOver { file: Ino },
     /// Waits until every write and every other change so far is safe. If the caller gets its error, tell
     /// [`ClientMachine::hear`](crate::machine::ClientMachine::hear).
     Sync { caller: Caller },
+    /// Commits every file's writes so far, however long they must wait for room.
+    CommitAll,
+}
+
+/// What a flush does if a full store takes none of the file's writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfHeld {
+    /// It fails, and that has no other effect.
+    Fail,
+    /// It fails, and its process hears that and is done with the opening. So that process's writes become late ones.
+    Tell,
+    /// Nobody would hear of a failure, as at an exit. So it waits for room, unless its process has had the error
+    /// since it last wrote, or the file has been removed.
+    Wait,
 }
 
 #[derive(Clone, Debug)]

@@ -14,7 +14,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    Contents, Done, Op, OpId, OpeningId, Output,
+    Contents, Done, IfHeld, Op, OpId, OpeningId, Output,
     backlog::Writer,
     file::{Opening, Rider},
     lost_locks,
@@ -49,6 +49,8 @@ pub struct Running {
     target: Option<(Handle, Caller)>,
     /// By file, the last pieces that it waits for.
     barriers: Option<Vec<(Ino, u64)>>,
+    /// It has gone past one of those, since its file is held for a full store.
+    met_hold: bool,
     core: Option<Core>,
     /// The answer to its last call, until it has used it.
     answer: Option<Result<Value, Error>>,
@@ -91,6 +93,7 @@ impl Running {
     ) -> Option<Running> {
         let target = match &op {
             Op::Write { opening, .. }
+            | Op::WriteBack { opening, .. }
             | Op::Append { opening, .. }
             | Op::Rewrite { opening, .. }
             | Op::Read { opening, .. }
@@ -101,13 +104,14 @@ impl Running {
             }
             Op::Allocate { opening, caller, .. } => Some((openings.get(opening)?.file, caller.clone())),
             Op::SetAttr { caller, file, .. } => Some((*file, caller.clone())),
-            Op::Commit { .. } | Op::Sync { .. } => None,
+            Op::Commit { .. } | Op::HandOver { .. } | Op::Sync { .. } | Op::CommitAll => None,
         };
         Some(Running {
             id,
             op,
             target,
             barriers: None,
+            met_hold: false,
             core: None,
             answer: None,
             parked: false,
@@ -123,7 +127,7 @@ impl Running {
 
     pub fn ino(&self) -> Option<Ino> {
         match self.op {
-            Op::Commit { file } => Some(file),
+            Op::Commit { file } | Op::HandOver { file } => Some(file),
             _ => self.target.as_ref().map(|(file, _)| file.ino),
         }
     }
@@ -132,9 +136,11 @@ impl Running {
     pub fn flushes(&self) -> Option<Writer> {
         let (opening, process) = match self.op {
             Op::Flush { opening } => (opening, None),
-            Op::FlushBy { opening, process } => (opening, Some(process)),
+            Op::FlushBy { opening, process, .. } => (opening, process),
             Op::Fsync { opening, ref caller } => (opening, caller.process),
-            Op::Write { opening, ref caller, .. } if self.progress == Progress::Buffered => {
+            Op::Write { opening, ref caller, .. } | Op::WriteBack { opening, ref caller, .. }
+                if self.progress == Progress::Buffered =>
+            {
                 (opening, caller.process)
             }
             Op::Append { opening, ref caller, .. } if self.unplaced_append().is_some() => {
@@ -164,6 +170,7 @@ impl Running {
             Op::SetAttr { .. }
                 | Op::Allocate { .. }
                 | Op::Write { .. }
+                | Op::WriteBack { .. }
                 | Op::Append { .. }
                 | Op::Rewrite { .. }
         )
@@ -174,7 +181,9 @@ impl Running {
         match self.op {
             _ if self.is_unguarded => Err(Errno::Io),
             Op::SetAttr { set: SetAttr { size: None, .. }, .. } => Ok(()),
-            Op::Write { ref caller, .. } | Op::Append { ref caller, .. } => {
+            Op::Write { ref caller, .. }
+            | Op::WriteBack { ref caller, .. }
+            | Op::Append { ref caller, .. } => {
                 lost_locks::check_change(client, self.file().ino, [caller.uid])
             }
             _ => lost_locks::check_change(client, self.file().ino, [self.caller().uid]),
@@ -206,7 +215,7 @@ impl Contents {
         let mut running = self.ops.remove(&id).expect("it was just there");
         let (run, nothing) = (&mut running, |()| Done::Nothing);
         let result = match run.op.clone() {
-            Op::Write { opening, caller, offset, data } => {
+            Op::Write { opening, caller, offset, data } | Op::WriteBack { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
             Op::Append { opening, caller, data } => self.append(client, run, (opening, &caller), &data),
@@ -224,14 +233,31 @@ impl Contents {
                 self.allocate(client, run, opening, min_size, zero).map(nothing)
             }
             Op::SetAttr { set, .. } => self.setattr(client, run, set).map(Done::Attr),
-            Op::Commit { .. } => self.committed(run).map(nothing),
+            Op::Commit { .. } | Op::CommitAll => self.committed(run).map(nothing),
+            Op::HandOver { file } => self.hand_over(run, file).map(nothing),
             Op::Sync { caller } => self.sync(run, caller).map(nothing),
         };
+        if let Err(Stop::Fail(Errno::NoSpace)) = result {
+            self.on_told_of_full_store(&running);
+        }
         match result {
             Ok(done) => self.outbox.push(Output::Done { op: id, result: Ok(done) }),
             Err(Stop::Fail(errno)) => self.outbox.push(Output::Done { op: id, result: Err(errno) }),
             Err(Stop::Wait) => _ = self.ops.insert(id, running),
         }
+    }
+
+    fn on_told_of_full_store(&mut self, run: &Running) {
+        let writer = match run.op {
+            Op::Write { opening, ref caller, .. }
+            | Op::Append { opening, ref caller, .. }
+            | Op::Fsync { opening, ref caller } => Writer::by(opening, caller.process),
+            Op::FlushBy { opening, process, if_held: IfHeld::Tell } => {
+                return self.make_late(run.file().ino, Some(Writer::by(opening, process)));
+            }
+            _ => return,
+        };
+        self.note_told(run.file().ino, writer);
     }
 
     /// For a write whose turn has come.
@@ -243,18 +269,18 @@ impl Contents {
     }
 
     pub(super) fn on_op_answer(&mut self, id: OpId, answer: Result<Value, Error>, early: Option<Ticket>) {
+        self.on_possible_cut(id, &answer);
         let Some(running) = self.ops.get_mut(&id) else { return };
         (running.parked, running.answer) = (false, Some(answer.clone()));
         self.woken_ops.insert(id);
         let Some((ino, attr)) = running.ino().zip(new_attr(answer).ok()) else { return };
         let Some(file) = self.files.get_mut(&ino) else { return };
         file.on_changed(self.now.instant, attr);
-        if let Op::SetAttr { set: SetAttr { size: Some(size), .. }, .. } = running.op {
-            file.refused.truncate(size);
-        }
         // It is not known through which opening a file is truncated.
         let writers = match running.op {
-            Op::Allocate { opening, .. } | Op::Write { opening, .. } => [opening].into(),
+            Op::Allocate { opening, .. } | Op::Write { opening, .. } | Op::WriteBack { opening, .. } => {
+                [opening].into()
+            }
             Op::SetAttr { set: SetAttr { size: Some(_), opened: true, .. }, .. } => file.openings.clone(),
             _ => <_>::default(),
         };
@@ -303,7 +329,12 @@ impl Contents {
             self.buffer(ino, (opening, caller), None, data, client.loss_count());
             run.last_piece = Some(self.hurry(ino));
         }
-        self.flush(client, run, opening)?;
+        let flushed = self.flush(client, run, opening);
+        if let (Err(Stop::Fail(Errno::NoSpace)), Some(serial)) = (&flushed, run.unplaced_append()) {
+            // Its caller may well append the same record again.
+            self.withdraw(run.file().ino, serial);
+        }
+        flushed?;
         Ok(run.ends_at.map_or(Done::Nothing, Done::EndsAt))
     }
 
@@ -349,6 +380,9 @@ impl Contents {
         }
         if offset.unwrap_or(core.size).saturating_add(data.len() as u64) > MAX_FILE_BYTES {
             return Err(Errno::FileTooBig.into());
+        }
+        if matches!(run.op, Op::Write { .. } | Op::Append { .. }) {
+            self.check_room(client, run.file().ino)?;
         }
         if !data.is_empty() {
             if offset.is_some_and(|offset| offset < core.size) {
@@ -396,6 +430,9 @@ impl Contents {
         if self.buffers.admits(share) && (is_admitted || self.writers.front(share).is_none()) {
             return Ok(());
         }
+        if self.holds_bytes_for(share.rank) {
+            return Err(Errno::NoSpace.into());
+        }
         mark!("contents: a write waits for room in the buffers");
         self.writers.push(share, run.id);
         run.parked = true;
@@ -441,10 +478,20 @@ impl Contents {
     }
 
     fn sync(&mut self, run: &mut Running, caller: Caller) -> Step<()> {
-        self.committed(run)?;
+        let is_committed = self.committed_unless_held(run)?;
         self.ask(run, Call::Sync { caller, of: None })?.map_err(Errno::from)?;
+        if !is_committed {
+            return Err(Errno::NoSpace.into());
+        }
         // Another sync may have been heard while this one waited for the commits.
         if self.losses == run.losses_before { Ok(()) } else { Err(Errno::Io.into()) }
+    }
+
+    fn hand_over(&mut self, run: &mut Running, ino: Ino) -> Step<()> {
+        if !self.committed_unless_held(run)? {
+            self.make_late(ino, None);
+        }
+        Ok(())
     }
 
     fn allocate(
@@ -494,10 +541,17 @@ impl Contents {
         if let Some(attr) = is_first_run.then(|| self.is_set_already(client, run, set)).flatten() {
             return Ok(attr);
         }
-        let committed = self.committed(run);
+        let last_piece = run.barriers.iter().flatten().next().map(|&(_, serial)| serial);
+        let committed = match (self.committed(run), set.size) {
+            (Err(Stop::Fail(Errno::NoSpace)), Some(size)) => {
+                run.met_hold = false;
+                self.begin_cut(node.ino, run.id, last_piece, size).map_err(Stop::Fail)
+            }
+            (committed, _) => committed,
+        };
         if let Some(file) = self.files.get_mut(&node.ino) {
             let sets_only_times = set == SetAttr { opened: set.opened, ..set.times().into() };
-            if committed.is_ok() {
+            if !matches!(committed, Err(Stop::Wait)) {
                 file.rider.take_if(|rider| rider.op == run.id && !rider.is_sent);
             } else if is_first_run && sets_only_times && file.rider.is_none() {
                 let (op, caller, after) = (run.id, run.caller().clone(), file.backlog.last_serial());
@@ -557,22 +611,42 @@ impl Contents {
         }
     }
 
-    /// Waits until the writes that came before the operation are committed or lost.
+    /// Waits until the writes that came before the operation are committed or lost. It fails if they are held.
     pub(super) fn committed(&mut self, run: &mut Running) -> Step<()> {
-        let ino = run.ino();
-        let barriers = run.barriers.get_or_insert_with(|| {
+        if self.committed_unless_held(run)? { Ok(()) } else { Err(Errno::NoSpace.into()) }
+    }
+
+    /// The same, but it gives false for that. Held bytes are first tried once more, since there may be room by now.
+    pub(super) fn committed_unless_held(&mut self, run: &mut Running) -> Step<bool> {
+        // A reader needs no answer from the store, and could make it refuse the same bytes very often.
+        let (ino, reads) = (run.ino(), matches!(run.op, Op::Read { .. }));
+        if run.barriers.is_none() {
             let mut files = ino.map_or_else(|| self.written.iter().copied().collect(), |ino| vec![ino]);
             files.retain(|&ino| self.has_backlog(ino));
-            files.into_iter().map(|ino| (ino, self.hurry(ino))).collect()
-        });
-        while let Some(&(ino, serial)) = barriers.last() {
-            if let Some(file) = self.files.get_mut(&ino).filter(|file| !file.backlog.has_passed(serial)) {
-                file.waiting.insert(run.id);
-                return Err(Stop::Wait);
-            }
-            barriers.pop();
+            files.iter().filter(|_| !reads).for_each(|&ino| self.try_again(ino));
+            run.barriers = Some(files.into_iter().map(|ino| (ino, self.hurry(ino))).collect());
+            run.met_hold = false;
         }
-        Ok(())
+        while let Some(&(ino, serial)) = run.barriers.iter().flatten().next_back() {
+            if let Some(file) = self.files.get_mut(&ino).filter(|file| !file.backlog.has_passed(serial)) {
+                let gives_up = match run.op {
+                    Op::Read { .. } => file.is_held(),
+                    Op::FlushBy { if_held: IfHeld::Wait, .. } => {
+                        file.is_refused() && !file.is_awaited_by(run.flushes())
+                    }
+                    Op::HandOver { .. } => file.is_refused() && !file.is_awaited_by(None),
+                    Op::CommitAll => false,
+                    _ => file.is_refused(),
+                };
+                if !gives_up {
+                    file.waiting.insert(run.id);
+                    return Err(Stop::Wait);
+                }
+                run.met_hold = true;
+            }
+            run.barriers.as_mut().and_then(Vec::pop);
+        }
+        Ok(!run.met_hold)
     }
 
     /// The file as it was at some time during the operation.
@@ -611,7 +685,6 @@ impl Contents {
         let Some(errno) = failed else {
             return Ok(lost_locks::check_change(client, file.ino, [caller.uid])?);
         };
-        self.woken(file.ino).refused.note_told(id);
         Err(errno.into())
     }
 }

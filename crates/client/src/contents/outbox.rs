@@ -17,6 +17,8 @@ pub enum Purpose {
     /// To learn the version that overtook a commit.
     Overtaken(Ino),
     Compaction(Ino),
+    /// To learn whether a file with held bytes still has a name.
+    Held(Ino),
     Neighbours(Share),
     Reserve(RankId),
     Release(Held),

@@ -24,6 +24,10 @@ use crate::{
 pub struct Reading {
     /// It waits for the backlog to be committed, as it must for writes that only the rank can place.
     waits: bool,
+    /// It did not wait after all, since the backlog is held for a full store.
+    met_hold: bool,
+    /// Then its overlay is right for this version alone, or for none.
+    overlay_is_exact_at: Option<u64>,
     /// The backlog's bytes in its range when it began, and where the backlog ended.
     overlay: Option<(Vec<Extent>, u64)>,
     /// The last version of the file that those may be laid over.
@@ -88,8 +92,7 @@ impl Contents {
             client.check_read(&self.opening(opening)?.caller, run.file().ino)?;
             match gathered {
                 Ok(extents) => return Ok(Parts::new(range, extents)),
-                // Somebody replaced those bytes meanwhile, unless the file has not changed. Or they were our own,
-                // and went with a session whose end we have not heard of: a commit finds that out.
+                // Somebody replaced those bytes meanwhile, unless the file has not changed.
                 Err(_) if run.reading.unreadable_at != Some(version) => {
                     run.reading = Reading { waits: true, unreadable_at: Some(version), ..Reading::default() };
                     run.begin_again();
@@ -116,11 +119,12 @@ impl Contents {
         } else if run.reading.overlay.is_none() {
             run.reading.waits |= self.files[&ino].backlog.has_unplaced();
             if run.reading.waits {
-                self.committed(run)?;
+                run.reading.met_hold = !self.committed_unless_held(run)?;
             }
             // Before the version is known, so that a commit in between leaves its bytes in both and not in neither.
             run.reading.overlay = Some(self.files[&ino].backlog.overlay(wanted.clone()));
             run.reading.overlay_holds_until = self.files[&ino].overlay_holds_until();
+            run.reading.overlay_is_exact_at = self.files[&ino].overlay_is_exact_at();
         }
         let core = sealed.clone().map_or_else(|| self.core(client, run), Ok)?;
         let (core, mut extents) = self.committed_extents(run, core, wanted.clone())?;
@@ -138,13 +142,19 @@ impl Contents {
             run.begin_again();
             return self.begin_gathering(client, run, opening, wanted);
         }
-        overlay.into_iter().for_each(|extent| extent.lay_over(&mut extents));
-        if sealed.is_none() && self.files[&ino].refused.are_missed_by(&wanted, &extents) {
-            mark!("contents: a read meets a write that a full store has refused");
+        if run.reading.met_hold && (!overlay.is_empty() || wanted.end > core.size) {
+            let Some(version) = run.reading.overlay_is_exact_at else {
+                mark!("contents: a read meets held bytes that only the rank can place");
 
-            // EIO would tell the reader of an eviction or of damage.
-            return Err(Errno::NoSpace.into());
+                // Waiting could be for the room that its own job is about to make.
+                return Err(Errno::NoSpace.into());
+            };
+            if core.version > version {
+                run.begin_again();
+                return self.begin_gathering(client, run, opening, wanted);
+            }
         }
+        overlay.into_iter().for_each(|extent| extent.lay_over(&mut extents));
         let range = wanted.start..wanted.end.min(core.size.max(written_to)).max(wanted.start);
 
         let share = Share { rank: self.files[&ino].handle.rank, uid: run.caller().uid };

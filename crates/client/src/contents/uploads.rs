@@ -92,12 +92,21 @@ impl Contents {
 
     pub(super) fn admit_writers(&mut self, client: &mut ClientMachine) {
         for share in self.writers.shares() {
-            while self.buffers.admits(share)
+            // Bytes that are held for a full store free no memory, so whoever waits behind them is refused.
+            while (self.buffers.admits(share) || self.holds_bytes_for(share.rank))
                 && let Some(id) = self.writers.pop(share)
             {
                 self.run_admitted(client, id);
             }
-            // A writer that is merely faster than the store needs only patience. Committing for it would drain
+            let stored = self.stored.used_by(share);
+            if self.writers.front(share).is_some() && stored > 0 && 4 * stored >= self.buffers.used_by(share)
+            {
+                mark!("contents: stored blocks are committed early for a writer who waits");
+                self.stored.give_back(share, stored);
+                let files = self.written.iter().copied().filter(|ino| self.files[ino].share == share);
+                files.collect::<Vec<_>>().into_iter().for_each(|ino| self.woken(ino).backlog.await_stored());
+            }
+            // A writer that is merely faster than the store needs no more than that. Sealing its buffers would drain
             // the pipeline, and cut blocks short.
             let gathering = self.gathering.used_by(share);
             if self.writers.front(share).is_some()
@@ -113,7 +122,7 @@ impl Contents {
 
     pub(super) fn queue_upload(&mut self, ino: Ino) {
         if let Some(file) =
-            self.files.get_mut(&ino).filter(|file| !file.in_line && file.backlog.next_upload().is_some())
+            self.files.get_mut(&ino).filter(|file| !file.in_line && file.next_upload().is_some())
         {
             file.in_line = true;
             self.uploaders.push(file.share, ino);
@@ -136,7 +145,7 @@ impl Contents {
             return false;
         }
         if let Some(file) = self.files.get_mut(&ino) {
-            if let Some(count) = file.backlog.next_upload() {
+            if let Some((serial, count)) = file.next_upload() {
                 let taken = self.reservations.take(
                     (client, &mut self.outbox),
                     Share { rank: file.handle.rank, ..share },
@@ -144,11 +153,12 @@ impl Contents {
                     Taker::Writer,
                 );
                 let Some(taken) = taken.transpose() else { return false };
-                let (serial, blocks) =
-                    file.backlog.begin_upload(taken.as_ref().ok()).expect("it has a next upload");
                 match taken {
-                    Ok(reserved) => self.upload(ino, Some(serial), share, reserved, blocks),
-                    Err(errno) => self.lose_from(ino, serial, errno),
+                    Ok(reserved) => {
+                        let blocks = file.backlog.begin_upload(serial, &reserved, &self.settings);
+                        self.upload(ino, Some(serial), share, reserved, blocks);
+                    }
+                    Err(errno) => self.on_piece_failed(ino, serial, errno),
                 }
             }
             self.files.get_mut(&ino).expect("it was just there").in_line = false;
@@ -180,19 +190,39 @@ impl Contents {
         let Upload { file: ino, piece, reserved, share, cost } = upload;
         self.uploads.give_back(share, cost);
         let Some(serial) = piece else { return self.on_compaction_uploaded(ino, reserved, result) };
-        // The piece may have been lost meanwhile, and its file forgotten.
-        match (self.files.get_mut(&ino), result) {
-            (Some(file), Ok(extents)) => {
-                if let Some((written, cost)) = file.backlog.on_stored(serial, &extents, &reserved) {
-                    self.buffers.give_back(file.share, cost);
-                    self.fetcher.keep_written(&extents, &written);
-                    self.woken_files.insert(ino);
-                    return;
-                }
+        // The piece may have gone meanwhile, and its file too.
+        let Some((share, piece)) =
+            self.files.get_mut(&ino).and_then(|file| Some((file.share, file.backlog.uploading(&reserved)?)))
+        else {
+            return self.reservations.release(&mut self.outbox, reserved);
+        };
+        match result {
+            Ok(extents) => {
+                self.fetcher.keep_written(&extents, &piece.extents);
+                self.stored.take(share, piece.cost);
+                piece.on_stored(extents, reserved);
+                self.woken_files.insert(ino);
             }
-            (Some(file), Err(errno)) if file.backlog.has_piece(serial) => self.lose_from(ino, serial, errno),
-            _ => {}
+            Err(errno) => {
+                self.reservations.release(&mut self.outbox, reserved);
+                self.on_piece_failed(ino, serial, errno);
+            }
         }
-        self.reservations.release(&mut self.outbox, reserved);
+    }
+
+    fn on_piece_failed(&mut self, ino: Ino, serial: u64, errno: Errno) {
+        if errno == Errno::NoSpace {
+            self.upload_again_from(ino, serial);
+            self.hold(ino, serial);
+        } else {
+            self.lose_from(ino, serial, errno);
+        }
+    }
+
+    pub(super) fn upload_again_from(&mut self, ino: Ino, serial: u64) {
+        let settings = self.settings;
+        for reserved in self.woken(ino).backlog.upload_again_from(serial, &settings) {
+            self.reservations.release(&mut self.outbox, reserved);
+        }
     }
 }

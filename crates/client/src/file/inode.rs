@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rankfs_proto::Handle;
 
 use super::{Shared, locks::Locks};
-use crate::Held;
+use crate::{Held, contents::Op};
 
 pub struct Inode {
     pub shared: Arc<Shared>,
@@ -20,8 +20,10 @@ impl Inode {
         Inode { shared, handle, locks: Locks::default(), _held }
     }
 
+    /// Before a lock changes hands.
     pub async fn commit(&self) {
-        self.shared.client.commit(self.handle.ino).await;
+        let file = self.handle.ino;
+        _ = self.shared.client.perform_if_written(file, Op::HandOver { file }).await;
     }
 }
 

@@ -220,9 +220,9 @@ impl Files {
             return Ok(attr);
         }
         // What is written from here on came after the call began, and may be left out.
-        self.commit(handle.ino).await;
+        let is_held = self.commit(handle.ino).await.is_err();
         let attr = self.0.client.getattr(caller, handle).await?;
-        Ok(self.0.client.contents(|contents| contents.with_refused_writes(attr)))
+        Ok(if is_held { self.0.client.contents(|contents| contents.with_own_writes(attr)) } else { attr })
     }
 
     /// The same by path. With `follow`, that of a symbolic link's target.
@@ -231,8 +231,7 @@ impl Files {
             let has_writes = self.0.client.contents(|contents| contents.has_any_backlog());
             let attr = if follow { paths.stat(path).await } else { paths.lstat(path).await }?;
             if !has_writes || attr.core.kind != Kind::File {
-                // Writes that a full store has refused have left the backlog, and still count until their writer has heard.
-                return Ok(self.0.client.contents(|contents| contents.with_refused_writes(attr)));
+                return Ok(attr);
             }
             // Until now we did not know which file to keep, so its writes may be neither here nor in that answer.
             match self.getattr(paths.caller(), attr.handle).await {
@@ -264,7 +263,7 @@ impl Files {
     async fn settle_size(&self, attr: Attr, purpose: SizeFor) -> Option<File> {
         let is_unsure = self.0.client.contents(|contents| contents.is_size_unsure(attr.clone(), purpose));
         let kept = is_unsure.then(|| self.share(&Caller::root(), attr.handle, Access::default()))?;
-        kept.inode.commit().await;
+        _ = self.commit(attr.handle.ino).await;
         Some(kept)
     }
 
@@ -284,17 +283,28 @@ impl Files {
     }
 
     /// Commits the file with this name before a rename, so that it is whole when it appears.
-    pub async fn commit_named(&self, caller: &Caller, (dir, name): (Handle, &[u8])) {
+    pub async fn commit_named(&self, caller: &Caller, (dir, name): (Handle, &[u8])) -> Result<()> {
         if self.0.client.contents(|contents| contents.has_any_backlog())
             && let Ok(step) = self.0.client.step(caller, dir, name).await
         {
-            self.commit(step.entry.handle.ino).await;
+            self.commit(step.entry.handle.ino).await?;
         }
+        Ok(())
     }
 
-    /// Commits a file's writes, if it has any. Those who wrote them hear of a failure.
-    pub async fn commit(&self, ino: Ino) {
-        self.0.client.commit(ino).await;
+    /// Commits a file's writes, if it has any. It fails while they are held for a full store. Those who wrote them hear of a loss.
+    pub async fn commit(&self, file: Ino) -> Result<()> {
+        self.0.client.perform_if_written(file, Op::Commit { file }).await
+    }
+
+    /// The same before a lock is given up. See [`Op::HandOver`].
+    pub async fn hand_over(&self, file: Ino) {
+        _ = self.0.client.perform_if_written(file, Op::HandOver { file }).await;
+    }
+
+    /// Commits every file's writes, however long they must wait for room.
+    pub async fn commit_all(&self) {
+        _ = self.0.client.perform(Op::CommitAll).await;
     }
 
     /// Returns once every write and every other change so far is safe. It fails if any has been lost and no such sync
@@ -306,7 +316,7 @@ impl Files {
     /// The same, and it also fails if this user or job has yet to hear of a loss of its own. See [`Client::sync_as`].
     pub async fn sync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.0.client.perform(Op::Sync { caller: caller.clone() }).await;
-        if synced.is_err() && is_listening.await {
+        if synced.as_ref().is_err_and(|&errno| errno != Errno::NoSpace) && is_listening.await {
             self.0.client.hear(caller, None);
         }
         synced.map(drop)

@@ -7,8 +7,8 @@ use rankfs_proto::{Caller, Core, Errno, Handle, access::Job, content::CHUNK_BYTE
 
 use super::{Result, inode::Inode, locks::Locker};
 use crate::{
-    Client, Held,
-    contents::{Done, Op, OpeningId, Settings},
+    Client, Held, StatFs,
+    contents::{Done, IfHeld, Op, OpeningId, Settings},
 };
 
 /// One opening of a file. [`File::flush`] before dropping it, to learn whether the writes worked.
@@ -122,11 +122,29 @@ impl File {
         }
     }
 
+    /// For bytes that their program believes to be written already. See [`Op::WriteBack`].
+    pub async fn write_back(&self, offset: Option<u64>, data: Bytes) -> Result<()> {
+        self.run(Op::WriteBack { opening: self.opening, caller: self.caller.clone(), offset, data }).await
+    }
+
     /// Writes and flushes bytes that were made from what the file held at `basis` or later. It fails with `Again`, having
     /// written some of them or none, if another client has changed any since.
     pub async fn rewrite(&self, basis: Core, offset: u64, data: Bytes) -> Result<()> {
         let seen = Seen { version: basis.version, size: basis.size, late: false };
         self.run(Op::Rewrite { opening: self.opening, seen, offset, data }).await
+    }
+
+    /// Fails if the store has no room just now for what the file lacks of this range. Nothing is set aside.
+    pub async fn check_room_for(&self, range: Range<u64>) -> Result<()> {
+        let client = self.client();
+        let stored = client.core(&self.caller, self.handle()).await?.size;
+        let wanted = range.end.saturating_sub(range.start.max(stored));
+        if wanted == 0 {
+            return Ok(());
+        }
+        let StatFs { total_bytes, free_bytes, .. } = client.statfs(&self.caller).await?;
+        // Some stores do not tell their size.
+        if total_bytes > 0 && wanted > free_bytes { Err(Errno::NoSpace) } else { Ok(()) }
     }
 
     /// Makes the file at least `min_size` long, and the bytes in `zero` read as zeros. Like a write, it clears
@@ -138,13 +156,23 @@ impl File {
     /// Makes the file's writes visible everywhere. Once any of this opening's are lost it always fails, as do its
     /// writes. It also fails while its `flock` is lost. A reader does not wait for other people's writes.
     pub async fn flush(&self) -> Result<()> {
-        self.flush_by(None).await
+        self.flush_as(None, IfHeld::Fail).await
     }
 
-    /// The same for one of the processes that share the opening.
-    pub async fn flush_by(&self, process: Option<u32>) -> Result<()> {
+    /// The same for a close by one of the processes that share the opening. If a full store takes none of the writes, it waits
+    /// for room, unless its caller will hear of the error. Only then is `hears` awaited.
+    pub async fn close_by(&self, process: Option<u32>, hears: impl Future<Output = bool>) -> Result<()> {
+        match self.flush_as(process, IfHeld::Fail).await {
+            Err(Errno::NoSpace) => {
+                self.flush_as(process, if hears.await { IfHeld::Tell } else { IfHeld::Wait }).await
+            }
+            flushed => flushed,
+        }
+    }
+
+    async fn flush_as(&self, process: Option<u32>, if_held: IfHeld) -> Result<()> {
         if self.writing.is_some() {
-            self.commit_for(process).await?;
+            self.run(Op::FlushBy { opening: self.opening, process, if_held }).await?;
         }
         if self.has_lost_flock() { Err(Errno::Io) } else { Ok(()) }
     }
@@ -157,22 +185,17 @@ impl File {
     /// The same for whoever has the descriptor now, and for all the changes of that job. See [`Client::sync_as`].
     pub async fn fsync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.run(Op::Fsync { opening: self.opening, caller: caller.clone() }).await;
-        if synced.is_err() && is_listening.await {
+        if synced.is_err_and(|errno| errno != Errno::NoSpace) && is_listening.await {
             self.client().hear_through(self.opening, caller);
         }
         synced
     }
 
-    async fn commit_for(&self, process: Option<u32>) -> Result<()> {
-        let opening = self.opening;
-        self.run(process.map_or(Op::Flush { opening }, |process| Op::FlushBy { opening, process })).await
-    }
-
     /// Returns once the file's writes are safe. Unlike an `fsync`, it fails only if this opening has lost some.
     pub async fn save_by(&self, process: Option<u32>) -> Result<()> {
-        self.flush_by(process).await?;
+        self.flush_as(process, IfHeld::Tell).await?;
         _ = self.client().settle(self.handle()).await;
-        self.flush_by(process).await
+        self.flush_as(process, IfHeld::Tell).await
     }
 
     async fn run(&self, op: Op) -> Result<()> {

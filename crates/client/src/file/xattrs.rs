@@ -12,7 +12,7 @@ impl Files {
     pub async fn getxattr(&self, caller: &Caller, node: Handle, name: &[u8]) -> Result<Bytes> {
         let mut bytes = self.0.client.getxattr(caller, node, name).await?;
         if name == CAPABILITIES {
-            self.commit(node.ino).await;
+            self.commit(node.ino).await?;
             bytes = self.0.client.getxattr(caller, node, name).await?;
         }
         Ok(bytes)
@@ -21,7 +21,7 @@ impl Files {
     pub async fn listxattrs(&self, caller: &Caller, node: Handle) -> Result<Vec<Name>> {
         let mut names = self.0.client.listxattrs(caller, node).await?;
         if names.iter().any(|name| **name == *CAPABILITIES) {
-            self.commit(node.ino).await;
+            self.commit(node.ino).await?;
             names = self.0.client.listxattrs(caller, node).await?;
         }
         Ok(names)
@@ -37,7 +37,7 @@ impl Files {
         mode: XattrMode,
     ) -> Result<()> {
         if name.starts_with(b"security.") || name == acl::ACCESS {
-            self.commit(node.ino).await;
+            self.commit(node.ino).await?;
         }
         Ok(self.0.client.setxattr(caller, node, name, value, mode).await.map(drop)?)
     }

@@ -297,6 +297,11 @@ impl ClientMachine {
         self.routes.rank_of(node)
     }
 
+    /// Whether the inode's rank says that the store has no room for new writes.
+    pub fn is_store_full_at(&self, node: rankfs_proto::Handle) -> bool {
+        self.sessions.get(&self.rank_of(node)).is_some_and(|session| session.is_store_full)
+    }
+
     pub fn is_revoked(&self) -> bool {
         matches!(self.shut_out, Some(Error::Refused(_)))
     }
@@ -414,6 +419,7 @@ impl ClientMachine {
             }
             ToClient::LockWanted { file, number } => self.on_lock_wanted(conn, file, number),
             ToClient::LockAwaited { file, held, mark, hops } => self.on_lock_awaited(file, held, mark, hops),
+            ToClient::StoreFull(is_full) => session.is_store_full = is_full,
             ToClient::Leave => {
                 session.leaving = true;
                 env.wake_by(env.now);
@@ -426,6 +432,7 @@ impl ClientMachine {
         let (session, _) = self.session(rank);
         session.cache.renew(session.link.dialed_at + CACHE_LEASE);
         session.silence.confirm(session.link.dialed_at);
+        session.is_store_full = false;
         self.answer_from_cache(rank);
         self.review_standings();
         let session = self.sessions.get_mut(&rank).expect("it was just there");

@@ -62,6 +62,8 @@ pub(super) struct Session {
     pub new: bool,
     /// The rank has asked us to go.
     pub leaving: bool,
+    /// The rank says that the store has no room for new writes.
+    pub is_store_full: bool,
     /// How many commits are being prepared with blocks that it reserved.
     pub stays: usize,
     pub link: Link,
@@ -90,6 +92,7 @@ impl Session {
             host: rank,
             new: true,
             leaving: false,
+            is_store_full: false,
             stays: 0,
             link: Link::new(env),
             cache: Table::new(rank, env.config.cache_entries),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rankfs_client::{
     Error, Lost,
-    contents::{Contents, Op, OpeningId, Output, Settings},
+    contents::{Contents, IfHeld, Op, OpeningId, Output, Settings},
     machine::Call,
 };
 use rankfs_proto::{
@@ -183,7 +183,7 @@ fn a_killed_process_does_not_make_late_what_another_wrote_through_their_descript
         node.submit(Op::Write { opening, caller, offset: Some(process.into()), data: "x".into() });
         node.show(out.clone());
     }
-    node.submit(Op::FlushBy { opening, process: 2 });
+    node.submit(Op::FlushBy { opening, process: Some(2), if_held: IfHeld::Fail });
     node.contents.abandon(&mut node.stage.machine, node.last_op);
     let id = node.stage.request(0).id;
     node.stage.reply(0, id, Outcome::Error(Errno::Again));

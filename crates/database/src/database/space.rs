@@ -109,6 +109,12 @@ impl<L: Ledger> Database<L> {
         }
     }
 
+    /// Whether clients should accept no more writes, so that those which they have accepted still fit.
+    pub fn is_full_for_writes(&self) -> bool {
+        let mut pools = [self.space.metadata.space, self.space.data.space].into_iter().flatten();
+        pools.any(|space| space.reserve_bytes > 0 && space.writable_bytes() == 0)
+    }
+
     /// What moves to another rank is stored twice until this one has merged its tables, or for as long as a snapshot has
     /// it. It moves faster than the store tells its room, so beside a snapshot that must not even be near its end.
     pub fn has_room_to_migrate(&self) -> bool {
@@ -119,9 +125,8 @@ impl<L: Ledger> Database<L> {
     /// In words, if a pool is full or nearly so.
     pub fn lack_of_room(&self) -> Option<String> {
         let lows = [("metadata", self.space.metadata.low()), ("data", self.space.data.low())];
-        let (pool, Space { total_bytes, free_bytes, .. }) =
-            lows.into_iter().find_map(|(pool, space)| Some((pool, space?)))?;
-        Some(match (self.room_for_changes(), free_bytes >> 20) {
+        let (pool, space) = lows.into_iter().find_map(|(pool, space)| Some((pool, space?)))?;
+        Some(match (self.room_for_changes(), space.writable_bytes() >> 20) {
             (ChangesRoom::NoneBesideSnapshots, _) => {
                 format!(
                     "the {pool} pool is full, and nothing more can be deleted until the snapshots are removed"
@@ -129,7 +134,7 @@ impl<L: Ledger> Database<L> {
             }
             (_, 0) => format!("the {pool} pool is full"),
             (_, free) => {
-                format!("the {pool} pool is nearly full, with {free} of {} MiB free", total_bytes >> 20)
+                format!("the {pool} pool is nearly full, with {free} of {} MiB free", space.total_bytes >> 20)
             }
         })
     }
@@ -141,7 +146,7 @@ impl<L: Ledger> Database<L> {
 
     /// Jobs are failing, or about to, so whatever is deleted should be freed at once.
     pub fn needs_all_room(&self) -> bool {
-        self.space.tables_when_full.is_some() || self.data_pool_is_short()
+        self.is_full_for_writes() || self.data_pool_is_short()
     }
 
     pub(super) fn data_pool_is_short(&self) -> bool {

@@ -301,7 +301,7 @@ impl Call {
         Ok(length as u32)
     }
 
-    /// It sets no space aside: blocks are never written in place.
+    /// It refuses what cannot fit, but sets no space aside: blocks are never written in place.
     pub async fn fallocate(
         mut self,
         file: FileHandle,
@@ -313,11 +313,14 @@ impl Call {
             return Err(Errno::Unsupported);
         }
         let min_size = if flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) { 0 } else { range.end };
-        let zero = if flags.intersects(zeroing) { range } else { 0..0 };
+        let zero = if flags.intersects(zeroing) { range.clone() } else { 0..0 };
         let open = self.mount.open_files.get(file)?;
         self.learn_groups_if_set_gid(open.id);
         self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
         self.check_job().await?;
+        if !flags.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
+            open.file.check_room_for(range).await?;
+        }
         let kernel = &self.mount.kernel;
         let turn = kernel.turn_to_write(open.id).await;
         open.file.allocate(&self.caller, min_size, zero.clone()).await?;
@@ -354,7 +357,9 @@ impl Call {
         );
         self.follow_commit(&open).await;
         let flushed = settled.and(flushed);
-        if let Err(errno) = flushed {
+        if let Err(errno) = flushed
+            && errno != Errno::NoSpace
+        {
             self.note_failed_close(&open, errno).await;
         }
         flushed.and(unlocked)
@@ -383,7 +388,7 @@ impl Call {
         let open = self.mount.open_files.get(file)?;
         self.settle_appends(&open).await?;
         if open.has_appended.load(Relaxed) && self.mount.kernel.has_readers(open.id) {
-            self.mount.files.commit(open.file.handle().ino).await;
+            _ = self.mount.files.commit(open.file.handle().ino).await;
             self.follow_commit(&open).await;
         }
         open.note_result(open.file.fsync_as(&self.caller, self.is_listening()).await)

@@ -164,9 +164,12 @@ impl Job for Leaving {
         });
         let committed =
             join_all(writings.iter().map(async |writing| match mount.open_files.get(writing.opening) {
-                Ok(open) if is_under_lock(writing) => open.file.flush().await,
+                Ok(open) if is_under_lock(writing) => {
+                    mount.files.hand_over(writing.file).await;
+                    open.file.flush().await
+                }
                 _ => {
-                    mount.files.commit(writing.file).await;
+                    mount.files.hand_over(writing.file).await;
                     Ok(())
                 }
             }));
@@ -187,7 +190,8 @@ impl Call {
     /// Flushes the opening, after which no unlock need wait for what its file was written so far.
     pub(super) async fn flush_writes(&self, open: &OpenFile) -> Result<()> {
         let process = open.locking.is_writable.then(|| self.process().id()).flatten();
-        let (began, flushed) = (Instant::now(), open.file.flush_by(process).await);
+        let hears = crate::process::is_in_close(self.pid);
+        let (began, flushed) = (Instant::now(), open.file.close_by(process, hears).await);
         if open.locking.is_writable {
             self.mount.jobs.note_flushed(open.file.handle().ino, began);
         }

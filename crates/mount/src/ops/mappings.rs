@@ -115,7 +115,7 @@ impl Call {
         {
             for part in stored {
                 let start = offset + part.start as u64;
-                open.file.write_as(None, Some(start), Bytes::copy_from_slice(&pages[part])).await?;
+                open.file.write_back(Some(start), Bytes::copy_from_slice(&pages[part])).await?;
             }
         }
         drop(turn);
@@ -236,7 +236,7 @@ impl Call {
         // Earlier stores must come first.
         kernel.drop_overwritten_pages(id, range.clone()).await?;
         let turn = kernel.turn_to_write(id).await;
-        open.file.write_as(None, Some(offset), bytes).await?;
+        open.file.write_back(Some(offset), bytes).await?;
         drop(turn);
         open.file.flush().await?;
         kernel.drop_overwritten_pages(id, range).await

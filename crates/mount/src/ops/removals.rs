@@ -66,9 +66,9 @@ impl Call {
             return Err(Errno::Busy);
         }
         let (source, target) = ((self.handle(from.0)?, &*from_name), (self.handle(to.0)?, &*to_name));
-        self.commit_named(source).await;
+        self.commit_named(source).await?;
         if mode == RenameMode::Exchange {
-            self.commit_named(target).await;
+            self.commit_named(target).await?;
         }
         // An exchange leaves neither name empty.
         let leaves = mode != RenameMode::Exchange;
@@ -113,15 +113,15 @@ impl Call {
         self.file_at(place).filter(|&file| files.is_open(file)).map(|file| kernel.id(file))
     }
 
-    /// So that the file is whole when it appears under another name. Its writers hear of a failure.
-    async fn commit_named(&self, (dir, name): (Handle, &[u8])) {
+    /// So that the file is whole when it appears under another name. It fails while a full store keeps it from that.
+    async fn commit_named(&self, (dir, name): (Handle, &[u8])) -> Result<()> {
         let kernel = &self.mount.kernel;
         if kernel.may_have_any_stores()
             && let Ok(step) = self.mount.client.step(&self.caller, dir, name).await
         {
             _ = kernel.write_back(kernel.id(step.entry.handle.ino)).await;
         }
-        self.mount.files.commit_named(&self.caller, (dir, name)).await;
+        self.mount.files.commit_named(&self.caller, (dir, name)).await
     }
 
     async fn change_names(&self, change: Change) -> Result<()> {

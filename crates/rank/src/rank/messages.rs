@@ -204,6 +204,9 @@ impl Rank {
             if self.background.is_closed() {
                 self.cx.send_without_lease(conn, ToClient::Leave);
             }
+            if self.is_store_full {
+                self.cx.send_without_lease(conn, ToClient::StoreFull(true));
+            }
         }
     }
 

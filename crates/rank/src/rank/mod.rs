@@ -107,6 +107,8 @@ pub struct Rank {
 
     may_be_out_of_reach: bool,
     map_changed: bool,
+    /// What its clients have been told.
+    is_store_full: bool,
     durable: Seq,
     next_tick: Instant,
     ticks: u64,
@@ -165,6 +167,7 @@ impl Rank {
             may_be_out_of_reach: false,
             overtaken: <_>::default(),
             map_changed: true,
+            is_store_full: false,
             durable: cx.db.durable(),
             next_tick: now.instant + TICK,
             ticks: 0,
@@ -332,6 +335,10 @@ impl Rank {
         }
         self.cx.tasks.ring_alarms(self.cx.now.instant);
         self.notice_database();
+        if self.is_store_full != self.cx.db.is_full_for_writes() {
+            self.is_store_full = !self.is_store_full;
+            self.sessions.tell_all_welcomed(&mut self.cx, ToClient::StoreFull(self.is_store_full));
+        }
         self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
         self.evict_for_snapshot();
         self.run_tasks();

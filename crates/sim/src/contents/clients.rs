@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rankfs_client::{
     Ticket,
-    contents::{Contents, Done, Op, OpeningId, Output, Settings, SizeFor, Transferred},
+    contents::{Contents, Done, IfHeld, Op, OpeningId, Output, Settings, SizeFor, Transferred},
     machine::{self, ClientMachine, Ending, Notice, Value},
 };
 use rankfs_proto::{
@@ -47,6 +47,7 @@ pub struct Clients {
     openings: Vec<(OpeningId, Caller, Handle)>,
     /// When the data pool last had no room, which is now if it has none.
     data_full_until: Tick,
+    has_reserve: bool,
 }
 
 struct Client {
@@ -76,7 +77,7 @@ impl Clients {
     pub fn new(cluster: &mut Cluster, settings: Settings) -> Clients {
         cluster.notices = Some(Vec::new());
         let (record, clients, openings, data_full_until) = Default::default();
-        Clients { record, settings, clients, openings, data_full_until }
+        Clients { record, settings, clients, openings, data_full_until, has_reserve: false }
     }
 
     pub fn add(&mut self, cluster: &mut Cluster, cache_entries: usize, dice: &mut Dice) -> ClientId {
@@ -113,6 +114,16 @@ impl Clients {
     pub fn set_data_full(&mut self, cluster: &Cluster, full: bool) {
         cluster.data.set_capacity(if full { 0 } else { 1 << 40 });
         self.data_full_until = if full { NEVER } else { self.record.tick() };
+        if full && self.has_reserve {
+            let tick = self.record.tick();
+            self.record.first_full.get_or_insert(tick);
+        }
+    }
+
+    /// Without a reserve the ranks never call the pool full, so that clients accept writes which it then refuses.
+    pub fn give_data_pool_a_reserve(&mut self, cluster: &Cluster) {
+        cluster.data.set_reserve(1 << 20);
+        self.has_reserve = true;
     }
 
     /// Returns the opening's number. Its caller must go on to check that the file still has a name.
@@ -218,6 +229,7 @@ impl Clients {
             }
             Action::Stat(_) => unreachable!("the machine has no such operation"),
             Action::Flush => Op::Flush { opening },
+            Action::Exit => Op::FlushBy { opening, process: None, if_held: IfHeld::Wait },
             Action::Fsync => Op::Fsync { opening, caller },
             Action::Commit => Op::Commit { file: file.ino },
             Action::Touch => {
@@ -347,6 +359,7 @@ impl Clients {
         let call = &self.record.calls[call];
         let (opening, caller, file) = self.openings[call.opening].clone();
         match (&call.action, call.failed()) {
+            _ if call.lacked_room() => {}
             (Action::Sync, true) => cluster.hear(id, caller, None),
             (Action::Fsync, true) => {
                 let ended = call.ended;
@@ -365,6 +378,11 @@ impl Clients {
 
     fn note_settlings(&mut self, cluster: &Cluster, id: ClientId) {
         let (client, history) = (self.clients.get_mut(&id).expect("it has contents"), &cluster.history);
+        if !client.contents.has_any_backlog() {
+            let tick = self.record.tick();
+            let own = self.record.refusals.iter_mut().filter(|(who, _)| *who == id);
+            own.for_each(|(_, span)| span.end = span.end.min(tick));
+        }
         let open =
             || history.unfinished().iter().map(|&call| &history.records[call]).filter(|it| it.client == id);
         let is_settled =
@@ -438,8 +456,10 @@ impl Clients {
     }
 
     fn note_refusal(&mut self, client: ClientId) {
-        self.note_trouble(client);
-        self.record.refusals.extend(self.record.troubles.last());
+        let tick = self.record.tick();
+        if !self.record.refusals.iter().any(|(who, span)| *who == client && span.end == NEVER) {
+            self.record.refusals.push((client, tick..NEVER));
+        }
     }
 
     fn note_trouble(&mut self, client: ClientId) {

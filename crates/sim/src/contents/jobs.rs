@@ -289,7 +289,9 @@ impl Workload {
         let (place, last) = (self.dice.below(job.open.len()), job.open.len() - 1);
         if step == Step::Close {
             job.open.swap(place, last);
-            return State::Closing(clients.submit(cluster, job.open[last].opening, Action::Flush));
+            let opening = job.open[last].opening;
+            let flush = if opening.is_multiple_of(2) { Action::Flush } else { Action::Exit };
+            return State::Closing(clients.submit(cluster, opening, flush));
         }
         self.call(cluster, clients, files, index, place, step)
     }

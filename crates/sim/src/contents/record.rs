@@ -35,6 +35,8 @@ pub enum Action {
     /// The size that an `open` was shown, with its client's own writes laid over it. It is recorded with its answer.
     Stat(u64),
     Flush,
+    /// A flush whose error would reach nobody.
+    Exit,
     Fsync,
     Commit,
     /// Sets the mtime, which only root may. Like a commit, it waits for the file's writes.
@@ -90,10 +92,12 @@ pub struct LostReply {
 pub struct Record {
     pub openings: Vec<Opening>,
     pub calls: Vec<Call>,
-    /// When a client learnt of an eviction or of a full store. Nothing else may cost it a write.
+    /// When a client learnt of an eviction. Nothing else may cost it a write, not even a full store.
     pub troubles: Vec<(ClientId, Tick)>,
-    /// Those of them that were a full store's.
-    pub refusals: Vec<(ClientId, Tick)>,
+    /// From when a full store refused a client something, until that client had nothing left to commit.
+    pub refusals: Vec<(ClientId, Range<Tick>)>,
+    /// When the data pool first had too little room for new writes, so that a rank may say so.
+    pub first_full: Option<Tick>,
     pub losses: Vec<Loss>,
     pub lost_replies: Vec<LostReply>,
     /// For each client and file, the ticks at which it came to have no change that was neither safe nor lost.
@@ -116,6 +120,10 @@ impl Call {
 
     pub fn failed(&self) -> bool {
         matches!(self.result, Some(Err(_)))
+    }
+
+    pub fn lacked_room(&self) -> bool {
+        matches!(self.result, Some(Err(Errno::NoSpace)))
     }
 
     fn is_read_with_eio(&self) -> bool {
@@ -181,46 +189,14 @@ impl Record {
         read.is_read_with_eio() && is_untold() && has_lost_here()
     }
 
-    /// Whether its client's store had refused a write to this read's file, and the writer had yet to be told.
-    pub fn may_meet_refused_write(&self, read: &Call) -> bool {
-        let (Action::Read(bytes), Some(Err(Errno::NoSpace))) = (&read.action, &read.result) else {
-            return false;
+    /// Whether a full store explains this call's error.
+    pub fn may_lack_room(&self, call: &Call) -> bool {
+        let is_held = |(client, span): &(ClientId, Range<Tick>)| {
+            *client == self.client_of(call) && span.start < call.ended && call.began < span.end
         };
-        let reader = &self.openings[read.opening];
-        let reaches_it = |call: &Call| match call.action {
-            Action::Write { offset: Some(offset), length, appends: false, .. } => {
-                offset + length > bytes.start
-            }
-            Action::Write { .. } => true,
-            _ => false,
-        };
-        self.calls.iter().any(|write| {
-            let writer = &self.openings[write.opening];
-            (writer.client, writer.file) == (reader.client, reader.file)
-                && self.refusal_after(write) < read.ended
-                && read.began < self.told_of(write)
-                && self.calls.iter().any(|call| call.opening == write.opening && reaches_it(call))
-        })
-    }
-
-    /// When a full store first refused its client anything, after this write had been acknowledged.
-    fn refusal_after(&self, write: &Call) -> Tick {
-        let is_write = matches!(write.action, Action::Write { .. }) && write.succeeded();
-        let later =
-            self.refusals.iter().filter(|&&(who, tick)| who == self.client_of(write) && tick > write.began);
-        later.map(|&(_, tick)| tick).next().filter(|_| is_write).unwrap_or(NEVER)
-    }
-
-    /// When its opening had flushed this write, had been given an error, or had gone with its job.
-    fn told_of(&self, write: &Call) -> Tick {
-        let tells = |call: &&Call| match call.action {
-            Action::Flush | Action::Fsync => true,
-            Action::Write { .. } | Action::Allocate { .. } => call.failed(),
-            _ => false,
-        };
-        let later =
-            self.calls.iter().filter(|call| call.opening == write.opening && call.began > write.began);
-        later.filter(tells).map(|call| call.ended).fold(self.openings[write.opening].killed, Tick::min)
+        let is_in_margin = matches!(call.action, Action::Write { .. })
+            && self.first_full.is_some_and(|tick| tick < call.ended);
+        call.lacked_room() && (is_in_margin || self.refusals.iter().any(is_held))
     }
 
     /// The jobs whose writes to the file had been acknowledged by then, with no flush of it since.
@@ -229,7 +205,8 @@ impl Record {
             |call: &&Call| (self.client_of(call), self.openings[call.opening].ino) == (client, ino);
         let calls =
             || self.calls.iter().filter(is_of_file).filter(|call| call.succeeded() && call.ended < at);
-        let flushes = calls().filter(|call| matches!(call.action, Action::Flush | Action::Fsync));
+        let flushes =
+            calls().filter(|call| matches!(call.action, Action::Flush | Action::Exit | Action::Fsync));
         let flushed = flushes.map(|flush| flush.began).max().unwrap_or(0);
         let writes =
             calls().filter(|call| matches!(call.action, Action::Write { .. }) && call.ended > flushed);
@@ -243,7 +220,10 @@ impl Record {
         span: Range<Tick>,
     ) -> impl Iterator<Item = (&Call, &Opening)> {
         let failed = self.calls.iter().filter(move |call| {
-            matches!(call.action, Action::Fsync | Action::Sync) && call.failed() && span.contains(&call.ended)
+            matches!(call.action, Action::Fsync | Action::Sync)
+                && call.failed()
+                && !call.lacked_room()
+                && span.contains(&call.ended)
         });
         failed.map(|call| (call, &self.openings[call.opening])).filter(move |(_, by)| by.client == client)
     }

@@ -2,7 +2,7 @@
 
 use rankfs_client::{Read, Value, contents::Settings};
 use rankfs_proto::{
-    Attr, Caller, Core, Errno, Handle, Kind,
+    Caller, Errno, Handle, Kind,
     content::{CHUNK_BYTES, SMALL_FILE_BYTES, inline_bytes},
     control::Action as Order,
     probe::Breach,
@@ -16,6 +16,8 @@ use crate::{
     random::large::large_file,
     world::STORE,
 };
+
+mod full;
 
 struct Script {
     cluster: Cluster,
@@ -45,10 +47,18 @@ impl Script {
 
     /// Returns what the call read.
     fn perform(&mut self, opening: usize, action: Action) -> Vec<u8> {
+        self.outcome(opening, action).unwrap()
+    }
+
+    fn outcome(&mut self, opening: usize, action: Action) -> Result<Vec<u8>, Errno> {
         let call = self.clients.submit(&mut self.cluster, opening, action);
+        self.outcome_of(call)
+    }
+
+    fn outcome_of(&mut self, call: usize) -> Result<Vec<u8>, Errno> {
         let has_ended = |clients: &Clients, _: &Cluster| clients.record.calls[call].result.is_some();
         self.clients.expect(&mut self.cluster, "the call ends", has_ended);
-        self.clients.record.calls[call].result.clone().unwrap().unwrap().to_vec()
+        self.clients.record.calls[call].result.clone().unwrap().map(Vec::from)
     }
 
     /// The call's job is killed while it waits.
@@ -143,57 +153,6 @@ fn a_rerun_that_is_killed_too_ends_on_top_whichever_node_is_back_first() {
 }
 
 #[test]
-fn a_write_that_a_full_store_refuses_does_not_vanish_before_its_writer_is_told() {
-    for appends in [false, true] {
-        let mut script = Script::new(Shape::new(1, 0), Settings::tiny());
-        let (client, file) = (script.ids[0], script.own_file(script.ids[0]));
-        let [writer, reader] = [client; 2].map(|client| script.open(client, file));
-        script.perform(writer, append(1));
-        script.perform(writer, Action::Fsync);
-        script.clients.set_data_full(&script.cluster, true);
-        script.perform(writer, Action::Write { stamp: 2, offset: Some(5), length: 60, appends });
-        script.run_for(5);
-
-        let mut outcome = |opening, action| {
-            let call = script.clients.submit(&mut script.cluster, opening, action);
-            script.run_for(1);
-            let outcome = script.clients.record.calls[call].result.clone().unwrap().map(|bytes| bytes.len());
-            let attr = Attr { handle: file, core: Core::new(Kind::File, 0), counts: <_>::default() };
-            script.clients.stat(&script.cluster, reader, attr);
-            (outcome, script.clients.record.calls.last().unwrap().action.clone())
-        };
-        assert_eq!(outcome(reader, Action::Read(0..5)), (Ok(5), Action::Stat(65)));
-        assert_eq!(outcome(reader, Action::Read(0..100)), (Err(Errno::NoSpace), Action::Stat(65)));
-        assert_eq!(outcome(writer, Action::Flush), (Err(Errno::NoSpace), Action::Stat(5)));
-        assert_eq!(outcome(reader, Action::Read(0..100)), (Ok(5), Action::Stat(5)));
-    }
-}
-
-#[test]
-fn what_another_client_adds_in_place_of_a_refused_write_can_be_read_and_a_hole_there_cannot() {
-    let mut script = Script::new(Shape::new(1, 0), Settings::tiny());
-    let ([client, other], file) = (script.ids, script.own_file(script.ids[0]));
-    let [writer, reader, other] = [client, client, other].map(|client| script.open(client, file));
-    let write = |stamp, offset, length| Action::Write { stamp, offset: Some(offset), length, appends: false };
-    script.perform(writer, append(1));
-    script.perform(writer, Action::Fsync);
-    script.clients.set_data_full(&script.cluster, true);
-    script.perform(writer, write(2, 3, 60));
-    script.run_for(5);
-    script.clients.set_data_full(&script.cluster, false);
-    for action in [write(3, 5, 25), write(4, 40, 30), Action::Fsync] {
-        script.perform(other, action);
-    }
-
-    let outcomes = [5..30, 40..100, 0..30, 5..100].map(|bytes| {
-        let call = script.clients.submit(&mut script.cluster, reader, Action::Read(bytes));
-        script.run_for(1);
-        script.clients.record.calls[call].result.clone().unwrap().map(|bytes| bytes.len())
-    });
-    assert_eq!(outcomes, [Ok(25), Ok(30), Err(Errno::NoSpace), Err(Errno::NoSpace)]);
-}
-
-#[test]
 fn a_commit_that_is_too_much_work_for_one_task_goes_in_parts() {
     let shape = Shape { limits: Limits::tiny(), tuning: <_>::default(), ..Shape::new(2, 0) };
     let mut script = Script::new(shape, Settings::default());
@@ -259,45 +218,4 @@ fn a_small_file_that_grows_line_by_line_does_not_keep_all_its_bytes_in_its_row()
         most = inline_bytes(&found.extents).max(most);
     }
     assert!(most < 17 << 10, "{most} bytes were inline");
-}
-
-impl Script {
-    fn outcome(&mut self, opening: usize, action: Action) -> Result<(), Errno> {
-        let call = self.clients.submit(&mut self.cluster, opening, action);
-        let has_ended = |clients: &Clients, _: &Cluster| clients.record.calls[call].result.is_some();
-        self.clients.expect(&mut self.cluster, "the call ends", has_ended);
-        self.clients.record.calls[call].result.clone().unwrap().map(drop)
-    }
-
-    /// A job appends a record that needs a block and then one that does not, and the store is full.
-    fn with_a_lost_append() -> (Script, Handle) {
-        let shape = Shape { tuning: <_>::default(), ..Shape::new(1, 0) };
-        let mut script = Script::new(shape, Settings { small_file_bytes: 0, ..Settings::default() });
-        let file = script.own_file(script.ids[0]);
-        let writer = script.open(script.ids[0], file);
-        script.clients.set_data_full(&script.cluster, true);
-        script.perform(writer, Action::Write { stamp: 1, offset: None, length: 100_000, appends: true });
-        let flush = script.clients.submit(&mut script.cluster, writer, Action::Flush);
-        script.perform(writer, append(2));
-        script.run_for(10);
-        assert!(script.clients.record.calls[flush].failed());
-        script.clients.close(&mut script.cluster, writer);
-        script.run_for(1);
-        (script, file)
-    }
-}
-
-#[test]
-fn a_lost_append_takes_the_later_ones_with_it() {
-    let (mut script, file) = Script::with_a_lost_append();
-    let reader = script.open(script.ids[1], file);
-    assert_eq!(script.perform(reader, Action::Read(0..100)).len(), 0);
-}
-
-#[test]
-fn lost_writes_are_told_to_a_later_opening_and_to_a_later_sync_of_everything() {
-    let (mut script, file) = Script::with_a_lost_append();
-    let later = script.open(script.ids[0], file);
-    assert_eq!([(); 2].map(|()| script.outcome(later, Action::Fsync)), [Err(Errno::NoSpace), Ok(())]);
-    assert_eq!([(); 2].map(|()| script.outcome(later, Action::Sync)), [Err(Errno::Io), Ok(())]);
 }

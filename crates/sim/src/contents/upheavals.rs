@@ -50,7 +50,7 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::CutOffFromServers, 8),
     (Kind::StallBlocks, 5),
     (Kind::StallPacks, 3),
-    (Kind::FillDataPool, 2),
+    (Kind::FillDataPool, 6),
 ];
 
 enum Due {
@@ -166,6 +166,9 @@ impl Upheavals {
                 self.inflict(cluster, Fault::StoreStall(Objects::Named(".pack.")), lasts)
             }
             (Kind::FillDataPool, _) => {
+                if ways == Ways::Both {
+                    clients.give_data_pool_a_reserve(cluster);
+                }
                 clients.set_data_full(cluster, true);
                 self.agenda.add(cluster.now() + lasts, Due::EmptyDataPool);
             }

@@ -226,6 +226,11 @@ fn a_writer_that_finds_no_block_id_fails() {
     is_noticed_by_chance(Breach::ReservationsFail, Jobs::Contents, "no fault explains this error");
 }
 
+#[test]
+fn a_full_store_drops_accepted_bytes() {
+    is_noticed_by_chance(Breach::FullStoreDropsBytes, Jobs::Contents, "owed at");
+}
+
 /// A child's `close` once took the only report of its parent's loss this way.
 #[test]
 fn a_loss_is_reported_only_once() {

@@ -74,11 +74,19 @@ pub fn check(record: &Record, files: &Files, auditor: ClientId) {
     }
 }
 
-/// Only an eviction or a full store may fail a call, never a bound. After a flush has failed, or an `fsync` has
+/// Only an eviction or a full store may fail a call, never a bound. The latter loses nothing. After a flush has given EIO, or an `fsync` has
 /// given EIO, or a read has for the opening's lost writes, so must all else.
 fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
     let mut failed_flush: Option<&Call> = None;
     for &call in calls {
+        if call.lacked_room() {
+            promise!(
+                record.may_lack_room(call),
+                "no full store explains this error: {}",
+                record.describe(call)
+            );
+            continue;
+        }
         let opening = &record.openings[call.opening];
         let may_be_for_its_job = record.may_be_refused_to_its_job(call);
         let tells_of_a_loss = !is_removed && !may_be_for_its_job && record.may_tell_of_lost_writes(call);
@@ -98,12 +106,11 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
             record.had_trouble(opening.client, since..until)
                 || (is_a_change && record.may_be_refused(call))
                 || may_be_for_its_job
-                || record.may_meet_refused_write(call)
         };
         if let Some(flush) = failed_flush.filter(|_| {
             matches!(
                 call.action,
-                Action::Write { .. } | Action::Allocate { .. } | Action::Flush | Action::Fsync
+                Action::Write { .. } | Action::Allocate { .. } | Action::Flush | Action::Exit | Action::Fsync
             )
         }) {
             // An `fsync` may give EIO for any old trouble, but only news may spoil its opening for good.
@@ -117,7 +124,7 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
         }
         promise!(!call.failed() || is_excused(), "no fault explains this error: {}", record.describe(call));
         let is_for_good = match call.action {
-            Action::Flush => call.failed(),
+            Action::Flush | Action::Exit => call.failed(),
             Action::Fsync => matches!(call.result, Some(Err(Errno::Io))),
             _ => tells_of_a_loss,
         };
@@ -156,7 +163,7 @@ impl<'a> Change<'a> {
         let flushes =
             calls.iter().filter(|flush| call.succeeded() && flush.succeeded()).filter(
                 |flush| match is_write {
-                    true => matches!(flush.action, Action::Flush | Action::Fsync),
+                    true => matches!(flush.action, Action::Flush | Action::Exit | Action::Fsync),
                     false => flush.began == call.began,
                 },
             );

@@ -1,0 +1,379 @@
+"""A full store drops no byte that `write` has accepted, and an eviction drops none that can be sent again."""
+
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import subprocess
+import time
+
+from rig import MIB, case, create, fails, on, sync
+
+# Less than a block, so that nothing is uploaded before the writer closes or syncs.
+OUTPUT = 3 * MIB
+WRITE = f"os.write(file, b'x' * {OUTPUT})"
+TO_STDOUT = f'python3 -c "import os; file = 1; {WRITE}"'
+OPENS_ITS_OUTPUT = f"""python3 -c "import os; file = os.open('output', os.O_WRONLY | os.O_CREAT); {WRITE}" """
+
+
+def small_pool(cluster):
+    cluster.pool = cluster.folder / "cluster/store/data"
+    cluster.pool.mkdir(parents=True)
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=64m", "none", cluster.pool], check=True
+    )
+    cluster.undo.append(["umount", "-l", cluster.pool])
+    return []
+
+
+def leave_room(cluster, room=2 * MIB):
+    """With so much, writes are still accepted, and the store then refuses `OUTPUT`. It keeps an eighth of its disk."""
+    disk = os.statvfs(cluster.pool)
+    (cluster.pool / "ballast").write_bytes(
+        bytes((disk.f_bavail - disk.f_blocks // 8) * disk.f_frsize - room)
+    )
+
+
+def make_room(cluster):
+    (cluster.pool / "ballast").unlink()
+
+
+def error_of(call, *arguments):
+    try:
+        call(*arguments)
+    except OSError as error:
+        return error.errno
+    return None
+
+
+def soon(holds, seconds=60):
+    end = time.monotonic() + seconds
+    while not holds():
+        if time.monotonic() > end:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+def can_write(path):
+    return not fails(lambda: (path.write_bytes(os.urandom(8 * MIB)), sync(path)))
+
+
+def refused_file(cluster, path, offset=0):
+    """Returns a descriptor through which `OUTPUT` was accepted, and whose `fsync` has failed."""
+    file = create(path)
+    leave_room(cluster)
+    assert os.pwrite(file, b"x" * OUTPUT, offset) == OUTPUT
+    assert error_of(os.fsync, file) == errno.ENOSPC
+    return file
+
+
+def input_outlives(cluster, a, b, program, shell="bash"):
+    """The script may remove its input only once the whole output can be read on another node."""
+    (a / "input").write_text("input")
+    sync(a / "input")
+    leave_room(cluster)
+    script = subprocess.Popen(
+        [shell, "-ec", f"{program}; rm input"], cwd=a, process_group=0
+    )
+    assert soon(
+        lambda: (a / "output").exists() and (a / "output").stat().st_size > 2 * MIB
+    )
+    time.sleep(4)
+    waits = script.poll() is None and (b / "input").exists()
+    make_room(cluster)
+    status, length = script.wait(120), len((b / "output").read_bytes())
+    return (waits, status, length) == (True, 0, OUTPUT), (
+        f"the script {'waited' if waits else 'did not wait'} for room, ended with {status}, and left {length} bytes"
+    )
+
+
+@case("A55")
+@on(small_pool)
+def program_that_exits_without_closing_waits_for_room(cluster, a, b):
+    return input_outlives(cluster, a, b, f"{TO_STDOUT} > output")
+
+
+@case("A55")
+@on(small_pool)
+def builtin_whose_output_is_closed_by_dup2_waits_for_room(cluster, a, b):
+    return input_outlives(cluster, a, b, f"printf %0{OUTPUT}d 0 > output", shell="sh")
+
+
+@case("A55")
+@on(small_pool)
+def program_in_another_process_group_waits_for_room(cluster, a, b):
+    return input_outlives(cluster, a, b, f"setsid -w {TO_STDOUT} > output")
+
+
+@case("A55")
+@on(small_pool)
+def program_in_another_process_group_that_opens_its_output_waits_for_room(
+    cluster, a, b
+):
+    return input_outlives(cluster, a, b, f"setsid -w {OPENS_ITS_OUTPUT}")
+
+
+@case("A55")
+@on(small_pool)
+def program_two_groups_below_its_script_waits_for_room(cluster, a, b):
+    return input_outlives(cluster, a, b, f"timeout 100 setsid -w {OPENS_ITS_OUTPUT}")
+
+
+@case("A55")
+@on(small_pool)
+def program_whose_script_reads_a_pipe_waits_for_room(cluster, a, b):
+    """The script waits for the program as a scheduler would. A pipe can be closed before the output is."""
+    return input_outlives(
+        cluster, a, b, f"read ended < <(exec setsid {OPENS_ITS_OUTPUT}) || wait $!"
+    )
+
+
+@case("A55")
+@on(small_pool)
+def output_whose_close_failed_unheeded_lands_in_the_room_of_its_input(cluster, a, b):
+    """The program ignores the error of `close`, as most do. So its script goes on, and that makes the room."""
+    (a / "input").write_bytes(os.urandom(8 * MIB))
+    sync(a / "input")
+    leave_room(cluster)
+    program = f'python3 -c "import ctypes, os; file = 1; {WRITE}; assert ctypes.CDLL(None).close(1) < 0"'
+    subprocess.run(
+        ["bash", "-ec", f"{program} > output; rm input"], cwd=a, timeout=60, check=True
+    )
+    return soon(
+        lambda: (b / "output").read_bytes() == b"x" * OUTPUT
+    ), f"{(b / 'output').stat().st_size} bytes landed"
+
+
+def fill_and_free(a, b, script):
+    subprocess.run(
+        ["bash", "-c", script],
+        cwd=a,
+        timeout=120,
+        check=True,
+        stderr=subprocess.DEVNULL,
+    )
+    works = soon(lambda: can_write(b / "new"))
+    return works, f"the script ended, and writing {'works' if works else 'still fails'}"
+
+
+@case("A55")
+@on(small_pool)
+def job_that_fills_the_store_can_remove_its_output(cluster, a, b):
+    return fill_and_free(
+        a, b, "! dd if=/dev/zero of=big bs=1M && ls -l big >&2 && rm big"
+    )
+
+
+@case("A55")
+@on(small_pool)
+def job_that_fills_the_store_can_empty_its_output(cluster, a, b):
+    return fill_and_free(a, b, "! cat /dev/zero > big && : > big")
+
+
+@case("A55")
+@on(small_pool)
+def output_that_fills_the_store_can_be_removed_on_another_node(cluster, a, b):
+    return fill_and_free(a, b, f"! cat /dev/zero > big && rm {b}/big")
+
+
+@case("A55")
+@on(small_pool)
+def every_byte_that_was_accepted_before_the_store_filled_lands(cluster, a, b):
+    (a / "old").write_bytes(os.urandom(8 * MIB))
+    file, data, accepted = create(a / "big"), os.urandom(256 * MIB), 0
+    try:
+        while True:
+            accepted += os.write(file, data[accepted : accepted + MIB])
+    except OSError as error:
+        assert error.errno == errno.ENOSPC, error
+    fails(os.close, file)
+    is_shown = (a / "big").read_bytes() == data[:accepted]
+    subprocess.run(["mount", "-o", "remount,size=512m", cluster.pool], check=True)
+    has_landed = (
+        soon(lambda: (b / "big").stat().st_size == accepted)
+        and (b / "big").read_bytes() == data[:accepted]
+    )
+    return (
+        is_shown and has_landed,
+        f"of {accepted} bytes, shown on their node: {is_shown}, landed: {has_landed}",
+    )
+
+
+@case("A55")
+@on(small_pool)
+def writes_are_refused_while_there_is_a_margin(cluster, a, b):
+    """The first write needs no wait at all, since it fits in the margin."""
+    early, late = create(a / "early"), create(b / "late")
+    os.write(early, bytes(200_000))
+    leave_room(cluster, MIB)
+    is_refused = soon(lambda: error_of(os.pwrite, late, b"x", 0) == errno.ENOSPC)
+    synced, free = error_of(os.fsync, early), os.statvfs(b).f_bavail
+    return (is_refused, synced, free) == (
+        True,
+        None,
+        0,
+    ), f"refused: {is_refused}, fsync: {synced}, {free} blocks free"
+
+
+@case("A55")
+@on(small_pool)
+def held_file_cannot_be_published_and_can_once_there_is_room(cluster, a, b):
+    (a / "result").write_text("old")
+    file = refused_file(cluster, a / "new")
+    errors = [
+        error_of(call, a / "new", a / name)
+        for call, name in [(os.rename, "result"), (os.link, "link")]
+    ]
+    old = (b / "result").read_bytes()
+    make_room(cluster)
+    os.fsync(file)
+    os.close(file)
+    os.rename(a / "new", a / "result")
+    length = len((b / "result").read_bytes())
+    return (errors, old, length) == (
+        [errno.ENOSPC] * 2,
+        b"old",
+        OUTPUT,
+    ), f"{errors}, then {length} bytes"
+
+
+@case("A55")
+@on(small_pool)
+def held_bytes_go_beneath_those_of_the_next_owner_of_their_lock(cluster, a, b):
+    fcntl.flock(lock := create(a / "f"), fcntl.LOCK_EX)
+    refused_file(cluster, a / "f")
+    fails(fcntl.flock, lock, fcntl.LOCK_UN)
+    fcntl.flock(other := create(b / "f"), fcntl.LOCK_EX)
+    os.write(other, b"next")
+    os.fsync(other)
+    make_room(cluster)
+    assert soon(lambda: (b / "f").stat().st_size == OUTPUT)
+    start = (b / "f").read_bytes()[:6]
+    return start == b"nextxx", f"the file begins with {start}"
+
+
+@case("A55")
+@on(small_pool)
+def stores_through_a_mapping_are_held_too(cluster, a, b):
+    os.ftruncate(file := create(a / "f"), OUTPUT)
+    mapping = mmap.mmap(file, OUTPUT)
+    leave_room(cluster, 0)
+    assert soon(lambda: fails(os.pwrite, create(b / "probe"), b"x", 0))
+    mapping[:] = b"x" * OUTPUT
+    synced = error_of(mapping.flush)
+    make_room(cluster)
+    has_landed = soon(lambda: (b / "f").read_bytes() == b"x" * OUTPUT)
+    return (
+        synced is not None and has_landed,
+        f"msync gave {synced}, and the stores landed: {has_landed}",
+    )
+
+
+@case("A55")
+@on(small_pool)
+def unmount_waits_for_room(cluster, a, b):
+    fails(os.close, refused_file(cluster, a / "f"))
+    unmount = subprocess.Popen(["umount", a])
+    time.sleep(3)
+    make_room(cluster)
+    statuses = unmount.wait(60), cluster.mounts[a].wait(60)
+    length = len((b / "f").read_bytes())
+    return (statuses, length) == (
+        (0, 0),
+        OUTPUT,
+    ), f"umount and the mount ended with {statuses}, and left {length} bytes"
+
+
+@case("B36")
+@on(small_pool)
+def refused_overwrite_can_be_read_throughout(cluster, a, b):
+    """Its writer idles, and is never told. Room comes back, and another node writes in the same place."""
+    (a / "log").write_bytes(b"a" * 70_000)
+    sync(a / "log")
+    leave_room(cluster)
+    os.pwrite(os.open(a / "log", os.O_WRONLY), b"r" * OUTPUT, 0)
+    time.sleep(8)
+    before = (a / "log").read_bytes() == b"r" * OUTPUT
+    make_room(cluster)
+    assert soon(lambda: (b / "log").stat().st_size == OUTPUT)
+    with open(b / "log", "r+b") as log:
+        log.write(b"b" * 200_000)
+    after = (a / "log").read_bytes() == b"b" * 200_000 + b"r" * (OUTPUT - 200_000)
+    return (
+        before and after,
+        f"it was read rightly while the store was full: {before}, and afterwards: {after}",
+    )
+
+
+@case("B7")
+@on(small_pool)
+def append_that_was_refused_never_lands(cluster, a, b):
+    log = os.open(a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    os.write(log, b"1")
+    leave_room(cluster)
+    accepted = 0
+    while not fails(os.write, log, b"2" * 900_000):
+        accepted += 900_000
+    make_room(cluster)
+    assert soon(lambda: not fails(os.write, log, b"3"))
+    os.close(log)
+    found = (b / "log").read_bytes()
+    return (
+        found == b"1" + b"2" * accepted + b"3",
+        f"{accepted + 2} bytes were accepted, and the log has {len(found)}",
+    )
+
+
+@case("A220")
+@on(small_pool)
+def fallocate_refuses_what_cannot_fit(cluster, a, b):
+    file = create(a / "f")
+    errors = [
+        error_of(os.posix_fallocate, file, 0, length) for length in (640 * MIB, 8 * MIB)
+    ]
+    size = os.fstat(file).st_size
+    return (errors, size) == (
+        [errno.ENOSPC, None],
+        8 * MIB,
+    ), f"the errors are {errors}, and the size is {size}"
+
+
+def disconnect_after_a_refusal(cluster, removes):
+    library, fs = (
+        ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")),
+        ctypes.c_void_p(),
+    )
+    assert (
+        library.rankfs_connect(
+            bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)
+        )
+        == 0
+    )
+    file = library.rankfs_open(fs, b"/f", os.O_WRONLY | os.O_CREAT, 0o644)
+    leave_room(cluster)
+    assert (
+        library.rankfs_write(
+            fs, file, b"x" * OUTPUT, ctypes.c_size_t(OUTPUT), ctypes.c_int64(0)
+        )
+        == OUTPUT
+    )
+    assert library.rankfs_close(fs, file) == -errno.ENOSPC
+    if removes:
+        assert library.rankfs_unlink(fs, b"/f") == 0
+    return library.rankfs_disconnect(fs)
+
+
+@case("A221")
+@on(small_pool)
+def disconnect_says_that_held_bytes_found_no_room(cluster, a, b):
+    said = disconnect_after_a_refusal(cluster, removes=False)
+    return said == -errno.ENOSPC, f"it gave {said}"
+
+
+@case("A221")
+@on(small_pool)
+def disconnect_succeeds_once_the_refused_file_is_removed(cluster, a, b):
+    said = disconnect_after_a_refusal(cluster, removes=True)
+    return said == 0, f"it gave {said}"

@@ -1,0 +1,272 @@
+//! A full store drops no byte that a write has accepted.
+//!
+//! Ranks say that the store is full while it still has a margin, and new writes are refused from then on. What had been
+//! accepted normally fits in that margin. If the store refuses it all the same, it stays in its file's backlog, is
+//! *held*, and is tried again until there is room. Reads on this client show it meanwhile.
+//!
+//! Waiting for room is not enough, since it may be the waiter who is about to make some, as in `dd of=big; rm big`. So a call
+//! that needs the held bytes committed fails with `NoSpace`, and only one whose error would reach nobody waits. A
+//! truncation goes ahead of them. And they are dropped once their file has no name and no opening: until then this
+//! client holds the file, and so keeps its blocks from being freed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rankfs_proto::{Errno, Ino, Instant, RankId, mark, probe::Breach};
+
+use super::{
+    Contents, OpId,
+    backlog::Writer,
+    file::File,
+    outbox::{Purpose, new_attr},
+};
+use crate::{Error, Read, Value, machine::ClientMachine};
+
+const REST: Duration = Duration::from_secs(1);
+/// Each refused upload costs its rank a record. So while the rank itself says that the store is full, most rests end
+/// with only a look at the file. There may still be room in the margin.
+const RESTS_FOR_A_TRY_WHEN_FULL: u32 = 16;
+
+pub struct Hold {
+    /// The first piece that was refused. It is tried alone, and the hold ends when it has been committed.
+    serial: u64,
+    stage: Stage,
+    rests: u32,
+    /// The file had no name at the last look.
+    is_removed: bool,
+    /// The truncations that have gone ahead, by operation. Nothing is tried until their outcome is known.
+    cuts: BTreeMap<OpId, Cut>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Resting(Instant),
+    /// It is asking whether the file has a name. With `tries` the piece is tried after that.
+    Looking {
+        tries: bool,
+    },
+    Trying,
+}
+
+#[derive(Clone, Copy)]
+struct Cut {
+    /// The last piece that was written before it.
+    last_piece: u64,
+    size: u64,
+}
+
+impl File {
+    /// Whether the front of the backlog is a piece that the store has refused, and that is not with the rank.
+    pub fn is_held(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| self.backlog.has_passed(hold.serial - 1))
+            && self.is_between_commits()
+    }
+
+    /// The same, and it is not being tried again just now.
+    pub fn is_refused(&self) -> bool {
+        let is_final =
+            |hold: &Hold| matches!(hold.stage, Stage::Resting(_) | Stage::Looking { tries: false });
+        self.is_held() && self.hold.as_ref().is_some_and(is_final)
+    }
+
+    /// Whether this writer, or any, would go on in the belief that its held bytes are in the file.
+    pub fn is_awaited_by(&self, writer: Option<Writer>) -> bool {
+        self.hold.as_ref().is_some_and(|hold| !hold.is_removed) && self.backlog.is_counted_on_by(writer)
+    }
+
+    pub fn may_commit(&self) -> bool {
+        self.hold.as_ref().is_none_or(|hold| hold.stage == Stage::Trying) || !self.is_held()
+    }
+
+    /// See [`Backlog::next_upload`](super::backlog::Backlog::next_upload).
+    pub fn next_upload(&self) -> Option<(u64, usize)> {
+        self.backlog.next_upload().filter(|&(serial, _)| {
+            self.hold
+                .as_ref()
+                .is_none_or(|hold| serial < hold.serial + u64::from(hold.stage == Stage::Trying))
+        })
+    }
+}
+
+impl Contents {
+    /// For a write that has not been accepted yet.
+    pub(super) fn check_room(&self, client: &ClientMachine, ino: Ino) -> Result<(), Errno> {
+        let file = &self.files[&ino];
+        if client.is_store_full_at(file.handle) {
+            mark!("contents: a write is refused while the store still has a margin");
+            return Err(Errno::NoSpace);
+        }
+        if file.hold.is_some() || self.holds_bytes_for(file.handle.rank) {
+            Err(Errno::NoSpace)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Other ranks' writers go on, since a rank that is down could keep a hold from ending after room is back.
+    pub(super) fn holds_bytes_for(&self, rank: RankId) -> bool {
+        self.held.iter().any(|ino| self.files[ino].share.rank == rank)
+    }
+
+    /// The store has refused this piece.
+    pub(super) fn hold(&mut self, ino: Ino, serial: u64) {
+        if Breach::FullStoreDropsBytes.planted() {
+            return self.lose_from(ino, serial, Errno::NoSpace);
+        }
+        mark!("contents: bytes are held for a full store");
+        if self.held.insert(ino) {
+            tracing::warn!(%ino, "the store is full: writes to a file are kept in memory until there is room");
+        }
+        self.hurry(ino);
+        let stage = Stage::Resting(self.now.instant + REST);
+        let file = self.woken(ino);
+        file.backlog.await_through(serial);
+        let hold = file.hold.get_or_insert(Hold {
+            serial,
+            stage,
+            rests: 0,
+            is_removed: false,
+            cuts: BTreeMap::new(),
+        });
+        hold.serial = hold.serial.min(serial);
+        if hold.stage == Stage::Trying {
+            hold.stage = stage;
+        }
+        self.wake_waiters(ino);
+    }
+
+    /// The store has refused the file's next commit, or the compaction that it needs.
+    pub(super) fn hold_all(&mut self, ino: Ino) {
+        let file = &self.files[&ino];
+        if let Some(serial) = file.backlog.first_serial().filter(|_| file.is_between_commits()) {
+            self.hold(ino, serial);
+        }
+    }
+
+    /// Ends the file's hold, if what was refused has left its backlog.
+    pub(super) fn review_hold(&mut self, ino: Ino) {
+        let File { hold, backlog, .. } = self.files.get_mut(&ino).expect("the caller has found it");
+        let is_over =
+            |hold: &mut Hold| backlog.is_empty() || (backlog.has_passed(hold.serial) && hold.cuts.is_empty());
+        if hold.take_if(is_over).is_some() {
+            self.held.remove(&ino);
+        }
+    }
+
+    pub(super) fn next_rest_ends(&self) -> Instant {
+        let end = |ino| match self.files[ino].hold.as_ref()?.stage {
+            Stage::Resting(until) => Some(until),
+            Stage::Looking { .. } | Stage::Trying => None,
+        };
+        self.held.iter().filter_map(end).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub(super) fn end_rests(&mut self, client: &ClientMachine) {
+        for ino in self.held.clone() {
+            let File { hold: Some(hold), handle, .. } = self.files.get_mut(&ino).expect("it has a backlog")
+            else {
+                continue;
+            };
+            if matches!(hold.stage, Stage::Resting(until) if until <= self.now.instant) {
+                hold.rests += 1;
+                let tries =
+                    !client.is_store_full_at(*handle) || hold.rests.is_multiple_of(RESTS_FOR_A_TRY_WHEN_FULL);
+                self.look_at_held_file(ino, tries);
+            }
+        }
+    }
+
+    /// If the file is held, it is tried again at once.
+    pub(super) fn try_again(&mut self, ino: Ino) {
+        if self.held.contains(&ino) {
+            self.look_at_held_file(ino, true);
+        }
+    }
+
+    fn look_at_held_file(&mut self, ino: Ino, tries: bool) {
+        let File { hold: Some(hold), handle, writer, .. } =
+            self.files.get_mut(&ino).expect("it has a backlog")
+        else {
+            return;
+        };
+        // One whose caller has gone may still be with the rank.
+        hold.cuts.retain(|&op, _| self.ops.contains_key(&op) || self.outbox.call_of(op).is_some());
+        match hold.stage {
+            _ if !hold.cuts.is_empty() => hold.stage = Stage::Resting(self.now.instant + REST),
+            Stage::Resting(_) => {
+                hold.stage = Stage::Looking { tries };
+                self.outbox.read(Purpose::Held(ino), writer, Read::GetAttr { node: *handle });
+            }
+            Stage::Looking { .. } => hold.stage = Stage::Looking { tries },
+            Stage::Trying => {}
+        }
+    }
+
+    pub(super) fn on_held_file_seen(&mut self, ino: Ino, answer: Result<Value, Error>) {
+        let Some(File { hold: Some(hold), openings, .. }) = self.files.get_mut(&ino) else { return };
+        let Stage::Looking { tries } = hold.stage else { return };
+        hold.is_removed = match answer {
+            Ok(Value::Attr(attr)) => attr.counts.links == 0,
+            other => other.is_err_and(|error| error.errno() == Errno::Stale),
+        };
+        hold.stage = if tries && hold.cuts.is_empty() {
+            Stage::Trying
+        } else {
+            Stage::Resting(self.now.instant + REST)
+        };
+        if hold.is_removed && openings.is_empty() {
+            mark!("contents: held bytes go with their file");
+            let settings = self.settings;
+            let pieces = self.change_backlog(ino, |backlog| backlog.remove_from(0, &settings));
+            self.discard(ino, pieces);
+        }
+        self.wake_waiters(ino);
+    }
+
+    /// The writer has been given `NoSpace`.
+    pub(super) fn note_told(&mut self, ino: Ino, writer: Writer) {
+        if self.has_backlog(ino) {
+            self.hurry(ino);
+            self.woken(ino).backlog.note_told(writer);
+            self.wake_waiters(ino);
+        }
+    }
+
+    /// Takes back a held piece that was never acknowledged.
+    pub(super) fn withdraw(&mut self, ino: Ino, serial: u64) {
+        let piece = self.woken(ino).backlog.withdraw(serial);
+        self.discard(ino, piece.into_iter().collect());
+    }
+
+    /// Lets a truncation go ahead of a refused file's pieces, up to `last_piece` or all of them.
+    pub(super) fn begin_cut(
+        &mut self,
+        ino: Ino,
+        op: OpId,
+        last_piece: Option<u64>,
+        size: u64,
+    ) -> Result<(), Errno> {
+        let file = self.woken(ino);
+        if !file.backlog.can_truncate(size, file.seen().size) {
+            return Err(Errno::NoSpace);
+        }
+        mark!("contents: a truncation goes ahead of held bytes");
+        let cut = Cut { last_piece: last_piece.unwrap_or(file.backlog.last_serial()), size };
+        file.hold.as_mut().expect("it has just been found refused").cuts.insert(op, cut);
+        Ok(())
+    }
+
+    /// For the answer to any call of an operation, even one that has been abandoned.
+    pub(super) fn on_possible_cut(&mut self, op: OpId, answer: &Result<Value, Error>) {
+        let Ok(ino) = new_attr(answer.clone()).map(|attr| attr.handle.ino) else { return };
+        let hold = self.files.get_mut(&ino).and_then(|file| file.hold.as_mut());
+        let Some(Cut { last_piece, size }) = hold.and_then(|hold| hold.cuts.remove(&op)) else { return };
+        self.upload_again_from(ino, 0);
+        let now = self.now.wall;
+        let file = self.woken(ino);
+        // The commit of what is left must not take the file's times back.
+        file.written = now;
+        let pieces = file.backlog.truncate(last_piece, size);
+        self.discard(ino, pieces);
+        self.wake_waiters(ino);
+    }
+}
