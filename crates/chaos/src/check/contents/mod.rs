@@ -9,7 +9,7 @@ mod reads;
 mod tests;
 mod writes;
 
-use std::{collections::BTreeMap, ptr};
+use std::collections::BTreeMap;
 
 use rankfs_proto::time::EVICT_AFTER;
 use serde::Serialize;
@@ -70,7 +70,7 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
             }
         }
         for opening in openings {
-            for (promise, call, what) in wrong_errors(evidence, opening, openings) {
+            for (promise, call, what) in wrong_errors(evidence, opening) {
                 report(promise, call.sent, format!("{what}\n{}", call.show(evidence.clock)));
             }
         }
@@ -119,12 +119,11 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) -> Totals {
     totals
 }
 
-/// An error needs an eviction, or else says that a full store had no room. Once it has said that bytes are lost, an
-/// opening must go on saying so.
+/// An error needs an eviction, or else says that a full store had no room. The latter loses nothing. Once it has said
+/// that bytes are lost, an opening must go on saying so.
 fn wrong_errors<'a>(
     evidence: &Evidence<'_>,
     opening: &'a Opening<'a>,
-    of_file: &[Opening<'_>],
 ) -> Vec<(Promise, &'a Call<'a>, &'static str)> {
     let (mut wrong, mut written, mut lost_at) = (Vec::new(), false, NEVER);
     for call in &opening.calls {
@@ -140,29 +139,12 @@ fn wrong_errors<'a>(
             wrong.push((Promise::LossReported, call, "a call succeeded after this opening had lost writes"));
         }
         written |= writes && call.succeeded();
-        if flushes
-            && written
-            && call.error().is_some()
-            && !(had_no_room && may_be_of_another(opening, call, of_file))
-        {
+        if flushes && written && call.error().is_some() && !had_no_room {
             lost_at = lost_at.min(call.returned);
         }
         written &= !(*call.what == FileCall::Sync && call.succeeded());
     }
     wrong
-}
-
-/// Whether the call may have failed for something other than its opening's own bytes. An `fsync` also reports what the
-/// file's other openings on its client have lost, and a `close` must have an unlock journaled.
-fn may_be_of_another(opening: &Opening<'_>, call: &Call<'_>, of_file: &[Opening<'_>]) -> bool {
-    if *call.what == FileCall::Close {
-        return opening.tenures().any(|(_, end)| ptr::eq(end, call));
-    }
-    let others =
-        of_file.iter().filter(|other| !ptr::eq(*other, opening) && ptr::eq(other.client, opening.client));
-    others
-        .flat_map(|other| &other.calls)
-        .any(|it| matches!(it.what, FileCall::Write { .. }) && it.sent < call.returned)
 }
 
 /// The calls of a bystander that began while its rank, its mount and the store were well.

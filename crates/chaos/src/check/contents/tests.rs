@@ -133,7 +133,7 @@ fn a_loss_to_an_eviction_must_be_reported_and_stay_so() {
 }
 
 #[test]
-fn a_full_store_excuses_only_a_lack_of_room_and_its_losses_stay_reported() {
+fn a_full_store_excuses_only_a_lack_of_room_and_loses_no_accepted_write() {
     let fault =
         || Fault { kind: Kind::FillStore, what: String::new(), servers: Vec::new(), silenced: Vec::new() };
     let full = || Story::new().event(CONDUCTOR, Event::Began(0, fault())).write(0, 1, 0);
@@ -142,8 +142,8 @@ fn a_full_store_excuses_only_a_lack_of_room_and_its_losses_stay_reported() {
     };
     failed(full(), libc::ENOSPC).breaks(&[]);
     failed(full(), libc::EIO).breaks(&[NoErrors]);
-    failed(full(), libc::ENOSPC).call(0, Close).breaks(&[LossReported]);
-    failed(full().open(0).write(0, 2, 16), libc::ENOSPC).call(0, Close).breaks(&[]);
+    failed(full(), libc::ENOSPC).call(0, Close).breaks(&[]);
+    failed(full(), libc::ENOSPC).call(0, Close).read(1, &[]).breaks(&[WritesKept]);
 }
 
 #[test]
