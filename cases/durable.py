@@ -187,7 +187,6 @@ def script_truncates_a_safe_file_from_another_process_group(cluster, a, b):
 
 
 @case("A115")
-@expected_to_fail
 def script_empties_a_safe_file_later_from_another_process_group(cluster, a, b):
     return safe_rows_outlast("grep -q row table", cluster, a, b, "timeout 20 sh -c 'sleep 7; echo header > table'")
 
@@ -199,7 +198,7 @@ def script_empties_a_safe_file_that_it_cannot_read(cluster, a, b):
 
 @case("A160")
 def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
-    """Its read, its seek to the end and its `fstat` must fail, or show the writes. Once the writer is closed, the file must be readable."""
+    """Its read, its seek to the end and its `fstat` must fail, or show the writes. On a new connection, the file must be readable."""
     (b / "old").write_bytes(b"old"), sync(b / "old")
     library, fs, room = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p(), ctypes.create_string_buffer(256)
     assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
@@ -211,7 +210,9 @@ def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
     end, stat = library.rankfs_lseek(fs, reader, ctypes.c_int64(0), os.SEEK_END), library.rankfs_fstat(fs, reader, room)
     size = int.from_bytes(room[48:56], sys.byteorder)
     is_right = (count == -errno.EIO or text == b"nnn") and end in (-errno.EIO, 8 * MIB) and (stat == -errno.EIO or size == 8 * MIB)
-    library.rankfs_fsync(fs, writer), library.rankfs_close(fs, writer)
+    library.rankfs_fsync(fs, writer), library.rankfs_close(fs, writer), library.rankfs_disconnect(fs)
+    assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+    reader = library.rankfs_open(fs, b"/old", os.O_RDONLY, 0)
     return is_right and first_bytes() == 3, f"the read gave {count} and {text}, the seek {end}, and stat {stat} and {size}"
 
 
@@ -228,18 +229,17 @@ def job_reads_a_closed_file_without_its_lost_writes(cluster, a, b, look="cat lis
 
 @case("A161")
 def job_reads_files_without_its_lost_changes_in_other_ways(cluster, a, b):
-    """It reads by an older descriptor, and opens a file that is empty again and one that it had replaced. Its other files stay readable, and all do for a stranger."""
+    """It reads by an older descriptor, and opens a file that is empty again and one that it had replaced. All its reads must fail, unless nothing was lost."""
     for name in ("held", "replaced", "next", "input"):
         (a / name).write_text(f"{name}\n")
     (a / "empty").touch(), sync(a)
     script = """exec 3< held; echo; read begun; echo two >> held; echo two >> empty; mv next replaced; echo; read resumed
-        cat <&3 || echo refused; true < empty || echo refused; cat replaced || echo refused; cat input"""
+        cat <&3 || echo refused; true < empty || echo refused; cat replaced || echo refused; cat input || echo refused"""
     job = subprocess.Popen(["sh", "-c", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
     job.stdout.readline(), lose_next_line_of(job, cluster, a)
-    is_lost = [read(a / name) != new for name, new in (("held", b"held\ntwo\n"), ("empty", b"two\n"), ("replaced", b"next\n"))]
+    is_lost = [read(b / name) != new for name, new in (("held", b"held\ntwo\n"), ("empty", b"two\n"), ("replaced", b"next\n"))]
     seen = job.communicate(b"\n", 120)[0].decode().split()
-    expected = [word for lost, kept in zip(is_lost, (["held", "two"], [], ["next"])) for word in (["refused"] if lost else kept)]
-    return seen == [*expected, "input"], f"{sum(is_lost)} of 3 changes were lost, and the job read {seen}"
+    return seen == ["refused"] * 4 or (not any(is_lost) and seen == ["held", "two", "next", "input"]), f"{sum(is_lost)} of 3 changes were lost, and the job read {seen}"
 
 
 @case("A161")
@@ -263,7 +263,7 @@ def job_is_shown_a_listing_without_its_lost_file(cluster, a, b):
 
 @case("A161")
 def job_is_told_that_its_lost_file_does_not_exist(cluster, a, b):
-    return lost_name_is_missed_by("ls other 2>&1 | grep -q 'No such file'; ls made", cluster, a)
+    return lost_name_is_missed_by("ls made", cluster, a)
 
 
 def after_a_lost_change(change, look, cluster, a):
@@ -277,9 +277,8 @@ def after_a_lost_change(change, look, cluster, a):
 
 @case("A161")
 def job_finds_a_directory_whose_removal_was_lost(cluster, a, b):
-    """Its parent's attributes must still be shown."""
-    seen = after_a_lost_change("rmdir old", "stat -c %F . old", cluster, a)
-    return seen.count(b"directory\n") - seen.count(b"No such") == 1, f"`stat . old` gave {seen}"
+    seen = after_a_lost_change("rmdir old", "stat -c %F old", cluster, a)
+    return b"No such" in seen or b"Input/output error" in seen, f"`stat old` gave {seen}"
 
 
 @case("A161")
@@ -289,21 +288,20 @@ def job_is_shown_a_directorys_mode_without_its_lost_change(cluster, a, b):
 
 
 @case("A161")
-@expected_to_fail
 def job_enters_a_directory_whose_removal_was_lost(cluster, a, b):
     seen = after_a_lost_change("rmdir old", "cd -P old; echo entered", cluster, a)
     return b"entered" not in seen, f"`cd` gave {seen}"
 
 
 @case("A124")
-def lost_truncation_fails_a_strangers_reads_for_good(cluster, a, b):
-    """A job empties a file that another has open only to read, and an eviction loses that. The reader has lost nothing, and must go on reading."""
+def stranger_reads_a_file_without_its_lost_truncation(cluster, a, b):
+    """A job empties a file that another has open only to read, and an eviction loses that. The reader could have seen it empty, and must not be shown the rows again."""
     (a / "table").write_text("rows\n"), sync(a / "table"), earn_early_replies(a)
     reader = subprocess.Popen(["sh", "-ec", "exec 3< table; echo; read resumed; cat <&3"], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     reader.stdout.readline(), lose_early_replies(cluster, a, lambda: subprocess.run(["sh", "-c", ": > table"], cwd=a, process_group=0))
     seen, _ = reader.communicate(b"\n", 120)
     left = read(b / "table")
-    return (reader.returncode, seen) == (0, left), f"the file holds {left}, and its reader ended with {reader.returncode} and read {seen}"
+    return seen == b"" and (reader.returncode != 0 or not left), f"the file holds {left}, and its reader ended with {reader.returncode} and read {seen}"
 
 
 def small_data_pool(cluster):
@@ -345,7 +343,8 @@ def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
     first = {}
     lose_early_replies(cluster, a, lambda: first.update({name: shell(steps[0], a / name) for name, steps in jobs.items()}))
     assert set(first.values()) == {0}, "the first steps were not answered early"
-    second = {name: shell(steps[1], a / name) for name, steps in jobs.items()}
+    # Not even `cd` works on a mount that has stopped, so the shell must be the one to try.
+    second = {name: shell(f"cd {a / name}; {steps[1]}", cluster.folder) for name, steps in jobs.items()}
     left = {name: {path.name: path.read_text() for path in (b / name).iterdir()} for name in jobs}
     well = all("safe\n" in files.values() or (name == "replace" and files.get("data") == "next\n") for name, files in left.items())
     return well, "; ".join(f"`{steps[0]}; {steps[1]}` ended with {second[name]} and left {left[name]}" for name, steps in jobs.items())
@@ -571,7 +570,7 @@ def new_name_waits_for_no_other_rank(cluster, a, b):
 def progress_file_takes_the_news_of_a_lost_copy(cluster, a, b):
     """An eviction loses a script's copy. Its logger is refused a file and tries again later. The script must not then be able to remove the original."""
     (a / "data").write_text("safe\n"), sync(a / "data"), (a / "kept").mkdir(), earn_early_replies(a / "kept")
-    script = "cp data kept/copy; echo; read resumed; (until touch progress; do sleep 1; done); rm data"
+    script = "cp data kept/copy; echo; read resumed; (for try in $(seq 12); do touch progress && break; sleep 1; done); rm data"
     job = subprocess.Popen(["sh", "-ec", "read begun; " + script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
     lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
     job.stdin.write(b"\n"), job.wait(120)
@@ -579,53 +578,12 @@ def progress_file_takes_the_news_of_a_lost_copy(cluster, a, b):
     return b"safe\n" in left, f"the script ended with {job.returncode}, and of the original and its copy left {left}"
 
 
-@case("A70")
-@by_hand
-def refusals_outlast_an_eviction(cluster, a, b):
-    """A job that never syncs makes one new file after another, and an eviction loses one. Twenty seconds later its calls should work again."""
-    create = lambda name: os.close(os.open(a / name, os.O_CREAT | os.O_EXCL))
-    earn_early_replies(a)
-    lose_early_replies(cluster, a, lambda: create("lost"))
-    began, refused_at = time.monotonic(), 0
-    for number in range(25):
-        try:
-            create(f"next{number}")
-        except OSError:
-            refused_at = time.monotonic() - began
-        time.sleep(1)
-    return refused_at < 20, f"a new file was refused {refused_at:.0f} s after the eviction"
-
-
-def told_job_removes(name, cluster, a):
-    """A job has had its new files refused after an eviction, and has gone on. Twenty seconds later it removes a file."""
-    create = lambda name: os.close(os.open(a / name, os.O_CREAT | os.O_EXCL))
-    create("old"), earn_early_replies(a)
-    lose_early_replies(cluster, a, lambda: create("lost"))
-    refused = [(time.sleep(1), fails(create, f"next{number}"))[1] for number in range(20)]
-    assert refused[0] and not refused[-1]
-    is_refused = fails(os.unlink, a / name)
-    return not is_refused, f"the removal {'failed' if is_refused else 'succeeded'}"
-
-
-@case("A100")
-@by_hand
-def a_job_that_was_told_is_refused_again_at_its_first_removal(cluster, a, b):
-    return told_job_removes("next19", cluster, a)
-
-
-@case("A100")
-@expected_to_fail
-@by_hand
-def a_job_that_was_told_is_refused_the_removal_of_an_older_file(cluster, a, b):
-    return told_job_removes("old", cluster, a)
-
-
 @case("A105")
 @by_hand
 def scratch_file_takes_the_news_of_a_lost_copy(cluster, a, b):
     """An eviction loses a script's copy. It goes on with programs that make scratch files, and ignore it if they cannot remove them. It must not then be able to remove the original."""
     (a / "data").write_text("safe\n"), sync(a / "data"), (a / "kept").mkdir(), earn_early_replies(a / "kept")
-    scratch = "until touch scratch$n; do sleep 1; done; rm scratch$n || true; sleep 6"
+    scratch = "for try in $(seq 8); do touch scratch$n && break; sleep 1; done; rm scratch$n || true; sleep 6"
     script = f"read begun; cp data kept/copy; echo; read resumed; for n in 1 2; do {scratch}; done; rm data"
     job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
     lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
@@ -963,21 +921,6 @@ def umount_without_a_loop_device_does_not_wait(cluster, a, b):
     kill(pid for pid in doomed if pid != cluster.mounts[node].pid), cluster.mounts[node].kill()
     waits or mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
     return script.returncode == 0 and read(b / "result") == b"data", f"the script {'waited' if waits else 'did not wait'}, and the file holds {read(b / 'result')}"
-
-
-@case("A63")
-def write_without_a_loop_device_fails_for_a_strangers_loss(cluster, a, b):
-    """An eviction loses two jobs' new directories, each before it was told. Another job's append, and then its truncation, have nothing to do with those."""
-    node, said = mount_without_loop_devices(cluster), []
-    (b / "log").touch()
-    for name, step in {"first": "printf record >> log", "second": "truncate -s 3 log"}.items():
-        (b / name).mkdir(), earn_early_replies(node / name)
-        begin = lambda: (subprocess.Popen(["mkdir", f"{name}/made"], cwd=node, process_group=0, stderr=subprocess.DEVNULL), time.sleep(1))
-        lose_early_replies(cluster, node, begin)
-        said.append((shell(step, node, 60), read(b / "log")))
-        # The next sync on that rank is still told.
-        fails(sync, node)
-    return said == [(0, b"record"), (0, b"rec")], f"the steps ended with, and left, {said}"
 
 
 def mapped_store_is_saved_by(call, cluster, node, b):

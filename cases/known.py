@@ -319,7 +319,7 @@ def evicted_job_reads_old_bytes_under_its_lock(cluster, a, b):
     fcntl.flock(ours, fcntl.LOCK_SH), os.pread(ours, 3, 0)
     cluster.run("client", "evict", client_of(cluster, a)).check_returncode()
     theirs = os.open(b / "f", os.O_RDWR)
-    fcntl.flock(theirs, fcntl.LOCK_EX), os.pwrite(theirs, b"new", 0), os.fsync(theirs), os.listdir(a), time.sleep(2)
+    fcntl.flock(theirs, fcntl.LOCK_EX), os.pwrite(theirs, b"new", 0), os.fsync(theirs), fails(os.listdir, a), time.sleep(2)
     cold = outcome(os.pread, ours, 3, MIB - 3)
     try:
         warm = os.pread(ours, 3, 0)

@@ -285,26 +285,6 @@ def record_lock_outlives_its_process(cluster, a, b):
     return free, f"the wait ended with: {'nothing' if said.empty() else said.get()}; 5 s after the worker's exit, the lock is {'free' if free else 'held'}"
 
 
-@case("C23")
-@by_hand
-def strangers_lost_lock_fails_the_owners_writes(cluster, a, b):
-    """A stranger, who may only read a file, sleeps with a shared lock on its first byte, and the mount is evicted. Later the owner opens the file on that
-    mount, gets an exclusive lock on other bytes, and writes them. That should work, as it does on another mount."""
-    (a / "table").write_bytes(bytes(100)), (a / "table").chmod(0o644), sync(a / "table")
-    locked = multiprocessing.Event()
-    stranger = as_user(lambda: (fcntl.lockf(os.open(a / "table", os.O_RDONLY), fcntl.LOCK_SH, 1), locked.set(), time.sleep(60)))
-    assert locked.wait(10)
-    evict(cluster, a), time.sleep(10)
-
-    def turn(node):
-        file = create(node / "table")
-        fcntl.lockf(file, fcntl.LOCK_EX, 10, 50), os.pwrite(file, b"owner's", 50), os.fsync(file), os.close(file)
-
-    said = [within(15, lambda: outcome(turn, node)) for node in (a, b)]
-    end(stranger)
-    return said == ["ok", "ok"], f"10 s after the eviction, on that mount: {said[0]}; on another: {said[1]}"
-
-
 @case("C21")
 @by_hand
 def lock_wait_ignores_its_timeout_while_its_rank_is_down(cluster, a, b):
@@ -535,7 +515,6 @@ def detached_worker_changes_files_beside_a_lost_lock(cluster, a, b):
 
 
 @case("A9")
-@expected_to_fail
 def worker_that_detaches_later_changes_files_beside_a_lost_lock(cluster, a, b):
     """The same, but the shell gets its session only after it has closed the lock's descriptor."""
     return detach_a_worker(cluster, a, ["setsid", "sh"], False)
@@ -543,21 +522,22 @@ def worker_that_detaches_later_changes_files_beside_a_lost_lock(cluster, a, b):
 
 @case("A122")
 @by_hand
-def tasks_that_share_a_file_lose_writes_to_anothers_lost_lock(cluster, a, b):
-    """One task of a script loses its lock to an eviction, and stays. Afterwards two others, which have no lock, write to one file at once."""
+def tasks_that_share_a_file_beside_a_lost_lock_are_refused(cluster, a, b):
+    """One task of a script loses its lock to an eviction, and stays. Afterwards two others, which have no lock, write to one file at once. Each must fail, and work on a new mount."""
     is_locked, has_written = multiprocessing.Event(), multiprocessing.Barrier(2)
     holder = start(lambda: (fcntl.flock(create(a / "lock"), fcntl.LOCK_EX), is_locked.set(), time.sleep(600)))
     assert is_locked.wait(60)
     evict(cluster, a), time.sleep(5)
 
-    def task(place):
-        output = create(a / "output")
+    def task(node, place):
+        output = create(node / "output")
         has_written.wait(60), os.pwrite(output, b"x", place), has_written.wait(60), os.fsync(output)
 
-    tasks = [start(task, place) for place in range(2)]
+    said, again = [outcome(task, a, place) for place in range(2)], cluster.mount("again")
+    tasks = [start(task, again, place) for place in range(2)]
     [it.join(60) for it in tasks], end(holder, *tasks)
     left = (b / "output").read_bytes()
-    return left == b"xx", f"the file holds {left}"
+    return "ok" not in said and left == b"xx", f"on the old mount they gave {said}, and after the new one the file holds {left}"
 
 
 @case("C13")
@@ -919,8 +899,9 @@ def killed_jobs_long_write_is_dropped_between_anothers_records(cluster, a, b):
 @case("A141")
 @by_hand
 @on(lambda _: ["--standbys", 0])
-def stranger_that_shares_a_file_waits_for_anothers_lock(cluster, a, b):
-    """A stranger keeps writing to a file on rank 0. A job with a lock on rank 1 writes to it once. 10 s later the node is cut off from rank 1."""
+def stranger_loses_nothing_while_anothers_lock_is_in_doubt(cluster, a, b):
+    """A stranger keeps writing to a file on rank 0. A job with a lock on rank 1 writes to it once. 10 s later the node is cut off from rank 1.
+    The stranger's writes may wait while that lasts. Afterwards they must go on, with no gap."""
     (b / "locks").mkdir(), cluster.run("pin", "/locks", 1).check_returncode(), (b / "log").touch(), (b / "log").chmod(0o666)
     node, has_written, status = mount_in_group(cluster, "node", 7000), multiprocessing.Event(), cluster.status()
 
@@ -939,8 +920,10 @@ def stranger_that_shares_a_file_waits_for_anothers_lock(cluster, a, b):
     ports = ", ".join(it["address"].split(":")[1] for it in (status["ranks"][1], *status["monitors"]))
     time.sleep(10), firewall(f"meta skgid 7000 tcp dport {{ {ports} }} drop"), time.sleep(40)
     before, _, after = (b / "log").stat().st_size, time.sleep(15), (b / "log").stat().st_size
-    firewall(), end(*jobs)
-    return after > before, f"40 and 55 s after the cut, another node saw {before} and {after} bytes"
+    firewall(), time.sleep(20)
+    is_alive, log = jobs[0].is_alive(), (b / "log").read_bytes()
+    end(*jobs)
+    return is_alive and len(log) > after and 0 not in log[100:], f"40 and 55 s after the cut, another node saw {before} and {after} bytes, and after its end {len(log)}"
 
 
 @case("C111")

@@ -584,7 +584,7 @@ def directory_that_was_moved_and_removed_cannot_be_listed(cluster, a, b):
     return not any(errors), f"a listing and listxattr gave {errors}"
 
 
-@case("C82")
+@case("C181")
 @expected_to_fail
 def directory_that_was_moved_and_removed_loses_its_extended_attributes(cluster, a, b):
     errors = use_after_a_move_and_removals(cluster, a, os.listxattr, prepare=lambda job: os.setxattr(job, "user.name", b"value"))

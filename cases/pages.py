@@ -1550,7 +1550,7 @@ def a_store_to_a_mounts_first_mapping_is_lost_while_another_rank_is_down(cluster
 @case("A160")
 def lost_writes_are_read_back_through_the_cache(cluster, a, b):
     """The job has a ring for asynchronous calls, so its reads go through the page cache. A stat has told the kernel that the new file is empty."""
-    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: subprocess.run(["stat", a / "new"], process_group=0, stdout=subprocess.DEVNULL, check=True))
+    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: subprocess.run(["stat", a / "new"], process_group=0, capture_output=True))
 
 
 @case("A160")
@@ -1560,8 +1560,7 @@ def lost_writes_are_read_back_from_another_openings_pages(cluster, a, b):
 
 
 @case("A160")
-@expected_to_fail
 def lost_writes_are_read_back_from_another_jobs_pages(cluster, a, b):
     """Another job fills it, through a mapping."""
-    fill = "import mmap, os; mmap.mmap(os.open('old', os.O_RDONLY), 0, prot=mmap.PROT_READ).read()"
-    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: subprocess.run([sys.executable, "-c", fill], cwd=a, process_group=0, check=True))
+    fill = "import mmap, os, sys; mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ).read()"
+    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: subprocess.run([sys.executable, "-c", fill, a / "old"], process_group=0, stderr=subprocess.DEVNULL))

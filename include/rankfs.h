@@ -7,11 +7,9 @@
  *
  * A change is seen by every client once its call returns, and written bytes once their file is closed.
  * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
- * wait until that can no longer happen, and give -EIO if it has. Once a change has been lost, further ones
- * fail with -EIO too, until rankfs_sync has reported the loss or they have failed for 5 s. The first change
- * that would destroy something from before the loss fails however late it comes. Such removals and
- * truncations then go on failing for a minute, unless a new name is made first. Reads and stats
- * that would miss what was lost can fail too: for 5 s, or until the descriptor that lost writes is closed.
+ * wait until that can no longer happen, and give -EIO if it has. A client that an eviction has robbed of a
+ * change, bytes or a lock stops: every later call fails with -EIO, for good. Disconnect, connect again, and
+ * start over from what is there.
  *
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
  * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside
@@ -48,6 +46,8 @@ int rankfs_connect(const char *cluster, const char *credential, struct rankfs **
 const char *rankfs_connect_error(void);
 /* Closes the open files and frees the client, whatever it returns. Close directories first. */
 int rankfs_disconnect(struct rankfs *fs);
+/* 1 if the client has stopped, and 0 if not. It never waits. */
+int rankfs_has_stopped(struct rankfs *fs);
 int rankfs_sync(struct rankfs *fs);
 int rankfs_chdir(struct rankfs *fs, const char *path);
 int rankfs_statfs(struct rankfs *fs, struct statvfs *out);
@@ -86,8 +86,7 @@ int64_t rankfs_lseek(struct rankfs *fs, int fd, int64_t offset, int whence);
 int rankfs_fstat(struct rankfs *fs, int fd, struct stat *out);
 int rankfs_ftruncate(struct rankfs *fs, int fd, int64_t size);
 int rankfs_fsync(struct rankfs *fs, int fd);
-/* An unlock first commits all that this connection has written. It fails with -EIO if an eviction had taken the lock.
- * If that was exclusive, so does every change until then. */
+/* An unlock first commits all that this connection has written. */
 int rankfs_flock(struct rankfs *fs, int fd, int operation);
 
 int rankfs_opendir(struct rankfs *fs, const char *path, struct rankfs_dir **dir);

@@ -147,6 +147,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
 - 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
 - 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
+- 160 [A client that has lost something stops](160-a-client-that-has-lost-something-stops.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -217,7 +218,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A80 | [Two confined credentials together keep every deleted file](bug-A80-two-confined-credentials-keep-everything.md) | mended |
 | A81 | [A purge passes over a confined node that hears nothing](bug-A81-a-purge-passes-over-a-deaf-node.md) | mended |
 | A82 | [Renewals that waited through a takeover can count against a confined client](bug-A82-renewals-that-waited-count-against-a-client.md) | mended |
-| A100 | [A job that has been told of a loss is refused again at its first removal](bug-A100-a-told-job-is-refused-again.md) | **partly mended** |
+| A100 | [A job that has been told of a loss is refused again at its first removal](bug-A100-a-told-job-is-refused-again.md) | mended |
 | A101 | [On a full store, a script's changes are refused with EIO](bug-A101-a-full-store-refuses-a-script-with-eio.md) | mended |
 | A102 | [`sync` can miss stores through a mapping, on root's mount too](bug-A102-sync-misses-mapped-stores.md) | mended |
 | A103 | [A shell's loop removes originals before their copies are safe](bug-A103-loop-removes-what-a-copier-names.md) | mended |
@@ -232,7 +233,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A112 | [Two waits for locks that were given up wait for each other](bug-A112-given-up-waits-wait-for-each-other.md) | mended |
 | A113 | [The exit helper is not found once a program's first thread has ended](bug-A113-exit-helper-is-not-found-without-the-first-thread.md) | mended |
 | A114 | [Stores through a mapping count for a stranger's job, so `fsync` and a removal do not wait for them](bug-A114-stores-count-for-a-strangers-job.md) | **partly mended** |
-| A115 | [A refused `stat` makes a script empty a safe file](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md) | **partly mended** |
+| A115 | [A refused `stat` makes a script empty a safe file](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md) | mended |
 | A120 | [`rankfs up` hides a mount's loss from the next `down`](bug-A120-up-hides-a-loss-from-down.md) | mended |
 | A121 | [New maps let a holder that no monitor hears take away a lock that is still trusted](bug-A121-new-maps-let-an-unheard-holder-evict.md) | mended |
 | A122 | [Tasks that share a file lose their writes to another task's lost lock](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md) | mended |
@@ -240,8 +241,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A124 | [A lost truncation fails another job's reads for good](bug-A124-a-lost-truncation-fails-a-strangers-reads.md) | mended |
 | A140 | [A killed job's writes are dropped where nobody else wrote](bug-A140-a-killed-jobs-records-are-dropped.md) | **partly mended** |
 | A141 | [A stranger loses its writes to the lock of a job that wrote long before](bug-A141-a-stranger-loses-writes-to-an-old-writers-lock.md) | mended |
-| A160 | [Writes that an eviction has lost are read back as the old bytes, with no error](bug-A160-lost-writes-read-back-as-old-bytes.md) | **partly mended** |
-| A161 | [A job reads a file that it has closed without the writes that an eviction lost, and gets no error](bug-A161-a-job-reads-a-closed-file-without-its-writes.md) | **partly mended** |
+| A160 | [Writes that an eviction has lost are read back as the old bytes, with no error](bug-A160-lost-writes-read-back-as-old-bytes.md) | mended |
+| A161 | [A job reads a file that it has closed without the writes that an eviction lost, and gets no error](bug-A161-a-job-reads-a-closed-file-without-its-writes.md) | mended |
+| A210 | [Nothing tells an administrator that a node has lost something](bug-A210-nobody-is-told-of-a-nodes-loss.md) | mended |
+| A211 | [An `msync` is lost to a neighbour's lost lock](bug-A211-msync-is-lost-to-a-neighbours-lock.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -376,7 +379,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C64 | [An exchange of directories can give ESTALE while another node exchanges them too](bug-C64-an-exchange-gives-estale.md) | mended |
 | C80 | [`mkdir` of a directory that another node has moved gives ESTALE](bug-C80-mkdir-of-a-moved-directory-gives-estale.md) | mended |
 | C81 | [A path gives ESTALE if its last directory moves and one above gets a new mode or owner](bug-C81-two-reasons-to-walk-again.md) | mended |
-| C82 | [A confined mount is refused a removed directory that it has open](bug-C82-confined-mount-loses-a-removed-directory.md) | **partly mended** |
+| C82 | [A confined mount is refused a removed directory that it has open](bug-C82-confined-mount-loses-a-removed-directory.md) | mended |
 | C83 | [A failed move is tried again in a slow second walk, and gives ESTALE](bug-C83-a-slow-second-walk-gives-estale.md) | mended |
 | C84 | [An unlock waits for many seconds, to write back another job's stores](bug-C84-unlock-writes-back-a-strangers-stores.md) | **partly mended** |
 | C85 | [Locks that must not wait take 3 s each, when threads on two nodes share a file](bug-C85-threads-locks-take-three-seconds.md) | mended |

@@ -1,6 +1,8 @@
 # A100. A job that has been told of a loss is refused again at its first removal
 
-State: partly mended
+State: mended
+
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)). No refusal ends, so none comes back, and on a new mount nothing is refused. Both cases gave way to `mount_that_has_lost_a_change_fails_every_call`, which ends with the removal of an older file on a new mount. What follows is how it was mended before that.
 
 **How it showed.** In seed 156015 of [journal 156](156-an-outside-check-after-the-second-mends.md), an eviction lost a job's new files in one directory. Its next ones there failed for 5 s, as [A70](bug-A70-refusals-outlast-an-eviction.md) has it, and then worked.
 Twenty seconds later it began to remove old files there, and got EIO for another 5 s.

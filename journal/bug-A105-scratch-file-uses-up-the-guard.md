@@ -2,6 +2,8 @@
 
 State: mended
 
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), so there is no refusal to use up. The case's script now gives up on its scratch file after some tries, and goes on to the removal. What follows is how it was mended before that.
+
 **How it showed.** An eviction lost `cp data kept/copy`. The script went on with steps that made scratch files and ignored a failure to remove them, as many programs do. Then `rm data` succeeded, and left neither file.
 
 **Cause.** The mend of [A61](bug-A61-harmless-refusal-uses-up-the-guard.md) counted the refusal of any removal as telling the job.

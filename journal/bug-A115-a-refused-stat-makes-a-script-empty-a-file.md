@@ -1,6 +1,8 @@
 # A115. A refused `stat` makes a script empty a safe file
 
-State: partly mended
+State: mended
+
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), so a script whose look has failed can change nothing there, however late and from whatever process group. All six cases pass, and so does `script_cannot_empty_a_safe_file_however_late_it_acts_on_a_failed_look`. A script that acts on another node for an EIO that it got on this one is beyond any file system. What follows is how it was mended before that.
 
 **How it showed.** A job's program added to a table and kept it open, and an eviction lost that. Its script then ran `[ -f table ] || echo header > table`, which destroyed 1,000 safe rows and exited 0.
 

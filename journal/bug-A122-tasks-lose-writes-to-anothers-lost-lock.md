@@ -2,6 +2,8 @@
 
 State: mended
 
+**Now.** Reversed on purpose. A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), which fails strangers too, and for good. The case now demands that, and that nothing is shown or changed in silence. What follows is how it was mended before that.
+
 **How it showed.** One task of a script lost its lock to an eviction, and stayed. Five seconds later two others, which had no lock, each wrote a byte to one file. Both bytes were lost, with EIO at `fsync`.
 
 **Cause.** The mend of [A9](bug-A9-job-never-hears-that-its-lock-was-lost.md) for changes that are held up. A commit of several processes' writes has no lineage, and was taken to be by any holder in their process groups.

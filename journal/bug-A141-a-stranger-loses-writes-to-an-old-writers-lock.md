@@ -2,6 +2,8 @@
 
 State: mended
 
+**Now.** Reversed on purpose. A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), and while it is in doubt of a lock all its changes wait. The case now demands that the stranger loses nothing by that wait. What follows is how it was mended before that.
+
 **How it showed.** A job with a lock on another rank wrote once to a file that a stranger was writing steadily. Ten seconds later the node was cut off from the lock's rank. The stranger's commits waited from the doubt on, and were then lost.
 
 **Found by.** A tester of a mend of [A9](bug-A9-job-never-hears-that-its-lock-was-lost.md), which had caused it, on real processes.

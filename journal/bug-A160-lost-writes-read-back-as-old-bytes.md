@@ -1,6 +1,8 @@
 # A160. Writes that an eviction has lost are read back as the old bytes, with no error
 
-State: partly mended
+State: mended
+
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), and its mount drops the pages of open files, which nobody can then fill again. All the cases pass. `mapping_shows_no_page_once_its_mount_has_stopped` and `library_stops_and_works_again_on_a_new_connection` are new. What follows is how it was mended before that.
 
 **How it showed.** A job wrote 8 MiB to a scratch file and kept it open, and its mount was evicted. The job then read the file by the same descriptor, and found it empty. It wrote a result from that, and the result's `fsync` succeeded.
 A file that is rewritten in place gives its old bytes. Only a later `write`, `close` or `fsync` of the descriptor fails, and many programs never look at the `close` of a scratch file. It was so at `8c7dbf9` too.

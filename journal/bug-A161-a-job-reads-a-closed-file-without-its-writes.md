@@ -1,6 +1,8 @@
 # A161. A job reads a file that it has closed without the writes that an eviction lost, and gets no error
 
-State: partly mended
+State: mended
+
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), and fails every look-up, so no path leads anywhere. `job_enters_a_directory_whose_removal_was_lost` passes. The cases no longer expect a job's other files to stay readable. What follows is how it was mended before that.
 
 **How it showed.** Right at an eviction, `git commit` read back an empty message from the file that it had just written. That run was not traced, but the same can be staged: after `echo two >> list` and an eviction that loses it, the job's `cat list` gives the old lines and succeeds. It was so at `8c7dbf9` too.
 

@@ -2,6 +2,8 @@
 
 State: mended
 
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), so there is no refusal to use up. The case's script now gives up on its scratch file after some tries, and goes on to the removal. What follows is how it was mended before that.
+
 **How it showed.** An eviction lost `cp data kept/copy`. The script tried `touch progress` until that worked, which took 5 s, and then ran `rm data`. It exited 0, and left neither file.
 
 **Cause.** Since the mend of [A70](bug-A70-refusals-outlast-an-eviction.md), any refusal counted as telling the job, and a new name 5 s later ended them all. An overwrite counted as harmless.

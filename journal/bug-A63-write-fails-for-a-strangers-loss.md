@@ -2,6 +2,8 @@
 
 State: mended
 
+**Now.** Reversed on purpose. A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), which fails strangers too, and for good. The case now demands that, and that nothing is shown or changed in silence. What follows is how it was mended before that.
+
 **How it showed.** On a mount with no loop device, an eviction lost one job's `mkdir`. Another job's append then gave EIO although its record was in the log, so a second try would have put it there twice. A truncation did the same.
 
 **Cause.** The mend of [A14](bug-A14-umount-does-not-wait.md) ended each write with an `fsync`. That reports its rank's losses to whoever comes first, and waits for its job's changes at other ranks too.

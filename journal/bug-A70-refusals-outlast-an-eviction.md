@@ -2,6 +2,8 @@
 
 State: mended
 
+**Now.** Reversed on purpose. A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), which fails strangers too, and for good. The case now demands that, and that nothing is shown or changed in silence. What follows is how it was mended before that.
+
 **How it showed.** In seed 154006 of [journal 154](154-an-outside-check-after-the-first-mends.md), an eviction lost some early replies of a mount. A job there, which never syncs, then got EIO for every new file, for 36 s until the load ended. That check excuses errors for only 20 s after an eviction.
 
 **Cause.** Since the mend of [A7](bug-A7-second-half-of-a-lost-sequence.md), a job that had lost a change could make no other until one of its syncs had failed, or for a minute after its first refusal. The minute was for `rm -r`, which goes on after an error.

@@ -2,6 +2,8 @@
 
 State: partly mended
 
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), so no process is left to tell from another, and the doubt is the whole client's. `worker_that_detaches_later_changes_files_beside_a_lost_lock` passes. What follows is how it was mended before that.
+
 **How it showed.** Jobs added their names to a list, under an `flock` on a file beside it. One was evicted inside its turn, and went on to undo another's update. Its write, `fsync`, unlock and `close` all succeeded.
 
 **Cause.** A lost lock failed only changes to its own file. The unlock forgot the loss before anything had looked at it.

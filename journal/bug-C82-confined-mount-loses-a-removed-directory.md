@@ -1,6 +1,8 @@
 # C82. A confined mount is refused a removed directory that it has open
 
-State: partly mended
+State: mended
+
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), so an open directory no longer has to tell a removal from a lost making: it lists as empty until the stop, and gives EIO afterwards (`removed_directory_lists_as_empty_after_an_eviction_until_a_loss`). The extended attributes are [C181](bug-C181-xattrs-of-a-purged-directory.md). What follows is how it was mended before that.
 
 **How it showed.** In seed 156019 of [journal 156](156-an-outside-check-after-the-second-mends.md), a job on a confined mount had a directory open. That was removed, and then its parent. After a takeover, six calls on the descriptor gave EACCES, where a disk shows an empty directory.
 The program from before the second mends does the same.

@@ -62,6 +62,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Jobs have long been waiting for a rank or the data pool. `rankfs status` names a client and the cause.
+      - alert: RankfsClientStopped
+        expr: max(rankfs_warnings{code="client_stopped"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: An eviction has cost a client something, and all its calls fail. `rankfs status` names it. End its jobs, and mount again.
       - alert: RankfsManyEvictions
         expr: max by (rank) (increase(rankfs_rank_evictions_total[10m])) > 20
         labels: {severity: warning}

@@ -8,7 +8,7 @@ use rankfs_proto::{
 
 use crate::{
     Result,
-    client::{Fs, connected, paths, paths_to_change},
+    client::{Fs, connected, paths},
     count,
     pointers::{Input, Out, Output, Text, empty_stat, given},
     status,
@@ -37,17 +37,14 @@ pub fn truncation(size: i64, opened: bool) -> Result<SetAttr> {
 }
 
 async fn stat(fs: Fs<'_>, path: Text, follow: bool) -> Result<Attr> {
-    let attr = connected(fs)?.files.stat(&paths(fs)?, path.bytes()?, follow).await?;
-    connected(fs)?.client.check_shown(&connected(fs)?.caller, &attr)?;
-    Ok(attr)
+    Ok(connected(fs)?.files.stat(&paths(fs)?, path.bytes()?, follow).await?)
 }
 
-/// Refuses an open file's attributes if they lack what this client has lost. A path's are refused only along with changes,
-/// since the program may take the file for missing.
+/// Refuses an open file's attributes if they lack what this client has lost.
 pub fn shown(fs: Fs, attr: Attr) -> Result<Attr> {
     let fs = connected(fs)?;
     fs.files.check_no_opening_has_lost(attr.handle.ino)?;
-    Ok(fs.client.check_shown(&fs.caller, &attr).map(|()| attr)?)
+    Ok(attr)
 }
 
 #[unsafe(no_mangle)]
@@ -61,7 +58,7 @@ extern "C" fn rankfs_lstat(fs: Fs, path: Text, out: Out<libc::stat>) -> i32 {
 }
 
 async fn setattr(fs: Fs<'_>, path: Text, set: SetAttr) -> Result<Attr> {
-    let paths = paths_to_change(fs).await?;
+    let paths = paths(fs)?;
     let node = paths.resolve(path.bytes()?, true).await?.handle;
     Ok(connected(fs)?.files.setattr(paths.caller(), node, set).await?)
 }
@@ -130,7 +127,7 @@ extern "C" fn rankfs_listxattr(fs: Fs, path: Text, list: Output, size: usize) ->
 }
 
 async fn setxattr(fs: Fs<'_>, path: Text, name: Text, value: Option<&[u8]>, mode: XattrMode) -> Result<()> {
-    let (paths, value) = (paths_to_change(fs).await?, value.map(|value| value.to_vec().into()));
+    let (paths, value) = (paths(fs)?, value.map(|value| value.to_vec().into()));
     let node = paths.resolve(path.bytes()?, true).await?.handle;
     Ok(connected(fs)?.files.setxattr(paths.caller(), node, name.bytes()?, value, mode).await?)
 }

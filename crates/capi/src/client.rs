@@ -13,7 +13,7 @@ use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
 use tokio::sync::OnceCell;
 
 use crate::{
-    Failure, Result,
+    Failure, Result, count,
     files::Descriptors,
     pointers::{Out, Text, empty_statvfs, given},
     status,
@@ -47,19 +47,19 @@ pub fn connected<'a>(fs: Fs<'a>) -> Result<&'a Rankfs> {
     given(fs).and_then(|fs| check_process(fs.process).map(|()| fs))
 }
 
+/// The same for any call but a close, which must work on a client that has stopped.
+pub fn serving<'a>(fs: Fs<'a>) -> Result<&'a Rankfs> {
+    connected(fs)?.client.check_not_stopped()?;
+    connected(fs)
+}
+
 /// Fails in a child of the process that connected.
 pub fn check_process(process: u32) -> Result<()> {
     if process == std::process::id() { Ok(()) } else { Err(Failure(libc::ENOTCONN)) }
 }
 
 pub fn paths(fs: Fs) -> Result<Paths> {
-    Ok(connected(fs)?.paths.lock().clone())
-}
-
-/// For a change, which a lock that this client has lost may have guarded.
-pub async fn paths_to_change(fs: Fs<'_>) -> Result<Paths> {
-    connected(fs)?.files.check_locks().await?;
-    paths(fs)
+    Ok(serving(fs)?.paths.lock().clone())
 }
 
 thread_local! {
@@ -122,9 +122,16 @@ extern "C" fn rankfs_disconnect(fs: Option<Box<Rankfs>>) -> i32 {
         let flushed = fs.descriptors.close_all().await;
         // Closing the client waits only for a while.
         let synced = fs.files.sync().await;
+        // On a client that has stopped, the first fails at once. This still waits for what can be saved.
+        _ = fs.client.sync().await;
         fs.client.close().await?;
         flushed.and(Ok(synced?))
     })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn rankfs_has_stopped(fs: Fs) -> i32 {
+    count(async { Ok(connected(fs)?.client.check_not_stopped().is_err().into()) }) as i32
 }
 
 #[unsafe(no_mangle)]
@@ -155,7 +162,7 @@ extern "C" fn rankfs_chdir(fs: Fs, path: Text) -> i32 {
 extern "C" fn rankfs_statfs(fs: Fs, out: Out<libc::statvfs>) -> i32 {
     const BLOCK: u64 = 4096;
     status(async {
-        let fs = connected(fs)?;
+        let fs = serving(fs)?;
         let stat = fs.client.statfs(&fs.caller).await?;
         let (out, free) = (given(out)?.write(empty_statvfs()), stat.free_bytes / BLOCK);
         (out.f_bsize, out.f_frsize, out.f_namemax) = (BLOCK, BLOCK, MAX_NAME as u64);

@@ -16,7 +16,7 @@ use slab::Slab;
 use crate::{
     Failure, Result,
     attributes::{fill_stat, permissions, shown, truncation},
-    client::{Fs, connected, paths},
+    client::{Fs, connected, paths, serving},
     count,
     pointers::{Input, Out, Output, Text},
     status,
@@ -68,7 +68,7 @@ impl Descriptors {
 }
 
 fn opened(fs: Fs, fd: i32) -> Result<Arc<Open>> {
-    connected(fs)?.descriptors.0.lock().get(fd as usize).cloned().ok_or(BAD_DESCRIPTOR)
+    serving(fs)?.descriptors.0.lock().get(fd as usize).cloned().ok_or(BAD_DESCRIPTOR)
 }
 
 fn opened_for(fs: Fs, fd: i32, allowed: fn(Access) -> bool) -> Result<Arc<Open>> {
@@ -77,9 +77,6 @@ fn opened_for(fs: Fs, fd: i32, allowed: fn(Access) -> bool) -> Result<Arc<Open>>
 
 async fn open_file(fs: Fs<'_>, path: &[u8], flags: i32, mode: u16) -> Result<File> {
     let (paths, files) = (paths(fs)?, &connected(fs)?.files);
-    if flags & (libc::O_CREAT | libc::O_TRUNC) != 0 {
-        files.check_locks().await?;
-    }
     if flags & libc::O_CREAT != 0 {
         return create_file(paths, files, path, flags, mode).await;
     }
@@ -177,7 +174,6 @@ extern "C" fn rankfs_write(fs: Fs, fd: i32, buffer: Input, size: usize, offset: 
     count(async {
         let (open, bytes) = (opened_for(fs, fd, |access| access.write)?, buffer.bytes(size)?);
         connected(fs)?.connect_to_data_pool().await;
-        connected(fs)?.files.check_locks().await?;
         if open.flags & libc::O_APPEND != 0 {
             if let Some(end) = open.file.append(bytes).await?.filter(|_| offset == -1) {
                 *open.position.lock().await = end;
@@ -219,7 +215,6 @@ extern "C" fn rankfs_fstat(fs: Fs, fd: i32, out: Out<libc::stat>) -> i32 {
 extern "C" fn rankfs_ftruncate(fs: Fs, fd: i32, size: i64) -> i32 {
     status(async {
         let (open, fs) = (opened_for(fs, fd, |access| access.write)?, connected(fs)?);
-        fs.files.check_locks().await?;
         Ok(fs.files.setattr(&fs.caller, open.file.handle(), truncation(size, true)?).await?)
     })
 }

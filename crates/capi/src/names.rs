@@ -4,7 +4,7 @@ use rankfs_proto::{Errno, ops::RenameMode};
 
 use crate::{
     attributes::permissions,
-    client::{Fs, connected, paths, paths_to_change},
+    client::{Fs, connected, paths},
     count,
     pointers::{Output, Text},
     status,
@@ -17,30 +17,28 @@ fn directory_permissions(mode: u32) -> u16 {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_mkdir(fs: Fs, path: Text, mode: u32) -> i32 {
-    status(async { Ok(paths_to_change(fs).await?.mkdir(path.bytes()?, directory_permissions(mode)).await?) })
+    status(async { Ok(paths(fs)?.mkdir(path.bytes()?, directory_permissions(mode)).await?) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_mkdirs(fs: Fs, path: Text, mode: u32) -> i32 {
-    status(async {
-        Ok(paths_to_change(fs).await?.mkdir_all(path.bytes()?, directory_permissions(mode)).await?)
-    })
+    status(async { Ok(paths(fs)?.mkdir_all(path.bytes()?, directory_permissions(mode)).await?) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_rmdir(fs: Fs, path: Text) -> i32 {
-    status(async { Ok(paths_to_change(fs).await?.rmdir(path.bytes()?).await?) })
+    status(async { Ok(paths(fs)?.rmdir(path.bytes()?).await?) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_unlink(fs: Fs, path: Text) -> i32 {
-    status(async { Ok(paths_to_change(fs).await?.unlink(path.bytes()?).await?) })
+    status(async { Ok(paths(fs)?.unlink(path.bytes()?).await?) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_rename(fs: Fs, from: Text, to: Text) -> i32 {
     status(async {
-        let (paths, from) = (paths_to_change(fs).await?, from.bytes()?);
+        let (paths, from) = (paths(fs)?, from.bytes()?);
         connected(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(from).await?).await?;
         Ok(paths.rename(from, to.bytes()?, RenameMode::Replace).await?)
     })
@@ -49,7 +47,7 @@ extern "C" fn rankfs_rename(fs: Fs, from: Text, to: Text) -> i32 {
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_link(fs: Fs, existing: Text, path: Text) -> i32 {
     status(async {
-        let (paths, existing) = (paths_to_change(fs).await?, existing.bytes()?);
+        let (paths, existing) = (paths(fs)?, existing.bytes()?);
         connected(fs)?.files.commit_named(paths.caller(), paths.resolve_parent(existing).await?).await?;
         Ok(paths.link(existing, path.bytes()?).await?)
     })
@@ -57,7 +55,7 @@ extern "C" fn rankfs_link(fs: Fs, existing: Text, path: Text) -> i32 {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_symlink(fs: Fs, target: Text, path: Text) -> i32 {
-    status(async { Ok(paths_to_change(fs).await?.symlink(target.bytes()?, path.bytes()?).await?) })
+    status(async { Ok(paths(fs)?.symlink(target.bytes()?, path.bytes()?).await?) })
 }
 
 #[unsafe(no_mangle)]

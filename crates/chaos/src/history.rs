@@ -109,6 +109,8 @@ pub enum Event {
         error: Option<String>,
     },
     Evicted(RankId),
+    /// The client says that it has lost something, and has stopped.
+    Stopped,
     /// The client is about to let go of the lock that it has had `since`.
     Locked {
         slot: Slot,

@@ -144,7 +144,7 @@ async fn on_own_cluster(args: &Args, folder: &Path) -> Result<()> {
     let schedule =
         Schedule { kinds, injectors: args.overlap, seed: !load.seed, end: Instant::now() + load.time };
     let work = async {
-        faults::inflict(&stage, &schedule).await?;
+        tokio::try_join!(faults::inflict(&stage, &schedule), stage.replace_stopped_clients(schedule.end))?;
         eprintln!("All is healed: waiting for the last answers");
         clients.finish(&recorder).await;
         stage.await_retirements().await;

@@ -20,10 +20,10 @@ pub enum Error {
     /// The file system's answer.
     #[error(transparent)]
     Errno(#[from] Errno),
-    /// From a change: its own fate, or that of one which it may build on. From a sync: the fate of some change that was answered early.
+    /// From a change: its own fate. From a close: the fate of some change that was answered early.
     #[error(transparent)]
     Lost(#[from] Lost),
-    /// Nothing was done. The change rested on blocks, a lock or a version of a file that went with a session.
+    /// Nothing was done. The change rested on blocks that went with a session, or on a lock that has changed since.
     #[error("the session that the change relied on has ended")]
     SessionEnded,
     /// The rank gives this credential no session. Nothing was done.
@@ -32,6 +32,11 @@ pub enum Error {
     /// All that the client knows is of a file system that has been replaced. Nothing was done.
     #[error("the file system has been restored from a backup: mount or connect again")]
     Restored,
+    /// See [`Loss`](crate::Loss). Nothing was done.
+    #[error(
+        "this client has stopped, because an eviction cost it a change, bytes or a lock: mount or connect again"
+    )]
+    Stopped,
     /// The client has been closed. Nothing was done.
     #[error("the client is closed")]
     Closed,
@@ -46,9 +51,12 @@ impl Error {
         match self {
             Error::Errno(errno) => *errno,
             Error::Refused(_) => Errno::Denied,
-            Error::Lost(_) | Error::SessionEnded | Error::Restored | Error::Closed | Error::Store(_) => {
-                Errno::Io
-            }
+            Error::Lost(_)
+            | Error::SessionEnded
+            | Error::Restored
+            | Error::Stopped
+            | Error::Closed
+            | Error::Store(_) => Errno::Io,
         }
     }
 }

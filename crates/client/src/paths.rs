@@ -181,7 +181,7 @@ impl Paths {
         let place = self.place(path).await?;
         if place.is_name() && !place.slash {
             let found = self.client.lookup(&self.caller, place.dir, place.name).await;
-            let attr = self.unless_lost(place.dir, place.name, found)?;
+            let attr = gone_if_stale(found)?;
             if !follow || attr.core.kind != Kind::Symlink {
                 return Ok(attr);
             }
@@ -245,16 +245,7 @@ impl Paths {
             b".." => self.client.parent(&self.caller, dir).await,
             _ => self.client.step(&self.caller, dir, name).await.map(|step| step.entry),
         };
-        self.unless_lost(dir, name, found)
-    }
-
-    /// For the outcome of a look-up.
-    fn unless_lost<T>(&self, dir: Handle, name: &[u8], found: Result<T>) -> Result<T> {
-        let found = gone_if_stale(found);
-        if found.as_ref().is_err_and(|error| error.errno() == Errno::NotFound) {
-            self.client.check_absence(&self.caller, dir.ino, name)?;
-        }
-        found
+        gone_if_stale(found)
     }
 
     async fn is_symlink(&self, dir: Handle, name: &[u8]) -> bool {

@@ -260,7 +260,6 @@ impl Inventor {
             token: self.one_of(&[own, own.or(altered), other, None]),
             process_group: None,
             lineage: None,
-            locks: None,
             process: None,
         }
     }

@@ -130,6 +130,7 @@ impl Monitor {
             subscribers: self.subscribers.len() as u64,
             trouble: self.map_store.trouble(now),
             waiting: self.waits.summary(),
+            stopped: self.waits.stopped(),
             sightings: self.watch.sightings(now),
         }
     }

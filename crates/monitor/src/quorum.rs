@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant, Role,
-    control::{ClientWaits, Control},
+    control::{ClientWaits, Control, StoppedClient},
     machine::{Conn, Effect},
     mark,
 };
@@ -30,6 +30,7 @@ pub struct View {
     pub subscribers: u64,
     pub trouble: Option<String>,
     pub waiting: Option<ClientWaits>,
+    pub stopped: Vec<StoppedClient>,
     pub sightings: Vec<Sighting>,
 }
 

@@ -14,7 +14,13 @@ impl Monitor {
         // A client that waits tells every monitor that it reaches, so their counts overlap.
         let waiting = self.quorum.views(now, &view).filter_map(|view| view.waiting.clone());
         let waiting = waiting.max_by_key(|waits| (waits.clients, waits.longest.seconds));
-        let status = ClusterStatus { monitors: monitors.collect(), waiting, ..ClusterStatus::default() };
+        // A client may have told several monitors.
+        let mut stopped: Vec<_> =
+            self.quorum.views(now, &view).flat_map(|view| view.stopped.clone()).collect();
+        stopped.sort_by(|one, other| one.client.cmp(&other.client));
+        stopped.dedup_by(|one, other| one.client == other.client);
+        let status =
+            ClusterStatus { monitors: monitors.collect(), waiting, stopped, ..ClusterStatus::default() };
         let Some(record) = self.map_store.record() else { return status };
         let survey = Survey::new(self.quorum.views(now, &view), self.quorum.majority());
         let idle = survey.all_living().filter(|beacon| record.map.held_by(&beacon.server).is_none());

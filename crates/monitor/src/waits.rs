@@ -1,10 +1,10 @@
 //! What clients say that they are waiting for. Only they know all of it, so this is what keeps `status` honest.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{ClientWait, ClientWaits},
+    control::{ClientWait, ClientWaits, MAX_STOPPED_NAMED, StoppedClient},
     machine::Conn,
 };
 
@@ -39,7 +39,16 @@ impl Waits {
     }
 
     pub fn summary(&self) -> Option<ClientWaits> {
-        let longest = self.reports.values().map(|(_, wait)| wait).max_by_key(|wait| wait.seconds)?;
-        Some(ClientWaits { clients: self.reports.len() as u64, longest: longest.clone() })
+        let waits = self.reports.values().map(|(_, wait)| wait).filter(|wait| !wait.has_stopped);
+        let longest = waits.clone().max_by_key(|wait| wait.seconds)?;
+        Some(ClientWaits { clients: waits.count() as u64, longest: longest.clone() })
+    }
+
+    pub fn stopped(&self) -> Vec<StoppedClient> {
+        let mut stops: Vec<_> =
+            self.reports.values().map(|(_, wait)| wait).filter(|it| it.has_stopped).collect();
+        stops.sort_by_key(|stop| Reverse(stop.seconds));
+        let named = stops.into_iter().take(MAX_STOPPED_NAMED).cloned();
+        named.map(|it| StoppedClient { client: it.client, seconds: it.seconds, lost: it.cause }).collect()
     }
 }

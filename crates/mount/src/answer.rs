@@ -28,6 +28,9 @@ pub const NO_CACHING: Duration = Duration::ZERO;
 pub const GENERATION: Generation = Generation(0);
 
 pub trait Fail: Send + 'static {
+    /// False for a request that only tidies up, which a mount does even when it has stopped.
+    const IS_AWAITED: bool = true;
+
     fn fail(self, errno: fuser::Errno);
 }
 
@@ -62,6 +65,8 @@ impl Answer<()> for ReplyEmpty {
 pub struct Answered;
 
 impl Fail for Answered {
+    const IS_AWAITED: bool = false;
+
     fn fail(self, _: fuser::Errno) {}
 }
 

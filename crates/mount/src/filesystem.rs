@@ -14,12 +14,13 @@ use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
 use rankfs_proto::{Kind, Name, acl::Which, lock::LockFamily, ops::NewNode};
 
 use crate::{
-    answer::{Answered, Fail},
+    answer::{Answer, Answered, Fail},
     convert,
     groups::Groups::{self, IfNeededIn, OnceRefused},
-    ops::Source,
+    ops::{Source, Xattr},
     sealed::NO_OPENING,
     serve::{IfKilled, Shared},
+    stop::STATE,
 };
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
@@ -68,7 +69,7 @@ impl Filesystem {
 
     fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, umask: Mode, reply: ReplyEntry) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, node.mode));
-        self.0.serve_change(req, reply, groups, move |call| {
+        self.0.serve_checked(req, reply, groups, move |call| {
             call.make(dir, name.clone(), node.clone(), umask.bits())
         });
     }
@@ -153,23 +154,23 @@ impl fuser::Filesystem for Filesystem {
 
     fn link(&self, req: &Request, id: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name_of(name);
-        self.0.serve_change(req, reply, IfNeededIn(dir), move |call| call.link(id, dir, name.clone()));
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.link(id, dir, name.clone()));
     }
 
     fn unlink(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name_of(name);
-        self.0.serve_change(req, reply, IfNeededIn(dir), move |call| call.unlink(dir, name.clone()));
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.unlink(dir, name.clone()));
     }
 
     fn rmdir(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name_of(name);
-        self.0.serve_change(req, reply, IfNeededIn(dir), move |call| call.rmdir(dir, name.clone()));
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.rmdir(dir, name.clone()));
     }
 
     fn rename(&self, req: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr,
               flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
         let (from, to) = ((dir, name_of(name)), (to_dir, name_of(to_name)));
-        self.0.serve_change(req, reply, IfNeededIn(to_dir), move |call| call.rename(from.clone(), to.clone(), flags));
+        self.0.serve_checked(req, reply, IfNeededIn(to_dir), move |call| call.rename(from.clone(), to.clone(), flags));
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
@@ -213,6 +214,10 @@ impl fuser::Filesystem for Filesystem {
             return self.0.serve(req, reply, |call| call.get_acl(id, which, room));
         }
         let name = name_of(name);
+        if *name == *STATE.as_bytes() {
+            reply.answer(&self.0, Xattr { bytes: self.0.state().to_string().into(), room });
+            return self.0.pause(req.pid());
+        }
         if *name == *FILE_CAPABILITIES && room == 0 { self.0.kernel.note_look_for_capabilities(id, req.pid()) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.getxattr(id, name.clone(), room));
     }
@@ -226,12 +231,12 @@ impl fuser::Filesystem for Filesystem {
                 _: bool, reply: ReplyEmpty) {
         let (name, value) = (name_of(name), Some(Bytes::copy_from_slice(value)));
         let groups = Groups::to_set_xattr(&name);
-        self.0.serve_change(req, reply, groups, move |call| call.setxattr(id, name.clone(), value.clone(), flags));
+        self.0.serve_checked(req, reply, groups, move |call| call.setxattr(id, name.clone(), value.clone(), flags));
     }
 
     fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, flags) = (name_of(name), XattrFlags::XATTR_REPLACE);
-        self.0.serve_change(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), None, flags));
+        self.0.serve_checked(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), None, flags));
     }
 
     fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags, _: bool,
@@ -342,6 +347,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn releasedir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.0.serve(req, reply, |call| call.releasedir(id, dir));
+        reply.ok();
+        self.0.serve(req, Answered, |call| call.releasedir(id, dir));
     }
 }

@@ -9,17 +9,14 @@
 //! A process of the job that closes that descriptor from a process group of its own becomes a holder for that reason.
 
 use std::{
-    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
-use rankfs_client::file::File;
 use rankfs_proto::{
     Ino,
-    access::JobLocks,
     lock::{FileLock, LockFamily},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -31,8 +28,6 @@ const LINEAGE_KEPT: Duration = Duration::from_secs(1);
 const MAX_ANCESTORS: usize = 64;
 /// The writes of earlier ones have long been on their way.
 const MAX_DEPARTED: usize = 256;
-/// For so many callers, the locks that speak for them are kept.
-const MAX_NAMERS: usize = 64;
 
 /// A process, as it was when it made a call.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -133,8 +128,6 @@ pub struct Tenure {
     pub opening: FileHandle,
     /// It names the owner and the family.
     pub lock: FileLock,
-    /// What the client calls that owner.
-    true_owner: u64,
     /// Who took it, and for an `flock` who opened its file.
     pub takers: Vec<Process>,
     /// Those, and any who may have to do without a parent in the job.
@@ -148,11 +141,10 @@ pub struct Tenure {
 }
 
 impl Tenure {
-    pub fn new(opening: FileHandle, file: &File, lock: FileLock, takers: Vec<Process>) -> Tenure {
+    pub fn new(opening: FileHandle, lock: FileLock, takers: Vec<Process>) -> Tenure {
         Tenure {
             opening,
             lock,
-            true_owner: file.with_true_owner(lock).owner,
             holders: takers.clone(),
             takers,
             departed: Vec::new(),
@@ -199,8 +191,6 @@ pub struct Writing {
 pub struct Jobs {
     lineages: Mutex<Lineages>,
     tenures: Mutex<FxHashMap<Ino, Vec<Tenure>>>,
-    /// Emptied after each change to the tenures or their holders, and filled only while those are locked.
-    named: Mutex<FxHashMap<Process, Option<JobLocks>>>,
     writings: Mutex<FxHashMap<Ino, Vec<Writing>>>,
 }
 
@@ -270,7 +260,6 @@ impl Jobs {
             Some(old) => *old = new,
             None => of_file.push(new),
         }
-        self.named.lock().clear();
     }
 
     /// For a `close` that these tenures outlast. Its caller may exit, and leave its children to a stranger. It may take long.
@@ -302,7 +291,6 @@ impl Jobs {
             tenure.departed.extend(gone);
             tenure.departed.drain(..tenure.departed.len().saturating_sub(MAX_DEPARTED));
         }
-        self.named.lock().clear();
     }
 
     pub fn change_tenures(
@@ -312,25 +300,6 @@ impl Jobs {
         change: impl Fn(&mut Tenure),
     ) {
         self.tenures.lock().get_mut(&file).into_iter().flatten().filter(|it| is_meant(it)).for_each(change);
-    }
-
-    /// The locks that speak for a caller, who is looked for only if there are any.
-    pub fn locks_of(&self, caller: impl FnOnce() -> Process) -> Option<JobLocks> {
-        if self.tenures.lock().is_empty() {
-            return None;
-        }
-        let caller = caller();
-        let (tenures, mut named) = (self.tenures.lock(), self.named.lock());
-        if named.len() >= MAX_NAMERS && !named.contains_key(&caller) {
-            named.clear();
-        }
-        let find = |caller: &Process| {
-            let all = tenures.iter().flat_map(|(&file, tenures)| tenures.iter().map(move |it| (file, it)));
-            let locks: BTreeSet<_> =
-                all.filter(|(_, it)| it.speaks_for(caller)).map(|(file, it)| (file, it.true_owner)).collect();
-            (!locks.is_empty()).then(|| locks.into())
-        };
-        named.entry(caller).or_insert_with_key(find).clone()
     }
 
     pub fn all_tenures(&self) -> Vec<Tenure> {
@@ -343,7 +312,6 @@ impl Jobs {
 
     pub fn end_tenures(&self, file: Ino, has_ended: impl Fn(&Tenure) -> bool) {
         retain_of(&self.tenures, file, |tenure| !has_ended(tenure));
-        self.named.lock().clear();
     }
 }
 

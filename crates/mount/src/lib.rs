@@ -7,6 +7,8 @@
 //!
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
 //! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything.
+//!
+//! Once an eviction has robbed the client of something, the mount [stops](stop).
 
 mod answer;
 mod attach;
@@ -24,6 +26,7 @@ mod process;
 mod readers;
 mod sealed;
 mod serve;
+mod stop;
 mod table;
 mod tasks;
 
@@ -42,6 +45,7 @@ use rankfs_proto::{
 };
 pub use readers::Readers;
 pub use sealed::control::{remove_sealed, seal, seal_report};
+pub use stop::{State, state};
 pub use table::{Mounted, is_in_a_mount, is_mounted, mounted, unmount};
 use tokio::sync::oneshot;
 
@@ -99,7 +103,7 @@ impl Mount {
         if let Some(top) = top {
             shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;
         }
-        shared.drop_pages_of_lost_locks();
+        tokio::spawn(Shared::await_stop(Arc::downgrade(&shared)));
         shared.keep_spare_threads();
         shared.client.connect_to_data_pool();
         if options.is_synchronous() {

@@ -154,6 +154,8 @@ impl Shared {
     pub async fn close(&self) -> Result<()> {
         self.files.commit_all().await;
         let synced = self.files.sync().await;
+        // On a mount that has stopped, the first fails at once. This still waits for what can be saved.
+        _ = self.client.sync().await;
         synced.and(self.client.close().await.map_err(Errno::from))
     }
 
@@ -200,24 +202,6 @@ impl Shared {
         self.serve(request, reply, |call| call.with_groups(groups, operation));
     }
 
-    /// For a change of names, which a job that has lost a lock may not make.
-    pub fn serve_change<R, T, F>(
-        self: &Arc<Self>,
-        request: &Request,
-        reply: R,
-        groups: Groups,
-        operation: impl Fn(Call) -> F + Send + 'static,
-    ) where
-        R: Answer<T>,
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    {
-        self.serve(request, reply, async move |mut call| {
-            call.check_job().await?;
-            call.with_groups(groups, operation).await
-        });
-    }
-
     /// Where to wait for an answer of this size. Copying a large one would hold up the sockets.
     pub fn runtime_for(&self, bytes: u32) -> &tokio::runtime::Handle {
         if bytes < BULK_BYTES { &self.runtime } else { self.bulk.next() }
@@ -252,6 +236,10 @@ impl Shared {
         self.readers.get().inspect(|readers| readers.begin());
         let _runtime = runtime.enter();
         let pid = request.pid();
+        if R::IS_AWAITED && self.client.check_not_stopped().is_err() {
+            self.reply(pid, || reply.fail(fuser::Errno::EIO));
+            return self.pause(pid);
+        }
         let caller = match (request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX)) {
             // Groups never matter to root.
             (0, gid) => Caller { gid, ..Caller::root() },
@@ -308,6 +296,8 @@ impl Shared {
                 }
                 return self.finish(pid, reply, result);
             }
+            // It may hold a lock in the kernel, behind which later calls would wait and not fail.
+            () = self.client.until_stopped(), if R::IS_AWAITED => return reply.fail(fuser::Errno::EIO),
             () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => {}
             never = self.tasks.ask_for_looks() => match never {}
         }
@@ -317,7 +307,8 @@ impl Shared {
     }
 
     fn finish<T>(&self, pid: u32, reply: impl Answer<T>, result: Result<T>) {
-        match result {
+        // An operation may have gone on from an error of the stop, or from what it had read before.
+        match self.client.check_not_stopped().map_err(Errno::from).and(result) {
             Ok(value) => reply.answer(self, value),
             Err(errno) => reply.fail(self.kernel.answer_error(pid, errno)),
         }

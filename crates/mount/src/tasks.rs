@@ -36,7 +36,6 @@ const FIRST_LOOK_AFTER: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// At least this many pairs of a file and a job that has read it are remembered.
 const READINGS_KEPT: usize = 1 << 16;
-const REFUSED_LOOK_MISLEADS_FOR: Duration = Duration::from_secs(5);
 
 pub struct Tasks {
     /// By thread, with the time at which they were last cleared.
@@ -45,8 +44,6 @@ pub struct Tasks {
     /// For each file that a job has opened to read, the part of their lineages that all its readers share. The newer
     /// generation comes first.
     readings: Mutex<[Readings; 2]>,
-    /// When a job was last refused a look at a file that lacks its writes.
-    refused_looks: Mutex<BTreeMap<(Ino, Job), Instant>>,
 }
 
 /// No job stands for every job.
@@ -58,22 +55,7 @@ impl Tasks {
             lineages: Mutex::new((FxHashMap::default(), Instant::now())),
             some_call_waits: Arc::default(),
             readings: Mutex::default(),
-            refused_looks: Mutex::default(),
         }
-    }
-
-    pub fn note_refused_look(&self, file: Ino, job: Job) {
-        let mut refused = self.refused_looks.lock();
-        refused.retain(|_, at| at.elapsed() < REFUSED_LOOK_MISLEADS_FOR);
-        refused.insert((file, job), Instant::now());
-    }
-
-    /// Whether another job of this user has just been refused a look at the file. A script may have taken that for its
-    /// absence, and started this one, as by `timeout`, to make it anew.
-    pub fn may_be_misled(&self, file: Ino, job: Job) -> bool {
-        let [first, last] = [0, u32::MAX].map(|process_group| (file, Job { process_group, ..job }));
-        let refused = self.refused_looks.lock();
-        refused.range(first..=last).any(|(key, at)| key.1 != job && at.elapsed() < REFUSED_LOOK_MISLEADS_FOR)
     }
 
     pub fn note_reading(&self, file: Ino, reader: &Caller) {

@@ -1,7 +1,6 @@
 //! Who is asking: the machine's credential, and the user on that machine.
 
 use std::{
-    collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},
     net::IpAddr,
     sync::Arc,
@@ -11,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Core, Errno, Ino, Kind,
+    Core, Errno, Kind,
     acl::{Acl, Who},
     attr::STICKY,
     token::OpenToken,
@@ -143,18 +142,12 @@ pub struct Caller {
     /// Where in its job the call comes from, if that is known. It is never sent.
     #[serde(skip)]
     pub lineage: Option<Lineage>,
-    /// For a change, the locks in whose jobs its process is, whatever its process group. It is never sent.
-    #[serde(skip)]
-    pub locks: Option<JobLocks>,
 }
-
-/// Each lock's file and owner.
-pub type JobLocks = Arc<BTreeSet<(Ino, u64)>>;
 
 /// A process, and then its ancestors up to the first that is outside its process group.
 pub type Lineage = Arc<[u32]>;
 
-/// One user's processes in one process group. A sync covers all of its job's changes, and a job hears of its own losses.
+/// One user's processes in one process group. A sync covers all of its job's changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Job {
     pub uid: u32,

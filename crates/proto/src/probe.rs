@@ -124,6 +124,8 @@ pub enum Breach {
     UnorderedSteps,
     /// Writes that are lost before their commit are reported only to the descriptors that are open just then.
     ForgottenWrites,
+    /// A client goes on after an eviction has robbed it of a change, bytes or a lock.
+    GoesOnAfterLoss,
     /// Sessions share inode numbers, after the first few.
     SharedInodes,
     /// A file lock keeps nobody out.

@@ -141,7 +141,7 @@ pub struct Request {
 pub enum Proviso {
     #[default]
     None,
-    /// Its caller has gone and the job may have been run again, or its job may have lost a lock. It is sent only to learn what became of an earlier
+    /// Its caller has gone and the job may have been run again, or its client may have lost a lock. It is sent only to learn what became of an earlier
     /// sending, so a rank that has not committed one refuses it.
     Abandoned,
     /// It fails with `LockLost` unless the client still has these locks on the change's file. They were taken through

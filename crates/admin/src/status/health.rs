@@ -1,7 +1,9 @@
 //! What is wrong with a cluster, and what to do about it. The command line, the page and the metrics
 //! all show these same warnings.
 
-use rankfs_proto::control::{ClientWait, ClientWaits, ClusterStatus, Phase, RankInfo, Service};
+use rankfs_proto::control::{
+    ClientWait, ClientWaits, ClusterStatus, Phase, RankInfo, Service, StoppedClient,
+};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -38,6 +40,7 @@ fn warning(code: &'static str, cause: String, remedy: impl Into<String>) -> Warn
 pub fn warnings(status: &ClusterStatus) -> Vec<Warning> {
     let mut warnings: Vec<_> = status.living_ranks().flat_map(|rank| of_rank(status, rank)).collect();
     warnings.extend(status.waiting.as_ref().map(of_clients));
+    warnings.extend(status.stopped.iter().map(of_stopped));
     warnings.extend(of_room(status));
     warnings.extend(of_standbys(status));
     warnings.extend(of_monitors(status));
@@ -97,13 +100,21 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
 }
 
 fn of_clients(ClientWaits { clients, longest }: &ClientWaits) -> Warning {
-    let ClientWait { client, seconds, cause } = longest;
+    let ClientWait { client, seconds, cause, .. } = longest;
     let others =
         if *clients > 1 { format!(". {} other clients wait too", clients - 1) } else { String::new() };
     warning(
         "client_waiting",
         format!("a job has waited {seconds} s on the client ({client}), which says that {cause}{others}"),
         "For a rank, `rankfs blocked` says why. For the data pool, check `ceph status`, and that client's network and Ceph key.",
+    )
+}
+
+fn of_stopped(StoppedClient { client, seconds, lost }: &StoppedClient) -> Warning {
+    warning(
+        "client_stopped",
+        format!("the client ({client}) stopped {seconds} s ago, because an eviction cost it {lost}"),
+        "All its calls fail, and its log says what was lost. End its jobs, then mount or connect again.",
     )
 }
 

@@ -29,9 +29,12 @@ pub fn check(evidence: &Evidence<'_>, findings: &mut Vec<Finding>) {
     for (log, time, event) in history.events() {
         let what = match event {
             // A client may learn of an eviction only when it next needs the rank.
-            Event::Evicted(rank) if !timeline.may_be_evicted(log, last_eviction(log, *rank, time), time) => {
+            Event::Evicted(rank)
+                if !timeline.could_have_evicted(log, last_eviction(log, *rank, time), time) =>
+            {
                 format!("was evicted by rank {rank}")
             }
+            Event::Stopped if !timeline.could_have_evicted(log, 0, time) => "has stopped".to_owned(),
             Event::Synced { began, error: Some(error) }
                 if !timeline.may_be_evicted(log, *began, time) && !is_full(timeline, *began, time) =>
             {
@@ -97,6 +100,10 @@ fn unexcused(timeline: &Timeline<'_>, call: &Call<'_>) -> Option<(Promise, &'sta
         _ => false,
     };
     match call.answer? {
+        Answer::Failed(_) if call.sent > timeline.stop_of(call.log) => None,
+        _ if call.sent > timeline.stop_of(call.log) => {
+            Some((Promise::LossReported, "a client that had stopped answered a call"))
+        }
         _ if lost && !evicted(call.settled) => {
             Some((Promise::EarlyReplies, "a change was lost, though its client had not been silent for long"))
         }

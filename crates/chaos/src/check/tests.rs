@@ -250,6 +250,16 @@ fn errors_and_evictions_need_a_cause() {
 }
 
 #[test]
+fn a_stop_needs_a_cause_and_then_every_call_must_fail() {
+    let failed = || Failed(String::new());
+    Story::new().fault(10..40, "", &[0]).event(0, 41, Event::Stopped).breaks(&[LiveClients]);
+    let evicted = || Story::new().fault(10..60, "", &[0]);
+    evicted().call(0, 200..201, Read(0), failed()).breaks(&[NoErrors]);
+    evicted().event(0, 61, Event::Stopped).call(0, 200..201, Read(0), failed()).breaks(&[]);
+    evicted().event(0, 61, Event::Stopped).read(0, 200, 0, Some(7)).breaks(&[LossReported]);
+}
+
+#[test]
 fn one_silence_excuses_one_eviction_by_each_rank() {
     let evicted = || Story::new().fault(10..60, "", &[0]).event(0, 90, Event::Evicted(0));
     evicted().event(0, 200, Event::Evicted(1)).breaks(&[]);

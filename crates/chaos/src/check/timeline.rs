@@ -13,6 +13,8 @@ use crate::{
 pub const AFTERMATH: Time = 10 * SECOND;
 /// A client that loses its link was last heard a renewal ago, and needs a moment to connect again.
 const SILENCE_MARGIN: Time = 4 * SECOND;
+/// A process looks ten times a second whether its client has stopped.
+const STOP_NOTICED_WITHIN: Time = 2 * SECOND;
 /// How many of the store's answers one call may wait for in turn. With no such limit, a store that is always a little
 /// slow would excuse any wait.
 const STORE_TRIPS: Time = 4;
@@ -34,15 +36,18 @@ pub struct Timeline<'a> {
     pub faults: Vec<Span<'a>>,
     pub holders: BTreeMap<RankId, Vec<Sighting<'a>>>,
     store_stalls: Vec<Range<Time>>,
+    /// By the name of its log, when a process saw that its client had stopped.
+    stops: BTreeMap<&'a str, Time>,
 }
 
 impl<'a> Timeline<'a> {
     pub fn of(history: &'a History) -> Timeline<'a> {
         let (mut faults, mut holders) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let mut store_stalls = Vec::new();
+        let (mut store_stalls, mut stops) = (Vec::new(), BTreeMap::new());
         for (log, time, event) in history.events() {
             match event {
                 Event::StoreStalled { began } => store_stalls.push(*began..time),
+                Event::Stopped => _ = stops.insert(&*log.name, time),
                 Event::Began(id, fault) => {
                     faults.insert((&log.name, id), Span { from: time, to: NEVER, fault });
                 }
@@ -58,7 +63,7 @@ impl<'a> Timeline<'a> {
         let mut faults: Vec<_> = faults.into_values().collect();
         faults.sort_by_key(|span| span.from);
         store_stalls.sort_by_key(|stall| stall.start);
-        Timeline { faults, holders, store_stalls }
+        Timeline { faults, holders, store_stalls, stops }
     }
 
     /// For how much of `from..to` the store kept a plain write waiting, as far as that explains one call's wait.
@@ -93,9 +98,22 @@ impl<'a> Timeline<'a> {
         self.felt(from, to).any(|span| span.fault.servers.iter().any(|victim| victim == server))
     }
 
+    pub fn stop_of(&self, log: &Log) -> Time {
+        self.stops.get(&*log.name).copied().unwrap_or(NEVER)
+    }
+
+    /// Whether an eviction may be felt at some time in `from..=to`. One that has stopped the client is felt for good.
+    pub fn may_be_evicted(&self, log: &Log, from: Time, to: Time) -> bool {
+        let stop = self.stop_of(log);
+        self.could_have_evicted(log, from, to)
+            || (stop != NEVER
+                && stop <= to.saturating_add(STOP_NOTICED_WITHIN)
+                && self.could_have_evicted(log, 0, stop))
+    }
+
     /// Whether faults had kept this process silent long enough for an eviction by `to`, or evicted it, while it could
     /// still have been unaware of that at `from`.
-    pub fn may_be_evicted(&self, log: &Log, from: Time, to: Time) -> bool {
+    pub fn could_have_evicted(&self, log: &Log, from: Time, to: Time) -> bool {
         let Some(seat) = log.seat() else { return false };
         let born = log.events[0].0;
         let (mut start, mut end, mut ordered) = (0, 0, NEVER);

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
+use anyhow::Result;
 use parking_lot::Mutex;
 use rankfs_admin::{status::health::warnings, subtree};
 use rankfs_client::Paths;
@@ -9,7 +10,7 @@ use rankfs_proto::{
     RankId,
     control::{ClusterStatus, Phase},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Kind;
 use crate::{
@@ -84,6 +85,21 @@ impl<'a> Stage<'a> {
             self.notice_exits();
             sleep(WATCH_EVERY).await;
         }
+    }
+
+    /// Until `end`, puts a new client in the place of each that has stopped. No fault may have it meanwhile.
+    pub async fn replace_stopped_clients(&self, end: Instant) -> Result<()> {
+        while Instant::now() < end {
+            for (seat, name) in self.seats().into_iter().map(|seat| (seat, client_name(seat))) {
+                if self.clients.has_stopped(seat) && self.claimed.lock().insert(name.clone()) {
+                    eprintln!("{name} has stopped, and starts again");
+                    self.clients.replace(seat).await?;
+                    self.claimed.lock().remove(&name);
+                }
+            }
+            sleep(WATCH_EVERY).await;
+        }
+        Ok(())
     }
 
     /// A node that is down, though no fault has it. It is started again, so that the run can go on.

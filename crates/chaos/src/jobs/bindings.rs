@@ -65,6 +65,10 @@ impl CClient {
         Ok(CClient(fs))
     }
 
+    pub fn has_stopped(&self) -> bool {
+        call!(rankfs_has_stopped(self.0 => Fs) -> c_int) == 1
+    }
+
     pub fn open(&self, path: &str, flags: c_int) -> io::Result<c_int> {
         let path = CString::new(path)?;
         let fd = call!(rankfs_open(self.0 => Fs, path.as_ptr() => *const c_char, flags => c_int, 0o644 => u32) -> c_int);

@@ -1,12 +1,11 @@
-//! One client's jobs: a lane for each kind runs one after another, until the standard input ends.
+//! One client's jobs: a lane for each kind runs one after another, until the process's [`Ending`].
 //!
 //! On a mount each job is a process. Through the C library it is a thread, since a process would be a client of
 //! its own.
 
 use std::{
-    io,
     path::{Path, PathBuf},
-    thread::{self, JoinHandle},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -24,9 +23,11 @@ use super::{
 use crate::{
     history::{Event, History, Recorder, now},
     layout::{Layout, Seat},
+    load::ending::{Ending, mount_has_stopped},
 };
 
 const POLL_EVERY: Duration = Duration::from_millis(10);
+const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,30 +44,35 @@ pub fn run(cluster: &Path, args: Args) -> Result<()> {
     let name = format!("jobs{}-{:x}", args.seat, args.seed as u16);
     let recorder = Recorder::create(&args.history, &name)?;
     recorder.record(Event::Seated(args.seat));
-    let input = thread::spawn(|| _ = io::copy(&mut io::stdin(), &mut io::sink()));
+    let ending = Ending::watch();
     let interface = match &args.mount {
         Some(mount) => Interface::Mount(mount.clone()),
         None => loop {
             // A fault may keep the monitors away for longer than the library waits.
             match CClient::connect(cluster) {
                 Ok(client) => break Interface::Library(client),
-                Err(error) if input.is_finished() => return Err(error),
+                Err(error) if ending.is_due() => return Err(error),
                 Err(_) => thread::sleep(POLL_EVERY),
             }
         },
     };
-    let scheduler = Scheduler { args, layout, recorder, interface, input };
+    let scheduler = Scheduler { args, layout, recorder, interface, ending };
     let mut seeds = StdRng::seed_from_u64(scheduler.args.seed);
     thread::scope(|threads| {
         let lanes: Vec<_> = (scheduler.lanes().into_iter())
             .map(|lane| (lane, StdRng::from_rng(&mut seeds), &scheduler))
             .map(|(lane, random, scheduler)| threads.spawn(move || scheduler.run_lane(lane, random)))
             .collect();
+        while !lanes.iter().all(|lane| lane.is_finished()) {
+            thread::sleep(LOOK_FOR_A_STOP_EVERY);
+            scheduler.look_for_a_stop();
+        }
         lanes.into_iter().try_for_each(|lane| lane.join().expect("no lane panics"))
     })?;
-    let Scheduler { interface, recorder, .. } = scheduler;
+    let Scheduler { interface, recorder, ending, .. } = scheduler;
     drop(interface);
     recorder.record(Event::JobsEnded);
+    ending.exit_if_stopped();
     Ok(())
 }
 
@@ -75,10 +81,20 @@ struct Scheduler {
     layout: Layout,
     recorder: Recorder,
     interface: Interface,
-    input: JoinHandle<()>,
+    ending: Ending,
 }
 
 impl Scheduler {
+    fn look_for_a_stop(&self) {
+        let has_stopped = match &self.interface {
+            Interface::Library(client) => client.has_stopped(),
+            _ => self.args.mount.as_deref().is_some_and(mount_has_stopped),
+        };
+        if has_stopped {
+            self.ending.note_stop(&self.recorder);
+        }
+    }
+
     /// Each with its number among those of its kind.
     fn lanes(&self) -> Vec<(JobKind, u16)> {
         use JobKind::*;
@@ -125,7 +141,7 @@ impl Scheduler {
                 _ => self.run_job(&job)?,
             }
             self.rest(self.longest_rest(kind).mul_f64(random.random()));
-            if self.input.is_finished() {
+            if self.ending.is_due() {
                 return Ok(());
             }
         }
@@ -169,7 +185,7 @@ impl Scheduler {
 
     fn rest(&self, time: Duration) {
         let end = Instant::now() + time;
-        while !self.input.is_finished() && Instant::now() < end {
+        while !self.ending.is_due() && Instant::now() < end {
             thread::sleep(POLL_EVERY);
         }
     }

@@ -5,7 +5,7 @@ use std::{
     collections::BTreeMap,
     ffi::OsStr,
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{ExitStatus, Stdio},
     time::Duration,
 };
@@ -21,6 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use super::ending::STOPPED;
 use crate::{
     check::Promise,
     history::{Event, Recorder},
@@ -53,6 +54,8 @@ pub struct Clients {
     seeds: Mutex<StdRng>,
     /// The probe has no seat.
     members: Mutex<BTreeMap<Option<Seat>, Member>>,
+    /// Those that have stopped, and been unmounted. They may still be saving their last changes.
+    stopped_mounts: Mutex<Vec<Mount>>,
 }
 
 struct Member {
@@ -77,6 +80,14 @@ struct Mount {
     path: PathBuf,
 }
 
+impl Mount {
+    async fn finish(mut self) {
+        let _lifeline = self.daemon.stdin.take();
+        _ = rankfs_mount::unmount(&self.path);
+        _ = timeout(FINISH_PATIENCE, self.daemon.wait()).await;
+    }
+}
+
 impl Drop for Mount {
     fn drop(&mut self) {
         _ = self.daemon.start_kill();
@@ -87,8 +98,12 @@ impl Drop for Mount {
 impl Clients {
     pub async fn start(setting: Setting, seats: Seat, seed: u64) -> Result<Clients> {
         fs::create_dir_all(setting.scratch.join("logs"))?;
-        let clients =
-            Clients { setting, seeds: Mutex::new(StdRng::seed_from_u64(seed)), members: Mutex::default() };
+        let clients = Clients {
+            setting,
+            seeds: Mutex::new(StdRng::seed_from_u64(seed)),
+            members: Mutex::default(),
+            stopped_mounts: Mutex::default(),
+        };
         for seat in (0..seats).map(Some).chain([None]) {
             clients.seat(seat).await?;
         }
@@ -101,17 +116,55 @@ impl Clients {
         let seed: u64 = self.seeds.lock().random();
         let mounted = seat.is_some_and(|seat| seat < self.setting.mounts);
         let mount = if mounted { Some(self.mount(&name, seed).await?) } else { None };
-        let command = |part| {
-            let mut command = self.command(&name)?;
-            command.args(["chaos", part]).arg(&self.setting.history).arg(seed.to_string());
-            command.args(seat.map(|seat| seat.to_string())).args(mount.as_ref().map(|mount| &mount.path));
-            anyhow::Ok(command)
-        };
-        let caller = command("client")?.spawn()?;
+        let path = mount.as_ref().map(|mount| &*mount.path);
+        let caller = self.part("client", seat, seed, path)?.spawn()?;
         let has_jobs = seat.is_some_and(|seat| seat < self.setting.seats_with_jobs);
-        let scheduler =
-            if has_jobs { Some(Scheduler(command("scheduler")?.process_group(0).spawn()?)) } else { None };
+        let scheduler = has_jobs.then(|| self.scheduler(seat, seed, path)).transpose()?;
         self.members.lock().insert(seat, Member { name, caller, scheduler, mount });
+        Ok(())
+    }
+
+    fn part(&self, part: &str, seat: Option<Seat>, seed: u64, mount: Option<&Path>) -> Result<Command> {
+        let mut command = self.command(&seat.map_or(PROBE.into(), client_name))?;
+        command.args(["chaos", part]).arg(&self.setting.history).arg(seed.to_string());
+        command.args(seat.map(|seat| seat.to_string())).args(mount);
+        Ok(command)
+    }
+
+    fn scheduler(&self, seat: Option<Seat>, seed: u64, mount: Option<&Path>) -> Result<Scheduler> {
+        Ok(Scheduler(self.part("scheduler", seat, seed, mount)?.process_group(0).spawn()?))
+    }
+
+    /// Whether the seat has a client that has stopped after a loss, and no process that still uses it.
+    pub fn has_stopped(&self, seat: Seat) -> bool {
+        self.members.lock().get_mut(&Some(seat)).is_some_and(|member| {
+            let (caller, scheduler) = member.stopped_parts();
+            if member.mount.is_some() {
+                caller && scheduler != Some(false)
+            } else {
+                caller || scheduler == Some(true)
+            }
+        })
+    }
+
+    /// Does for such a seat what a site would: mounts or connects again.
+    pub async fn replace(&self, seat: Seat) -> Result<()> {
+        let Some(mut member) = self.members.lock().remove(&Some(seat)) else { return Ok(()) };
+        if let Some(mount) = member.mount.take() {
+            let path = mount.path.clone();
+            tokio::task::spawn_blocking(move || rankfs_mount::unmount(&path));
+            self.stopped_mounts.lock().push(mount);
+            return self.seat(Some(seat)).await;
+        }
+        // Without a mount, each process is a client of its own.
+        let ((caller, scheduler), seed) = (member.stopped_parts(), self.seeds.lock().random());
+        if caller {
+            member.caller = self.part("client", Some(seat), seed, None)?.spawn()?;
+        }
+        if scheduler == Some(true) {
+            member.scheduler = Some(self.scheduler(Some(seat), seed, None)?);
+        }
+        self.members.lock().insert(Some(seat), member);
         Ok(())
     }
 
@@ -141,6 +194,8 @@ impl Clients {
         let members = std::mem::take(&mut *self.members.lock());
         let breaches = join_all(members.into_values().map(Member::finish)).await;
         breaches.into_iter().flatten().for_each(|breach| recorder.record(breach));
+        let stopped = std::mem::take(&mut *self.stopped_mounts.lock());
+        join_all(stopped.into_iter().map(Mount::finish)).await;
     }
 
     async fn mount(&self, name: &str, seed: u64) -> Result<Mount> {
@@ -189,7 +244,7 @@ impl Member {
         // Waiting closes a process's standard input, which tells it to stop.
         let callers = self.scheduler.iter_mut().map(|scheduler| &mut scheduler.0).chain([&mut self.caller]);
         match timeout(FINISH_PATIENCE, try_join_all(callers.map(Child::wait))).await {
-            Ok(Ok(endings)) if endings.iter().all(ExitStatus::success) => {}
+            Ok(Ok(endings)) if endings.iter().all(|it| it.success() || is_of_a_stop(it)) => {}
             Ok(ending) => {
                 return Some(Event::Broken(Promise::NoCrashes, format!("{name} ended with {ending:?}")));
             }
@@ -197,10 +252,21 @@ impl Member {
                 return Some(Event::Broken(Promise::Takeover, format!("{name} still waits for an answer")));
             }
         }
-        let mount = self.mount.as_mut()?;
-        let _lifeline = mount.daemon.stdin.take();
-        _ = rankfs_mount::unmount(&mount.path);
-        _ = timeout(FINISH_PATIENCE, mount.daemon.wait()).await;
+        self.mount?.finish().await;
         None
     }
+
+    /// Whether the caller, and the scheduler if there is one, have ended because their client had stopped.
+    fn stopped_parts(&mut self) -> (bool, Option<bool>) {
+        let has_stopped =
+            |part: &mut Child| part.try_wait().is_ok_and(|it| it.as_ref().is_some_and(is_of_a_stop));
+        (
+            has_stopped(&mut self.caller),
+            self.scheduler.as_mut().map(|scheduler| has_stopped(&mut scheduler.0)),
+        )
+    }
+}
+
+fn is_of_a_stop(ending: &ExitStatus) -> bool {
+    ending.code() == Some(STOPPED)
 }

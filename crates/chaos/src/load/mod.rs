@@ -5,6 +5,7 @@
 
 mod clients;
 mod contents;
+pub mod ending;
 mod library;
 mod namespace;
 mod posix;

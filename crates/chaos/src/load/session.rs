@@ -8,6 +8,7 @@ use rankfs_proto::Caller;
 use tokio::{sync::Mutex, task::JoinHandle, time::sleep};
 
 use super::{
+    ending::mount_has_stopped,
     library::{Library, Outcome},
     posix::{Disturbance, Posix, length_under_lock},
 };
@@ -134,6 +135,13 @@ impl Session {
                 hold().await;
                 blocking(posix, move |_| drop(file)).await;
             }
+        }
+    }
+
+    pub async fn has_stopped(&self) -> bool {
+        match &self.interface {
+            Interface::Library(library) => library.paths.client().check_not_stopped().is_err(),
+            Interface::Mount(posix) => blocking(posix, |posix| mount_has_stopped(&posix.mount)).await,
         }
     }
 

@@ -1,10 +1,9 @@
-//! One client's process: the jobs that it runs side by side until its standard input ends.
+//! One client's process: the jobs that it runs side by side until its [`Ending`].
 
 use std::{
-    io, mem,
+    mem,
     path::{Path, PathBuf},
     sync::Arc,
-    thread,
     time::Duration,
 };
 
@@ -17,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     contents::LENGTHS,
+    ending::Ending,
     library::Library,
     posix::{Disturbance, Posix},
     session::{Interface, Session, connect},
@@ -121,26 +121,40 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
         None => Interface::Library(Library::new(connect(cluster, "client").await?, layout.clone())),
     };
     let session = Session::new(interface, layout, recorder);
-    let input = thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
+    let ending = Ending::watch();
     let mut seeds = StdRng::seed_from_u64(seed);
     let workers = jobs.into_iter().map(|job| {
         (job, Worker { session: &session, random: StdRng::from_rng(&mut seeds), map_version: 0, visits: 0 })
     });
-    join_all(workers.map(async |(job, mut worker)| {
+    let working = join_all(workers.map(async |(job, mut worker)| {
         // On a busy machine a short run may be over before its clients have started.
         loop {
+            // One more turn after a stop shows that nothing succeeds.
+            let is_last = ending.has_stopped();
             worker.take_turn(job).await;
             sleep(job.rest().mul_f64(worker.random.random())).await;
-            if input.is_finished() {
+            if is_last || (ending.is_due() && !ending.has_stopped()) {
                 break;
             }
         }
-    }))
-    .await;
+    }));
+    let watching = async {
+        while !ending.is_due() {
+            sleep(WATCH_PATIENCE).await;
+            if session.has_stopped().await {
+                ending.note_stop(&session.recorder);
+            }
+        }
+    };
+    tokio::join!(working, watching);
     if let Some(seat) = seat {
         session.sync(seat).await;
     }
+    if session.has_stopped().await {
+        ending.note_stop(&session.recorder);
+    }
     session.close().await;
+    ending.exit_if_stopped();
     Ok(())
 }
 

@@ -21,7 +21,7 @@ use rankfs_proto::{
 };
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
-    sync::{Semaphore, broadcast, oneshot},
+    sync::{Semaphore, SetOnce, broadcast, oneshot},
     time::sleep,
 };
 
@@ -30,8 +30,8 @@ pub use reply::Reply;
 use shell::{Finished, Shell, Waiter};
 
 use crate::{
-    ConnectError, Error, Paths, Result, SessionEnd, SessionId, Stats, Ticket,
-    machine::{Call, ClientMachine, Config, Inquiry, LockNews, LockTroubles},
+    ConnectError, Error, Loss, Paths, Result, SessionEnd, SessionId, Stats, Ticket,
+    machine::{Call, ClientMachine, Config, Inquiry, LockNews},
 };
 
 /// Beyond this many unanswered calls, a caller waits before its own is taken.
@@ -140,6 +140,7 @@ impl Connector {
             cluster.data_watch.clone(),
             mapped,
         );
+        let stopped = shell.stopped.clone();
         let driver = Driver::start(shell, cluster.credential.clone(), None);
         tokio::select! {
             _ = has_map => {}
@@ -151,6 +152,7 @@ impl Connector {
         Ok(Client(Arc::new(Inner {
             driver,
             cluster,
+            stopped,
             room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)),
             is_synchronous: AtomicBool::new(false),
             last_statfs: <_>::default(),
@@ -192,6 +194,7 @@ pub struct Client(Arc<Inner>);
 pub(crate) struct Inner {
     driver: Driver<Shell>,
     cluster: Arc<Cluster>,
+    stopped: Arc<SetOnce<()>>,
     room: Arc<Semaphore>,
     is_synchronous: AtomicBool,
     last_statfs: parking_lot::Mutex<Option<(std::time::Instant, StatFs)>>,
@@ -289,8 +292,20 @@ impl Client {
         self.0.driver.with(|shell, _, out| shell.machine.give_up_lock_request(inquiry, out));
     }
 
-    pub fn lock_troubles(&self) -> LockTroubles {
-        self.0.driver.read(|shell, now| shell.machine.lock_troubles(now.instant))
+    /// What an eviction has robbed the client of, if anything. It has then stopped, and every call fails.
+    pub fn loss(&self) -> Option<Loss> {
+        self.machine(|machine| machine.loss().cloned())
+    }
+
+    /// Fails once the client has stopped. It takes no lock.
+    pub fn check_not_stopped(&self) -> Result<()> {
+        if self.0.stopped.initialized() { Err(Error::Stopped) } else { Ok(()) }
+    }
+
+    /// The future does not keep the client alive.
+    pub fn until_stopped(&self) -> impl Future<Output = ()> + use<> {
+        let stopped = self.0.stopped.clone();
+        async move { *stopped.wait().await }
     }
 
     /// False while the inode's rank is known to be down, or out of reach.

@@ -9,7 +9,7 @@ use rankfs_proto::{
 };
 use rankfs_store::Watch;
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, SetOnce, broadcast, mpsc, oneshot};
 
 use super::{contents::ContentsShell, reply::Fate};
 use crate::{
@@ -41,6 +41,8 @@ pub(super) struct Waiter {
 pub(super) struct Shell {
     pub machine: ClientMachine,
     pub contents: ContentsShell,
+    /// Set as soon as the machine has stopped, for those who must know without its lock.
+    pub stopped: Arc<SetOnce<()>>,
     credential: Credential,
     data_watch: Watch,
     next_look: Instant,
@@ -65,6 +67,7 @@ impl Shell {
         Shell {
             machine,
             contents: ContentsShell::default(),
+            stopped: Arc::default(),
             credential,
             data_watch,
             next_look: Instant(0),
@@ -128,6 +131,10 @@ impl Shell {
     }
 
     fn deliver(&mut self, notice: Notice) {
+        // Before any call hears of it, whose caller may make the next at once.
+        if self.machine.has_stopped() {
+            _ = self.stopped.set(());
+        }
         self.contents.machine.on_notice(&mut self.machine, &notice);
         match notice {
             Notice::Done { ticket, .. } if ticket >= FIRST_TICKET => {}
@@ -142,6 +149,12 @@ impl Shell {
                 if let Some(fate) = self.unsettled.remove(&ticket) {
                     _ = fate.set(result.map(drop));
                 }
+            }
+            Notice::Stopped => {
+                let loss = self.machine.loss().expect("a client that has stopped has a loss");
+                tracing::error!(
+                    "this client has lost {loss}, so all its calls fail from now on: mount or connect again"
+                );
             }
             Notice::SessionEnded(end) => {
                 let lost = end.changes.iter().filter(|change| change.fate.is_err()).count();

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, future::ready, sync::atomic::Ordering::Relaxed};
 
-use rankfs_proto::{Attr, Caller, Errno, Handle, Ino, access::Job};
+use rankfs_proto::{Caller, Errno, Handle, Ino, access::Job};
 
 use super::Client;
 use crate::{
@@ -81,21 +81,6 @@ impl Client {
 
     pub(crate) fn hear_through(&self, opening: OpeningId, caller: &Caller) {
         self.0.driver.read(|shell, _| shell.contents.machine.hear(&mut shell.machine, opening, caller));
-    }
-
-    /// It fails if the file lacks what the caller's job has lost, and that job's changes are refused too.
-    pub fn check_read(&self, caller: &Caller, file: Ino) -> Result<(), Errno> {
-        self.0.driver.read(|shell, _| shell.machine.check_read(caller, file))
-    }
-
-    /// For a `stat`. It fails if the attributes lack what the caller's job has lost.
-    pub fn check_shown(&self, caller: &Caller, attr: &Attr) -> Result<(), Errno> {
-        self.0.driver.read(|shell, _| shell.machine.check_shown(caller, attr))
-    }
-
-    /// For a look-up that has found nothing. It fails if the caller's job may have made that name and lost it.
-    pub fn check_absence(&self, caller: &Caller, dir: Ino, name: &[u8]) -> Result<(), Errno> {
-        self.0.driver.read(|shell, _| shell.machine.check_absence(caller, dir, name))
     }
 
     pub(crate) fn loss_count(&self) -> u64 {

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use rankfs_proto::{
-    access::{Job, JobLocks},
+    access::Job,
     block::BlockName,
     content::{CHUNK_BYTES, Data, Extent, MAX_SUPERSEDED, by_chunk, inline_bytes, within},
     mark,
@@ -68,8 +68,6 @@ pub struct Piece {
     pub writer: Writer,
     /// Its writer has been given the error of a full store, and so does not count on it.
     is_told: bool,
-    /// Its commit waits or fails with any of these.
-    locks: Option<JobLocks>,
     /// The memory that it is charged for.
     pub cost: usize,
     /// Its writer has gone, and this is the last that was known of the file by then. If this is not itself `late`, the piece
@@ -113,15 +111,6 @@ impl Piece {
             self.stage = Stage::Sealed { blocks: groups(&self.extents, settings).len() };
         }
         reserved
-    }
-}
-
-fn joined(earlier: Option<JobLocks>, more: Option<&JobLocks>) -> Option<JobLocks> {
-    match (earlier, more) {
-        (Some(earlier), Some(more)) if !JobLocks::ptr_eq(&earlier, more) && !earlier.is_subset(more) => {
-            Some((&*earlier | more).into())
-        }
-        (earlier, more) => more.cloned().or(earlier),
     }
 }
 
@@ -240,11 +229,6 @@ impl Backlog {
         self.pieces.iter().take(self.committing).map(|piece| piece.writer)
     }
 
-    /// These, and those that the commit's writes have named.
-    pub fn locks_of_commit(&self, others: Option<JobLocks>) -> Option<JobLocks> {
-        self.pieces.iter().take(self.committing).fold(others, |all, piece| joined(all, piece.locks.as_ref()))
-    }
-
     pub fn is_full(&self, settings: &Settings) -> bool {
         self.pieces.len() + self.buffers.len() >= settings.file_pieces
     }
@@ -255,13 +239,7 @@ impl Backlog {
     }
 
     /// Without an offset it appends. Returns the memory that this took.
-    pub fn write(
-        &mut self,
-        (writer, locks): (Writer, Option<&JobLocks>),
-        offset: Option<u64>,
-        data: &Bytes,
-        settings: &Settings,
-    ) -> usize {
+    pub fn write(&mut self, writer: Writer, offset: Option<u64>, data: &Bytes, settings: &Settings) -> usize {
         let appended = self.buffers.get(&(LAST_CHUNK, writer)).map(Buffer::end);
         let joins = match (offset, appended) {
             (Some(_), _) => !self.gathers_appends(),
@@ -273,25 +251,18 @@ impl Backlog {
         }
         let Some(offset) = offset else {
             let at = appended.filter(|_| joins).unwrap_or(0);
-            return self.gather(LAST_CHUNK, (writer, locks), at, data.clone(), settings);
+            return self.gather(LAST_CHUNK, writer, at, data.clone(), settings);
         };
         let parts = by_chunk(offset..offset + data.len() as u64).map(|range| {
             let part = data.slice((range.start - offset) as usize..(range.end - offset) as usize);
             // A sliver must not keep the whole allocation alive.
             let part = if part.len() < data.len() / 2 { Bytes::copy_from_slice(&part) } else { part };
-            self.gather(range.start / CHUNK_BYTES, (writer, locks), range.start, part, settings)
+            self.gather(range.start / CHUNK_BYTES, writer, range.start, part, settings)
         });
         parts.sum()
     }
 
-    fn gather(
-        &mut self,
-        chunk: u64,
-        (writer, locks): (Writer, Option<&JobLocks>),
-        at: u64,
-        data: Bytes,
-        settings: &Settings,
-    ) -> usize {
+    fn gather(&mut self, chunk: u64, writer: Writer, at: u64, data: Bytes, settings: &Settings) -> usize {
         let range = at..at + data.len() as u64;
         let streamed_past = range.end.is_multiple_of(CHUNK_BYTES);
         let in_chunk = self.buffers.range((chunk, Writer::FIRST)..).take_while(|(key, _)| key.0 == chunk);
@@ -303,7 +274,6 @@ impl Backlog {
             .into_iter()
             .for_each(|key| self.seal(key, settings));
         let buffer = self.buffers.entry((chunk, writer)).or_default();
-        buffer.locks = joined(buffer.locks.take(), locks);
         let cost = buffer.write(at, data);
         self.gathering += cost;
         if streamed_past || buffer.is_full(settings) {
@@ -359,7 +329,6 @@ impl Backlog {
                 stage,
                 writer,
                 is_told: false,
-                locks: buffer.locks.clone(),
                 cost,
                 late: None,
             });
@@ -437,12 +406,6 @@ impl Backlog {
         });
         let ranges = late.flat_map(|(runs, version)| runs.into_iter().map(move |run| (run.range(), version)));
         ranges.take(MAX_SUPERSEDED).collect()
-    }
-
-    /// Versions after this one have been taken back, and will be given out again.
-    pub fn forget_versions_after(&mut self, version: u64) {
-        let late = self.pieces.iter_mut().filter_map(|piece| piece.late.as_mut());
-        late.for_each(|seen| seen.version = seen.version.min(version));
     }
 
     /// Whether a file at this version may hide some of its late pieces.

@@ -3,10 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use rankfs_proto::{
-    access::JobLocks,
-    content::{Data, Extent, within},
-};
+use rankfs_proto::content::{Data, Extent, within};
 
 use super::{Parts, Settings};
 
@@ -20,8 +17,6 @@ pub struct Buffer {
     /// Bytes that were written over count too, since a part of an allocation keeps all of it alive.
     written: usize,
     cost: usize,
-    /// Those that any of its writes has named.
-    pub locks: Option<JobLocks>,
 }
 
 impl Buffer {

@@ -24,11 +24,10 @@ use super::{
     Contents, Done, OpId, Output,
     backlog::{LAST_CHUNK, Piece, Writer},
     file::{Committer, Rider, Writers},
-    lost_locks,
     ops::Running,
     outbox::{Purpose, new_attr},
 };
-use crate::{Error, Read, Ticket, Value, machine::ClientMachine};
+use crate::{Error, Read, Value, machine::ClientMachine};
 
 /// For so long after a refusal, appends are not checked. Or one node could lose to the others for ever.
 const SHARED_FOR: Duration = Duration::from_secs(1);
@@ -62,11 +61,6 @@ impl Contents {
     /// Sends the file's next commit, if it is time.
     pub(super) fn commit(&mut self, client: &mut ClientMachine, ino: Ino) {
         let settings = self.settings;
-        if self.has_backlog(ino)
-            && let Err(errno) = lost_locks::check_change(client, ino, self.files[&ino].users.iter().copied())
-        {
-            self.lose_unsent(ino, errno);
-        }
         if let Some(serial) = self.files[&ino].backlog.first_stranded(|session| client.is_live(session)) {
             mark!("contents: blocks that went with their session are uploaded again");
             if Breach::StrandedBlocksAreLost.planted() {
@@ -93,9 +87,8 @@ impl Contents {
         let rider = file.rider.as_mut().filter(|rider| {
             file.backlog.is_committing_up_to(rider.after)
                 && commit.late.is_none()
-                && Caller { locks: None, ..rider.caller.clone() } == file.writer
+                && rider.caller == file.writer
         });
-        let locks = file.backlog.locks_of_commit(rider.as_ref().and_then(|rider| rider.caller.locks.clone()));
         let then_times = rider.map(|rider| {
             rider.is_sent = true;
             Box::new(rider.times)
@@ -127,12 +120,11 @@ impl Contents {
         }
         let mut jobs = file.storers.clone();
         jobs.extend(file.backlog.committers().filter_map(|writer| writer.job));
-        client.note_writers(ino, jobs, file.processes.clone());
+        client.note_writers(ino, jobs);
         // No task may take it for a neighbour's step, and go on.
         file.writer.lineage.take_if(|_| file.shared_write_backs > 0);
         let change = Change::Write { file: file.handle, write };
-        let caller = Caller { locks, ..file.writer.clone() };
-        self.outbox.change(Purpose::Commit(ino), &caller, change, commit.session);
+        self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
         file.committer = Committer::Sent(commit, file.seen());
     }
 
@@ -141,7 +133,6 @@ impl Contents {
         client: &mut ClientMachine,
         ino: Ino,
         answer: Result<Value, Error>,
-        early: Option<Ticket>,
     ) {
         let (settings, now) = (self.settings, self.now.instant);
         let file = self.woken(ino);
@@ -149,8 +140,10 @@ impl Contents {
             return;
         };
         let rider = file.rider.take_if(|rider| rider.is_sent);
-        let is_doomed = std::mem::take(&mut file.is_commit_doomed);
-        let attr = match new_attr(answer).map_err(|errno| if is_doomed { Errno::Io } else { errno }) {
+        if matches!(answer, Err(Error::Lost(_))) {
+            client.stop_for_lost_bytes(ino);
+        }
+        let attr = match new_attr(answer) {
             Ok(attr) => attr,
             Err(Errno::NotPermitted | Errno::Denied | Errno::Invalid) if rider.is_some() => {
                 mark!("contents: a commit is sent again without the times that came with it");
@@ -208,7 +201,7 @@ impl Contents {
             let chunk = if chunk == LAST_CHUNK { attr.core.size / CHUNK_BYTES } else { chunk };
             file.compactor.note_load(chunk, load, attr.core.clone(), &settings);
         }
-        let (share, mut writers) = (file.share, Writers::new());
+        let share = file.share;
         if appends {
             self.note_ends(ino, &pieces, attr.core.size, waiting);
         }
@@ -217,9 +210,7 @@ impl Contents {
             if let Some(reserved) = piece.reserved() {
                 self.reservations.on_used(client, reserved.held());
             }
-            writers.insert(piece.writer.opening);
         }
-        self.watch(ino, early, writers);
         if let Some(Rider { op, .. }) = rider.filter(|rider| self.ops.remove(&rider.op).is_some()) {
             mark!("contents: times are set by the commit that they waited for");
             self.outbox.push(Output::Done { op, result: Ok(Done::Attr(attr)) });
@@ -259,28 +250,8 @@ impl Contents {
         }
     }
 
-    /// Keeps an early reply in mind until it is safe, so that its loss is reported.
-    pub(super) fn watch(&mut self, ino: Ino, early: Option<Ticket>, writers: Writers) {
-        let Some(ticket) = early else { return };
-        let callers = self.callers_of(&writers);
-        self.unsettled.insert(ticket, (ino, writers, callers));
-    }
-
     fn callers_of(&self, writers: &Writers) -> Vec<Caller> {
         writers.iter().filter_map(|id| Some(self.openings.get(id)?.caller.clone())).collect()
-    }
-
-    pub(super) fn on_settled(&mut self, ticket: Ticket, is_safe: bool) {
-        let Some((ino, writers, callers)) = self.unsettled.remove(&ticket).filter(|_| !is_safe) else {
-            return;
-        };
-        // A commit is made for one caller, and may have several jobs' bytes.
-        self.unrecorded.extend(callers.into_iter().map(|caller| (ino, caller, Errno::Io)));
-        self.report_loss(ino, &writers, Errno::Io);
-        if let Some(file) = self.files.get_mut(&ino) {
-            file.is_commit_doomed = matches!(file.committer, Committer::Sent(..));
-            self.lose_from(ino, 0, Errno::Io);
-        }
     }
 
     /// Gives up this piece and all that was written after it, unless that is with the rank. What a file keeps of its

@@ -29,10 +29,6 @@ pub struct File {
     /// For whom the backlog is committed, and who pays for it.
     pub writer: Caller,
     pub share: Share,
-    /// Those who wrote the backlog, or opened the descriptors through which it was written.
-    pub users: BTreeSet<u32>,
-    /// All that are in those writers' lineages, if that is known.
-    pub processes: Option<BTreeSet<u32>>,
     /// How many write-backs of unknown authors are under way, and the jobs that may have stored their bytes.
     pub shared_write_backs: usize,
     pub storers: BTreeSet<Job>,
@@ -49,8 +45,6 @@ pub struct File {
     /// How many pieces the next commit may take, since more were too much work for the rank.
     pub most_pieces: usize,
     pub compactor: Compactor,
-    /// The commit that is with the rank follows one that has been lost, and must not be sent again.
-    pub is_commit_doomed: bool,
     /// The serial of the last piece of a rewrite that was overtaken.
     pub last_withdrawn: u64,
     /// Until then its appends name no version, since one was overtaken.
@@ -98,8 +92,6 @@ impl File {
             hold: None,
             share: Share { rank: handle.rank, uid: caller.uid },
             writer: caller,
-            users: BTreeSet::new(),
-            processes: None,
             written: Timestamp::default(),
             due: None,
             in_line: false,
@@ -108,7 +100,6 @@ impl File {
             has_compacted: false,
             most_pieces: usize::MAX,
             compactor: Compactor::default(),
-            is_commit_doomed: false,
             last_withdrawn: 0,
             is_shared_until: Instant(0),
             waiting: BTreeSet::new(),
@@ -157,15 +148,6 @@ impl File {
             self.seen.version += 1;
         }
         self.see(attr.core);
-    }
-
-    /// A change that was answered early has been taken back. If it made a version, that will be given out again.
-    pub fn on_taken_back(&mut self, version: Option<u64>) {
-        self.changed = None;
-        if let Some(version) = version {
-            self.seen.version = self.seen.version.min(version.saturating_sub(1));
-            self.backlog.forget_versions_after(self.seen.version);
-        }
     }
 
     /// The attributes as they will be once the backlog is committed.
@@ -241,7 +223,5 @@ pub struct Opening {
     pub heard: u64,
     /// The file has had a new version since it was opened, so its writes are known to follow any that were left before.
     pub has_begun: bool,
-    /// How often the file had lost a lock when it was opened.
-    pub lock_losses: u64,
     pub read_ahead: super::reads::ReadAhead,
 }

@@ -10,6 +10,7 @@
 //! | `file`, `backlog`, `buffer` | one file's state, and its writes until they are committed |
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
 //! | `full` | which writes a full store refuses, and what becomes of those that had been accepted |
+//! | `stop` | what becomes of all that when the client stops |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
 //! | `layouts`, `fetcher`, `lru` | the extents and the bytes that have been read |
 //! | `neighbours` | reading ahead from one file of a directory to the next |
@@ -23,7 +24,6 @@ mod fetcher;
 mod file;
 mod full;
 mod layouts;
-mod lost_locks;
 mod lru;
 mod neighbours;
 mod op;
@@ -34,6 +34,7 @@ mod reads;
 mod reservations;
 mod settings;
 mod shares;
+mod stop;
 mod transfer;
 mod uploads;
 
@@ -45,7 +46,7 @@ use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now, RankId}
 use self::{
     backlog::{Backlog, Writer},
     fetcher::{Fetcher, Reader},
-    file::{File, Opening, Writers},
+    file::{File, Opening},
     layouts::Layouts,
     neighbours::Neighbours,
     ops::Running,
@@ -60,10 +61,7 @@ pub use self::{
     settings::Settings,
     transfer::{Transfer, Transferred},
 };
-use crate::{
-    Ticket, Value,
-    machine::{ClientMachine, Notice},
-};
+use crate::machine::{ClientMachine, Notice};
 
 /// It works beside a client's machine, whose cache it reads directly. After any input, give it all that machine's
 /// notices, call [`poll`](Contents::poll), and then [`next_output`](Contents::next_output) until there is none.
@@ -102,8 +100,6 @@ pub struct Contents {
     /// By rank, the files that are being compacted, and after them those that wait for their turn.
     compacting: BTreeMap<RankId, Vec<Ino>>,
 
-    /// Changes that were answered early, and who must hear if they are taken back.
-    unsettled: BTreeMap<Ticket, (Ino, Writers, Vec<Caller>)>,
     losses: u64,
     /// Lost writes that the client's machine has yet to put on record, each with who wrote them.
     unrecorded: Vec<(Ino, Caller, Errno)>,
@@ -141,7 +137,6 @@ impl Contents {
             uploaders: Lines::default(),
             reservations: Reservations::new(settings),
             compacting: BTreeMap::new(),
-            unsettled: BTreeMap::new(),
             losses: 0,
             unrecorded: Vec::new(),
             layouts: Layouts::new(settings.layout_bytes),
@@ -160,7 +155,6 @@ impl Contents {
             File::new(handle, caller.clone(), Backlog::after(self.retired_serial))
         });
         file.openings.insert(id);
-        let lock_losses = client.lost_locks(handle.ino).map_or(0, |lost| lost.losses);
         let read_ahead = Default::default();
         let opening = Opening {
             file: handle,
@@ -171,7 +165,6 @@ impl Contents {
             is_read_only: false,
             heard: client.loss_count(),
             read_ahead,
-            lock_losses,
             has_begun: false,
         };
         self.openings.insert(id, opening);
@@ -204,8 +197,11 @@ impl Contents {
         }
     }
 
-    pub fn submit(&mut self, now: Now, _client: &mut ClientMachine, op: Op, id: OpId) {
+    pub fn submit(&mut self, now: Now, client: &mut ClientMachine, op: Op, id: OpId) {
         self.now = now;
+        if client.has_stopped() {
+            return self.outbox.push(Output::Done { op: id, result: Err(Errno::Io) });
+        }
         if let Op::Read { opening, offset: 0, .. } = op
             && let Some((caller, file)) = self.openings.get(&opening).map(|it| (it.caller.clone(), it.file))
         {
@@ -253,11 +249,10 @@ impl Contents {
         match notice {
             Notice::Done { ticket, result } => {
                 let Some(purpose) = self.outbox.answered(*ticket) else { return };
-                let early = matches!(result, Ok(Value::Changed { early: true, .. })).then_some(*ticket);
                 let answer = result.clone();
                 match purpose {
-                    Purpose::Op(id) => self.on_op_answer(id, answer, early),
-                    Purpose::Commit(ino) => self.on_commit_answer(client, ino, answer, early),
+                    Purpose::Op(id) => self.on_op_answer(id, answer),
+                    Purpose::Commit(ino) => self.on_commit_answer(client, ino, answer),
                     Purpose::Overtaken(ino) => self.on_overtaken_answer(ino, answer),
                     Purpose::Compaction(ino) => self.on_compaction_answer(client, ino, answer),
                     Purpose::Held(ino) => self.on_held_file_seen(ino, answer),
@@ -266,21 +261,13 @@ impl Contents {
                     Purpose::Release(held) => self.reservations.on_used(client, held),
                 }
             }
-            Notice::Settled { ticket, result } => self.on_settled(*ticket, result.is_ok()),
-            Notice::SessionEnded(end) => {
-                self.fail_lockers(client, end);
+            Notice::Settled { .. } => {}
+            Notice::SessionEnded(_) => {
                 // Their blocks may have been that session's.
                 let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());
                 self.woken_files.extend(unfinished.map(|(&ino, _)| ino));
-                for lost in end.changes.iter().filter(|change| change.told.is_some() && change.fate.is_err())
-                {
-                    let ino = lost.change.home().ino;
-                    if let Some(file) = self.files.get_mut(&ino) {
-                        file.on_taken_back(lost.lost_version().map(|(_, version)| version));
-                    }
-                    self.layouts.forget(ino);
-                }
             }
+            Notice::Stopped => self.on_stopped(client),
         }
     }
 

@@ -17,12 +17,11 @@ use super::{
     Contents, Done, IfHeld, Op, OpId, OpeningId, Output,
     backlog::Writer,
     file::{Opening, Rider},
-    lost_locks,
     outbox::{Purpose, new_attr},
     reads::Reading,
 };
 use crate::{
-    Error, Read, Ticket, Value,
+    Error, Read, Value,
     machine::{Call, ClientMachine},
 };
 
@@ -56,8 +55,6 @@ pub struct Running {
     answer: Option<Result<Value, Error>>,
     /// It has a call open, or waits in a line, and nothing else may wake it.
     pub parked: bool,
-    /// Its user had an exclusive lock when the client was evicted.
-    pub is_unguarded: bool,
     progress: Progress,
     overtaken: u32,
     losses_before: u64,
@@ -115,7 +112,6 @@ impl Running {
             core: None,
             answer: None,
             parked: false,
-            is_unguarded: false,
             progress: Progress::Begun,
             overtaken: 0,
             losses_before,
@@ -176,20 +172,6 @@ impl Running {
         )
     }
 
-    /// For just before the change is buffered or sent.
-    fn check_locks(&self, client: &ClientMachine) -> Result<(), Errno> {
-        match self.op {
-            _ if self.is_unguarded => Err(Errno::Io),
-            Op::SetAttr { set: SetAttr { size: None, .. }, .. } => Ok(()),
-            Op::Write { ref caller, .. }
-            | Op::WriteBack { ref caller, .. }
-            | Op::Append { ref caller, .. } => {
-                lost_locks::check_change(client, self.file().ino, [caller.uid])
-            }
-            _ => lost_locks::check_change(client, self.file().ino, [self.caller().uid]),
-        }
-    }
-
     pub fn file(&self) -> Handle {
         self.target.as_ref().expect("it is about a file").0
     }
@@ -225,9 +207,7 @@ impl Contents {
             Op::Read { opening, offset, length } => {
                 self.read(client, run, opening, offset, length).map(Done::Bytes)
             }
-            Op::Flush { opening } | Op::FlushBy { opening, .. } => {
-                self.flush(client, run, opening).map(nothing)
-            }
+            Op::Flush { opening } | Op::FlushBy { opening, .. } => self.flush(run, opening).map(nothing),
             Op::Fsync { opening, caller } => self.fsync(client, run, opening, caller).map(nothing),
             Op::Allocate { opening, min_size, zero, .. } => {
                 self.allocate(client, run, opening, min_size, zero).map(nothing)
@@ -268,7 +248,7 @@ impl Contents {
         }
     }
 
-    pub(super) fn on_op_answer(&mut self, id: OpId, answer: Result<Value, Error>, early: Option<Ticket>) {
+    pub(super) fn on_op_answer(&mut self, id: OpId, answer: Result<Value, Error>) {
         self.on_possible_cut(id, &answer);
         let Some(running) = self.ops.get_mut(&id) else { return };
         (running.parked, running.answer) = (false, Some(answer.clone()));
@@ -276,15 +256,6 @@ impl Contents {
         let Some((ino, attr)) = running.ino().zip(new_attr(answer).ok()) else { return };
         let Some(file) = self.files.get_mut(&ino) else { return };
         file.on_changed(self.now.instant, attr);
-        // It is not known through which opening a file is truncated.
-        let writers = match running.op {
-            Op::Allocate { opening, .. } | Op::Write { opening, .. } | Op::WriteBack { opening, .. } => {
-                [opening].into()
-            }
-            Op::SetAttr { set: SetAttr { size: Some(_), opened: true, .. }, .. } => file.openings.clone(),
-            _ => <_>::default(),
-        };
-        self.watch(ino, early, writers);
     }
 
     fn write(
@@ -308,7 +279,7 @@ impl Contents {
             }
             (run.progress, run.barriers) = (Progress::Buffered, None);
         }
-        self.flush(client, run, opening)
+        self.flush(run, opening)
     }
 
     fn append(
@@ -329,7 +300,7 @@ impl Contents {
             self.buffer(ino, (opening, caller), None, data, client.loss_count());
             run.last_piece = Some(self.hurry(ino));
         }
-        let flushed = self.flush(client, run, opening);
+        let flushed = self.flush(run, opening);
         if let (Err(Stop::Fail(Errno::NoSpace)), Some(serial)) = (&flushed, run.unplaced_append()) {
             // Its caller may well append the same record again.
             self.withdraw(run.file().ino, serial);
@@ -357,7 +328,7 @@ impl Contents {
             (run.progress, run.barriers) = (Progress::Offered(before), None);
             return self.rewrite(client, run, opening, seen, offset, data);
         };
-        self.flush(client, run, opening)?;
+        self.flush(run, opening)?;
         if self.files[&ino].last_withdrawn > before { Err(Errno::Again.into()) } else { Ok(()) }
     }
 
@@ -370,9 +341,8 @@ impl Contents {
         offset: Option<u64>,
         data: &Bytes,
     ) -> Step<Core> {
-        self.check_opening(client, opening)?;
+        self.check_opening(opening)?;
         client.check_write(caller, run.file().ino).map_err(Errno::from)?;
-        run.check_locks(client)?;
         // Knowing the version at every write is what tells a late commit which changes came after it.
         let core = self.core(client, run)?;
         if data.len() > self.settings.max_write() {
@@ -389,7 +359,7 @@ impl Contents {
                 client.check_overwrite(caller, run.file().ino).map_err(Errno::from)?;
             }
             if offset.is_some() {
-                self.begin_writing(client, run, (opening, caller))?;
+                self.begin_writing(run, (opening, caller))?;
             }
             self.room_to_write(run, caller)?;
         }
@@ -397,14 +367,8 @@ impl Contents {
     }
 
     /// If a job and its rerun are both killed before they commit, only the versions that they saw can order their writes.
-    fn begin_writing(
-        &mut self,
-        client: &ClientMachine,
-        run: &mut Running,
-        (opening, caller): (OpeningId, &Caller),
-    ) -> Step<()> {
+    fn begin_writing(&mut self, run: &mut Running, (opening, caller): (OpeningId, &Caller)) -> Step<()> {
         while run.has_answer() || !(self.opening(opening)?.has_begun || Breach::UnorderedReruns.planted()) {
-            run.check_locks(client)?;
             let write = Write { kind: WriteKind::Begin, ..Write::default() };
             let change = Change::Write { file: run.file(), write };
             match new_attr(self.ask(run, Call::Change { caller: caller.clone(), change, session: None })?) {
@@ -439,9 +403,9 @@ impl Contents {
         Err(Stop::Wait)
     }
 
-    fn flush(&mut self, client: &ClientMachine, run: &mut Running, opening: OpeningId) -> Step<()> {
+    fn flush(&mut self, run: &mut Running, opening: OpeningId) -> Step<()> {
         self.committed(run)?;
-        let checked = self.check_opening(client, opening);
+        let checked = self.check_opening(opening);
         if let Some(opening) = self.openings.get_mut(&opening).filter(|_| Breach::ErrorOnce.planted()) {
             opening.failed = None;
         }
@@ -468,7 +432,7 @@ impl Contents {
             Err(Stop::Fail(Errno::Stale)) => Err(Errno::Io),
             _ => Ok(()),
         };
-        self.check_opening(client, opening)?;
+        self.check_opening(opening)?;
         let opening = self.opening(opening)?;
         let synced =
             client.loss_since(ino, opening.heard).map_or(synced.and(exists), |error| Err(error.into()));
@@ -506,7 +470,7 @@ impl Contents {
         let ino = self.opening(opening)?.file.ino;
         loop {
             if run.progress != Progress::Sent {
-                self.check_opening(client, opening)?;
+                self.check_opening(opening)?;
                 let file = self.files.get_mut(&ino).expect("it is open");
                 if file.compactor.is_needed() {
                     file.waiting.insert(run.id);
@@ -597,9 +561,6 @@ impl Contents {
     ) -> Step<Attr> {
         loop {
             let version = if alters_contents { Some(self.core(client, run)?.version) } else { None };
-            if run.progress != Progress::Sent {
-                run.check_locks(client)?;
-            }
             run.progress = Progress::Sent;
             let call = Call::Change { caller: run.caller().clone(), change: change(version), session: None };
             let outcome = new_attr(self.ask(run, call)?);
@@ -680,10 +641,10 @@ impl Contents {
         Ok(self.openings.get_mut(&id).ok_or(Errno::BadDescriptor)?)
     }
 
-    fn check_opening(&mut self, client: &ClientMachine, id: OpeningId) -> Step<()> {
-        let &mut Opening { failed, file, ref caller, .. } = self.opening(id)?;
+    fn check_opening(&mut self, id: OpeningId) -> Step<()> {
+        let &mut Opening { failed, .. } = self.opening(id)?;
         let Some(errno) = failed else {
-            return Ok(lost_locks::check_change(client, file.ino, [caller.uid])?);
+            return Ok(());
         };
         Err(errno.into())
     }

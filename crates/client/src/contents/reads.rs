@@ -85,11 +85,9 @@ impl Contents {
             run.parked = gathered.is_none();
             let gathered = gathered.ok_or(Stop::Wait)?;
             let (version, range) = run.reading.gathering.take().expect("it has just gathered");
-            self.check_read(client, opening)?;
             if self.is_unreadable(opening) {
                 return Err(Errno::Io.into());
             }
-            client.check_read(&self.opening(opening)?.caller, run.file().ino)?;
             match gathered {
                 Ok(extents) => return Ok(Parts::new(range, extents)),
                 // Somebody replaced those bytes meanwhile, unless the file has not changed.

@@ -13,9 +13,6 @@ use super::{
 };
 use crate::machine::ClientMachine;
 
-/// A backlog may never be empty, while its writers come and go.
-const MAX_PROCESSES: usize = 1024;
-
 impl Contents {
     /// Who would pay for this caller's write to the file.
     pub(super) fn share_for(&self, ino: Ino, caller: &Caller) -> Share {
@@ -33,22 +30,12 @@ impl Contents {
         losses: u64,
     ) {
         let (share, settings, now) = (self.share_for(ino, caller), self.settings, self.now);
-        let opener = self.openings[&opening].caller.uid;
         let file = self.woken(ino);
-        if file.backlog.is_empty() {
-            file.users.clear();
-            file.processes = Some(<_>::default());
-        }
-        match (&mut file.processes, &caller.lineage) {
-            (Some(all), Some(lineage)) if all.len() < MAX_PROCESSES => all.extend(lineage.iter()),
-            _ => file.processes = None,
-        }
-        file.users.extend([opener, caller.uid]);
         // A commit with the writes of several processes is of no one's alone.
         let is_alone = file.backlog.is_empty() || file.writer.lineage == caller.lineage;
         // Root's write keeps set-id bits, and must not keep them for somebody else's.
         if file.backlog.is_empty() || file.writer.is_root() {
-            file.writer = Caller { process: None, locks: None, ..caller.clone() };
+            file.writer = Caller { process: None, ..caller.clone() };
         }
         file.writer.lineage.take_if(|_| !is_alone);
         (file.share, file.written) = (share, now.wall);
@@ -58,9 +45,7 @@ impl Contents {
         }
         // Appends stay together. Being late costs them only what a later truncation would take anyway.
         let writer = Writer { opening, process: offset.and(caller.process), job: caller.job(), losses };
-        let cost = self.change_backlog(ino, |backlog| {
-            backlog.write((writer, caller.locks.as_ref()), offset, data, &settings)
-        });
+        let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
         self.buffers.take(share, cost);
         self.written.insert(ino);
     }

@@ -45,7 +45,6 @@ pub struct Directory {
     charged_bytes: usize,
     /// The client's count of losses when it was opened, or last heard of one.
     heard: u64,
-    losses_at_opening: u64,
     _held: Held,
 }
 
@@ -112,7 +111,6 @@ impl Directory {
             share: ListingShare::default(),
             charged_bytes: 0,
             heard,
-            losses_at_opening: heard,
             _held,
         })
     }
@@ -143,13 +141,13 @@ impl Directory {
 
     /// Offset 0 starts afresh. With `attrs`, the entries' attributes are fetched into the cache.
     pub async fn read(&mut self, offset: u64, attrs: bool) -> Result<Listing> {
+        self.client.check_not_stopped()?;
         if offset == 0 || self.pages.is_empty() {
             self.refund(self.charged_bytes);
             self.kept.clear();
             self.pages = vec![Page::after(Name::default()), Page::after(Name::default())];
             // Now, because the kernel says only on its first request whether attributes are wanted.
             self.page(1, attrs).await?;
-            self.client.check_read(&self.caller, self.handle.ino)?;
         }
         let (mut page, mut first) = ((offset >> PLACE_BITS) as usize, offset as u16);
         // An offset may come from before a rewind, or from an earlier opening.
@@ -243,11 +241,9 @@ impl Directory {
         }
     }
 
-    /// Only a removed directory is purged. But the same error comes if its making was lost, or its snapshot has gone.
+    /// Only a removed directory is purged. But the same error comes if its snapshot has gone.
     fn shows_removal(&self, error: &Error) -> bool {
-        matches!(error, Error::Errno(Errno::Stale))
-            && self.client.snapshot().is_none()
-            && self.client.loss_count() == self.losses_at_opening
+        matches!(error, Error::Errno(Errno::Stale)) && self.client.snapshot().is_none()
     }
 
     async fn dots(&self) -> Result<Entries> {

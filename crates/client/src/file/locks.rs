@@ -34,11 +34,7 @@ use tokio::{
 };
 
 use super::{File, Files, Result, Shared, inode::Inode};
-use crate::{
-    Error, SessionId,
-    lock_set::LockSet,
-    machine::{Inquiry, LostLocks},
-};
+use crate::{Error, SessionId, lock_set::LockSet, machine::Inquiry};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
@@ -62,17 +58,6 @@ impl Job for Files {
 }
 
 impl Files {
-    /// For a change by such a program. It waits while an exclusive lock is in doubt, and fails if one has gone.
-    pub async fn check_locks(&self) -> Result<()> {
-        loop {
-            match self.0.client.lock_troubles() {
-                troubles if !troubles.lost.is_empty() => return Err(Errno::Io),
-                troubles if troubles.doubted.is_empty() => return Ok(()),
-                _ => sleep(MAX_PAUSE).await,
-            }
-        }
-    }
-
     /// For before any wait that delays the answer to a rank. If the file's request for a lock has lost its caller,
     /// the rank is told to keep that for no other node's answer, which may be delayed in the same way.
     pub fn hasten_withdrawal(&self, inquiry: &Inquiry) {
@@ -143,7 +128,7 @@ enum Selection {
 
 impl File {
     /// Takes, changes or drops a lock, or fails with `Again`. Writes made under a lock are seen by whoever takes
-    /// it next, or else the unlock fails. So it does if the lock had been lost.
+    /// it next, or else the unlock fails.
     /// An `flock` belongs to the opening, whatever owner it names.
     pub async fn try_lock(&self, lock: FileLock) -> Result<()> {
         self.try_lock_for(&self.whole_client(), lock).await
@@ -256,12 +241,6 @@ impl File {
         self.inode.locks.table.lock().held.within(whole_file(self.with_true_owner(like))).next().is_some()
     }
 
-    /// Whether these locks, the first of which may have been asked for through this opening, have one owner.
-    pub fn has_same_owner(&self, like: FileLock, held: FileLock) -> bool {
-        let like = self.with_true_owner(like);
-        (like.family, like.owner) == (held.family, held.owner)
-    }
-
     /// Whether another owner on this client has a lock that is in the way of this one.
     pub fn has_rival_here(&self, wanted: FileLock) -> bool {
         let wanted = self.with_true_owner(wanted);
@@ -275,19 +254,12 @@ impl File {
         _ = client.query(rank, Query::AwaitLock { file: file.ino, lock, mark, hops }).await;
     }
 
-    /// Whether this opening's `flock` has gone.
-    pub(super) fn has_lost_flock(&self) -> bool {
-        let (family, mode, owner) = (LockFamily::Flock, LockMode::Unlock, self.locker.id);
-        let range = FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX };
-        self.owner_holds_any(range) && self.inode.lost_locks(|lost| lost.within(range).next().is_some())
-    }
-
     fn whole_client(&self) -> Files {
         Files(self.inode.shared.clone())
     }
 
     /// As the client and the rank know it.
-    pub fn with_true_owner(&self, lock: FileLock) -> FileLock {
+    fn with_true_owner(&self, lock: FileLock) -> FileLock {
         if lock.family == LockFamily::Flock { FileLock { owner: self.locker.id, ..lock } } else { lock }
     }
 
@@ -348,12 +320,6 @@ impl Inode {
         turn.lock_owned().await
     }
 
-    fn lost_locks<T: Default>(&self, look: impl FnOnce(&LostLocks) -> T) -> T {
-        self.shared
-            .client
-            .machine(|machine| machine.lost_locks(self.handle.ino).map(look).unwrap_or_default())
-    }
-
     async fn test(&self, caller: &Caller, lock: FileLock) -> Result<Option<FileLock>> {
         let parts = self.locks.table.lock().parts(lock);
         for part in parts {
@@ -396,11 +362,11 @@ impl Inode {
             if !sessions.iter().all(|&session| client.is_surely_live(session)) {
                 self.test(caller, lock).await?;
             }
-            if sessions.iter().all(|&session| client.is_live(session)) { Ok(()) } else { Err(Errno::Io) }
+            Ok(client.check_not_stopped()?)
         }
         .await;
         let is_awaited = self.locks.table.lock().asked.take().is_some();
-        if has_changed && !(is_awaited && matches!(taken, Ok(()) | Err(Errno::Io))) {
+        if has_changed && !(is_awaited && taken.is_ok()) {
             let freed = gaps(FileLock { mode: LockMode::Unlock, ..lock }, had.iter().map(|(old, _)| *old));
             let changed = had.iter().filter(|(old, _)| old.mode != lock.mode);
             let restored = changed.map(|&(old, by)| (clipped(old, lock), by));
@@ -414,12 +380,11 @@ impl Inode {
     async fn unlock(&self, caller: &Caller, selection: Selection) -> Result<()> {
         let _turn = self.locks.unlock_turn.lock().await;
         self.commit().await;
-        let late_unlocks = || self.lost_locks(|lost| lost.late_unlocks);
-        let (unlocks, late_before) = (self.locks.table.lock().unlocks(selection), late_unlocks());
+        let unlocks = self.locks.table.lock().unlocks(selection);
         for unlock in unlocks {
             self.ask(caller, unlock, 0).await?;
         }
-        if late_unlocks() == late_before { Ok(()) } else { Err(Errno::Io) }
+        Ok(())
     }
 
     /// One request. The caller has its owner's turn.

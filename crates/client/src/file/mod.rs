@@ -87,11 +87,6 @@ impl Files {
         self.0.client.contents(|contents| contents.losses()) + self.0.client.stats().evictions
     }
 
-    /// The open files whose owners still believe in a lock that has gone.
-    pub fn with_lost_locks(&self) -> Vec<Ino> {
-        self.0.client.machine(|machine| machine.files_with_lost_locks().collect())
-    }
-
     /// Opens a regular file if the caller may, and returns what it was like at that moment.
     pub async fn open(&self, caller: &Caller, handle: Handle, access: Access) -> Result<(File, Core)> {
         // This holds the inode, so if it is still there below it stays.
@@ -111,8 +106,6 @@ impl Files {
                 SizeFor::Reading,
             )
             .await;
-            // A read through the kernel's cache may never come here, as when the file is empty again.
-            self.0.client.check_read(caller, handle.ino)?;
         }
         Ok((if access.truncate { file.begun() } else { file }, core))
     }
@@ -195,8 +188,8 @@ impl Files {
             inode
         });
         drop(open);
-        // Locks and the umask belong to one call, and an opening may outlast them.
-        File::new(inode, Caller { locks: None, umask: 0, ..caller.clone() }, access.write)
+        // The umask belongs to one call, and an opening may outlast that.
+        File::new(inode, Caller { umask: 0, ..caller.clone() }, access.write)
     }
 
     /// The attributes as they will be once this client's writes are committed.

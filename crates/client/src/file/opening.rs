@@ -154,7 +154,7 @@ impl File {
     }
 
     /// Makes the file's writes visible everywhere. Once any of this opening's are lost it always fails, as do its
-    /// writes. It also fails while its `flock` is lost. A reader does not wait for other people's writes.
+    /// writes. A reader does not wait for other people's writes.
     pub async fn flush(&self) -> Result<()> {
         self.flush_as(None, IfHeld::Fail).await
     }
@@ -174,7 +174,7 @@ impl File {
         if self.writing.is_some() {
             self.run(Op::FlushBy { opening: self.opening, process, if_held }).await?;
         }
-        if self.has_lost_flock() { Err(Errno::Io) } else { Ok(()) }
+        Ok(self.client().check_not_stopped()?)
     }
 
     /// Returns once the writes, and the changes that made and named the file, are safe.

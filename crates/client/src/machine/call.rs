@@ -1,13 +1,11 @@
 //! What goes into the machine, and what comes out.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use rankfs_proto::{
-    Attr, Caller, Core, Entry, Handle, Ino, Name, RankId,
+    Attr, Caller, Core, Entry, Handle, Name, RankId,
     content::Extent,
     lock::FileLock,
-    ops::{Answer, Change, Outcome, Query, SetAttr},
+    ops::{Answer, Change, Outcome, Query},
     snapshot::SnapshotId,
 };
 
@@ -73,8 +71,7 @@ pub enum Call {
         session: Option<SessionId>,
     },
     /// Gives [`Value::Done`] once the changes that have been answered so far are safe: all of them, or those of one
-    /// inode, of its rank and of the caller's job. It fails if any has been lost, until the caller has
-    /// [heard](super::ClientMachine::hear) that. For an inode that the lost change touched, it goes on failing for a minute.
+    /// inode, of its rank and of the caller's job. It fails if the client has stopped by then.
     Sync {
         caller: Caller,
         of: Option<Handle>,
@@ -199,6 +196,9 @@ pub enum Notice {
     },
     /// It follows the notices about the changes that it lists.
     SessionEnded(SessionEnd),
+    /// The client has [lost](super::ClientMachine::loss) something. No read or sync succeeds after this, and no change but
+    /// one that a rank has already.
+    Stopped,
 }
 
 /// The session's file locks and unused blocks are gone.
@@ -208,8 +208,6 @@ pub struct SessionEnd {
     pub why: Ending,
     /// Every change that had been sent and was not known to be safe, in the order of sending.
     pub changes: Vec<Casualty>,
-    /// After an eviction, the users who had an exclusive lock. What they had yet to send to this rank must not land.
-    pub lockers: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -229,20 +227,6 @@ pub struct Casualty {
     pub told: Option<Outcome>,
     /// The outcome with which it committed, unless it was lost.
     pub fate: Result<Outcome, Lost>,
-}
-
-impl Casualty {
-    /// The file and the version that its early reply gave, if that was taken back and will be given out again.
-    pub fn lost_version(&self) -> Option<(Ino, u64)> {
-        match (&self.change, self.told.clone(), self.fate.clone()) {
-            (
-                Change::Write { .. } | Change::SetAttr { set: SetAttr { size: Some(_), .. }, .. },
-                Some(Outcome::Node(attr)),
-                Err(_),
-            ) => Some((attr.handle.ino, attr.core.version)),
-            _ => None,
-        }
-    }
 }
 
 /// Totals since the client started, except for `capabilities` and `sessions`.

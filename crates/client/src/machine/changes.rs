@@ -12,7 +12,6 @@ use rankfs_proto::{
 
 use super::{
     ClientMachine, Notice, SessionId, TICK, Ticket, Value,
-    locks::Standing,
     routes::{self, Routes},
     window::{Early, Order, Sent},
 };
@@ -26,19 +25,16 @@ impl ClientMachine {
         if order.is_abandoned {
             return self.env.finish(order.ticket, Err(Error::Closed));
         }
+        if self.has_stopped() {
+            return self.env.finish(order.ticket, Err(Error::Stopped));
+        }
         if let Err(error) = self.losses.check_change(&order, self.env.now) {
             return self.env.finish(order.ticket, Err(error));
         }
-        if order.lock_losses != self.locks.losses_under(&order.change) {
-            return self.env.finish(order.ticket, Err(Error::SessionEnded));
+        if order.alters_files() && self.is_in_doubt(self.env.now) {
+            return self.rest(order, LOOK_AT_DOUBTS_EVERY);
         }
-        self.renew_standing(&mut order);
-        match order.standing {
-            Standing::Sure => {}
-            Standing::Doubted => return self.rest(order, LOOK_AT_DOUBTS_EVERY),
-            // After `SessionEnded`, a commit would be made again.
-            Standing::Lost => return self.env.finish(order.ticket, Err(Lost::Discarded.into())),
-        }
+        order.is_withdrawn = false;
         if order.detours == 0 && self.routes.is_diverted(file_of(&order.change)) {
             order.given = Some(Box::new(order.change.clone()));
         }
@@ -178,10 +174,14 @@ impl ClientMachine {
             self.locks.granted(file.ino, lock, session, &sent.order.caller);
         }
         if let Some(result) = sent.told().map(|told| fate_of_early(told, fate.clone())) {
-            if let (Err(lost), Some(early)) = (result.clone(), sent.early) {
-                self.note_lost_change(session.rank, &sent.order, early, lost);
+            self.env.notices.push_back(Notice::Settled { ticket, result: result.clone() });
+            // Nobody misses a refusal, or the release of blocks.
+            let had_effect = !matches!(sent.told(), Some(Outcome::Error(_)))
+                && !matches!(sent.order.change, Change::ReleaseBlocks { .. });
+            if let (Err(lost), true) = (result, had_effect) {
+                self.stop_for_lost_change(sent.order.change, lost);
             }
-            return self.env.notices.push_back(Notice::Settled { ticket, result });
+            return;
         }
         if let (Ok(Outcome::Error(Errno::Stale)), Some(given)) = (fate.clone(), &sent.order.given) {
             self.routes.forget(file_of(given).ino);
@@ -191,11 +191,15 @@ impl ClientMachine {
         match fate {
             Ok(Outcome::Moved(to)) => self.send_on(sent.order, to),
             Ok(Outcome::Error(Errno::LockLost)) => self.on_lock_missing(session, sent.order),
-            Ok(Outcome::Error(Errno::Again)) if sent.order.standing != Standing::Sure => {
-                self.place(sent.order)
-            }
+            Ok(Outcome::Error(Errno::Again)) if sent.order.is_withdrawn => self.place(sent.order),
             Ok(outcome) => self.env.finish(ticket, Ok(Value::Changed { outcome, early: false, session })),
-            Err(lost) => self.env.finish(ticket, Err(lost.into())),
+            Err(lost) => {
+                self.env.finish(ticket, Err(lost.into()));
+                // A commit that may have landed cannot be made again, and its bytes were accepted long ago.
+                if lost == Lost::Unknown && matches!(sent.order.change, Change::Write { .. }) {
+                    self.stop_for_lost_change(sent.order.change, lost);
+                }
+            }
         }
     }
 

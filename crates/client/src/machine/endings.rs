@@ -39,19 +39,13 @@ impl ClientMachine {
         self.lenders.retain(|lender| *lender != rank);
         self.hang_up(&mut session, &why);
         let queries = session.take_queries();
-        let mut unsent = session.window.take_unsent();
+        let unsent = session.window.take_unsent();
         let Session { id, window, new, .. } = *session;
-        let changes = self.settle_window(id, window, committed);
-        self.fail_groundless(&mut unsent, &changes);
-        // Its other sessions have probably ended too, and the locks that they had.
-        let lockers = if why == Ending::Evicted { self.locks.exclusive_users() } else { <_>::default() };
-        self.fail_unguarded(&mut unsent, &lockers);
-        self.locks.session_ended(id, |file| self.held.contains_key(&file));
-        self.review_standings();
+        let changes = self.settle_window(id, window, committed, &why);
         let failure = match &why {
             Ending::Refused(reason) => Some(Error::Refused(reason.clone())),
             Ending::Closed => Some(Error::Closed),
-            Ending::Evicted | Ending::Retired => None,
+            Ending::Evicted | Ending::Retired => self.has_stopped().then_some(Error::Stopped),
         };
         for order in unsent {
             match &failure {
@@ -63,7 +57,6 @@ impl ClientMachine {
         if why == Ending::Evicted {
             mark!("client: was evicted");
             self.env.stats.evictions += 1;
-            self.locks.evicted_at = self.env.now;
         }
         self.censuses.note_missed_holds();
         // Without a session, no census would ask what we hold open.
@@ -76,12 +69,7 @@ impl ClientMachine {
             }
         }
         if !new || why != Ending::Closed {
-            self.env.notices.push_back(Notice::SessionEnded(SessionEnd {
-                session: id,
-                why,
-                changes,
-                lockers,
-            }));
+            self.env.notices.push_back(Notice::SessionEnded(SessionEnd { session: id, why, changes }));
         }
     }
 
@@ -110,14 +98,14 @@ impl ClientMachine {
         self.review_unmapped();
     }
 
-    fn fail_reads(&mut self, error: &Error) {
+    pub(super) fn fail_reads(&mut self, error: &Error) {
         let mut reads: Vec<_> = self.reads.drain().map(|(ticket, _)| ticket).collect();
         reads.extend(self.tallies.take_tickets());
         reads.sort_unstable();
         reads.into_iter().for_each(|ticket| self.env.finish(ticket, Err(error.clone())));
     }
 
-    fn fail_resting(&mut self, error: &Error) {
+    pub(super) fn fail_resting(&mut self, error: &Error) {
         for (_, order) in mem::take(&mut self.resting) {
             self.env.finish(order.ticket, Err(error.clone()));
         }
@@ -151,9 +139,7 @@ impl ClientMachine {
         }
         let out_of_time = self.env.is_due(deadline);
         for rank in self.ranks() {
-            let session = &self.sessions[&rank];
-            let reached_or_absent = session.link.is_welcomed() || (session.new && session.link.is_down());
-            if out_of_time || (reached_or_absent && !session.has_changes()) {
+            if out_of_time || self.sessions[&rank].can_say_goodbye() {
                 self.end_session(rank, Ending::Closed, None);
             }
         }
@@ -170,7 +156,7 @@ impl ClientMachine {
         self.monitors.close(&mut self.env);
         self.appeals.close(&mut self.env);
         self.finish_syncs();
-        let lost = self.losses.for_closing();
+        let lost = self.check_nothing_lost().err().or(self.losses.for_closing());
         if let Life::Closing { tickets, .. } = mem::replace(&mut self.life, Life::Closed(lost.clone())) {
             tickets.into_iter().for_each(|ticket| self.env.finish(ticket, verdict(lost.clone())));
         }
@@ -208,8 +194,14 @@ impl ClientMachine {
     }
 
     /// No change that was sent is ever sent again under another session, unless it was safely `Moved`.
-    fn settle_window(&mut self, session: SessionId, window: Window, committed: Committed) -> Vec<Casualty> {
-        let mut casualties = Vec::new();
+    fn settle_window(
+        &mut self,
+        session: SessionId,
+        window: Window,
+        committed: Committed,
+        why: &Ending,
+    ) -> Vec<Casualty> {
+        let (mut casualties, mut others) = (Vec::new(), Vec::new());
         for (id, sent) in window.into_open() {
             let fate = committed.as_ref().ok_or(Lost::Unknown).and_then(|committed| {
                 committed
@@ -227,8 +219,15 @@ impl ClientMachine {
                 let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
                 casualties.push(Casualty { ticket, change, told, fate });
             }
-            self.settle(session, sent, fate);
+            // The others may be placed again, which must wait until it is known whether anything was lost.
+            if sent.told().is_some() || fate == Ok(Outcome::Done) {
+                self.settle(session, sent, fate);
+            } else {
+                others.push((sent, fate));
+            }
         }
+        self.end_locks(session, why);
+        others.into_iter().for_each(|(sent, fate)| self.settle(session, sent, fate));
         casualties
     }
 

@@ -17,6 +17,7 @@ impl ClientMachine {
     /// The read's result, if the cache has it. `now` must have been read after the call began.
     pub fn cached(&mut self, now: Instant, caller: &Caller, read: &Read) -> Option<Result<Value, Errno>> {
         self.env.now = now;
+        self.check_nothing_lost().ok()?;
         let hit = if self.is_of_sealed(caller, read) {
             self.cached_sealed(caller, read)?
         } else {
@@ -65,6 +66,9 @@ impl ClientMachine {
         mut path: &'a [u8],
     ) -> (Handle, &'a [u8]) {
         self.env.now = now;
+        if self.has_stopped() {
+            return (dir, path);
+        }
         loop {
             let (name, rest) = first_component(path);
             if name.is_empty() {

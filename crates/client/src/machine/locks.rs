@@ -1,12 +1,12 @@
-//! Which file locks were taken through which session, and what follows from their loss. The ranks enforce them.
+//! Which file locks were taken through which session. The ranks enforce them, and the loss of one [stops](super::stop)
+//! the client.
 //!
 //! A change to a locked file's contents must not land once the lock has gone. If it goes through the lock's own
 //! session, it ends with that. Otherwise the file has moved, and the request names the lock, for the rank to check.
-//! One that has not been sent when the loss is learnt fails with [`Error::SessionEnded`](crate::Error::SessionEnded).
 //!
-//! A lock also guards other files, whose ranks know nothing of it. Its job's calls are checked before they are accepted,
-//! but one may then be held up for any time. So its [`Standing`] is looked at again whenever it could be sent, and
-//! one that waits at its rank is withdrawn.
+//! A lock also guards other files, whose ranks know nothing of it, and a client that is cut off from the lock's rank
+//! cannot hear of its loss. So well before that rank could evict it, the client is *in doubt*: it sends no change, and
+//! withdraws those that wait at a rank. They are all made once the doubt has passed.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -15,37 +15,18 @@ use std::{
 
 use rankfs_proto::{
     Caller, Handle, Ino, Instant,
-    access::Job,
-    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_NAMED, WaitMark},
+    lock::{FileLock, LockMode, MAX_LOCKS_NAMED, WaitMark},
     machine::Conn,
     mark,
     ops::{Change, SetAttr, WriteKind},
     session::ToRank,
 };
 
-use super::{ClientMachine, Out, SessionId, lulls::Silence, window::Order};
+use super::{ClientMachine, Ending, Out, SessionId, session::Session, window::Order};
 use crate::{Error, lock_set::LockSet};
 
 /// Well before a rank may evict a silent session, so that what was buffered by then has been committed.
 const DOUBTED_AFTER: Duration = Duration::from_secs(30);
-
-/// What may have become of the exclusive locks that their owners believe in, by file.
-#[derive(Default)]
-pub struct LockTroubles {
-    pub lost: Vec<(Ino, FileLock)>,
-    /// Their rank may have evicted this client, and be unable to say so.
-    pub doubted: Vec<(Ino, FileLock)>,
-}
-
-/// How things are with the exclusive locks of a change's job.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
-    Sure,
-    /// It waits, unless its rank has it already.
-    Doubted,
-    /// It fails, unless its rank has it already.
-    Lost,
-}
 
 /// What a rank says of a lock that this client holds.
 pub enum LockNews {
@@ -66,95 +47,22 @@ pub(super) struct Locks {
     /// For the machine's owner, if it has asked for them.
     news: Option<VecDeque<LockNews>>,
     /// When the client last learnt of an eviction. An administrator's is by all ranks at once.
-    pub evicted_at: Instant,
+    evicted_at: Instant,
     /// Each is one row at the rank, with the same range.
     held: BTreeMap<Ino, LockSet<Grant>>,
-    /// For files that are open.
-    lost: BTreeMap<Ino, LostLocks>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 struct Grant {
     session: SessionId,
-    opener: Opener,
-}
-
-/// Who opened the file that was locked.
-#[derive(Clone, Copy, PartialEq)]
-struct Opener {
+    /// Who opened the file that was locked.
     uid: u32,
-    process_group: Option<u32>,
-    process: Option<u32>,
-}
-
-impl Opener {
-    fn of(caller: &Caller) -> Opener {
-        let process = caller.lineage.as_ref().and_then(|lineage| lineage.first().copied());
-        Opener { uid: caller.uid, process_group: caller.process_group, process }
-    }
-
-    fn caller(self) -> Caller {
-        let Opener { uid, process_group, process } = self;
-        Caller { uid, process_group, lineage: process.map(|id| [id].into()), ..Caller::root() }
-    }
-
-    /// Whether the change is by the lock's holder, or by a descendant in its process group. It may be, if
-    /// its processes are not known.
-    fn guards(self, lock: FileLock, order: &Order) -> bool {
-        let job = self.process_group.map(|process_group| Job { uid: self.uid, process_group });
-        let is_holder =
-            |&id: &u32| id == lock.pid || (lock.family == LockFamily::Flock && Some(id) == self.process);
-        order.jobs().any(|its| Some(its) == job)
-            && match &order.caller.lineage {
-                Some(lineage) => lineage.iter().any(is_holder),
-                None => order.processes.as_ref().is_none_or(|all| all.iter().any(is_holder)),
-            }
-    }
-}
-
-/// An exclusive lock that is not sure.
-struct Trouble {
-    file: Ino,
-    lock: FileLock,
-    opener: Opener,
-    standing: Standing,
-}
-
-fn standing_of(order: &Order, troubles: &[Trouble]) -> Standing {
-    let is_named =
-        |it: &Trouble| order.caller.locks.as_ref().is_some_and(|all| all.contains(&(it.file, it.lock.owner)));
-    let its = troubles
-        .iter()
-        .filter(|it| order.alters_files() && (is_named(it) || it.opener.guards(it.lock, order)));
-    its.map(|it| it.standing).fold(order.standing, Standing::max)
-}
-
-/// The locks that one open file has lost.
-#[derive(Default)]
-pub struct LostLocks {
-    /// With their users, until their owners let go of them too.
-    believed_held: LockSet<Opener>,
-    /// How often the file has lost any.
-    pub losses: u64,
-    /// How many unlocks have found that they came too late.
-    pub late_unlocks: u64,
-}
-
-impl LostLocks {
-    pub fn any_of(&self, uid: u32) -> bool {
-        self.believed_held.iter().any(|(_, opener)| opener.uid == uid)
-    }
-
-    /// Those that the owner of `range` had in it.
-    pub fn within(&self, range: FileLock) -> impl Iterator<Item = FileLock> {
-        self.believed_held.within(range).map(|(lock, _)| lock)
-    }
 }
 
 impl Locks {
     /// A rank has granted this lock or unlock, which replaces whatever its owner had in the range.
     pub fn granted(&mut self, file: Ino, lock: &FileLock, session: SessionId, caller: &Caller) {
-        let (held, opener) = (self.held.entry(file).or_default(), Opener::of(caller));
+        let held = self.held.entry(file).or_default();
         // The rank joins it to its neighbours.
         let around =
             FileLock { first: lock.first.saturating_sub(1), last: lock.last.saturating_add(1), ..*lock };
@@ -164,30 +72,14 @@ impl Locks {
             last: new.last.max(old.last),
             ..new
         });
-        held.apply(&joined, Grant { session, opener });
+        held.apply(&joined, Grant { session, uid: caller.uid });
         if held.is_empty() {
             self.held.remove(&file);
-        }
-        if let Some(lost) = self.lost.get_mut(&file).filter(|_| lock.mode == LockMode::Unlock) {
-            lost.late_unlocks += u64::from(lost.within(*lock).count() > 0);
-            lost.believed_held.apply(lock, opener);
         }
     }
 
     pub fn any_through(&self, session: SessionId) -> bool {
         self.held.values().flat_map(LockSet::iter).any(|(_, by)| by.session == session)
-    }
-
-    /// The users who believe that they have some exclusive lock.
-    pub fn exclusive_users(&self) -> BTreeSet<u32> {
-        let held = self.held.values().flat_map(LockSet::iter).map(|(lock, by)| (lock, by.opener));
-        let all = held.chain(self.lost.values().flat_map(|lost| lost.believed_held.iter()));
-        all.filter(|(lock, _)| lock.mode == LockMode::Exclusive).map(|(_, opener)| opener.uid).collect()
-    }
-
-    /// How often the file whose contents this changes has lost a lock.
-    pub fn losses_under(&self, change: &Change) -> u64 {
-        self.lost.get(&change.home().ino).filter(|_| alters_contents(change)).map_or(0, |lost| lost.losses)
     }
 
     /// The locks that a change through `session` must name. Each session that has one is among them.
@@ -204,103 +96,66 @@ impl Locks {
         grounds.into_iter().take(MAX_LOCKS_NAMED).map(|(lock, _)| lock).collect()
     }
 
-    pub fn session_ended(&mut self, session: SessionId, is_open: impl Fn(Ino) -> bool) {
-        for file in self.held.keys().copied().collect::<Vec<_>>() {
-            self.lose(file, is_open(file), |through| through == session);
-        }
+    fn any_exclusive_through(&self, session: SessionId) -> bool {
+        let mut locks = self.held.values().flat_map(LockSet::iter);
+        locks.any(|(lock, by)| by.session == session && lock.mode == LockMode::Exclusive)
     }
 
-    fn lose(&mut self, file: Ino, is_open: bool, has_ended: impl Fn(SessionId) -> bool) {
-        let Some(held) = self.held.get_mut(&file) else { return };
-        let gone = held.take_where(|by| has_ended(by.session));
-        if held.is_empty() {
-            self.held.remove(&file);
-        }
-        if is_open && !gone.is_empty() {
-            let lost = self.lost.entry(file).or_default();
-            lost.losses += 1;
-            gone.iter().for_each(|(lock, by)| lost.believed_held.apply(lock, by.opener));
-        }
-    }
-
-    pub fn closed(&mut self, file: Ino) {
-        self.lost.remove(&file);
+    /// Forgets the locks that went with the session, and says which files had any.
+    fn take_those_of(&mut self, session: SessionId) -> Vec<Ino> {
+        let mut files = Vec::new();
+        self.held.retain(|&file, held| {
+            if !held.take_where(|by| by.session == session).is_empty() {
+                files.push(file);
+            }
+            !held.is_empty()
+        });
+        files
     }
 }
 
 impl ClientMachine {
-    /// None unless the file has lost a lock since it was first held open.
-    pub fn lost_locks(&self, file: Ino) -> Option<&LostLocks> {
-        self.locks.lost.get(&file)
+    /// Whether some rank may have evicted this client and given away an exclusive lock, and be unable to say so.
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        let is_unsure = |Session { silence, .. }: &Session| {
+            silence.confirmed_at() < self.locks.evicted_at || silence.at_most(now) > DOUBTED_AFTER
+        };
+        self.sessions
+            .values()
+            .any(|session| is_unsure(session) && self.locks.any_exclusive_through(session.id))
     }
 
-    /// The open files whose owners still believe in a lock that has gone.
-    pub fn files_with_lost_locks(&self) -> impl Iterator<Item = Ino> {
-        self.locks.lost.iter().filter(|(_, lost)| !lost.believed_held.is_empty()).map(|(&file, _)| file)
-    }
-
-    /// Only the locked file is guarded by its rank. So a change to any other, by the job of one of these locks, must fail
-    /// or wait.
-    pub fn lock_troubles(&self, now: Instant) -> LockTroubles {
-        let mut troubles = LockTroubles::default();
-        for Trouble { file, lock, standing, .. } in self.troubles(now) {
-            if standing == Standing::Lost { &mut troubles.lost } else { &mut troubles.doubted }
-                .push((file, lock));
-        }
-        troubles
-    }
-
-    fn troubles(&self, now: Instant) -> Vec<Trouble> {
-        let mut troubles = Vec::new();
-        for (&file, lost) in &self.locks.lost {
-            let trouble = |(lock, opener)| Trouble { file, lock, opener, standing: Standing::Lost };
-            troubles.extend(lost.believed_held.iter().map(trouble));
-        }
-        let is_unsure =
-            |it: &Silence| it.confirmed_at() < self.locks.evicted_at || it.at_most(now) > DOUBTED_AFTER;
-        for session in self.sessions.values().filter(|session| is_unsure(&session.silence)) {
-            for (&file, held) in &self.locks.held {
-                let through_it = held.iter().filter(|(_, by)| by.session == session.id);
-                let trouble = |(lock, by): (_, Grant)| Trouble {
-                    file,
-                    lock,
-                    opener: by.opener,
-                    standing: Standing::Doubted,
-                };
-                troubles.extend(through_it.map(trouble));
-            }
-        }
-        troubles.retain(|it| it.lock.mode == LockMode::Exclusive);
-        troubles
-    }
-
-    /// For a change that is open at no rank. A doubt may have passed, but a loss is for good.
-    pub(super) fn renew_standing(&self, order: &mut Order) {
-        if order.standing != Standing::Lost {
-            order.standing = Standing::Sure;
-            order.standing = standing_of(order, &self.troubles(self.env.now));
+    /// It must come before any change is sent again.
+    pub(super) fn review_doubt(&mut self) {
+        if self.is_in_doubt(self.env.now) {
+            self.withdraw_changes();
         }
     }
 
-    /// For all others that have no answer. It must come before any is sent again, and before a lost lock can be let go.
-    pub(super) fn review_standings(&mut self) {
-        let troubles = self.troubles(self.env.now);
-        if troubles.is_empty() {
-            return;
-        }
-        let review = |order: &mut Order| order.standing = standing_of(order, &troubles);
+    /// Lets no change that is without an answer happen, unless its rank has committed it. The others come back refused, and
+    /// are placed again.
+    pub(super) fn withdraw_changes(&mut self) {
         for session in self.sessions.values_mut() {
             // Its rank may be holding it up. On a new connection, its proviso says the same.
             for (id, sent) in session.window.unanswered().filter(|_| session.link.is_welcomed()) {
-                if sent.order.standing == Standing::Sure
-                    && standing_of(&sent.order, &troubles) != Standing::Sure
-                {
+                if sent.order.alters_files() && !sent.order.is_withdrawn {
                     session.link.send(ToRank::Withdraw(id), &mut self.env);
                 }
             }
-            session.window.change_unanswered(review);
+            session.window.change_unanswered(|order| order.is_withdrawn |= order.alters_files());
         }
-        self.resting.iter_mut().for_each(|(_, order)| review(order));
+    }
+
+    /// For a session that has ended, once its last locks and unlocks have been settled.
+    pub(super) fn end_locks(&mut self, session: SessionId, why: &Ending) {
+        let files = self.locks.take_those_of(session);
+        if *why != Ending::Closed {
+            files.into_iter().for_each(|file| self.stop_for_lost_lock(file));
+        }
+        if *why == Ending::Evicted {
+            self.locks.evicted_at = self.env.now;
+            self.review_doubt();
+        }
     }
 
     /// Asks the monitors about each rank that has some of our locks, and has long been silent.
@@ -376,7 +231,8 @@ impl ClientMachine {
         let is_leaving =
             |id: SessionId| self.sessions.get(&id.rank).is_some_and(|it| it.id == id && it.leaving);
         let held = self.locks.held.get(&file).into_iter().flat_map(LockSet::iter);
-        held.filter(move |(_, by)| is_leaving(by.session)).map(|(lock, by)| (lock, by.opener.caller()))
+        held.filter(move |(_, by)| is_leaving(by.session))
+            .map(|(lock, by)| (lock, Caller { uid: by.uid, ..Caller::root() }))
     }
 
     /// The rank of `session` lacks a lock that the order named.
@@ -390,27 +246,12 @@ impl ClientMachine {
         // Otherwise this client may have changed that lock itself, after the order had left.
         if !is_changing && self.locks.grounds(&order.change, session) == order.grounds {
             mark!("client: a rank refused a change under a lost lock");
-            self.locks.lose(file, self.held.contains_key(&file), |through| through != session);
-            self.review_standings();
+            self.stop_for_lost_lock(file);
         }
         match order.change {
+            _ if self.has_stopped() => self.env.finish(order.ticket, Err(Error::Stopped)),
             Change::Lock { .. } => self.rest(order, super::TICK),
             _ => self.env.finish(order.ticket, Err(Error::SessionEnded)),
-        }
-    }
-
-    /// Fails the unsent and the resting changes of these users. Nothing says which files a lock guards, or which job a change is of.
-    pub(super) fn fail_unguarded(&mut self, unsent: &mut Vec<Order>, users: &BTreeSet<u32>) {
-        let is_unguarded = |order: &mut Order| {
-            let is_harmless = matches!(
-                order.change,
-                Change::Lock { .. } | Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. }
-            );
-            !is_harmless && users.contains(&order.caller.uid)
-        };
-        let resting = self.resting.extract_if(.., |(_, order)| is_unguarded(order)).map(|(_, order)| order);
-        for order in unsent.extract_if(.., is_unguarded).chain(resting) {
-            self.env.finish(order.ticket, Err(Error::SessionEnded));
         }
     }
 }
@@ -420,24 +261,4 @@ fn alters_contents(change: &Change) -> bool {
         Change::Write { write, .. } => !matches!(write.kind, WriteKind::Compact { .. }),
         _ => matches!(change, Change::SetAttr { set: SetAttr { size: Some(_), .. }, .. }),
     }
-}
-
-#[test]
-fn a_lost_lock_counts_until_all_of_it_is_let_go_even_if_it_is_taken_again() {
-    let [first, second, third] = [1, 2, 3].map(|serial| SessionId { rank: 0, serial });
-    let family = rankfs_proto::lock::LockFamily::Fcntl;
-    let range = |mode, first, last| FileLock { family, mode, owner: 1, pid: 0, first, last };
-    let (mut locks, file) = (Locks::default(), Ino(7));
-    let any_lost = |locks: &Locks| locks.lost.get(&file).is_some_and(|lost| lost.any_of(0));
-    locks.granted(file, &range(LockMode::Shared, 0, 9), first, &Caller::root());
-    locks.granted(file, &range(LockMode::Exclusive, 0, 9), second, &Caller::root());
-    locks.session_ended(first, |_| true);
-    assert!(!any_lost(&locks));
-    locks.session_ended(second, |_| true);
-    for (mode, from, to) in [(LockMode::Exclusive, 0, 9), (LockMode::Unlock, 0, 4), (LockMode::Unlock, 5, 9)]
-    {
-        assert!(any_lost(&locks));
-        locks.granted(file, &range(mode, from, to), third, &Caller::root());
-    }
-    assert!(!any_lost(&locks));
 }

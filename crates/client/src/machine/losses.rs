@@ -1,27 +1,25 @@
-//! What has been lost, and who has yet to hear of it.
+//! Which writes a rank or the store has refused, and who has yet to hear of it.
 //!
 //! A mount is shared by strangers, so a loss that was reported only once could go to the wrong job. It is therefore
 //! on record several times: for the job whose change it was, for that user, and for whoever asks first. Each record
 //! fails the syncs that cover the loss, until its own audience has [heard](Losses::hear) one fail.
 //!
 //! A record also refuses the changes that may build on what was lost. A job that has moved its old output aside
-//! goes on to overwrite it, and must not if the move has been undone. For as long as a job's changes are refused, so are
-//! its reads of the files that it would find without its own.
+//! goes on to overwrite it, and must not if the move has been undone.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    hash::{DefaultHasher, Hasher},
     time::Duration,
 };
 
 use rankfs_proto::{
-    Attr, Caller, Errno, Ino, Instant, Kind, RankId,
+    Caller, Errno, Ino, Instant, RankId,
     access::Job,
-    ops::{Change, Expected, Outcome, RenameMode, Write, WriteKind},
+    ops::{Change, Expected, RenameMode, Write, WriteKind},
 };
 
 use super::{recent::Recent, window::Order};
-use crate::{Error, Lost};
+use crate::Error;
 
 /// One answer may not reach all whom it concerns, since a job can be several programs. So refusals go on for this long
 /// after the first.
@@ -47,8 +45,6 @@ enum Audience {
 enum Scope {
     /// Syncs of everything.
     Client,
-    /// Syncs of any inode of this rank.
-    Rank(RankId),
     /// All syncs and changes. Only a job is ever the audience.
     Anywhere,
     /// Syncs and changes of an inode that a lost change touched.
@@ -68,12 +64,6 @@ struct Record {
     refusals: Refusals,
     /// Of changes that destroy. The refusal of a harmless one may have gone to a logger, or to a program that ignores it.
     grave_refusals: Refusals,
-    /// Of reads. They are counted apart, since they must not use up those of changes.
-    read_refusals: Refusals,
-    /// For a job's record of a directory, the [bits](bit_of) of the names that it had made there.
-    lost_names: u128,
-    /// For such a record, that the job had removed, moved or altered the directory itself.
-    is_of_the_directory: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -150,35 +140,6 @@ pub(super) struct Losses {
 }
 
 impl Losses {
-    /// An early reply has been taken back.
-    pub fn note_change(&mut self, order: &Order, told: Outcome, rank: RankId, lost: Lost) {
-        let error = Error::from(lost);
-        self.put((Scope::Rank(rank), Audience::Anyone), &error);
-        order.jobs().for_each(|job| self.put((Scope::Anywhere, Audience::Job(job)), &error));
-        self.note(Scope::Client, &order.caller, &error);
-        order.touched(Some(told)).for_each(|ino| self.note(Scope::Inode(ino), &order.caller, &error));
-        if let Change::Make { dir, name, .. }
-        | Change::Link { dir, name, .. }
-        | Change::Rename { to_dir: dir, to_name: name, .. } = &order.change
-            && let Some(record) = self.jobs_record(&order.caller, dir.ino)
-        {
-            record.lost_names |= bit_of(name);
-        }
-        let subjects = match order.change {
-            Change::SetAttr { node, .. } | Change::SetXattr { node, .. } => [Some(node.ino), None],
-            _ => order.named,
-        };
-        for ino in subjects.into_iter().flatten() {
-            if let Some(record) = self.jobs_record(&order.caller, ino) {
-                record.is_of_the_directory = true;
-            }
-        }
-    }
-
-    fn jobs_record(&mut self, caller: &Caller, ino: Ino) -> Option<&mut Record> {
-        self.records.get_mut(&(Scope::Inode(ino), Audience::Job(caller.job()?)))
-    }
-
     pub fn note_writes(&mut self, file: Ino, writer: &Caller, errno: Errno) {
         self.note(Scope::Client, writer, &Errno::Io.into());
         self.note(Scope::Bytes(file), writer, &errno.into());
@@ -208,20 +169,9 @@ impl Losses {
         let (error, fails_syncs_until, refusals) = (error.clone(), Instant::NEVER, Refusals::Due);
         self.count += 1;
         self.made_since = None;
-        let (lost_names, is_of_the_directory) =
-            self.records.get(&key).map_or((0, false), |it| (it.lost_names, it.is_of_the_directory));
         self.records.insert(
             key,
-            Record {
-                number: self.count,
-                error,
-                fails_syncs_until,
-                refusals,
-                grave_refusals: refusals,
-                read_refusals: refusals,
-                lost_names,
-                is_of_the_directory,
-            },
+            Record { number: self.count, error, fails_syncs_until, refusals, grave_refusals: refusals },
         );
     }
 
@@ -304,11 +254,10 @@ impl Losses {
         }
         if target.is_none() {
             // It knows that anything may be missing, but its next sync of an inode still tells it what.
-            self.records.retain(|&(scope, audience), record| {
+            self.records.iter_mut().for_each(|(&(_, audience), record)| {
                 if audiences(caller).any(|own| own == audience) {
                     record.end_refusals();
                 }
-                !matches!(scope, Scope::Rank(_))
             });
         }
     }
@@ -357,48 +306,6 @@ impl Losses {
     pub fn check_overwrite(&mut self, caller: &Caller, file: Ino, now: Instant) -> Result<(), Error> {
         let effect = if self.is_new(file) { Effect::Alters } else { Effect::Overwrites };
         self.check(caller, [Scope::Inode(file)].into_iter(), effect, now)
-    }
-
-    /// Refuses to show a job a file without what it did there, unless it has been told that it has lost something.
-    pub fn check_read(&mut self, caller: &Caller, file: Ino, now: Instant) -> Result<(), Errno> {
-        let Some(own) = caller.job().map(Audience::Job) else { return Ok(()) };
-        let untold = self.records.get(&(Scope::Anywhere, own));
-        if !untold.is_some_and(|record| record.refusals.would_last(REFUSE_FOR, now)) {
-            return Ok(());
-        }
-        let mut verdict = Ok(());
-        for scope in [Scope::Inode(file), Scope::Bytes(file)] {
-            // A full store fails no read.
-            if let Some(record) = self.records.get_mut(&(scope, own))
-                && record.error.errno() == Errno::Io
-                && record.refusals.would_last(REFUSE_FOR, now)
-                && record.read_refusals.last(REFUSE_FOR, now)
-            {
-                verdict = Err(Errno::Io);
-            }
-        }
-        verdict
-    }
-
-    /// The same for the answer that a name does not exist, if the job may have made it.
-    pub fn check_absence(
-        &mut self,
-        caller: &Caller,
-        dir: Ino,
-        name: &[u8],
-        now: Instant,
-    ) -> Result<(), Errno> {
-        let may_be_lost =
-            self.jobs_record(caller, dir).is_some_and(|record| record.lost_names & bit_of(name) != 0);
-        if may_be_lost { self.check_read(caller, dir, now) } else { Ok(()) }
-    }
-
-    /// The same for attributes. Most programs look at a directory's before they work in it, so a lost name there does not count.
-    pub fn check_shown(&mut self, caller: &Caller, attr: &Attr, now: Instant) -> Result<(), Errno> {
-        let ino = attr.handle.ino;
-        let may_be_wrong = attr.core.kind != Kind::Directory
-            || self.jobs_record(caller, ino).is_some_and(|record| record.is_of_the_directory);
-        if may_be_wrong { self.check_read(caller, ino, now) } else { Ok(()) }
     }
 
     /// Looks only at what the change's own job has lost.
@@ -452,22 +359,13 @@ impl Scope {
     }
 }
 
-/// Names share bits, so that any number of them take no more room.
-fn bit_of(name: &[u8]) -> u128 {
-    let mut hasher = DefaultHasher::new();
-    hasher.write(name);
-    1 << (hasher.finish() % u64::from(u128::BITS))
-}
-
 fn audiences(caller: &Caller) -> impl Iterator<Item = Audience> + use<> {
     let own = caller.job().map(|job| [Audience::User(job.uid), Audience::Job(job)]);
     own.into_iter().flatten().chain([Audience::Anyone])
 }
 
 fn scopes_of(target: Target) -> impl Iterator<Item = Scope> {
-    let of_inode = target.map(|(ino, rank)| {
-        [Scope::Bytes(ino), Scope::Inode(ino), Scope::sharing_with(ino), Scope::Rank(rank)]
-    });
+    let of_inode = target.map(|(ino, _)| [Scope::Bytes(ino), Scope::Inode(ino), Scope::sharing_with(ino)]);
     of_inode.into_iter().flatten().chain(target.is_none().then_some(Scope::Client)).chain([Scope::Anywhere])
 }
 
@@ -484,24 +382,4 @@ fn losses_take_bounded_space_and_none_is_forgotten() {
         assert!(losses.for_sync(&caller, target, Instant(0)).is_some());
         losses.hear(&caller, target, Instant(0));
     }
-}
-
-#[test]
-fn reads_are_refused_only_to_the_job_that_has_yet_to_be_told() {
-    let [job, neighbour] = [1, 2].map(|id| Caller { process_group: Some(id), ..Caller::root() });
-    let (mut losses, [first, second, third, full]) = (Losses::default(), [1, 2, 3, 4].map(Ino));
-    [first, second, third].into_iter().for_each(|file| losses.note_writes(file, &job, Errno::Io));
-    losses.note_writes(full, &job, Errno::NoSpace);
-    [&job, &neighbour]
-        .into_iter()
-        .filter_map(Caller::job)
-        .for_each(|it| losses.note_unheard_writes(it, Errno::Io));
-    let (now, later) = (Instant(0), Instant(0) + REFUSE_FOR);
-    let verdicts = [(&job, first), (&job, full), (&job, Ino(5)), (&neighbour, first)];
-    let verdicts = verdicts.map(|(reader, file)| losses.check_read(reader, file, now));
-    assert_eq!(verdicts, [Err(Errno::Io), Ok(()), Ok(()), Ok(())]);
-    assert_eq!([first, second].map(|file| losses.check_read(&job, file, later)), [Ok(()), Err(Errno::Io)]);
-    // The reads have not used up the refusal of a change, which does end theirs.
-    assert!(losses.check_write(&job, Ino(5), later).is_err());
-    assert_eq!(losses.check_read(&job, third, later + REFUSE_FOR), Ok(()));
 }

@@ -11,9 +11,10 @@
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
-//! | `losses` | what has been lost, and who has yet to hear of it |
+//! | `stop` | fails every call, once an eviction has robbed the client of something |
+//! | `losses` | which writes a rank or the store has refused, and who has yet to hear of it |
 //! | `sequences` | keeps a job from destroying an original whose copy may yet be lost |
-//! | `versions` | keeps a change from naming a version of a file that an eviction has taken back |
+//! | `versions` | keeps a change from naming a version of a file that an eviction may yet take back |
 //! | `censuses` | tells the ranks what is open |
 //! | `appeals` | tells the standbys of a holder that cannot be reached |
 //! | `lulls` | learns from the monitors that a silent rank is down, and so takes no locks away |
@@ -43,6 +44,7 @@ mod sequences;
 mod session;
 mod shadows;
 mod shares;
+mod stop;
 mod syncs;
 mod tokens;
 mod unmapped;
@@ -52,16 +54,17 @@ mod waits;
 mod window;
 
 use std::{
-    collections::{BTreeMap, btree_map},
+    collections::{BTreeMap, BTreeSet, btree_map},
     ops::Bound,
     sync::Arc,
     time::Duration,
 };
 
 pub use call::*;
-pub use locks::{Inquiry, LockNews, LockTroubles, LostLocks};
+pub use locks::{Inquiry, LockNews};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
+    access::Job,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
     session::ToClient,
@@ -76,20 +79,21 @@ use self::{
     endings::{Life, REVOKED},
     env::{Env, Peer},
     goodbyes::Goodbyes,
-    locks::{Locks, Standing},
+    locks::Locks,
     losses::Losses,
     monitors::Monitors,
     reads::OpenRead,
     routes::Routes,
     sealed::SealedCache,
     session::Session,
+    stop::Stop,
     syncs::Sync,
     tokens::Tokens,
     unmapped::Unmapped,
     usage::Tallies,
     window::Order,
 };
-pub use self::{censuses::Question, sequences::Holdup};
+pub use self::{censuses::Question, sequences::Holdup, stop::Loss};
 use crate::Error;
 
 pub type Out = Vec<Effect<()>>;
@@ -115,7 +119,7 @@ pub struct ClientMachine {
     syncs: Vec<Sync>,
     losses: Losses,
     /// For a file whose commit is about to be asked for, the jobs that wrote it.
-    writers: BTreeMap<Ino, syncs::Authors>,
+    writers: BTreeMap<Ino, BTreeSet<Job>>,
     locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
@@ -127,6 +131,7 @@ pub struct ClientMachine {
     life: Life,
     /// Why every call fails, for good: the credential has been revoked, or the file system restored.
     shut_out: Option<Error>,
+    stop: Option<Stop>,
     unmapped: Vec<Unmapped>,
 }
 
@@ -155,6 +160,7 @@ impl ClientMachine {
             goodbyes: Goodbyes::default(),
             life: Life::Open,
             shut_out: None,
+            stop: None,
             unmapped: Vec::new(),
         }
     }
@@ -179,6 +185,9 @@ impl ClientMachine {
             Call::Read { .. } | Call::Change { .. } if self.shut_out.is_some() => {
                 self.env.finish(ticket, Err(self.shut_out.clone().expect("it is shut out")));
             }
+            Call::Read { .. } | Call::Change { .. } if self.has_stopped() => {
+                self.env.finish(ticket, Err(Error::Stopped))
+            }
             Call::Change { .. } if self.env.config.snapshot.is_some() => {
                 self.env.finish(ticket, Err(Errno::ReadOnly.into()))
             }
@@ -186,24 +195,22 @@ impl ClientMachine {
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
-                let others = self.take_other_writers(&caller, &change);
+                let other_jobs = self.take_other_writers(&caller, &change);
                 self.place(Order {
                     ticket,
                     serial,
                     named,
-                    other_jobs: others.jobs.into_iter().collect(),
-                    processes: others.processes,
+                    other_jobs,
                     beside: Vec::new(),
                     losses_before: self.losses.count(),
                     caller,
-                    lock_losses: self.locks.losses_under(&change),
                     grounds: Box::default(),
                     change,
                     through: session,
                     detours: 0,
                     given: None,
                     is_abandoned: false,
-                    standing: Standing::Sure,
+                    is_withdrawn: false,
                 });
             }
             Call::Sync { caller, of } => self.start_sync(ticket, &caller, of),
@@ -240,7 +247,6 @@ impl ClientMachine {
                 holds.remove();
                 self.tokens.let_go(ino);
                 self.routes.let_go(ino);
-                self.locks.closed(ino);
                 self.losses.on_closed(ino);
             }
         }
@@ -434,7 +440,7 @@ impl ClientMachine {
         session.silence.confirm(session.link.dialed_at);
         session.is_store_full = false;
         self.answer_from_cache(rank);
-        self.review_standings();
+        self.review_doubt();
         let session = self.sessions.get_mut(&rank).expect("it was just there");
         session.forget_queries(|ticket| self.reads.contains_key(&ticket) || self.tallies.contains(ticket));
         session.on_welcome(&mut self.env);
@@ -456,7 +462,7 @@ impl ClientMachine {
     /// Fires every timer that is due. Each part says when it next wants to be woken.
     fn tick(&mut self) {
         self.env.wake = Instant::NEVER;
-        self.review_standings();
+        self.review_doubt();
         let mut worried = !self.unmapped.is_empty() || self.goodbyes.is_overdue(&mut self.env);
         for session in self.sessions.values_mut() {
             session
@@ -522,6 +528,7 @@ impl Machine for ClientMachine {
             self.tick();
         }
         self.finish_syncs();
+        self.leave_if_stopped();
         self.go_on_closing();
         out.append(&mut self.env.out);
         self.env.wake

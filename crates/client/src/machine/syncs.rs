@@ -1,4 +1,4 @@
-//! Waiting for early replies to be safe, and reporting those that were lost.
+//! Waiting for early replies to be safe.
 //!
 //! A sync of an inode covers three kinds of early reply: those that touched the inode, at whatever rank it was then;
 //! those of its caller's job, at any rank, since programs such as git count on a sync to save the names that they
@@ -8,9 +8,9 @@
 use std::collections::BTreeSet;
 
 use rankfs_proto::{
-    Attr, Caller, Errno, Handle, Ino, RankId,
+    Caller, Errno, Handle, Ino, RankId,
     access::{Job, Lineage},
-    ops::{Change, Outcome, Write, WriteKind},
+    ops::{Change, Write, WriteKind},
     probe::Breach,
     session::ToRank,
 };
@@ -20,7 +20,7 @@ use super::{
     losses::Target,
     window::{Early, Order},
 };
-use crate::{Error, Lost, Result};
+use crate::{Error, Result};
 
 pub(super) struct Sync {
     ticket: Ticket,
@@ -46,13 +46,6 @@ impl Sync {
         };
         early.serial < self.serial && self.target.is_none_or(|(ino, home)| home == rank || is_its_own(ino))
     }
-}
-
-/// Those whose writes are in a commit.
-#[derive(Default)]
-pub(super) struct Authors {
-    pub jobs: BTreeSet<Job>,
-    pub processes: Option<BTreeSet<u32>>,
 }
 
 impl ClientMachine {
@@ -115,6 +108,7 @@ impl ClientMachine {
     }
 
     pub(super) fn finish_syncs(&mut self) {
+        let stopped = self.check_nothing_lost().err();
         self.syncs.retain(|sync| {
             let is_unsafe = |&(rank, last): &(RankId, u64)| {
                 let oldest = self.sessions.get(&rank).and_then(|session| session.window.early().next());
@@ -122,7 +116,7 @@ impl ClientMachine {
             };
             let waits = !Breach::EagerSync.planted() && sync.awaited.iter().any(is_unsafe);
             if !waits {
-                self.env.finish(sync.ticket, verdict(sync.lost.clone()));
+                self.env.finish(sync.ticket, verdict(stopped.clone().or(sync.lost.clone())));
             }
             waits
         });
@@ -133,31 +127,18 @@ impl ClientMachine {
         self.syncs.extract_if(.., |sync| sync.ticket == ticket).count() > 0
     }
 
-    pub(super) fn note_lost_change(&mut self, rank: RankId, order: &Order, early: Early, lost: Lost) {
-        for sync in self.syncs.iter_mut().filter(|sync| sync.covers(rank, order, early.clone())) {
-            sync.lost = Some(lost.into());
-        }
-        if order.alters_files() && !matches!(early.outcome, Outcome::Error(_)) {
-            self.losses.note_change(order, early.outcome.clone(), self.routes.map.resolve(rank), lost);
-            let open = order.touched(Some(early.outcome)).filter(|ino| self.held.contains_key(ino));
-            open.for_each(|ino| self.losses.note_open(ino, lost.into()));
-        }
+    /// Says that the commit of this file which is about to be asked for has writes of all these jobs.
+    pub fn note_writers(&mut self, file: Ino, jobs: BTreeSet<Job>) {
+        self.writers.insert(file, jobs);
     }
 
-    /// Says that the commit of this file which is about to be asked for has writes of all these jobs. For `processes`, see
-    /// `Order::processes`.
-    pub fn note_writers(&mut self, file: Ino, jobs: BTreeSet<Job>, processes: Option<BTreeSet<u32>>) {
-        self.writers.insert(file, Authors { jobs, processes });
-    }
-
-    pub(super) fn take_other_writers(&mut self, caller: &Caller, change: &Change) -> Authors {
+    pub(super) fn take_other_writers(&mut self, caller: &Caller, change: &Change) -> Vec<Job> {
         let Change::Write { file, write: Write { kind: WriteKind::Place | WriteKind::Append, .. } } = change
         else {
-            return Authors::default();
+            return Vec::new();
         };
-        let mut authors = self.writers.remove(&file.ino).unwrap_or_default();
-        authors.jobs.retain(|&job| Some(job) != caller.job());
-        authors
+        let jobs = self.writers.remove(&file.ino).unwrap_or_default();
+        jobs.into_iter().filter(|&job| Some(job) != caller.job()).collect()
     }
 
     /// Puts on record that writes were acknowledged, and will never be committed.
@@ -190,21 +171,6 @@ impl ClientMachine {
     /// The same, once it is known that the write would replace bytes.
     pub fn check_overwrite(&mut self, caller: &Caller, file: Ino) -> Result<()> {
         self.losses.check_overwrite(caller, file, self.env.now)
-    }
-
-    /// Refuses a read that would miss what its job has lost.
-    pub fn check_read(&mut self, caller: &Caller, file: Ino) -> Result<(), Errno> {
-        self.losses.check_read(caller, file, self.env.now)
-    }
-
-    /// Refuses attributes that lack what the caller's job has lost.
-    pub fn check_shown(&mut self, caller: &Caller, attr: &Attr) -> Result<(), Errno> {
-        self.losses.check_shown(caller, attr, self.env.now)
-    }
-
-    /// Refuses to say that a name does not exist, if the caller's job may have made and lost it.
-    pub fn check_absence(&mut self, caller: &Caller, dir: Ino, name: &[u8]) -> Result<(), Errno> {
-        self.losses.check_absence(caller, dir, name, self.env.now)
     }
 
     /// A loss of the job's since the [count](Self::loss_count) was this, of which no sync has told it.

@@ -34,7 +34,10 @@ impl ClientMachine {
     /// Starts or fails each call that need wait no longer.
     pub(super) fn review_unmapped(&mut self) {
         for waiting in mem::take(&mut self.unmapped) {
-            if !self.is_unmapped(&waiting.call) || self.shut_out.is_some() || !matches!(self.life, Life::Open)
+            if !self.is_unmapped(&waiting.call)
+                || self.shut_out.is_some()
+                || self.has_stopped()
+                || !matches!(self.life, Life::Open)
             {
                 self.start(waiting.call, waiting.ticket);
             } else if self.monitors.all_answered_since(waiting.since) {

@@ -2,16 +2,14 @@
 //!
 //! An eviction takes back the versions of early replies, and the rank then gives the same numbers to other clients'
 //! changes. A change that named one would pass for having seen those. So while a session has early replies about
-//! a file, such a change leaves through that session or not at all. If they are lost it fails unsent, with
-//! [`Error::SessionEnded`], and its maker builds it again from what the file is now.
+//! a file, such a change leaves through that session or not at all. If they are lost, the client stops.
 
 use rankfs_proto::{
-    Ino, RankId, mark,
+    Ino, RankId,
     ops::{Change, SetAttr, Write},
 };
 
-use super::{Casualty, ClientMachine, window::Order};
-use crate::Error;
+use super::ClientMachine;
 
 impl ClientMachine {
     /// Whether a change for `rank` must wait to learn the fate of another rank's early replies.
@@ -20,21 +18,6 @@ impl ClientMachine {
         let mut early = others.flat_map(|session| session.window.early());
         versioned_file(change)
             .is_some_and(|file| early.any(|(_, sent, _)| sent.order.change.home().ino == file))
-    }
-
-    /// Fails those of `unsent`, and of the resting changes, that may name a version which was taken back.
-    pub(super) fn fail_groundless(&mut self, unsent: &mut Vec<Order>, casualties: &[Casualty]) {
-        let mut stands = |order: &Order| {
-            let mut lost = casualties.iter().filter_map(Casualty::lost_version);
-            let falls = versioned_file(&order.change).is_some_and(|file| lost.any(|(ino, _)| ino == file));
-            if falls {
-                mark!("client: an unsent change named a version that was taken back");
-                self.env.finish(order.ticket, Err(Error::SessionEnded));
-            }
-            !falls
-        };
-        unsent.retain(&mut stands);
-        self.resting.retain(|(_, order)| stands(order));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Telling the monitors when a call has waited long, whatever for, so that `rankfs status` does not say healthy.
+//! Telling the monitors when a call has waited long, whatever for, or the client has stopped, so that `rankfs status` does not say healthy.
 //!
 //! One system call is often several calls here, and may also wait in the kernel behind another job's. Each of those
 //! can meet a different short outage. So slow calls that follow each other closely count as one wait.
@@ -78,15 +78,19 @@ impl ClientMachine {
             oldest.inspect(|&(began, _)| self.env.waits.note(began, now));
             let spell = self.env.waits.long_spell(now);
             let in_turn = || Some((spell?, "one call after another has been slow".to_owned()));
-            let wait =
-                own.or_else(|| self.env.waits.outside.clone()).or_else(in_turn).map(|(waited, cause)| {
-                    mark!("client: reported a long wait");
-                    ClientWait { client: self.env.config.label.clone(), seconds: waited.as_secs(), cause }
-                        .printable()
-                });
+            let report = |has_stopped, (waited, cause): (Duration, String)| {
+                let client = self.env.config.label.clone();
+                ClientWait { client, seconds: waited.as_secs(), cause, has_stopped }.printable()
+            };
+            let stop = self.stop.as_ref().map(|stop| report(true, (now - stop.since, stop.loss.to_string())));
+            let wait = stop.or_else(|| {
+                let wait = own.or_else(|| self.env.waits.outside.clone()).or_else(in_turn)?;
+                mark!("client: reported a long wait");
+                Some(report(false, wait))
+            });
             self.monitors.report(wait, &mut self.env);
         }
-        if !self.env.waits.calls.is_empty() || self.monitors.has_report() {
+        if !self.env.waits.calls.is_empty() || self.monitors.has_report() || self.has_stopped() {
             self.env.wake_by(self.env.waits.next_review);
         }
     }

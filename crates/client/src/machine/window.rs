@@ -1,6 +1,6 @@
 //! One session's changes, from when they are asked for until they are safe.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
     Caller, Ino, Instant,
@@ -14,7 +14,6 @@ use rankfs_proto::{
 use super::{
     SessionId, Ticket,
     cache::{Stamp, Touched},
-    locks::Standing,
     shares::{Placed, Shares},
 };
 
@@ -30,8 +29,6 @@ pub(super) struct Order {
     pub caller: Caller,
     /// A commit has one caller, and may also carry the writes of these.
     pub other_jobs: Vec<Job>,
-    /// For a commit, all that are in its writers' lineages, if that is known. Its caller has none if they are several.
-    pub processes: Option<BTreeSet<u32>>,
     /// The processes of its job whose steps it need not wait for.
     pub beside: Vec<Lineage>,
     pub change: Change,
@@ -46,10 +43,8 @@ pub(super) struct Order {
     pub given: Option<Box<Change>>,
     /// Its caller has gone, so it is to happen only if the rank has it already.
     pub is_abandoned: bool,
-    /// The worst since it was last placed.
-    pub standing: Standing,
-    /// How often its file had lost a lock when it was asked for.
-    pub lock_losses: u64,
+    /// Its client has doubted its locks or stopped since it was placed, so it too happens only if the rank has it already.
+    pub is_withdrawn: bool,
     /// The locks that its rank must find.
     pub grounds: Box<[FileLock]>,
 }
@@ -160,7 +155,7 @@ impl Sent {
         let Order { caller, change, .. } = &self.order;
         let proviso = match &self.order.grounds {
             _ if self.early.is_some() => Proviso::None,
-            _ if self.order.is_abandoned || self.order.standing != Standing::Sure => Proviso::Abandoned,
+            _ if self.order.is_abandoned || self.order.is_withdrawn => Proviso::Abandoned,
             locks if locks.is_empty() => Proviso::None,
             locks => Proviso::Holds(locks.clone()),
         };

@@ -145,14 +145,14 @@ fn an_overwrite_waits_for_its_jobs_copy_whoever_else_has_written_to_its_commit()
 }
 
 #[test]
-fn a_buffered_write_replaces_no_bytes_once_its_job_has_lost_a_change() {
-    for (offset, expected) in [(9, Err(Errno::Io)), (10, Ok(()))] {
+fn no_buffered_write_is_committed_once_its_client_has_lost_a_change() {
+    for offset in [9, 10] {
         let (mut jobs, caller) = (Jobs::new(), job(1, 1));
         jobs.stage.call(Call::Change { caller: caller.clone(), change: create(ROOT, "copy"), session: None });
         jobs.stage.reply_early(0, 0, Outcome::Done);
         let opening = jobs.write(&caller, offset);
         jobs.stage.tell(0, ToClient::Evicted { committed: Some(Vec::new()) });
-        assert_eq!(jobs.run(Op::Flush { opening }), Some(expected));
+        assert_eq!(jobs.run(Op::Flush { opening }), Some(Err(Errno::Io)));
     }
 }
 

@@ -7,10 +7,10 @@ use rankfs_client::{
     machine::{Call, Notice},
 };
 use rankfs_proto::{
-    Caller, Ino, Name,
+    Caller, Ino,
     control::{Control, Service},
     lock::{FileLock, LockFamily, LockMode},
-    ops::{Change, Outcome, RenameMode},
+    ops::{Change, Outcome},
     session::{ToClient, ToRank},
 };
 
@@ -33,9 +33,9 @@ fn eviction_reports_each_change_by_the_tombstone_and_resends_none() {
     stage.reply_early(0, 0, Outcome::Done);
     stage.reply_early(0, 1, Outcome::Done);
     stage.take_over(0);
-    stage.change(unlink("unsent"));
+    let unsent = stage.change(unlink("unsent"));
     let old = stage.connection(0).unwrap();
-    let ToRank::Hello(old_hello) = stage.sent(0).remove(0) else { panic!() };
+    stage.sent(0);
     stage.tell(0, ToClient::Evicted { committed: Some(vec![(0, Outcome::Done), (2, Outcome::Done)]) });
 
     assert_eq!(
@@ -49,40 +49,24 @@ fn eviction_reports_each_change_by_the_tombstone_and_resends_none() {
     assert_eq!(listed, [(true, true), (true, false), (false, true), (false, false)]);
     assert_eq!(stage.sent_on(old), [ToRank::Goodbye]);
 
+    assert_eq!(stage.result(unsent), Some(Err(Error::Stopped)));
+}
+
+#[test]
+fn after_an_eviction_that_took_nothing_a_new_session_gets_only_what_was_never_sent() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.change(unlink("kept"));
+    stage.change(unlink("dropped"));
+    stage.reply_early(0, 0, Outcome::Done);
+    stage.take_over(0);
+    stage.change(unlink("unsent"));
+    let ToRank::Hello(old_hello) = stage.sent(0).remove(0) else { panic!() };
+    stage.tell(0, ToClient::Evicted { committed: Some(vec![(0, Outcome::Done)]) });
+
     let [ToRank::Hello(hello), ToRank::Ready] = &stage.welcome(0)[..] else { panic!("nothing is replayed") };
     assert!(hello.new && hello.token != old_hello.token && hello.secret == old_hello.secret);
     let request = stage.request(0);
     assert_eq!((request.id, request.change), (0, unlink("unsent")));
-
-    let syncs = [(); 2].map(|()| {
-        let sync = stage.call(Call::Sync { caller: Caller::root(), of: None });
-        stage.machine.hear(&Caller::root(), None);
-        sync
-    });
-    assert_eq!(syncs.map(|sync| stage.result(sync).unwrap()), [Err(Lost::Discarded.into()), Ok(Value::Done)]);
-}
-
-#[test]
-fn a_loss_is_reported_to_each_directory_that_it_touched_whoever_else_has_been_told() {
-    let mut stage = Stage::new(1).joined(&[0]);
-    let [made_in, from_dir, to_dir, untouched] = [5, 6, 7, 8].map(|ino| handle(ino, 0));
-    let (from_name, to_name, mode) = (Name::new("a"), Name::new("b"), RenameMode::Replace);
-    stage.change(create(made_in, "a"));
-    stage.change(Change::rename((from_dir, from_name), (to_dir, to_name), mode));
-    stage.reply_early(0, 0, Outcome::Node(file(9, 0)));
-    stage.reply_early(0, 1, Outcome::Done);
-    stage.tell(0, ToClient::Evicted { committed: Some(Vec::new()) });
-    stage.welcome(0);
-
-    let fails = |stage: &mut Stage, of| stage.sync_fails(&Caller::root(), of);
-    assert!(fails(&mut stage, Some(untouched)), "the rank's first sync hears of it");
-    assert!(!fails(&mut stage, Some(untouched)));
-    assert!(fails(&mut stage, None));
-    assert!(fails(&mut stage, Some(made_in)));
-    assert!(fails(&mut stage, Some(made_in)), "a second job in the same directory hears too");
-    stage.pass(61_000);
-    assert!(!fails(&mut stage, Some(made_in)));
-    assert!(fails(&mut stage, Some(from_dir)) && fails(&mut stage, Some(to_dir)), "however late they ask");
 }
 
 #[test]
@@ -95,13 +79,15 @@ fn without_a_tombstone_the_fate_is_unknown_and_the_cache_and_the_session_are_gon
     let sync = stage.call(Call::Sync { caller: Caller::root(), of: None });
     stage.tell(0, ToClient::Evicted { committed: None });
 
-    assert_eq!(stage.result(sync), Some(Err(Lost::Unknown.into())));
+    assert_eq!(
+        (stage.settled(ticket), stage.result(sync)),
+        (Some(Err(Lost::Unknown)), Some(Err(Error::Stopped)))
+    );
     assert_eq!(stage.cached(lookup("x")), None);
     assert!(!stage.machine.is_live(session));
     let tied =
         stage.call(Call::Change { caller: Caller::root(), change: unlink("b"), session: Some(session) });
-    assert_eq!(stage.result(tied), Some(Err(Error::SessionEnded)));
-    stage.welcome(0);
+    assert_eq!(stage.result(tied), Some(Err(Error::Stopped)));
 }
 
 #[test]

@@ -1,9 +1,7 @@
 //! What becomes of changes whose file lock, or whose caller, has gone.
 
-use std::sync::Arc;
-
 use rankfs_client::{
-    Error, Lost,
+    Error,
     contents::{Contents, IfHeld, Op, OpeningId, Output, Settings},
     machine::Call,
 };
@@ -77,7 +75,9 @@ impl Node {
         self.stage.tell(0, EVICTED);
         self.settle();
         self.stage.pass(100);
-        self.stage.welcome(0);
+        if !self.stage.machine.has_stopped() {
+            self.stage.welcome(0);
+        }
         self.settle();
     }
 
@@ -98,7 +98,7 @@ impl Node {
 }
 
 #[test]
-fn a_change_under_a_lock_is_not_given_to_the_next_session_and_a_strangers_is() {
+fn a_change_under_a_lock_is_not_given_to_the_next_session_nor_is_a_strangers() {
     for mode in [LockMode::Shared, LockMode::Exclusive] {
         let (mut stage, locked) = (Stage::new(1).joined(&[0]), handle(5, 0));
         stage.machine.hold(locked.ino);
@@ -109,8 +109,8 @@ fn a_change_under_a_lock_is_not_given_to_the_next_session_and_a_strangers_is() {
         let tickets = changes
             .map(|(uid, change)| stage.call(Call::Change { caller: user(uid), change, session: None }));
         stage.tell(0, EVICTED);
-        let failed = tickets.map(|ticket| stage.result(ticket) == Some(Err(Error::SessionEnded)));
-        assert_eq!(failed, [true, mode == LockMode::Exclusive, false]);
+        let failed = tickets.map(|ticket| stage.result(ticket) == Some(Err(Error::Stopped)));
+        assert_eq!(failed, [true; 3]);
     }
 }
 
@@ -121,22 +121,26 @@ fn what_was_written_beside_an_exclusive_lock_goes_with_the_session() {
     lock(&mut node.stage, 7, handle(5, 0), LockMode::Exclusive);
     let opening = node.open(7, data.clone());
     node.append(7, opening, data);
+    let sent = node.stage.machine.stats().requests_sent;
     node.evict();
     node.submit(Op::Flush { opening });
-    assert_eq!((node.stage.requests(0), node.results), (vec![], vec![Ok(()), Err(Errno::Io)]));
+    assert_eq!(
+        (node.stage.machine.stats().requests_sent, node.results),
+        (sent, vec![Ok(()), Err(Errno::Io)])
+    );
 }
 
 #[test]
-fn a_lost_lock_fails_only_its_own_users_writes() {
+fn a_lost_lock_fails_every_users_writes() {
     let (mut node, table) = (Node::new(), file(5, 0));
     node.open(7, table.clone());
     lock(&mut node.stage, 7, table.handle, LockMode::Shared);
     node.evict();
     for uid in [8, 7] {
         let opening = node.open(uid, table.clone());
-        node.append(uid, opening, table.clone());
+        node.submit(Op::Write { opening, caller: user(uid), offset: None, data: "x".into() });
     }
-    assert_eq!(node.results, [Ok(()), Err(Errno::Io)]);
+    assert_eq!(node.results, [Err(Errno::Io); 2]);
 }
 
 #[test]
@@ -146,13 +150,11 @@ fn a_truncation_that_was_refused_is_not_sent_again_once_its_lock_has_gone() {
     lock(&mut node.stage, 7, table.handle, LockMode::Shared);
     node.submit(Op::SetAttr { caller: user(7), file: table.handle, set: emptying() });
     node.show(table.clone());
-    let id = node.stage.request(0).id;
+    let (id, sent) = (node.stage.request(0).id, node.stage.machine.stats().requests_sent);
     node.stage.tell(0, ToClient::Evicted { committed: Some(vec![(id, Outcome::Error(Errno::Again))]) });
     node.settle();
     node.stage.pass(100);
-    node.stage.welcome(0);
-    node.show(table);
-    assert_eq!((node.stage.requests(0), node.results), (vec![], vec![Err(Errno::Io)]));
+    assert_eq!((node.stage.machine.stats().requests_sent, node.results), (sent, vec![Err(Errno::Io)]));
 }
 
 #[test]
@@ -201,7 +203,7 @@ fn a_killed_process_does_not_make_late_what_another_wrote_through_their_descript
 #[test]
 fn a_lock_is_in_doubt_before_its_silent_rank_could_evict_and_from_any_other_eviction_until_that_answers() {
     let mut stage = Stage::new(2).joined(&[0, 1]);
-    let doubts = |stage: &Stage| stage.machine.lock_troubles(stage.now).doubted.len();
+    let doubts = |stage: &Stage| usize::from(stage.machine.is_in_doubt(stage.now));
     lock(&mut stage, 7, handle(5, 1), LockMode::Exclusive);
     lock(&mut stage, 7, handle(6, 1), LockMode::Shared);
     stage.renewing = vec![0, 1];
@@ -259,86 +261,34 @@ fn an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone() {
 }
 
 #[test]
-fn a_change_that_was_held_up_is_not_sent_again_while_its_jobs_lock_is_in_doubt_or_once_that_is_lost() {
+fn a_change_that_was_held_up_is_not_sent_again_while_a_lock_is_in_doubt_or_once_that_is_lost() {
     for is_lost in [false, true] {
         let mut stage = Stage::new(2).joined(&[0, 1]);
-        let process = |lineage: &[u32]| Caller { lineage: Some(lineage.into()), ..job(7, 10) };
-        let submit = |stage: &mut Stage, lineage, change| {
-            stage.call(Call::Change { caller: process(lineage), change, session: None })
+        lock(&mut stage, 7, handle(5, 1), LockMode::Exclusive);
+        let submit = |stage: &mut Stage, caller, name| {
+            stage.call(Call::Change { caller, change: create(ROOT, name), session: None })
         };
-        let (family, mode, file) = (LockFamily::Flock, LockMode::Exclusive, handle(5, 1));
-        stage.machine.hold(file.ino);
-        let lock = FileLock { family, mode, owner: 1, pid: 12, first: 0, last: u64::MAX };
-        submit(&mut stage, &[11, 10], Change::Lock { file, lock });
-        let id = stage.request(1).id;
-        stage.reply(1, id, Outcome::Done);
-
-        let own = submit(&mut stage, &[13, 11, 10], create(ROOT, "own"));
-        submit(&mut stage, &[14, 10], create(ROOT, "another task's"));
+        let held_up = [submit(&mut stage, job(7, 10), "own"), submit(&mut stage, job(8, 20), "a stranger's")];
         stage.renewing = vec![0];
         stage.pass(40_000);
         stage.take_over(0);
         stage.welcome(0);
-        let [probe, other] = stage.requests(0).try_into().unwrap();
-        assert_eq!((probe.proviso, other.proviso), (Proviso::Abandoned, Proviso::None));
-        stage.reply(0, probe.id, Outcome::Error(Errno::Again));
+        let probes: [_; 2] = stage.requests(0).try_into().unwrap();
+        for probe in probes {
+            assert_eq!(probe.proviso, Proviso::Abandoned);
+            stage.reply(0, probe.id, Outcome::Error(Errno::Again));
+        }
         stage.pass(1000);
-        assert!(stage.result(own).is_none() && stage.requests(0).is_empty());
+        assert!(held_up.iter().all(|&it| stage.result(it).is_none()) && stage.requests(0).is_empty());
 
         stage.take_over(1);
         stage.tell(1, if is_lost { EVICTED } else { ToClient::Welcome });
         stage.pass(1000);
         if is_lost {
-            assert_eq!(stage.result(own), Some(Err(Error::SessionEnded)));
-            let again = submit(&mut stage, &[13, 11, 10], create(ROOT, "own"));
-            assert_eq!(stage.result(again), Some(Err(Lost::Discarded.into())));
+            assert!(held_up.iter().all(|&it| stage.result(it) == Some(Err(Error::Stopped))));
         } else {
-            assert_eq!(stage.request(0).proviso, Proviso::None);
+            let provisos: Vec<_> = stage.requests(0).into_iter().map(|it| it.proviso).collect();
+            assert_eq!(provisos, [Proviso::None, Proviso::None]);
         }
-    }
-}
-
-#[test]
-fn a_commit_of_several_processes_writes_fails_for_a_lost_lock_only_if_one_of_them_is_in_its_holders_job() {
-    for (parent, is_refused) in [(11, false), (12, true)] {
-        let (mut node, locked, log) = (Node::new(), handle(6, 0), file(5, 0));
-        let process = |lineage: &[u32]| Caller { lineage: Some(lineage.into()), ..job(7, 10) };
-        let (family, mode) = (LockFamily::Flock, LockMode::Exclusive);
-        let lock = FileLock { family, mode, owner: 1, pid: 12, first: 0, last: u64::MAX };
-        node.stage.machine.hold(locked.ino);
-        let change = Change::Lock { file: locked, lock };
-        node.stage.call(Call::Change { caller: process(&[12, 10]), change, session: None });
-        let id = node.stage.request(0).id;
-        node.stage.reply(0, id, Outcome::Done);
-        node.evict();
-
-        let opening = node.open(7, log.clone());
-        for caller in [process(&[13, 10]), process(&[14, parent, 10])] {
-            node.submit(Op::Write { opening, caller, offset: None, data: "x".into() });
-            node.show(log.clone());
-        }
-        node.submit(Op::Flush { opening });
-        assert_eq!(next_commit(&mut node).is_none(), is_refused);
-        assert_eq!(node.results.contains(&Err(Errno::Io)), is_refused);
-    }
-}
-
-#[test]
-fn a_commit_fails_for_a_lost_lock_that_any_of_its_writers_in_another_process_group_has_named() {
-    for (owners, is_refused) in [([2, 3], false), ([1, 2], true), ([2, 1], true)] {
-        let (mut node, locked, log) = (Node::new(), handle(6, 0), file(5, 0));
-        node.stage.machine.hold(locked.ino);
-        lock(&mut node.stage, 8, locked, LockMode::Exclusive);
-        node.evict();
-
-        let opening = node.open(7, log.clone());
-        for owner in owners {
-            let caller = Caller { locks: Some(Arc::new([(locked.ino, owner)].into())), ..job(7, 20) };
-            node.submit(Op::Write { opening, caller, offset: None, data: "x".into() });
-            node.show(log.clone());
-        }
-        node.submit(Op::Flush { opening });
-        assert_eq!(next_commit(&mut node).is_none(), is_refused);
-        assert_eq!(node.results.contains(&Err(Errno::Io)), is_refused);
     }
 }

@@ -8,4 +8,5 @@ mod endings;
 mod locks;
 mod reads;
 mod stage;
+mod stops;
 mod syncs;

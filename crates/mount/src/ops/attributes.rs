@@ -91,10 +91,6 @@ impl Call {
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         kernel.check_not_misled(self.pid, id).await?;
-        self.check_job().await?;
-        if set.size.is_some() {
-            self.check_no_look_was_refused(id)?;
-        }
         // A later write-back would move the time again, and take the set-id bits. During a truncation the kernel writes
         // nothing back.
         let sets_id = set.mode.is_some_and(|mode| mode & (SET_UID | SET_GID) != 0);

@@ -44,7 +44,6 @@ impl Call {
             if file.is_none() {
                 self.check_not_asked_to_write(&attr).await?;
             }
-            self.check_shown(&attr).await?;
             self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
             if self.mount.kernel_checks_permissions
@@ -63,7 +62,6 @@ impl Call {
             self.follow_moves_above(id).await;
         }
         let attr = self.directory_attr(id).await?;
-        self.check_shown(&attr).await?;
         self.check_not_asked_to_write(&attr).await?;
         self.check_squashed(&attr.core).await?;
         if kernel.may_judge_by_old_permissions(id, pid).await && process::waits_in(pid, WALK).await {
@@ -71,17 +69,6 @@ impl Call {
             return Ok(None);
         }
         Ok(Some(attr))
-    }
-
-    /// Refuses attributes that lack what the caller's job has lost.
-    async fn check_shown(&self, attr: &Attr) -> Result<()> {
-        match self.mount.client.check_shown(&self.caller, attr).and(self.check_own_writes(attr.handle.ino)) {
-            // A check shows nothing. It may be for a change, whose own refusal must not be put off.
-            Err(_) if self.mount.kernel_checks_permissions && process::waits_in(self.pid, CHECK).await => {
-                Ok(())
-            }
-            verdict => verdict,
-        }
     }
 
     /// The kernel answers `access` and `chdir` by itself, and lets root do anything. Its check is our only chance to refuse.

@@ -13,9 +13,9 @@ use std::{
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
 use rankfs_client::file::{Access, File};
-use rankfs_proto::{Errno, Handle, Ino, Name, access::Job, probe::Breach};
+use rankfs_proto::{Errno, Handle, Name, access::Job, probe::Breach};
 
-use super::{handover::Locking, open_files::Group, refresh::Following, writes::Writes};
+use super::{handover::Locking, refresh::Following, writes::Writes};
 use crate::{
     kernel::{Found, PATIENCE_UNDER_A_LOCK, PrivilegedProgram, Version},
     process::{self, Reading, UNSEEN},
@@ -57,8 +57,6 @@ pub struct OpenFile {
     pub(super) has_appended: AtomicBool,
     /// The process whose write was the last to succeed, unless a call has given an error since.
     trusting_writer: AtomicU32,
-    /// Its lost writes have been counted as a lost change of its opener's job.
-    is_loss_counted: AtomicBool,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
     syncs: bool,
     /// If it is being run, with rights of its own.
@@ -82,7 +80,6 @@ impl OpenFile {
             writes: Writes::default().into(),
             has_appended: false.into(),
             trusting_writer: UNSEEN.into(),
-            is_loss_counted: false.into(),
             syncs: flags & libc::O_DSYNC != 0,
             program: None,
             is_sealed: false,
@@ -148,14 +145,7 @@ impl Call {
             || self.mount.reading(self.pid).await == Reading::Plain
     }
 
-    pub async fn create(
-        mut self,
-        dir: INodeNo,
-        name: Name,
-        mode: u16,
-        flags: i32,
-    ) -> Result<(Found, OpenFile)> {
-        self.check_job().await?;
+    pub async fn create(self, dir: INodeNo, name: Name, mode: u16, flags: i32) -> Result<(Found, OpenFile)> {
         let losses = self.mount.files.losses();
         let (place, access) = ((self.handle(dir)?, &*name), Access::from_flags(flags));
         let is_direct = self.goes_round_cache(None, flags).await;
@@ -191,7 +181,6 @@ impl Call {
         let is_direct = self.goes_round_cache(Some(id), flags).await;
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
         if access.read && !access.execute {
-            self.check_own_writes(file.handle().ino)?;
             self.mount.tasks.note_reading(file.handle().ino, &self.caller);
         }
         let mut open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags, is_direct);
@@ -207,37 +196,6 @@ impl Call {
             self.refresh_size(&open, core).await;
         }
         Ok(open)
-    }
-
-    /// For a look at a file. If that lacks writes which the caller's job still trusts, they count as a lost change from now on.
-    /// So the job's looks at the file fail, but only along with its changes: a script takes a file that it cannot see
-    /// for missing, and makes it anew.
-    pub(super) fn check_own_writes(&self, file: Ino) -> Result<()> {
-        let Some(job) = self.caller.job() else { return Ok(()) };
-        let mut has_lost = false;
-        for open in self.mount.open_files.all_in(Group::Writers(file, job)) {
-            if open.trusting_writer.load(Relaxed) != UNSEEN && open.file.is_unreadable() {
-                has_lost = true;
-                if !open.is_loss_counted.swap(true, Relaxed) {
-                    self.mount.client.note_unheard_writes(job, Errno::Io);
-                }
-            }
-        }
-        if !has_lost {
-            return Ok(());
-        }
-        self.mount
-            .client
-            .check_read(&self.caller, file)
-            .inspect_err(|_| self.mount.tasks.note_refused_look(file, job))
-    }
-
-    /// Before a change that would destroy the file. See [`Tasks::may_be_misled`](crate::tasks::Tasks::may_be_misled).
-    pub(super) fn check_no_look_was_refused(&self, id: INodeNo) -> Result<()> {
-        match self.handle(id).ok().zip(self.caller.job()) {
-            Some((file, job)) if self.mount.tasks.may_be_misled(file.ino, job) => Err(Errno::Io),
-            _ => Ok(()),
-        }
     }
 
     pub async fn read(self, file: FileHandle, offset: u64, length: u32, fills_cache: bool) -> Result<Bytes> {
@@ -268,7 +226,7 @@ impl Call {
         length: u32,
     ) -> Result<Bytes> {
         let read = file.read(offset, length as usize).await;
-        self.check_own_writes(file.handle().ino).and(read).inspect_err(|errno| {
+        read.inspect_err(|errno| {
             let (path, ino) = (self.mount.kernel.path(id), file.handle().ino);
             tracing::error!("cannot read {path} (inode {ino}) at {offset}: {errno}");
         })
@@ -281,7 +239,6 @@ impl Call {
             Source::Program { appends, syncs } => {
                 self.learn_groups_if_set_gid(open.id);
                 self.copy_directory_locks().await?;
-                self.check_job().await?;
                 self.name_process();
                 open.note_result(self.write_for_program(&open, offset, appends, data).await)?;
                 open.trusting_writer.store(self.caller.process.unwrap_or(UNSEEN), Relaxed);
@@ -317,7 +274,6 @@ impl Call {
         let open = self.mount.open_files.get(file)?;
         self.learn_groups_if_set_gid(open.id);
         self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
-        self.check_job().await?;
         if !flags.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
             open.file.check_room_for(range).await?;
         }

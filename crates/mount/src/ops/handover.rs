@@ -1,4 +1,4 @@
-//! What goes with a file lock from one holder to the next: all that its [job](crate::jobs) wrote, and nothing once it is lost.
+//! What goes with a file lock from one holder to the next: all that its [job](crate::jobs) wrote.
 
 use std::{
     sync::{
@@ -11,17 +11,11 @@ use std::{
 use fuser::INodeNo;
 use futures::future::{BoxFuture, FusedFuture, FutureExt, MaybeDone, join_all, maybe_done};
 use parking_lot::Mutex;
-use rankfs_client::{
-    file::{Access, Job},
-    machine::LockTroubles,
-};
-use rankfs_proto::{
-    Errno, Ino,
-    lock::{FileLock, HOLDERS_TIME},
-};
+use rankfs_client::file::{Access, Job};
+use rankfs_proto::{Ino, lock::HOLDERS_TIME};
 use rustc_hash::FxHashSet;
 use tokio::{
-    sync::{broadcast::error::RecvError, mpsc},
+    sync::mpsc,
     time::{sleep, timeout},
 };
 
@@ -43,7 +37,6 @@ const LONG_PROC_PATIENCE: Duration = Duration::from_secs(2);
 const RELEASE_PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_AT_CLOSES_EVERY: Duration = Duration::from_millis(1);
 const LOOK_AT_MAPPERS_EVERY: Duration = Duration::from_millis(500);
-const LOOK_AT_DOUBTS_EVERY: Duration = Duration::from_millis(50);
 
 /// What locks, on whatever file, need to know of an opening.
 pub(super) struct Locking {
@@ -54,7 +47,6 @@ pub(super) struct Locking {
     pub(super) is_writable: bool,
     /// Who opened it, if it can have a mapping that writes.
     mapper: Option<Process>,
-    is_dropping_pages: AtomicBool,
     /// A grant has left its renewal unfinished.
     is_renewed_aside: AtomicBool,
 }
@@ -68,7 +60,6 @@ impl Locking {
             is_readable: access.read,
             is_writable: access.write,
             mapper: (access.read && access.write).then(|| opener.process()),
-            is_dropping_pages: AtomicBool::new(false),
             is_renewed_aside: AtomicBool::new(false),
         }
     }
@@ -196,38 +187,6 @@ impl Call {
             self.mount.jobs.note_flushed(open.file.handle().ino, began);
         }
         flushed
-    }
-
-    /// Refuses a change by a job that believes in an exclusive lock which has gone, whatever file that lock is on.
-    /// It waits while the mount cannot know. The change then names the job's locks, since it may be held up later.
-    pub async fn check_job(&mut self) -> Result<()> {
-        self.caller.locks = self.mount.jobs.locks_of(|| self.process());
-        let is_callers = |locks| self.mount.tenures_of(locks).iter().any(|it| it.speaks_for(&self.process()));
-        loop {
-            let LockTroubles { lost, doubted } = self.mount.client.lock_troubles();
-            if is_callers(lost) {
-                return Err(Errno::Io);
-            }
-            if !is_callers(doubted) {
-                return Ok(());
-            }
-            sleep(LOOK_AT_DOUBTS_EVERY).await;
-        }
-    }
-
-    /// The same for a write-back, which comes in nobody's name.
-    pub(super) async fn check_mappers(&self, open: &OpenFile) -> Result<()> {
-        loop {
-            let LockTroubles { lost, doubted } = self.mount.client.lock_troubles();
-            if self.mount.is_mapped_under(&lost, open).await {
-                tracing::warn!(ino = %open.file.handle().ino, "stores through a mapping were lost with their job's lock");
-                return Err(Errno::Io);
-            }
-            if !self.mount.is_mapped_under(&doubted, open).await {
-                return Ok(());
-            }
-            sleep(LOOK_AT_DOUBTS_EVERY).await;
-        }
     }
 
     /// For a grant. The job may go on to read any file that it has open or mapped, and it may have had that from its
@@ -386,34 +345,6 @@ impl Shared {
         }
     }
 
-    /// Those under which these locks were taken.
-    fn tenures_of(&self, mut locks: Vec<(Ino, FileLock)>) -> Vec<Tenure> {
-        locks.dedup_by_key(|(file, lock)| (*file, lock.family, lock.owner));
-        let mut found = Vec::new();
-        for (file, lock) in locks {
-            let is_its = |it: &Tenure| {
-                self.open_files.get(it.opening).is_ok_and(|open| open.file.has_same_owner(it.lock, lock))
-            };
-            found.extend(self.jobs.tenures(file, |_| true).into_iter().filter(is_its));
-        }
-        found
-    }
-
-    async fn is_mapped_under(&self, locks: &[(Ino, FileLock)], open: &OpenFile) -> bool {
-        if locks.is_empty() {
-            return false;
-        }
-        let mut tenures = self.tenures_of(locks.to_vec());
-        for Tenures { open, tenures: ended, .. } in self.closings.all().iter().map(Arc::as_ref) {
-            let of_file = locks.iter().filter(|(file, _)| *file == open.file.handle().ino);
-            let is_among =
-                |it: &&Tenure| of_file.clone().any(|&(_, lock)| open.file.has_same_owner(it.lock, lock));
-            tenures.extend(ended.iter().filter(is_among).cloned());
-        }
-        let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).collect();
-        !holders.is_empty() && self.mapped_by(&holders).await.contains(&open.id)
-    }
-
     /// The files that these holders' job may have stored to: those that it opened, and those that any of its processes is
     /// seen to have mapped.
     async fn mapped_by(&self, holders: &[Process]) -> FxHashSet<INodeNo> {
@@ -438,30 +369,5 @@ impl Shared {
         }
         found.extend(files.iter().map(|open| open.id));
         found
-    }
-
-    /// It goes on if nobody waits for it. It takes a thread, so an opening has only one at a time.
-    fn drop_pages_aside(self: &Arc<Self>, open: Arc<OpenFile>) -> tokio::task::JoinHandle<()> {
-        let mount = self.clone();
-        tokio::spawn(async move {
-            if !open.locking.is_dropping_pages.swap(true, Relaxed) {
-                _ = mount.kernel.drop_all_pages(open.id).await;
-                open.locking.is_dropping_pages.store(false, Relaxed);
-            }
-        })
-    }
-
-    /// A read under a lost lock must fail, and one that the kernel can answer by itself would not.
-    pub fn drop_pages_of_lost_locks(self: &Arc<Self>) {
-        let (mount, mut ends): (Weak<Shared>, _) = (Arc::downgrade(self), self.client.session_ends());
-        tokio::spawn(async move {
-            while !matches!(ends.recv().await, Err(RecvError::Closed))
-                && let Some(mount) = mount.upgrade()
-            {
-                let lost: FxHashSet<_> = mount.files.with_lost_locks().into_iter().collect();
-                let files = lost.iter().flat_map(|&file| mount.open_files.all_in(Group::File(file)));
-                files.for_each(|open| drop(mount.drop_pages_aside(open)));
-            }
-        });
     }
 }

@@ -194,7 +194,7 @@ impl Call {
     ) -> Result<()> {
         let (open, began) = (self.mount.open_files.get(opening)?, Instant::now());
         let lock = FileLock { family: LockFamily::Flock, mode, owner: 0, pid: 0, first: 0, last: u64::MAX };
-        let tenure = Tenure::new(opening, &open.file, lock, takers.clone());
+        let tenure = Tenure::new(opening, lock, takers.clone());
         self.mount.jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
         let job = self.leaving(&open, |it| it.opening == opening);
         open.file.lock_for(&job, lock, || began.elapsed() > patience).await?;
@@ -252,7 +252,7 @@ impl Call {
     }
 
     fn note_locking(&self, opening: FileHandle, open: &OpenFile, lock: FileLock) {
-        let tenure = Tenure::new(opening, &open.file, lock, self.takers(open, lock));
+        let tenure = Tenure::new(opening, lock, self.takers(open, lock));
         self.mount.jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
     }
 

@@ -97,7 +97,6 @@ impl Call {
     /// Commits what was stored to these pages, whatever the file was opened for, and whoever sends them.
     pub(super) async fn write_back(&self, open: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
         let kernel = &self.mount.kernel;
-        self.check_mappers(open).await?;
         let _shared = self.share_write_back(open);
         let stored = kernel.stored_parts(open.id, offset, &pages);
         kernel.note_zeroing_from(open.id, offset + pages.len() as u64);

@@ -64,13 +64,6 @@ impl Call {
             kernel.note_misled(self.pid, &found, process::waiting_call(self.pid).await);
             return Ok(found);
         }
-        if node == Err(Errno::NotFound)
-            && let Err(errno) = self.mount.client.check_absence(&self.caller, self.handle(dir)?.ino, &name)
-            // A change has its own refusal, which must not be put off.
-            && !process::stack(self.pid).await.is_some_and(|stack| stack.holds_the_directory())
-        {
-            return Err(errno);
-        }
         let mut node = node?;
         let (handle, mut core) = step.map(|step| (step.entry.handle, step.core))?;
         if self.mount.kernel_checks_permissions

@@ -1,6 +1,11 @@
 //! The mount's open files, also by group. One user may have half a million, and nobody else's call should have to pass them.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, ptr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    ptr,
+    sync::Arc,
+};
 
 use fuser::{FileHandle, INodeNo};
 use parking_lot::RwLock;
@@ -66,6 +71,11 @@ impl OpenFiles {
             from = (group, usize::MAX);
         }
         found
+    }
+
+    /// The open files, apart from those of sealed trees.
+    pub fn unsealed(&self) -> BTreeSet<INodeNo> {
+        self.by_group.read().values().filter(|open| !open.is_sealed).map(|open| open.id).collect()
     }
 
     pub(super) fn mapper_of(&self, id: INodeNo) -> Option<Arc<OpenFile>> {

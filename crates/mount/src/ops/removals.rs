@@ -154,7 +154,6 @@ impl Call {
         let file =
             removal.victim.or_else(|| Some(kernel.id(self.file_at((self.handle(place.0).ok()?, place.1))?)));
         let removing = async {
-            file.map_or(Ok(()), |file| self.check_no_look_was_refused(file))?;
             self.change_names(change).await?;
             if let Some(victim) = removal.victim_with_one_link() {
                 _ = timeout(PATIENCE_UNDER_A_LOCK, self.renew_links(victim)).await;

@@ -20,6 +20,18 @@ pub struct ClusterStatus {
     pub balancer: bool,
     /// None if no client has waited long for anything.
     pub waiting: Option<ClientWaits>,
+    /// Those that stopped first. Each monitor names [`MAX_STOPPED_NAMED`] at most.
+    pub stopped: Vec<StoppedClient>,
+}
+
+pub const MAX_STOPPED_NAMED: usize = 32;
+
+/// A client that an eviction has robbed of something, and whose calls all fail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoppedClient {
+    pub client: String,
+    pub seconds: u64,
+    pub lost: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +46,8 @@ pub struct ClientWait {
     pub client: String,
     pub seconds: u64,
     pub cause: String,
+    /// The wait is for somebody to mount or connect again, and the cause is what the client has lost.
+    pub has_stopped: bool,
 }
 
 impl ClientWait {

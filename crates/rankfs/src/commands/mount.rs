@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rankfs_admin::{output::say, runtime::StopRequests, snapshots};
 use rankfs_client::Client;
-use rankfs_mount::{Mount, Mounted, Options};
+use rankfs_mount::{Mount, Mounted, Options, State};
 use rankfs_net::Credential;
 use tokio::runtime::Builder;
 
@@ -22,12 +22,18 @@ use super::daemon::DaemonArgs;
 const MOUNTED: &str = "mounted";
 /// A caller may need a thread that waits in the kernel for its own file. They must not run out for the others.
 const MAX_WAITING_THREADS: usize = 1 << 16;
+/// Apart from 1, which is any failure, and 2, which is a mistake in the command line.
+const STOPPED_STATUS: i32 = 3;
 const CREDENTIAL: &str = "credential=";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// An existing directory
     path: PathBuf,
+    /// Mount nothing, and ask the mount that is there whether it has stopped after a loss. If so, the exit status is 3.
+    /// No rank is asked, so one that is only slow answers at once
+    #[arg(long, conflicts_with_all = ["sealed", "snapshot", "foreground", "options"])]
+    state: bool,
     /// Mount only this sealed tree, read-only. Its path starts at the root of the file system
     #[arg(long, value_name = "TREE")]
     sealed: Option<String>,
@@ -85,6 +91,9 @@ pub fn translate_helper_call(mut words: Vec<OsString>) -> Vec<OsString> {
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
+    if args.state {
+        return show_state(&args.path);
+    }
     let dir = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
     let path = std::path::absolute(&args.path)?;
     if args.detached {
@@ -107,6 +116,17 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     start_in_background(&dir, &path, &args)?;
     if args.helper.verbose {
         say(format_args!("{} is mounted on {}", dir.display(), path.display()))?;
+    }
+    Ok(())
+}
+
+fn show_state(path: &Path) -> Result<()> {
+    ensure!(rankfs_mount::is_mounted(path), "rankfs is not mounted on {}", path.display());
+    let state =
+        rankfs_mount::state(path).with_context(|| format!("cannot ask the mount on {}", path.display()))?;
+    say(format_args!("{state}"))?;
+    if let State::Stopped(_) = state {
+        rankfs_admin::runtime::exit(STOPPED_STATUS);
     }
     Ok(())
 }

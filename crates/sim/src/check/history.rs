@@ -6,9 +6,9 @@ use rankfs_client::{
     Error, Lost,
     machine::{Call, Ending, Notice, SessionEnd, SessionId, Value},
 };
-use rankfs_proto::{Caller, Handle, Ino, Instant, RankId, ops::Outcome};
+use rankfs_proto::{Ino, Instant, RankId, ops::Outcome};
 
-use super::syncs::Hearing;
+use super::stops::Possessions;
 use crate::{promise, reference::Span, world::Seconds};
 
 pub type ClientId = usize;
@@ -37,18 +37,18 @@ pub struct History {
     pub longest_walk: usize,
     /// The clients that see a snapshot, each with the ticks between which that was taken.
     pub snapshot_readers: BTreeMap<ClientId, Span>,
-    ticks: u64,
+    pub(super) ticks: u64,
     /// The calls that have no reply yet, or only an early one.
     unfinished: Vec<CallId>,
-    /// The early replies that were lost.
-    pub(super) taken_back: Vec<CallId>,
-    pub(super) hearings: Vec<Hearing>,
+    pub(super) possessions: BTreeMap<ClientId, Possessions>,
+    /// The clients that have stopped since the last call began.
+    pub(super) fresh_stops: Vec<ClientId>,
     /// For each rank, each change in the number of its prepared transactions.
     prepared: BTreeMap<RankId, Vec<(u64, u32)>>,
     /// The ticks at which a holder, with good cause, evicted each client from each rank. Not all were durable.
     just_evictions: BTreeMap<(ClientId, RankId), Vec<u64>>,
     /// Those that the client has yet to hear of.
-    untold: BTreeSet<(ClientId, RankId)>,
+    pub(super) untold: BTreeSet<(ClientId, RankId)>,
     /// As the clients heard of them, with the tick.
     pub evictions: Vec<(ClientId, SessionId, u64)>,
     /// For each inode number, the call that made it, even if that was lost.
@@ -89,6 +89,7 @@ impl History {
     }
 
     pub fn begin(&mut self, time: Instant, client: ClientId, call: Call) -> CallId {
+        self.check_stops();
         let began = self.moment(time);
         self.unfinished.push(self.records.len());
         self.records.push(Record { client, call, began, reply: None, settled: None });
@@ -105,6 +106,10 @@ impl History {
                 self.end_session(client, &end);
                 return None;
             }
+            Notice::Stopped => {
+                self.note_stop(client);
+                return None;
+            }
         };
         if self.records[id].is_finished() {
             self.unfinished.retain(|&open| open != id);
@@ -118,6 +123,7 @@ impl History {
             matches!(result, Err(Error::Lost(Lost::Unknown) | Error::Refused(_) | Error::Store(_)));
         self.records[id].reply = Some((moment, result));
         promise!(!unexplained, "no definite answer: {}", self.describe(id));
+        self.check_against_loss(id);
         let record = &self.records[id];
         match (&record.call, record.outcome()) {
             (
@@ -140,21 +146,19 @@ impl History {
         id
     }
 
-    pub fn note_hearing(&mut self, time: Instant, client: ClientId, caller: Caller, of: Option<Handle>) {
-        let tick = self.moment(time).tick;
-        self.hearings.push(Hearing { client, caller, of, tick });
-    }
-
     fn settle(&mut self, id: CallId, moment: Moment, result: Result<Outcome, Lost>) -> CallId {
         let record = &mut self.records[id];
         let awaited = record.was_early() && record.settled.replace((moment, result.clone())).is_none();
         let as_told = result.clone().ok() == record.outcome() || result == Err(Lost::Discarded);
         promise!(awaited && as_told, "an early reply did not come true: {}", self.describe(id));
-        self.taken_back.extend(result.is_err().then_some(id));
+        if result.is_err() {
+            self.note_taken_back(id);
+        }
         id
     }
 
     fn end_session(&mut self, client: ClientId, end: &SessionEnd) {
+        self.note_lost_locks(client, end);
         if end.why == Ending::Evicted {
             promise!(
                 self.untold.remove(&(client, end.session.rank)),
@@ -200,13 +204,16 @@ impl History {
         self.just_evictions.range((client, 0)..=(client, RankId::MAX)).next().is_some()
     }
 
-    /// The ticks between which the session that made this change was evicted, if it was.
+    /// The ticks between which the session that made this change ended, if it was evicted or its client stopped.
     pub(super) fn session_ends(&self, record: &Record) -> Span {
         let Some(Ok(Value::Changed { session, .. })) = record.result() else { return Span::default() };
         let mut evicted = self.just_evictions.get(&(record.client, session.rank)).into_iter().flatten();
         let told = self.evictions.iter().find(|told| (told.0, told.1) == (record.client, *session));
         Span {
-            from: evicted.find(|&&tick| tick >= record.began.tick).map_or(u64::MAX, |&tick| tick),
+            from: evicted
+                .find(|&&tick| tick >= record.began.tick)
+                .map_or(u64::MAX, |&tick| tick)
+                .min(self.stopped_at(record.client)),
             until: told.map_or(u64::MAX, |told| told.2),
         }
     }

@@ -5,6 +5,7 @@ pub mod history;
 mod packs;
 mod search;
 mod steps;
+mod stops;
 mod syncs;
 pub mod wire;
 

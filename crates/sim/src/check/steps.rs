@@ -154,7 +154,9 @@ fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
         (Call::Read { read, .. }, Some(Err(Error::Errno(errno))), _) => {
             refusal(read, *errno).map(|fact| (Claim::Saw(fact), None)).into_iter().collect()
         }
-        (Call::Change { .. }, Some(Err(Error::SessionEnded)), _) => vec![],
+        (Call::Change { .. }, Some(Err(Error::SessionEnded)), _) | (_, Some(Err(Error::Stopped)), _) => {
+            vec![]
+        }
         (call, result, _) => {
             promise!(false, "{call:?} cannot give {result:?}");
             vec![]

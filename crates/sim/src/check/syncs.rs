@@ -1,4 +1,4 @@
-//! A sync that succeeds vouches for all that it covers: each such change is safe, or its loss has been told.
+//! A sync that succeeds vouches for all that it covers: each such change is safe.
 
 use rankfs_client::{Value, machine::Call};
 use rankfs_proto::{
@@ -6,16 +6,8 @@ use rankfs_proto::{
     ops::{Change, Expected, Outcome, SetAttr, Write, WriteKind},
 };
 
-use super::history::{CallId, ClientId, History, Record};
+use super::history::{CallId, History, Record};
 use crate::promise;
-
-/// The error of a sync has reached its caller.
-pub struct Hearing {
-    pub client: ClientId,
-    pub caller: Caller,
-    pub of: Option<Handle>,
-    pub tick: u64,
-}
 
 impl History {
     pub(super) fn check_sync(&self, sync: CallId) {
@@ -37,21 +29,6 @@ impl History {
                 "a sync returned before a change was safe:\n{}",
                 story(id)
             );
-        }
-        for &id in self.taken_back.iter().filter(came_before).filter(|&&id| self.records[id].alters_files()) {
-            let record = &self.records[id];
-            let lost_at = record.settled.clone().map_or(0, |(moment, _)| moment.tick);
-            let hearings = || self.hearings.iter().filter(|it| it.client == client && it.tick > lost_at);
-            let by_its_job = |hearing: &Hearing| hearing.caller.job() == caller.job();
-            let alike = || hearings().filter(|it| it.of.map(|node| node.ino) == of.map(|node| node.ino));
-            // What a neighbour has heard does not count for the job whose change it was.
-            let was_told = match (touches(record), is_of_its_job(record)) {
-                (true, true) => alike().any(by_its_job),
-                (true, false) => alike().next().is_some(),
-                (false, true) => hearings().any(by_its_job),
-                (false, false) => true,
-            };
-            promise!(was_told, "a sync succeeded over a loss that was never told:\n{}", story(id));
         }
     }
 

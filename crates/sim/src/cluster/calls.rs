@@ -94,7 +94,6 @@ impl Cluster {
     pub fn hear(&mut self, client: ClientId, caller: Caller, of: Option<Handle>) {
         if let Some(machine) = self.world.machine_mut::<ClientMachine>(self.clients[client]) {
             machine.hear(&caller, of);
-            self.history.note_hearing(self.now(), client, caller, of);
         }
     }
 
@@ -159,7 +158,7 @@ impl Cluster {
 
     /// Until now, only an eviction may have ended the session.
     pub fn end_stay(&mut self, client: ClientId, session: SessionId) {
-        let evicted = self.history.was_evicted(client, session);
+        let evicted = self.history.was_evicted(client, session) || self.history.has_stopped(client);
         if let Some(machine) = self.world.machine_mut::<ClientMachine>(self.clients[client]) {
             promise!(
                 machine.is_live(session) || evicted,

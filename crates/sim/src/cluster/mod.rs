@@ -92,6 +92,10 @@ pub struct Cluster {
     operator: NodeId,
     faults: Faults,
     holders: Holders,
+    /// Each client's identity and configuration.
+    settings: Vec<(Identity, Config)>,
+    /// For a client that has stopped, the one that was connected in its place.
+    successors: BTreeMap<ClientId, ClientId>,
     /// Files that a client is known to have open, with the first call since.
     /// With the tick at which each was last shown to be there.
     open: BTreeMap<(ClientId, Handle), (CallId, u64)>,
@@ -127,6 +131,8 @@ impl Cluster {
             operator,
             faults,
             holders,
+            settings: Vec::new(),
+            successors: BTreeMap::new(),
             open,
         };
         cluster.history.longest_walk = cluster.shape.limits.work.depth();
@@ -176,10 +182,29 @@ impl Cluster {
             root_squash: identity.root_squash,
             ..Config::new(MONITORS.map(String::from).into(), self.dice.any())
         };
-        let node = self.world.add_node(identity);
-        self.world.start(node, ClientMachine::new(config));
+        self.connect(identity, config)
+    }
+
+    fn connect(&mut self, identity: Identity, config: Config) -> ClientId {
+        let node = self.world.add_node(identity.clone());
+        self.world.start(node, ClientMachine::new(config.clone()));
+        self.settings.push((identity, config));
         self.clients.push(node);
         self.clients.len() - 1
+    }
+
+    /// The client itself or, if that has stopped, one that has been connected in its place.
+    pub fn serving(&mut self, mut client: ClientId) -> ClientId {
+        while self.history.has_stopped(client) {
+            if !self.successors.contains_key(&client) {
+                let (identity, config) = self.settings[client].clone();
+                let (name, seed) = (format!("c{}", self.clients.len()), self.dice.any());
+                let successor = self.connect(Identity { name, ..identity }, Config { seed, ..config });
+                self.successors.insert(client, successor);
+            }
+            client = self.successors[&client];
+        }
+        client
     }
 
     /// Starts a new monitor or server process.
@@ -241,7 +266,8 @@ impl Cluster {
             self.faults.expelled.push((node, rank, Some(self.history.records.len())));
             let read =
                 Read::Raw { rank, query: Query::Manage(Manage::Evict { client, up_to_session: u64::MAX }) };
-            self.submit(0, Call::Read { caller: Caller::root(), read });
+            let administrator = self.serving(0);
+            self.submit(administrator, Call::Read { caller: Caller::root(), read });
         }
     }
 

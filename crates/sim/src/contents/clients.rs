@@ -24,7 +24,7 @@ use rankfs_store::SharedStore;
 
 use super::{
     files::FileId,
-    record::{self, Action, Call, Loss, LostReply, NEVER, Opening, Record, Tick},
+    record::{self, Action, Call, Loss, NEVER, Opening, Record, Tick},
 };
 use crate::{
     check::history::{CallId, ClientId},
@@ -81,15 +81,28 @@ impl Clients {
     }
 
     pub fn add(&mut self, cluster: &mut Cluster, cache_entries: usize, dice: &mut Dice) -> ClientId {
-        let (id, (calls, notices, transferred, unsettled)) =
-            (cluster.add_client(cache_entries), Default::default());
+        let id = cluster.add_client(cache_entries);
+        self.attach(cluster, id, dice);
+        id
+    }
+
+    /// The client itself or, if that has stopped, one that has been connected in its place.
+    pub fn serving(&mut self, cluster: &mut Cluster, client: ClientId, dice: &mut Dice) -> ClientId {
+        let id = cluster.serving(client);
+        if !self.clients.contains_key(&id) {
+            self.attach(cluster, id, dice);
+        }
+        id
+    }
+
+    fn attach(&mut self, cluster: &mut Cluster, id: ClientId, dice: &mut Dice) {
+        let (calls, notices, transferred, unsettled) = Default::default();
         let contents = Contents::new(self.settings, std::array::from_fn(|_| dice.any() as u8));
         let store = Arc::new(cluster.world.reach(&cluster.data));
         self.clients.insert(
             id,
             Client { contents, store, calls, notices, transferred, wakes_at: Instant::NEVER, unsettled },
         );
-        id
     }
 
     pub fn ids(&self) -> impl Iterator<Item = ClientId> {
@@ -159,7 +172,7 @@ impl Clients {
     pub fn stat(&mut self, cluster: &Cluster, opening: usize, attr: Attr) {
         let Opening { client, opened: began, .. } = self.record.openings[opening];
         let contents = &self.clients[&client].contents;
-        if !contents.is_size_unsure(attr.clone(), SizeFor::Showing) {
+        if !cluster.history.has_stopped(client) && !contents.is_size_unsure(attr.clone(), SizeFor::Showing) {
             let (action, result) =
                 (Action::Stat(contents.with_own_writes(attr).core.size), Some(Ok(Bytes::new())));
             let (time, ended) = (cluster.now(), self.record.tick());
@@ -362,12 +375,8 @@ impl Clients {
             _ if call.lacked_room() => {}
             (Action::Sync, true) => cluster.hear(id, caller, None),
             (Action::Fsync, true) => {
-                let ended = call.ended;
-                let rank = self
-                    .client(id)
+                self.client(id)
                     .input(cluster, id, |contents, machine, _| contents.hear(machine, opening, &caller));
-                self.record.ranks_of_failures.extend(rank.map(|rank| (ended, rank)));
-                cluster.history.note_hearing(cluster.now(), id, caller, Some(file));
             }
             (Action::Write { .. } | Action::Truncate(_) | Action::Allocate { .. }, false) => {
                 self.client(id).unsettled.insert(file.ino);
@@ -406,6 +415,7 @@ impl Clients {
                 end.changes.iter_mut().for_each(|casualty| _ = translate(&mut casualty.ticket));
                 true
             }
+            Notice::Stopped => true,
         };
         if is_for_contents {
             self.client(id).input(cluster, id, |contents, machine, _| contents.on_notice(machine, &notice));
@@ -419,29 +429,18 @@ impl Clients {
                 result: Ok(Value::Changed { outcome: Outcome::Error(Errno::NoSpace), .. }),
                 ..
             } => self.note_refusal(client),
+            Notice::Stopped => {
+                self.note_trouble(client);
+                let tick = self.record.tick();
+                self.record.stops.insert(client, tick);
+            }
             Notice::Done { ticket, .. } => check_blocks(cluster, ticket as CallId),
             Notice::Settled { ticket, result: Err(_) } => {
                 self.note_trouble(client);
-                let machine::Call::Change { change, caller, .. } =
-                    &cluster.history.records[ticket as usize].call
+                let machine::Call::Change { change, .. } = &cluster.history.records[ticket as usize].call
                 else {
                     return;
                 };
-                let (job, ino, learnt) = (caller.job(), change.home().ino, self.record.tick());
-                let Some(Ok(Value::Changed { session, .. })) =
-                    cluster.history.records[ticket as usize].result()
-                else {
-                    unreachable!("it was answered early")
-                };
-                let rank = cluster.map().resolve(session.rank);
-                let other_jobs = match change {
-                    Change::Write { write, .. } if !write.extents.is_empty() => {
-                        let sent = self.client(client).calls[&(ticket as CallId)].1;
-                        self.record.unflushed_jobs(client, ino, sent)
-                    }
-                    _ => Vec::new(),
-                };
-                self.record.lost_replies.push(LostReply { client, job, other_jobs, ino, learnt, rank });
                 let Some(opening) =
                     self.openings.iter().position(|opening| opening.2.ino == change.home().ino)
                 else {

@@ -19,6 +19,8 @@ use crate::{
 
 /// More than any log holds. They stay short, since every read takes the whole of one in tiny steps.
 pub const WHOLE_LOG: u64 = 1 << 14;
+/// The chance that a job whose client has stopped closes a file. With none left, it connects again.
+const GIVES_UP: f64 = 0.5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -74,6 +76,8 @@ pub struct Workload {
 
 struct Job {
     client: ClientId,
+    /// The client that it began on, which may have stopped since.
+    first_client: ClientId,
     caller: Caller,
     /// Calls still to make. After the last it closes its files.
     quota: usize,
@@ -112,7 +116,16 @@ impl Workload {
                 let uid = dice.within(0..=2) as u32;
                 let caller = Caller { uid, gid: uid, process_group: Some(number as u32), ..Caller::root() };
                 let (open, rerun) = Default::default();
-                Job { client, caller, quota: 0, state: State::Idle, open, dies_at: Instant::NEVER, rerun }
+                Job {
+                    client,
+                    first_client: client,
+                    caller,
+                    quota: 0,
+                    state: State::Idle,
+                    open,
+                    dies_at: Instant::NEVER,
+                    rerun,
+                }
             }));
         }
         for file in files.all.iter_mut().skip(1).filter(|file| file.usage == Usage::Ranges) {
@@ -250,6 +263,14 @@ impl Workload {
 
     fn act(&mut self, cluster: &mut Cluster, clients: &mut Clients, files: &Files, index: usize) -> State {
         let job = &mut self.jobs[index];
+        let has_stopped = cluster.history.has_stopped(job.client);
+        if has_stopped && job.open.is_empty() {
+            job.client = clients.serving(cluster, job.client, &mut self.dice);
+            let own =
+                files.all.iter().zip(&mut self.sizes).filter(|(it, _)| it.usage == Usage::Private(index));
+            own.for_each(|(_, size)| *size = None);
+            return State::Thinking(cluster.now());
+        }
         if let Some(&(file, offset)) = job.rerun.last() {
             let Some(place) = job.open.iter().position(|descriptor| descriptor.file == file) else {
                 if files.all[file].directory.is_none() {
@@ -263,7 +284,7 @@ impl Workload {
             let step = self.dice.one_of(&[Step::Continue, Step::Continue, Step::Continue, Step::Truncate]);
             return self.call(cluster, clients, files, index, place, step);
         }
-        let step = if job.quota == 0 {
+        let step = if job.quota == 0 || (has_stopped && self.dice.chance(GIVES_UP)) {
             Step::Close
         } else {
             self.dice.weighted(&self.steps).expect("there are steps")
@@ -274,8 +295,8 @@ impl Workload {
         job.quota = job.quota.saturating_sub(1);
         if step == Step::Open || job.open.is_empty() {
             let keeps_to_own = self.dice.chance(self.private);
-            let own =
-                (0..files.all.len()).filter(|&file| !keeps_to_own || files.all[file].maker == job.client);
+            let own = (0..files.all.len())
+                .filter(|&file| !keeps_to_own || files.all[file].maker == job.first_client);
             let Some(file) = self.dice.pick(&own.collect::<Vec<_>>()) else {
                 return State::Thinking(cluster.now());
             };

@@ -1,15 +1,12 @@
 //! All that jobs asked of the machine for contents, and were told.
 
-use std::{collections::BTreeMap, fmt::Write, ops::Range, time::Duration};
+use std::{collections::BTreeMap, fmt::Write, ops::Range};
 
 use bytes::Bytes;
-use rankfs_proto::{Errno, Ino, Instant, RankId, access::Job};
+use rankfs_proto::{Errno, Ino, Instant, access::Job};
 
 use super::files::FileId;
 use crate::{check::history::ClientId, world::Seconds};
-
-/// By a clock that runs as slowly as it may.
-const A_SLOW_MINUTE: Duration = Duration::from_secs(64);
 
 /// Orders everything in the record.
 pub type Tick = u64;
@@ -76,18 +73,6 @@ pub struct Loss {
     pub span: Range<Tick>,
 }
 
-/// Any early reply that was lost.
-pub struct LostReply {
-    pub client: ClientId,
-    pub job: Option<Job>,
-    /// A commit may also have had writes of these.
-    pub other_jobs: Vec<Option<Job>>,
-    pub ino: Ino,
-    pub learnt: Tick,
-    /// The rank that had answered, or its heir.
-    pub rank: RankId,
-}
-
 #[derive(Default)]
 pub struct Record {
     pub openings: Vec<Opening>,
@@ -99,18 +84,11 @@ pub struct Record {
     /// When the data pool first had too little room for new writes, so that a rank may say so.
     pub first_full: Option<Tick>,
     pub losses: Vec<Loss>,
-    pub lost_replies: Vec<LostReply>,
+    /// When each client that has stopped did so.
+    pub stops: BTreeMap<ClientId, Tick>,
     /// For each client and file, the ticks at which it came to have no change that was neither safe nor lost.
     pub settlings: BTreeMap<(ClientId, Ino), Vec<Tick>>,
-    /// By the tick at which an `fsync` failed, the rank at which its client took the file to be.
-    pub ranks_of_failures: BTreeMap<Tick, RankId>,
     ticks: Tick,
-}
-
-impl LostReply {
-    fn is_news_to_other_writer(&self, opening: &Opening, failed_syncs: &[(&Call, &Opening)]) -> bool {
-        self.other_jobs.contains(&opening.job) && failed_syncs.iter().all(|(_, by)| by.job != opening.job)
-    }
 }
 
 impl Call {
@@ -172,23 +150,6 @@ impl Record {
         self.may_miss_change_by(read, |opening| opening == read.opening)
     }
 
-    /// Whether this read may have failed because its job had lost a change to the file, and no sync had told it of a
-    /// lost reply. That says nothing of the read's own opening.
-    pub fn may_be_refused_to_its_job(&self, read: &Call) -> bool {
-        let Opening { job, ino, .. } = self.openings[read.opening];
-        let is_untold = || {
-            self.lost_before(read, read.began).any(|(lost, syncs)| {
-                (lost.job == job || lost.other_jobs.contains(&job))
-                    && syncs.iter().all(|(_, by)| by.job != job)
-            })
-        };
-        let has_lost_here = || {
-            self.lost_before(read, read.began).any(|(lost, _)| (lost.job, lost.ino) == (job, ino))
-                || self.may_miss_change_by(read, |opening| self.openings[opening].job == job)
-        };
-        read.is_read_with_eio() && is_untold() && has_lost_here()
-    }
-
     /// Whether a full store explains this call's error.
     pub fn may_lack_room(&self, call: &Call) -> bool {
         let is_held = |(client, span): &(ClientId, Range<Tick>)| {
@@ -197,20 +158,6 @@ impl Record {
         let is_in_margin = matches!(call.action, Action::Write { .. })
             && self.first_full.is_some_and(|tick| tick < call.ended);
         call.lacked_room() && (is_in_margin || self.refusals.iter().any(is_held))
-    }
-
-    /// The jobs whose writes to the file had been acknowledged by then, with no flush of it since.
-    pub fn unflushed_jobs(&self, client: ClientId, ino: Ino, at: Tick) -> Vec<Option<Job>> {
-        let is_of_file =
-            |call: &&Call| (self.client_of(call), self.openings[call.opening].ino) == (client, ino);
-        let calls =
-            || self.calls.iter().filter(is_of_file).filter(|call| call.succeeded() && call.ended < at);
-        let flushes =
-            calls().filter(|call| matches!(call.action, Action::Flush | Action::Exit | Action::Fsync));
-        let flushed = flushes.map(|flush| flush.began).max().unwrap_or(0);
-        let writes =
-            calls().filter(|call| matches!(call.action, Action::Write { .. }) && call.ended > flushed);
-        writes.map(|write| self.openings[write.opening].job).collect()
     }
 
     /// The syncs on a client that failed in this span, each with its opening.
@@ -228,62 +175,21 @@ impl Record {
         failed.map(|call| (call, &self.openings[call.opening])).filter(move |(_, by)| by.client == client)
     }
 
-    /// The lost replies that the call's client knew of, each with the syncs that had failed from then until `until`.
-    fn lost_before(
-        &self,
-        call: &Call,
-        until: Tick,
-    ) -> impl Iterator<Item = (&LostReply, Vec<(&Call, &Opening)>)> {
-        let (client, ended) = (self.client_of(call), call.ended);
-        let known = self.lost_replies.iter().filter(move |lost| lost.client == client && lost.learnt < ended);
-        known.map(move |lost| (lost, self.failed_syncs(client, lost.learnt..until).collect()))
-    }
-
-    /// Whether the change may build on a lost reply, of its job or about its file, which that reply's job had not heard of.
-    pub fn may_be_refused(&self, change: &Call) -> bool {
-        let opening = &self.openings[change.opening];
-        self.lost_before(change, change.began).any(|(lost, syncs)| {
-            let mut own = syncs.iter().filter(|(_, by)| by.job == lost.job);
-            if lost.is_news_to_other_writer(opening, &syncs) {
-                true
-            } else if lost.ino == opening.ino {
-                !own.any(|(sync, by)| sync.action == Action::Sync || by.ino == lost.ino)
-            } else {
-                lost.job == opening.job && own.next().is_none()
-            }
-        })
-    }
-
     /// Whether this `fsync` had an old loss to report that was news to its opening.
     pub fn had_loss_to_report(&self, fsync: &Call) -> bool {
         let opening = &self.openings[fsync.opening];
         let is_of_file =
             |&(sync, by): &(&Call, &Opening)| sync.action == Action::Fsync && by.ino == opening.ino;
         let is_own = |(_, by): &(&Call, &Opening)| by.job == opening.job;
-        let has_lost_reply = self.lost_before(fsync, opening.opened).any(|(lost, syncs)| {
-            // Syncs of the file itself go on failing for a minute.
-            let told = syncs.iter().find(|sync| is_of_file(sync) && sync.1.job == lost.job);
-            let is_recent = told.is_none_or(|(told, _)| fsync.time < told.ended_at + A_SLOW_MINUTE);
-            // Whoever syncs first on its rank hears too.
-            let is_there = |sync: &Call| self.ranks_of_failures.get(&sync.ended) == Some(&lost.rank);
-            let is_first = !syncs.iter().any(|(sync, _)| sync.action == Action::Sync || is_there(sync))
-                // The file may have left that rank during the call, but not during one after another.
-                && (is_there(fsync) || !syncs.iter().any(is_of_file));
-            (lost.ino == opening.ino && is_recent)
-                || (lost.job == opening.job && !syncs.iter().any(is_own))
-                || lost.is_news_to_other_writer(opening, &syncs)
-                || is_first
-        });
         let writes = self.calls.iter().filter(|call| call.succeeded() && call.began < fsync.ended);
         let mut writes = writes.map(|write| (write, &self.openings[write.opening]));
-        has_lost_reply
-            || writes.any(|(write, by)| {
-                let mut told = self.failed_syncs(by.client, write.ended..opening.opened);
-                matches!(write.action, Action::Write { .. } | Action::Allocate { .. } | Action::Truncate(_))
-                    && (by.client, by.ino) == (opening.client, opening.ino)
-                    && self.was_at_risk(write)
-                    && !told.any(|sync| is_of_file(&sync) && is_own(&sync) && sync.0.began > write.ended)
-            })
+        writes.any(|(write, by)| {
+            let mut told = self.failed_syncs(by.client, write.ended..opening.opened);
+            matches!(write.action, Action::Write { .. } | Action::Allocate { .. } | Action::Truncate(_))
+                && (by.client, by.ino) == (opening.client, opening.ino)
+                && self.was_at_risk(write)
+                && !told.any(|sync| is_of_file(&sync) && is_own(&sync) && sync.0.began > write.ended)
+        })
     }
 
     pub fn describe(&self, call: &Call) -> String {

@@ -118,6 +118,7 @@ impl Upheavals {
     }
 
     fn begin(&mut self, cluster: &mut Cluster, files: &mut Files, clients: &mut Clients, kind: Kind) {
+        self.administrator = cluster.serving(self.administrator);
         let (file, to_dir) = (self.dice.below(files.all.len()), self.dice.one_of(&files.directories));
         let (name, from_dir) =
             (Name::new(Files::name(file)), files.all[file].directory.filter(|_| self.rename.is_none()));

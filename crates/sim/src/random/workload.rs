@@ -1,6 +1,9 @@
 //! Workers that make one call after another, in bursts.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -31,13 +34,15 @@ use crate::{
 /// How many of its last reads a client repeats from its cache, after others' changes.
 const WATCHED_READS: usize = 6;
 const MOST_OPEN_FILES: usize = 2;
+/// The chance that a worker whose client has stopped connects again, and does not try one more call.
+const CONNECTS_AGAIN: f64 = 0.3;
 
 pub struct Workload {
     plan: Plan,
     dice: Dice,
     shared: Known,
     workers: Vec<Worker>,
-    clients: Vec<Client>,
+    clients: BTreeMap<ClientId, Client>,
     wakeups: Agenda<usize>,
 }
 
@@ -79,7 +84,7 @@ struct Client {
 impl Workload {
     /// Adds the clients, and gives every rank a directory with a file in it.
     pub fn set_up(cluster: &mut Cluster, plan: &Plan, dice: Dice) -> Workload {
-        let (mut workers, mut clients) = (Vec::new(), Vec::new());
+        let (mut workers, mut clients) = (Vec::new(), BTreeMap::new());
         for &(cache_entries, count) in &plan.clients {
             let client = cluster.add_client(cache_entries);
             let worker = |_| Worker {
@@ -91,7 +96,7 @@ impl Workload {
                 stay: None,
             };
             workers.extend((0..count).map(worker));
-            clients.push(Client::default());
+            clients.insert(client, Client::default());
         }
         let mut workload = Workload {
             plan: plan.clone(),
@@ -162,10 +167,6 @@ impl Workload {
             self.workers[index].state = self.call(cluster, index);
         }
         while let Some(id) = cluster.news.pop() {
-            let record = &cluster.history.records[id];
-            if let (Call::Sync { caller, of }, Some(Err(_))) = (&record.call, record.result()) {
-                cluster.hear(record.client, caller.clone(), *of);
-            }
             let waits = |worker: &Worker| matches!(worker.state, State::Calling(call, _) if call == id);
             if let Some(index) = self.workers.iter().position(waits) {
                 let had_block = self.workers[index].block.is_some();
@@ -179,7 +180,10 @@ impl Workload {
     fn call(&mut self, cluster: &mut Cluster, index: usize) -> State {
         let Workload { plan, dice, shared, workers, clients, .. } = self;
         let (worker, kind) = (&mut workers[index], dice.weighted(&plan.calls).unwrap_or(Kind::Create));
-        let (id, client) = (worker.client, &mut clients[worker.client]);
+        if cluster.history.has_stopped(worker.client) && dice.chance(CONNECTS_AGAIN) {
+            (worker.client, worker.block, worker.stay) = (cluster.serving(worker.client), None, None);
+        }
+        let (id, client) = (worker.client, clients.entry(worker.client).or_default());
         let uid = if dice.chance(plan.unprivileged) { dice.within(1..=2) as u32 } else { 0 };
         let caller = Caller { uid, gid: uid, ..Caller::root() };
         let wants_private = dice.chance(plan.private);
@@ -225,7 +229,9 @@ impl Workload {
         let State::Calling(id, purpose) = worker.state else { return };
         let record = &cluster.history.records[id];
         match (purpose, record.result()) {
-            (Purpose::Open(file), _) => return self.clients[worker.client].opened(cluster, id, file),
+            (Purpose::Open(file), _) => {
+                return self.clients.entry(worker.client).or_default().opened(cluster, id, file);
+            }
             (Purpose::OwnDirectory, Some(Ok(Value::Changed { outcome: Outcome::Node(attr), .. }))) => {
                 worker.own.keep(attr.handle, None);
             }
@@ -257,7 +263,7 @@ impl Workload {
         let Call::Change { change, .. } = &cluster.history.records[call].call else { return };
         let node = change.home();
         if cluster.history.is_public(node.ino) && self.dice.chance(self.plan.read_back) {
-            for (id, client) in self.clients.iter_mut().enumerate() {
+            for (&id, client) in &mut self.clients {
                 if client.read_back.is_none_or(|read| cluster.history.records[read].is_finished()) {
                     client.read_back = Some(
                         cluster
@@ -272,14 +278,14 @@ impl Workload {
     fn look_at_unsafe_changes(&mut self, cluster: &mut Cluster) {
         let records = cluster.history.unfinished().iter().map(|&id| &cluster.history.records[id]);
         let changed: Vec<_> = records
-            .filter(|record| record.client < self.clients.len())
+            .filter(|record| self.clients.contains_key(&record.client))
             .filter_map(|record| match &record.call {
                 Call::Change { change, .. } if record.was_early() => Some(change.home()),
                 _ => None,
             })
             .filter(|node| cluster.history.is_public(node.ino))
             .collect();
-        for client in 0..self.clients.len() {
+        for &client in self.clients.keys() {
             if let Some(node) = self.dice.pick(&changed) {
                 cluster.submit(client, Call::Read { caller: Caller::root(), read: Read::GetAttr { node } });
             }
@@ -288,17 +294,17 @@ impl Workload {
 
     /// The instant after a reply is when a stale cache would show.
     fn read_caches(&self, cluster: &mut Cluster) {
-        for (id, client) in self.clients.iter().enumerate() {
+        for (&id, client) in &self.clients {
             client.reads.iter().for_each(|(caller, read)| _ = cluster.peek(id, caller, read));
         }
     }
 
     /// Uses each once more, often after the ranks have had time to purge it.
     pub fn close_files(&mut self, cluster: &mut Cluster) {
-        if self.clients.iter().any(|client| !client.open.is_empty()) {
+        if self.clients.values().any(|client| !client.open.is_empty()) {
             cluster.run_for(self.dice.one_of(&[Duration::ZERO, seconds(14)]));
         }
-        for (id, client) in self.clients.iter_mut().enumerate() {
+        for (&id, client) in &mut self.clients {
             for file in client.open.drain(..) {
                 _ = cluster.by(id).read(Read::Extents { file, first_chunk: 0 });
                 cluster.close(id, file.ino);

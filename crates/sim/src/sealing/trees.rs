@@ -151,6 +151,7 @@ impl Trees {
     pub fn poll(&mut self, cluster: &mut Cluster) {
         while let Some((_, due)) = self.agenda.take(cluster.now()) {
             let (client, tree) = (self.dice.below(self.clients), self.dice.below(self.trees.len()));
+            let client = cluster.serving(client);
             match due {
                 _ if !is_running(cluster, client) => {}
                 Due::Meddle => {
@@ -259,7 +260,7 @@ impl Tree {
                     mark!("seal: a tree is sealed");
                     self.state = State::Sealed;
                 }
-                Some(Err(SealError::Changed | SealError::Failed(_, Error::Lost(_)))) => {
+                Some(Err(SealError::Changed | SealError::Failed(_, Error::Lost(_) | Error::Stopped))) => {
                     self.state = State::Free
                 }
                 Some(Err(error)) => promise!(false, "sealing {:?} gave {error:?}", self.top),
@@ -269,7 +270,12 @@ impl Tree {
             &mut State::Removing(call) if cluster.history.records[call].is_finished() => {
                 let record = &cluster.history.records[call];
                 let is_done = record.outcome() == Some(Outcome::Done);
-                promise!(is_done || record.is_lost(), "a removal failed: {}", cluster.history.describe(call));
+                let is_stopped = record.result() == Some(&Err(Error::Stopped));
+                promise!(
+                    is_done || is_stopped || record.is_lost(),
+                    "a removal failed: {}",
+                    cluster.history.describe(call)
+                );
                 self.state = if is_done { State::Removed } else { State::Sealed };
             }
             _ => {}

@@ -251,7 +251,9 @@ fn an_evicted_client_that_returns_after_another_takeover_gets_nothing_back() {
     scene.lift(away);
     scene.finish(made);
     assert!(scene.is_lost(made));
-    assert_eq!(scene.by(A).change(lock(locked)), Outcome::Error(Errno::Again));
+    let again = scene.serving(A);
+    assert_ne!(again, A);
+    assert_eq!(scene.by(again).change(lock(locked)), Outcome::Error(Errno::Again));
     scene.end();
 }
 

@@ -11,7 +11,7 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, evictions, exactly_once, fencing, garbage,
-    shared_directories, snapshots, store_limits, witnesses,
+    shared_directories, snapshots, stops, store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -65,6 +65,15 @@ fn unordered_steps() {
 #[test]
 fn forgotten_writes() {
     is_noticed_by_chance(Breach::ForgottenWrites, Jobs::Contents, "broken promise");
+}
+
+#[test]
+fn goes_on_after_a_loss() {
+    is_noticed_by_script(Breach::GoesOnAfterLoss, stops::go_on_after_a_lost_change);
+    is_noticed_by_script(Breach::GoesOnAfterLoss, stops::go_on_after_a_lost_lock);
+    for jobs in [Jobs::Mixed, Jobs::Contents] {
+        is_noticed_by_chance(Breach::GoesOnAfterLoss, jobs, "a call succeeded after its client had lost");
+    }
 }
 
 #[test]

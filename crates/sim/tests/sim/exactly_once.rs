@@ -192,7 +192,8 @@ fn an_evicted_client_reports_exactly_what_it_lost_and_those_numbers_are_never_re
     scene.finish(lost[1]);
     assert_eq!([kept, lost[0], lost[1]].map(|call| scene.is_lost(call)), [false, true, true]);
     for number in 0..10 {
-        scene.by(number % 2).make(own, &format!("f{number}"), Kind::File);
+        let maker = scene.serving(number % 2);
+        scene.by(maker).make(own, &format!("f{number}"), Kind::File);
     }
     scene.end();
 }

@@ -141,17 +141,14 @@ fn locks_that_come_and_go_leave_nothing_to_compact() {
 /// The client goes on believing in its session with the rank that the file has left.
 #[test]
 fn a_file_that_has_moved_is_not_changed_under_a_lock_that_its_old_rank_has_ended() {
-    for ranges in [1, 100] {
+    for (ranges, mode) in [(1, LockMode::Shared), (100, LockMode::Shared), (100, LockMode::Exclusive)] {
         let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(2, 0) }, 0);
         let dir = scene.own_dir(C, 1);
         let file = scene.by(C).make(dir, "f", Kind::File);
         scene.by(A).open(file);
         // Each pair is one row at the rank.
         for first in (0..ranges).flat_map(|n| [3 * n, 3 * n + 1]) {
-            assert_eq!(
-                take(&mut scene, A, file, record(LockMode::Exclusive, 1, first, first)),
-                Outcome::Done
-            );
+            assert_eq!(take(&mut scene, A, file, record(mode, 1, first, first)), Outcome::Done);
         }
         assert_eq!(scene.by(C).change(Change::Move { dir, to: 0, pinned: true }), Outcome::Done);
         scene.by(C).await_move(dir, 0);
@@ -161,12 +158,17 @@ fn a_file_that_has_moved_is_not_changed_under_a_lock_that_its_old_rank_has_ended
 
         // A monitor would tell rank 1 that the client lives.
         let (node, from) = (scene.clients[A], [&[scene.server(1)], &scene.monitors[..]].concat());
-        scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+        let cut = scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
         scene.run_for(seconds(60));
         let last = 3 * (ranges - 1);
         assert_eq!(take(&mut scene, B, file, record(LockMode::Exclusive, 1, last, last)), Outcome::Done);
         let late = scene.begin(A, resize(2));
-        assert_eq!(scene.answer(late), Err(Error::SessionEnded));
+        // A shared lock is never in doubt, so only the file's new rank can refuse.
+        if mode == LockMode::Exclusive {
+            scene.stays_blocked(late, seconds(30));
+            scene.lift(cut);
+        }
+        assert_eq!(scene.answer(late), Err(Error::Stopped));
     }
 }
 

@@ -34,6 +34,7 @@ mod seeds;
 mod shared_directories;
 mod slow_store;
 mod snapshots;
+mod stops;
 mod store;
 mod store_limits;
 mod takeover;

@@ -138,6 +138,13 @@ fn wrong_errors<'a>(
         if call.succeeded() && call.sent > lost_at && (writes || flushes) && !opening.is_mapped() {
             wrong.push((Promise::LossReported, call, "a call succeeded after this opening had lost writes"));
         }
+        // A store to a mapping, or its end, is no call that could fail.
+        if call.succeeded()
+            && call.sent > evidence.timeline.stop_of(opening.client.log)
+            && !opening.is_mapped()
+        {
+            wrong.push((Promise::LossReported, call, "a client that had stopped answered a call"));
+        }
         written |= writes && call.succeeded();
         if flushes && written && call.error().is_some() && !had_no_room {
             lost_at = lost_at.min(call.returned);

@@ -153,18 +153,20 @@ async fn a_client_that_dies_with_the_server_blocks_only_its_own_until_it_is_evic
     let replies = creates.stop().await;
     let end = soon(ends.recv()).await.unwrap();
     assert_eq!((end.why, victim.paths.client().is_live(end.session)), (Ending::Evicted, false));
-    let (present, mut lost_early) = (names(&other, "/own").await, false);
+    let present = names(&other, "/own").await;
     assert!(survivors.iter().all(|name| present.contains(name)));
     for (n, reply) in replies.into_iter().enumerate() {
         let kept = match reply {
-            Ok(reply) => soon(reply.safe()).await.inspect_err(|_| lost_early = true).is_ok(),
-            Err(Error::Lost(Lost::Discarded)) => false,
+            Ok(reply) => soon(reply.safe()).await.is_ok(),
+            Err(Error::Lost(Lost::Discarded) | Error::Stopped) => false,
             Err(error) => panic!("{error}"),
         };
         assert_eq!(present.contains(&n.to_string()), kept, "the client was told wrongly of /own/{n}");
     }
-    assert_eq!(victim.paths.client().sync().await.is_err(), lost_early);
-    soon(victim.paths.create("/own/again", 0o644)).await.unwrap().safe().await.unwrap();
+    // Whatever became of those, it has lost its lock.
+    assert_eq!(victim.paths.client().sync().await, Err(Error::Stopped));
+    assert_eq!(victim.paths.create("/own/again", 0o644).await.err(), Some(Error::Stopped));
+    soon(rig.client().await.create("/own/again", 0o644)).await.unwrap().safe().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

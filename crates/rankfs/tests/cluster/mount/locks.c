@@ -175,21 +175,27 @@ static void evict(int locked) {
 }
 
 /* The `flock` ends at an unlock, and the record lock at a `close`. Neither may pass on what was stored under it. */
-static void mapped_and_evicted(void) {
-    for (int turn = 0; turn < 2; turn++) {
-        int file = opened(turn ? "a/f" : "a/g"), lock = opened(turn ? "a/f.lock" : "a/g.lock");
-        MUST(ftruncate(file, 1));
-        MUST(fsync(file));
-        MUST(turn ? record(lock, F_SETLK, F_WRLCK, 0, 0) : flock(lock, LOCK_EX));
-        volatile char *page = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-        assert(*page == 0);
-        evict(lock);
-        *page = 'A';
-        FAILS(turn ? close(lock) : flock(lock, LOCK_UN), EIO);
-        FAILS(msync((void *)page, 1, MS_SYNC), EIO);
-        assert(first_byte(file) == 0);
-    }
+static void store_and_lose_lock(int by_record) {
+    int file = opened("a/f"), lock = opened("a/f.lock");
+    MUST(ftruncate(file, 1));
+    MUST(fsync(file));
+    MUST(by_record ? record(lock, F_SETLK, F_WRLCK, 0, 0) : flock(lock, LOCK_EX));
+    volatile char *page = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    assert(*page == 0);
+    evict(lock);
+    /* Once the mount has dropped the page, the kernel cannot read it in to store to it. */
+    int ends[2];
+    MUST(pipe(ends));
+    MUST(write(ends[1], "A", 1));
+    assert(read(ends[0], (void *)page, 1) == 1 || errno == EFAULT);
+    FAILS(by_record ? close(lock) : flock(lock, LOCK_UN), EIO);
+    FAILS(msync((void *)page, 1, MS_SYNC), EIO);
+    assert(first_byte(opened("b/f")) == 0);
 }
+
+static void mapped_and_evicted(void) { store_and_lose_lock(0); }
+
+static void mapped_and_evicted_with_record(void) { store_and_lose_lock(1); }
 
 /* As HDF5 locks its files, in a program that has another output. Nothing may be left for after the `close`. */
 static void closes(void) {
@@ -226,7 +232,8 @@ static void evicted(void) {
     FAILS(write(log, "x", 1), EIO);
     FAILS(mkdir("a/new", 0755), EIO);
     FAILS(flock(reader, LOCK_UN), EIO);
-    MUST(mkdir("a/new", 0755));
+    FAILS(mkdir("a/new", 0755), EIO);
+    MUST(mkdir("b/new", 0755));
 }
 
 /* The first process waits for what the last says. That is a daemon, whose parents took the lock and have exited. */
@@ -431,6 +438,7 @@ int main(int count, char **arguments) {
     SCENE(renewed);
     SCENE(mapped_by_child);
     SCENE(mapped_and_evicted);
+    SCENE(mapped_and_evicted_with_record);
     SCENE(mapped_by_grandchild);
     SCENE(mapped_by_stranger);
     SCENE(daemon_evicted);

@@ -228,6 +228,7 @@ fn an_orphan_in_a_holders_process_group_changes_nothing_once_the_lock_is_lost() 
 #[test]
 fn stores_under_a_lost_lock_are_not_written_back() {
     scene("mapped_and_evicted");
+    scene("mapped_and_evicted_with_record");
 }
 
 #[test]

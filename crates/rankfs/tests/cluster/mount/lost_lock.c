@@ -1,4 +1,4 @@
-/* A program that has lost an exclusive lock changes nothing until it has let that go. */
+/* A program that has lost a lock changes nothing until it has connected again. */
 #include <assert.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -23,6 +23,10 @@ int main(void) {
     assert(rankfs_chmod(fs, "/data", 0600) == -EIO);
     assert(rankfs_setxattr(fs, "/data", "user.a", "x", 1, 0) == -EIO);
     assert(rankfs_flock(fs, lock, LOCK_UN) == -EIO);
+    assert(rankfs_rename(fs, "/data", "/new") == -EIO);
+    assert(rankfs_has_stopped(fs) == 1 && rankfs_disconnect(fs) == -EIO);
+
+    assert(rankfs_connect(NULL, NULL, &fs) == 0);
     assert(rankfs_rename(fs, "/data", "/new") == 0);
-    rankfs_disconnect(fs);
+    assert(rankfs_has_stopped(fs) == 0 && rankfs_disconnect(fs) == 0);
 }

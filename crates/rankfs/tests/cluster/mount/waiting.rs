@@ -113,12 +113,15 @@ fn writes_that_an_eviction_loses_are_reported() {
     mounts.cluster.resume("mount0");
 
     assert!(writer.wait().unwrap().success(), "an fsync did not give EIO");
-    assert_eq!(mounts.sh("echo again > a/after; cat b/uploaded b/locked b/after"), "again\n");
+    assert_eq!(
+        mounts.sh("touch a/after || test -e b/after || { cat b/uploaded b/locked; echo refused; }"),
+        "refused\n"
+    );
 }
 
 /// The reader is a process of its own too. Each child of this one would wait for the paused mount, to close its copy of the descriptor.
 #[test]
-fn a_read_under_a_lock_that_an_eviction_took_fails_until_the_lock_is_given_up() {
+fn a_read_under_a_lock_that_an_eviction_took_fails_even_once_the_lock_is_given_up() {
     let mounts = Mounts::start();
     fs::write(mounts.b.join("count"), "1").unwrap();
     let source = "#include <assert.h>\n#include <errno.h>\n#include <fcntl.h>\n#include <sys/file.h>\n#include <unistd.h>
@@ -126,10 +129,9 @@ fn a_read_under_a_lock_that_an_eviction_took_fails_until_the_lock_is_given_up() 
         assert(flock(ours, LOCK_EX) == 0);
         write(1, bytes, 1); read(0, bytes, 1);
         assert(pread(ours, bytes, 1, 0) == -1 && errno == EIO);
-        int later = open(\"a/count\", O_RDONLY);
-        assert(read(later, bytes, 2) == 1 && bytes[0] == '1' && close(later) == 0);
+        assert(open(\"a/count\", O_RDONLY) == -1 && errno == EIO);
         assert(flock(ours, LOCK_UN) == -1 && errno == EIO);
-        assert(pread(ours, bytes, 1, 0) == 1); }";
+        assert(pread(ours, bytes, 1, 0) == -1 && errno == EIO); }";
     mounts.compile("reader", source);
     let mut reader =
         mounts.shell("exec ./reader").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();

@@ -88,8 +88,12 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
             continue;
         }
         let opening = &record.openings[call.opening];
-        let may_be_for_its_job = record.may_be_refused_to_its_job(call);
-        let tells_of_a_loss = !is_removed && !may_be_for_its_job && record.may_tell_of_lost_writes(call);
+        if record.stops.get(&opening.client).is_some_and(|&stop| stop < call.ended) {
+            let is_refused = matches!(call.result, None | Some(Err(Errno::Io)));
+            promise!(is_refused, "a client that has stopped answers: {}", record.describe(call));
+            continue;
+        }
+        let tells_of_a_loss = !is_removed && record.may_tell_of_lost_writes(call);
         let since = match call.action {
             // An evicted client cannot keep a file that has no name.
             Action::Read(_) if !is_removed && !tells_of_a_loss => NEVER,
@@ -98,15 +102,7 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
             _ => opening.opened,
         };
         let until = if is_removed { NEVER } else { call.ended };
-        let is_a_change = matches!(
-            call.action,
-            Action::Write { .. } | Action::Truncate(_) | Action::Allocate { .. } | Action::Touch
-        );
-        let is_excused = || {
-            record.had_trouble(opening.client, since..until)
-                || (is_a_change && record.may_be_refused(call))
-                || may_be_for_its_job
-        };
+        let is_excused = || record.had_trouble(opening.client, since..until);
         if let Some(flush) = failed_flush.filter(|_| {
             matches!(
                 call.action,
