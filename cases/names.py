@@ -1150,7 +1150,6 @@ def mounts_inside_survive_the_truth_about_an_old_name(cluster, a, b):
 
 
 @case("C186")
-@expected_to_fail
 def a_trailing_slash_finds_an_open_files_old_name(cluster, a, b):
     calls = dict(stat=lambda old: os.stat(f"{old}/"), open=lambda old: os.open(f"{old}/", os.O_RDONLY))
     return use_an_old_name_while_a_rename_waits(cluster, a, b, calls, make=lambda file: os.open(file, os.O_CREAT | os.O_WRONLY))

@@ -292,7 +292,6 @@ def a_renames_first_look_up_is_taken_for_its_second(cluster, a, b):
 
 
 @case("C60")
-@expected_to_fail
 def a_renames_first_look_up_is_taken_for_its_second_after_another_nodes_rename(cluster, a, b):
     return rename_again(cluster, lambda old, new: (os.rename(b / old, b / new), os.stat(new)))
 

@@ -2,7 +2,7 @@
 
 ## The problem
 Before Linux 6.18 the kernel tells no FUSE mount of `syncfs` or `sync`. To keep those calls true ([A17](bug-A17-syncfs-saves-nothing.md)), a mount there made every change safe before it returned.
-That is nearly every site, and it had never been run on such a kernel. On 6.1, `seq 1000000 > f` took 32 and 35 s, against 2.1 with `-o async`.
+That is nearly every site, and it had never been run on such a kernel. On 6.1, `seq 1000000 > f` took 32, 35 and 54 s, against 2.1, 2.2 and 4.6 with `-o async` (emulated, at a load of 60).
 
 ## The design
 Root's mounts are of the type `fuseblk`, on a loop device. Both calls write that device's dirty pages and wait for them, on every kernel. So the device's one page is kept dirty, the file behind it is served by the mount

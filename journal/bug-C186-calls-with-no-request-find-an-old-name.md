@@ -1,6 +1,6 @@
 # C186. Calls that the kernel answers alone still find an old name
 
-State: partly mended
+State: mended, but for a limit
 
 **How it showed.** Staged as [C184](bug-C184-an-old-name-works-during-a-rename.md) is, `statx` succeeded by the old name with `AT_STATX_DONT_SYNC`, or with a mask of only `STATX_MNT_ID`. `truncate` and an `open` for writing of a directory gave EISDIR, and `chdir` and `O_DIRECTORY` of a file ENOTDIR. All should give ENOENT.
 
@@ -10,7 +10,10 @@ State: partly mended
 
 **Mend.** It now reads the flags and the mask of `statx`, and goes by the kind of what has left (`asks_for_attributes_next` in `mount/src/ops/moves.rs`). These calls hear the truth.
 
-**What is left.** A tester of this mend found that an open file's old name with a slash at its end gives ENOTDIR, not ENOENT, while such a rename waits. The kernel refuses by the kind and asks nothing more, so the mount would have to read the path. That was not tried. `a_trailing_slash_finds_an_open_files_old_name` is expected to fail.
+A tester of that mend found that an open file's old name with a slash at its end gave ENOTDIR. The kernel refuses by the kind and asks nothing more, so the mount now reads the path from the thread's memory, and tells
+such a call the truth (`mount/src/process/paths.rs`). `a_trailing_slash_finds_an_open_files_old_name` failed until then.
+
+**What is left.** By reading, the slash can also be at the end of a symbolic link's target. The call fails either way, with ENOTDIR for ENOENT. That is listed as a limit.
 
 **Test.** The cases `calls_that_the_kernel_answers_alone_find_a_directorys_old_name` and `calls_that_want_a_directory_find_an_open_files_old_name`, which fail without the mend. They share the staging of C184's case, which was moved into a function for that.
 

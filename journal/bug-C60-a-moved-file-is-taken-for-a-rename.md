@@ -1,6 +1,6 @@
 # C60. A file that another process has moved is taken for the second half of a rename
 
-State: partly mended
+State: mended, but for a limit
 
 **How it showed.** It came with the mend of [C1](bug-C1-two-renames-both-succeed.md), on mounts without `default_permissions`, as an ordinary user's are. A process set the
 mode of a name, a child renamed it, and the process used the new name. Each time `connect` was refused, an `O_PATH` descriptor gave ESTALE, or `getcwd` failed after `chdir`.
@@ -11,10 +11,12 @@ mode of a name, a child renamed it, and the process used the new name. Each time
 
 The pair also ends once another call has had the first name's directory locked, since a rename would have had it throughout. That covers every rename on this mount, and needs no tracing.
 
-**What is left.** The earlier call made no request but its look-up, *another node* then renamed the name, and the thread's next call is itself a rename of it, or cannot be traced. The stand-in is
-still given, and a process inside the directory can lose `getcwd`. Mount with `default_permissions`.
+A rename's first look-up was still taken for its second, if the earlier call had made no other request and *another node* had then renamed the name. So the mount now reads the rename's new path from the
+thread's memory, and gives a stand-in only for that path's last name (`mount/src/process/paths.rs`).
 
-**Test.** The cases of C60. `a_renames_first_look_up_is_taken_for_its_second_after_another_nodes_rename` is expected to fail.
+**What is left.** The same, if the mount may not trace the thread, or if the rename keeps the name and changes only the directory. FUSE does not say which call a look-up is for, so this is listed as a limit.
+
+**Test.** The cases of C60. `a_renames_first_look_up_is_taken_for_its_second_after_another_nodes_rename` failed until the path was read.
 
 **Cost.** One look at `/proc` for each stand-in. Not measured.
 

@@ -5,14 +5,13 @@
 //! so they are never read by a thread that the mount cannot do without.
 
 mod family;
+mod paths;
 mod reading;
 mod transfers;
 
 use std::{
-    ffi::{CStr, OsStr},
     fs::{self, File},
     io::{ErrorKind, Read},
-    os::unix::{ffi::OsStrExt, fs::FileExt},
     path::Path,
     str::FromStr,
     sync::LazyLock,
@@ -30,6 +29,7 @@ pub use self::{
     family::{
         Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, reads_the_output_of, uses_of,
     },
+    paths::{may_be_renaming_to, names_a_directory, unmounts},
     reading::{Reading, Readings, memory_sizes},
     transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},
 };
@@ -215,20 +215,6 @@ pub async fn renames_without_replacing(pid: u32) -> bool {
         && words.nth(4).and_then(argument) == Some(libc::RENAME_NOREPLACE as i32)
 }
 
-/// False only if it is seen to wait in a call that is no rename.
-pub async fn may_be_renaming(pid: u32) -> bool {
-    let renames = [
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename,
-        libc::SYS_renameat,
-        libc::SYS_renameat2,
-    ];
-    // A program of 32 bits has other numbers for its calls.
-    let call = waiting_call(pid).await.filter(|call| stack_of(call) > Some(u32::MAX.into()));
-    let number = call.and_then(|call| call.split_whitespace().next()?.parse().ok());
-    number.is_none_or(|number| renames.contains(&number))
-}
-
 /// The rights that its `access` or `chdir` needs, if it waits in the check of the path's end.
 pub async fn rights_asked_about(pid: u32) -> Option<u16> {
     // This is far cheaper to read than the stack, and rules most calls out.
@@ -262,25 +248,6 @@ fn rights_wanted_by(call: &str) -> Option<u16> {
 pub async fn syncs_the_machine(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
     call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
-}
-
-/// Whether it waits in an unmount that names this path, in our own mount namespace.
-pub async fn unmounts(pid: u32, path: &Path) -> bool {
-    let (call, wanted) = (waiting_call(pid).await.unwrap_or_default(), path.to_owned());
-    let look = move || {
-        let mut words = call.split_whitespace();
-        words.next().filter(|number| number.parse() == Ok(libc::SYS_umount2))?;
-        let address = u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
-        let is_here =
-            fs::read_link(format!("/proc/{pid}/ns/mnt")).ok()? == fs::read_link("/proc/self/ns/mnt").ok()?;
-        let memory = File::open(format!("/proc/{pid}/mem")).ok()?;
-        // The read ends early at memory that is not there.
-        let mut bytes = vec![0; libc::PATH_MAX as usize];
-        memory.read_at(&mut bytes, address).ok()?;
-        let named = OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes());
-        Some(is_here && fs::read_link(format!("/proc/{pid}/cwd")).ok()?.join(named) == wanted)
-    };
-    matches!(spawn_blocking(look).await, Ok(Some(true)))
 }
 
 /// Whether it waits in a call that sets a file's size.

@@ -41,7 +41,7 @@ impl Call {
         };
         // The thread's last look-up may also have been for an earlier call, since which another has moved the file.
         let moved_from = match moved_from {
-            Some(_) if !process::may_be_renaming(self.pid).await => {
+            Some(_) if !process::may_be_renaming_to(self.pid, &name).await => {
                 kernel.note_no_rename(self.pid);
                 None
             }
@@ -119,7 +119,7 @@ impl Call {
         if is_directory {
             return Some(found);
         }
-        if stack.walks() {
+        if stack.walks() || process::names_a_directory(self.pid).await {
             return None;
         }
         // An old size would make the kernel cut the file's pages off.

@@ -1,0 +1,69 @@
+//! The paths that a waiting thread has given to its call, from its memory.
+//!
+//! Another of its threads could change them meanwhile. That could only spoil the answer to this call.
+
+use std::{
+    ffi::{CStr, OsStr},
+    fs::{self, File},
+    os::unix::{ffi::OsStrExt, fs::FileExt},
+    path::Path,
+};
+
+use super::{stack_of, waiting_call};
+use crate::readers::spawn_blocking;
+
+/// Whether it waits in an unmount that names this path, in our own mount namespace.
+pub async fn unmounts(pid: u32, path: &Path) -> bool {
+    let Some((libc::SYS_umount2, arguments)) = call_of(pid).await else { return false };
+    let (Some(named), wanted) = (path_at(pid, arguments[0]).await, path.to_owned()) else { return false };
+    let look = move || {
+        let is_here =
+            fs::read_link(format!("/proc/{pid}/ns/mnt")).ok()? == fs::read_link("/proc/self/ns/mnt").ok()?;
+        let from = fs::read_link(format!("/proc/{pid}/cwd")).ok()?;
+        Some(is_here && from.join(OsStr::from_bytes(&named)) == wanted)
+    };
+    matches!(spawn_blocking(look).await, Ok(Some(true)))
+}
+
+/// False only if it is seen to wait in a call that is no rename, or that gives another name than this.
+pub async fn may_be_renaming_to(pid: u32, name: &[u8]) -> bool {
+    let target = match call_of(pid).await {
+        None => return true,
+        #[cfg(target_arch = "x86_64")]
+        Some((libc::SYS_rename, arguments)) => arguments[1],
+        Some((libc::SYS_renameat | libc::SYS_renameat2, arguments)) => arguments[3],
+        Some(_) => return false,
+    };
+    let ends_there = |path: Vec<u8>| Path::new(OsStr::from_bytes(&path)).ends_with(OsStr::from_bytes(name));
+    path_at(pid, target).await.is_none_or(ends_there)
+}
+
+/// Whether its path ends in a slash, so that the kernel refuses anything but a directory there.
+pub async fn names_a_directory(pid: u32) -> bool {
+    let Some((_, arguments)) = call_of(pid).await else { return false };
+    // A call has its path first, or else after a descriptor, which is no address.
+    let path = match path_at(pid, arguments[0]).await {
+        None => path_at(pid, arguments[1]).await,
+        path => path,
+    };
+    path.is_some_and(|path| path.ends_with(b"/"))
+}
+
+/// Its number and arguments. None for a program of 32 bits, which has other numbers.
+async fn call_of(pid: u32) -> Option<(libc::c_long, [u64; 4])> {
+    let call = waiting_call(pid).await.filter(|call| stack_of(call) > Some(u32::MAX.into()))?;
+    let mut words = call.split_whitespace();
+    let number = words.next()?.parse().ok()?;
+    let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
+    Some((number, [next()?, next()?, next()?, next()?]))
+}
+
+async fn path_at(pid: u32, address: u64) -> Option<Vec<u8>> {
+    let read = move || {
+        // The read ends early at memory that is not there.
+        let mut bytes = vec![0; libc::PATH_MAX as usize];
+        File::open(format!("/proc/{pid}/mem")).ok()?.read_at(&mut bytes, address).ok()?;
+        Some(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes().to_owned())
+    };
+    spawn_blocking(read).await.ok()?
+}
