@@ -82,6 +82,7 @@ int rankfs_close(struct rankfs *fs, int fd);
 /* An `offset` of -1 uses and moves the descriptor's own. With O_APPEND every write goes to the end. */
 int64_t rankfs_read(struct rankfs *fs, int fd, void *buffer, size_t size, int64_t offset);
 int64_t rankfs_write(struct rankfs *fs, int fd, const void *buffer, size_t size, int64_t offset);
+/* SEEK_DATA and SEEK_HOLE first commit what this connection has written to the file. */
 int64_t rankfs_lseek(struct rankfs *fs, int fd, int64_t offset, int whence);
 int rankfs_fstat(struct rankfs *fs, int fd, struct stat *out);
 int rankfs_ftruncate(struct rankfs *fs, int fd, int64_t size);

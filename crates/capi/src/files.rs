@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rankfs_client::{
     MAX_SYMLINKS_FOLLOWED, Paths,
-    file::{Access, File, Files},
+    file::{Access, File, Files, Region},
 };
 use rankfs_proto::{
     Attr, Errno, Kind,
@@ -195,6 +195,13 @@ extern "C" fn rankfs_lseek(fs: Fs, fd: i32, offset: i64, whence: i32) -> i64 {
         let open = opened(fs, fd)?;
         let mut position = open.position.lock().await;
         let from = match whence {
+            libc::SEEK_DATA | libc::SEEK_HOLE => {
+                let wanted = if whence == libc::SEEK_DATA { Region::Data } else { Region::Hole };
+                // A negative offset counts as beyond the end, as it does in Linux.
+                *position =
+                    open.file.seek(wanted, offset.cast_unsigned()).await?.ok_or(Failure(libc::ENXIO))?;
+                return Ok(*position);
+            }
             libc::SEEK_SET => 0,
             libc::SEEK_CUR => *position,
             libc::SEEK_END => shown(fs, open.attr(fs).await?)?.core.size,

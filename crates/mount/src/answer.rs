@@ -6,7 +6,8 @@ use std::{ffi::OsStr, os::unix::ffi::OsStrExt, time::Duration};
 use bytes::Bytes;
 use fuser::{
     FileAttr, FopenFlags, Generation, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr,
 };
 use rankfs_client::{StatFs, file::Listing};
 use rankfs_proto::{
@@ -45,7 +46,7 @@ macro_rules! can_fail {
 }
 
 can_fail!(ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty);
-can_fail!(ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr);
+can_fail!(ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr);
 
 pub trait Answer<T>: Fail {
     /// What lets a killed caller go. It never sees this, but the kernel does, and after any other error of a look-up
@@ -129,6 +130,15 @@ impl Answer<Bytes> for ReplyData {
 impl Answer<u32> for ReplyWrite {
     fn answer(self, _: &Shared, length: u32) {
         self.written(length);
+    }
+}
+
+impl Answer<Option<u64>> for ReplyLseek {
+    fn answer(self, _: &Shared, found: Option<u64>) {
+        match found {
+            Some(offset) => self.offset(offset),
+            None => self.error(fuser::Errno::ENXIO),
+        }
     }
 }
 

@@ -40,9 +40,9 @@ pub fn file_attr(id: INodeNo, core: &Core, counts: &Counts) -> FileAttr {
     FileAttr {
         ino: id,
         size: core.size,
-        blocks: core.size.div_ceil(512),
+        blocks: core.blocks(),
         atime: system_time(counts.atime),
-        mtime: system_time(counts.mtime),
+        mtime: system_time(counts.shown_mtime(core)),
         ctime: system_time(counts.ctime),
         crtime: UNIX_EPOCH,
         kind: file_type(core.kind),

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use fuser::{
     AccessFlags, FallocateFlags, FileHandle, FileType, FopenFlags, Forget, INodeNo, InitFlags, IoctlFlags,
     KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, WriteFlags, XattrFlags,
+    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek,
+    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, Whence, WriteFlags,
+    XattrFlags,
 };
 use futures::TryFutureExt;
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
@@ -271,6 +272,10 @@ impl fuser::Filesystem for Filesystem {
     fn fallocate(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u64,
                  flags: FallocateFlags, reply: ReplyEmpty) {
         self.0.serve(req, reply, |call| call.fallocate(file, offset..offset.saturating_add(length), flags));
+    }
+
+    fn lseek(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
+        self.0.serve(req, reply, |call| call.seek(file, offset, whence));
     }
 
     fn flush(&self, req: &Request, id: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

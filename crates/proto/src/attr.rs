@@ -81,6 +81,18 @@ impl Core {
     pub fn lacks_contents(&self) -> bool {
         self.kind == Kind::File && self.size > 0 && self.version == 0
     }
+
+    /// Gives a file a new size, after a change that has added `gained` bytes to its extents. The rest of any growth is a hole.
+    pub fn resize(&mut self, size: u64, gained: i64) {
+        let stored = self.size.saturating_sub(self.holes).saturating_add_signed(gained);
+        (self.size, self.holes) = (size, size.saturating_sub(stored));
+    }
+
+    /// `st_blocks`. Only an empty file has none. GNU tar takes any other without blocks for one hole and does not look
+    /// again, so it would miss bytes that are still in a mapping.
+    pub fn blocks(&self) -> u64 {
+        self.size.saturating_sub(self.holes).max(self.size.min(1)).div_ceil(512)
+    }
 }
 
 /// The half whose changes commute.
@@ -95,6 +107,16 @@ pub struct Counts {
 }
 
 impl Counts {
+    /// The `st_mtime` of an inode with this core. Copiers skip a file that has its source's size and time, or a later time,
+    /// and may then remove the source. So one that lacks its contents shows the start of 1970, or a day before its source if that is earlier.
+    pub fn shown_mtime(&self, core: &Core) -> Timestamp {
+        const A_DAY: i64 = 86_400;
+        match core.lacks_contents() {
+            true => Timestamp { seconds: self.mtime.seconds.saturating_sub(A_DAY).min(0), nanos: 0 },
+            false => self.mtime,
+        }
+    }
+
     /// Stamps a write with the time when the program made it, so that `close` moves no time that `fstat` has shown.
     /// If the file has changed since, or the writer's clock is behind, the times still move, but never backwards.
     /// They always move, so that no two contents have the same times. An mtime beyond the ctime was set by hand, and

@@ -576,6 +576,12 @@ impl Backlog {
         let buffers = self.buffers.iter().map(|(&(chunk, _), buffer)| (chunk, buffer.extents()));
         pieces.chain(buffers).fold(size, |size, (chunk, extents)| grown(size, chunk, extents))
     }
+
+    /// The most bytes that it can add to the file's extents.
+    pub fn most_bytes_gained(&self) -> u64 {
+        let pieces = self.pieces.iter().flat_map(|piece| &piece.extents);
+        pieces.chain(self.buffers.values().flat_map(Buffer::extents)).map(Extent::length).sum()
+    }
 }
 
 fn grown(size: u64, chunk: u64, extents: &[Extent]) -> u64 {

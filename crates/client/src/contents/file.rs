@@ -153,7 +153,8 @@ impl File {
     /// The attributes as they will be once the backlog is committed.
     pub fn with_own_writes(&self, attr: Attr) -> Attr {
         let mut attr = self.newest(attr);
-        attr.core.size = self.size_with_own_writes(attr.core.size);
+        let size = self.size_with_own_writes(attr.core.size);
+        attr.core.resize(size, self.backlog.most_bytes_gained().cast_signed());
         // `attr` may have the commit that is on its way.
         if !self.backlog.is_empty() && [attr.counts.mtime, attr.counts.ctime] != [self.written; 2] {
             attr.counts.note_write(self.written);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rankfs_proto::Handle;
 
-use super::{Shared, locks::Locks};
+use super::{Files, Shared, locks::Locks};
 use crate::{Held, contents::Op};
 
 pub struct Inode {
@@ -18,6 +18,10 @@ impl Inode {
     pub fn new(shared: Arc<Shared>, handle: Handle) -> Inode {
         let _held = shared.client.hold(handle.ino);
         Inode { shared, handle, locks: Locks::default(), _held }
+    }
+
+    pub fn files(&self) -> Files {
+        Files(self.shared.clone())
     }
 
     /// Before a lock changes hands.

@@ -4,6 +4,7 @@
 //! it, which is what to do when its caller has been killed.
 
 mod directory;
+mod holes;
 mod inode;
 mod locks;
 mod opening;
@@ -26,6 +27,7 @@ use rustc_hash::FxHashMap;
 use self::inode::Inode;
 pub use self::{
     directory::{Directory, Listing, ListingShare},
+    holes::Region,
     locks::Job,
     opening::{File, SharedWriteBack},
     xattrs::CAPABILITIES,

@@ -5,7 +5,7 @@ use std::{future::ready, ops::Range, sync::Arc};
 use bytes::Bytes;
 use rankfs_proto::{Caller, Core, Errno, Handle, access::Job, content::CHUNK_BYTES, ops::Seen};
 
-use super::{Result, inode::Inode, locks::Locker};
+use super::{Result, holes::Survey, inode::Inode, locks::Locker};
 use crate::{
     Client, Held, StatFs,
     contents::{Done, IfHeld, Op, OpeningId, Settings},
@@ -16,6 +16,7 @@ pub struct File {
     pub(super) inode: Arc<Inode>,
     pub(super) caller: Caller,
     pub(super) locker: Locker,
+    pub(super) survey: Survey,
     opening: OpeningId,
     /// If it is open for writing.
     writing: Option<Held>,
@@ -25,7 +26,7 @@ impl File {
     pub(super) fn new(inode: Arc<Inode>, caller: Caller, is_writable: bool) -> File {
         let opening = inode.shared.client.open_contents(caller.clone(), inode.handle, is_writable);
         let writing = is_writable.then(|| inode.shared.client.hold_for_writing(inode.handle.ino));
-        File { inode, caller, locker: Locker::default(), opening, writing }
+        File { inode, caller, locker: Locker::default(), survey: Survey::default(), opening, writing }
     }
 
     pub(super) fn kept_to_sealed(self, core: Core) -> File {
@@ -202,7 +203,7 @@ impl File {
         self.client().perform(op).await.map(drop)
     }
 
-    fn client(&self) -> &Client {
+    pub(super) fn client(&self) -> &Client {
         &self.inode.shared.client
     }
 }

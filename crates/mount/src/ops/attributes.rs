@@ -40,6 +40,7 @@ impl Call {
         let (kernel, asked_at) = (&self.mount.kernel, Instant::now());
         let purpose = if kernel.has_readers(id) { SizeFor::Reading } else { SizeFor::Showing };
         let found = self.mount.files.getattr_for(&self.caller, self.handle(id)?, purpose).await;
+        let found = found.map(|attr| self.with_mapped_stores(id, attr));
         if let Ok(attr) = &found
             && attr.core.kind == Kind::File
         {

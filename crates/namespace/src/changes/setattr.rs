@@ -112,6 +112,6 @@ fn truncate(view: &mut View, author: &Author, file: &mut Node, size: u64) -> Ste
     require(size <= MAX_FILE_BYTES, Errno::FileTooBig)?;
     file.inode.core.version += 1;
     view.erase(file, author.client, size..u64::MAX, Room::MOST)?;
-    file.inode.core.size = size;
+    file.inode.core.resize(size, 0);
     Ok(())
 }

@@ -65,7 +65,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
                 write.room,
             )?;
         }
-        WriteKind::Compact { read } => compact(view, author, &file, &write.extents, read)?,
+        WriteKind::Compact { read } => compact(view, author, &mut file, &write.extents, read)?,
         WriteKind::Begin => {
             let begun = Origin::new(file.core().version, author.client);
             file.inode.begun = Some(file.inode.begun.map_or(begun, |earlier| earlier.joined(begun)));
@@ -73,7 +73,7 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
             return Ok(Outcome::Node(view.attr(&file)?));
         }
     }
-    file.inode.core.size = file.core().size.max(write.min_size);
+    file.inode.core.resize(file.core().size.max(write.min_size), 0);
 
     // Nothing shows that a compaction holds the same bytes, so it may no more keep privileges than a write may.
     let had_privileges = drop_privileges(view, author.caller, &mut file)?;
@@ -141,15 +141,16 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         keep_longest(&mut laid, outside(&offered, []).len() + superseded.len() + cuts + MAX_SPLITS);
         changed.push((open, offered, laid));
     }
+    let mut gained = 0;
     for (nth, (mut open, offered, laid)) in changed.into_iter().enumerate() {
         check_work(view, nth, 0)?;
         // A hole beyond the end changes nothing.
         let laid: Vec<_> = laid.iter().filter_map(|extent| extent.clip(0, size)).collect();
         open.chunk.note_changes(laid.iter().map(|extent| extent.offset..extent.end()), origin);
-        open.lay(&offered, laid, write.room)?;
+        gained += open.lay(&offered, laid, write.room)?;
         view.save_chunk(file, open)?;
     }
-    file.inode.core.size = size;
+    file.inode.core.resize(size, gained);
     view.budget.count_for_turn(pieces);
     Ok(())
 }
@@ -242,7 +243,7 @@ fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> S
     Ok(())
 }
 
-fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: &[Extent]) -> Step<()> {
+fn compact(view: &mut View, author: &Author, file: &mut Node, new: &[Extent], read: &[Extent]) -> Step<()> {
     let mut chunks = sort_into_chunks(view, file, new.iter().cloned())?;
     take_blocks(view, author, chunks.values())?;
     let (index, offered) = chunks.pop_first().filter(|_| chunks.is_empty()).ok_or(Errno::Invalid)?;
@@ -264,7 +265,7 @@ fn compact(view: &mut View, author: &Author, file: &Node, new: &[Extent], read: 
     if is_partial && !open.would_gain_room(&laid) {
         laid.clear();
     }
-    open.lay(&offered, laid, Room::MOST)?;
+    file.inode.core.resize(file.core().size, open.lay(&offered, laid, Room::MOST)?);
     view.save_chunk(file, open)
 }
 

@@ -60,8 +60,10 @@ impl OpenChunk {
     }
 
     /// The blocks of `offered` become the chunk's, and `laid`, which are parts of those, are laid over it.
-    pub fn lay(&mut self, offered: &[Extent], laid: Vec<Extent>, room: Room) -> Step<()> {
+    /// Returns how many more bytes it holds.
+    pub fn lay(&mut self, offered: &[Extent], laid: Vec<Extent>, room: Room) -> Step<i64> {
         let extents = &mut self.chunk.extents;
+        let held = bytes_in(extents);
         let before = (extents.len(), inline_bytes(extents));
         self.blocks.extend(blocks_in(offered));
         laid.into_iter().for_each(|extent| extent.lay_over(extents));
@@ -70,7 +72,8 @@ impl OpenChunk {
         let count = extents.len().min(before.0 + 2 * offered.len());
         let has_room = count <= before.0.max(room.extents.min(Room::MOST.extents).into())
             && inline_bytes(extents) <= before.1.max(room.inline_bytes.min(Room::MOST.inline_bytes) as usize);
-        require(has_room, Errno::Fragmented)
+        require(has_room, Errno::Fragmented)?;
+        Ok(bytes_in(extents) - held)
     }
 }
 
@@ -163,6 +166,7 @@ impl View<'_> {
         let (size, origin) = (file.core().size, Origin::erasure(file.core().version, client));
         let whole = bytes.start.next_multiple_of(CHUNK_BYTES)..bytes.end - bytes.end % CHUNK_BYTES;
         let edges = [bytes.start..whole.start.min(bytes.end), whole.end.max(whole.start)..bytes.end];
+        self.count_as_holes(file, whole.start.min(size)..whole.end.min(size))?;
         // Bytes beyond the end are recorded too, since a late write may yet come for them. No chunk is stored
         // after the last, so there a cut must do it.
         let (cut, noted_to) =
@@ -171,7 +175,8 @@ impl View<'_> {
             let mut open = self.open_chunk(file, edge.start / CHUNK_BYTES)?;
             let hole =
                 Extent { offset: edge.start, data: Data::Hole { length: (edge.end - edge.start) as u32 } };
-            open.lay(std::slice::from_ref(&hole), hole.clip(0, size).into_iter().collect(), room)?;
+            let laid = hole.clip(0, size).into_iter().collect();
+            file.inode.core.resize(size, open.lay(std::slice::from_ref(&hole), laid, room)?);
             open.chunk.note_change(edge, origin);
             self.save_chunk(file, open)?;
         }
@@ -191,6 +196,22 @@ impl View<'_> {
             mark!("contents: the rank leaves cut chunks to be swept later");
             self.plan.local.purges.push(Purge::Cut(file.ino));
         }
+        Ok(())
+    }
+
+    /// For whole chunks that are about to be cut. The count is in the change's result, which a replay must repeat, so it
+    /// cannot wait for the sweep. If they are too many to read, the file's earlier holes are taken to be among them.
+    fn count_as_holes(&mut self, file: &mut Node, bytes: Range<u64>) -> Step<()> {
+        let (size, holes) = (file.core().size, file.core().holes);
+        let chunks = bytes.start / CHUNK_BYTES..bytes.end.div_ceil(CHUNK_BYTES);
+        if bytes.is_empty() || holes == 0 || chunks.end - chunks.start > MAX_POINT_READS {
+            file.inode.core.holes = holes.max(bytes.end.saturating_sub(bytes.start));
+            return Ok(());
+        }
+        let (found, _) = self.find_chunks(file, chunks, 0, Wanted::Head)?;
+        let living = found.iter().filter(|(index, chunk)| !file.inode.cuts.has_killed(*index, chunk));
+        let lost: i64 = living.map(|(_, chunk)| bytes_in(&chunk.extents)).sum();
+        file.inode.core.resize(size, -lost);
         Ok(())
     }
 
@@ -225,6 +246,10 @@ impl View<'_> {
         file.inode.cuts.note_swept(next);
         Ok(())
     }
+}
+
+fn bytes_in(extents: &[Extent]) -> i64 {
+    extents.iter().map(Extent::length).sum::<u64>().cast_signed()
 }
 
 pub fn blocks_in(extents: &[Extent]) -> BTreeSet<Block> {

@@ -100,7 +100,10 @@ impl FileSystem {
                 let found = node.entries.get(name).and_then(|&ino| Some((ino, self.get(ino)?.core.kind)));
                 node.is_dir() && may(EXECUTE) && found == *is
             }
-            Fact::Core(_, core) => node.core == *core,
+            Fact::Core(_, core) => {
+                let stored: u64 = node.extents.iter().map(Extent::length).sum();
+                Core { holes: core.holes, ..node.core.clone() } == *core && core.holes + stored <= core.size
+            }
             Fact::Counts(ino, counts) => self.has_counts(context, *ino, counts),
             Fact::Parent { is, .. } => node.is_dir() && node.parent == *is,
             Fact::Page { entries, .. } => {
