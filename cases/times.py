@@ -1,5 +1,5 @@
 """The times of files, when clocks differ or a time was set by hand."""
-import importlib, os, sys, time
+import importlib, os, subprocess, sys, time
 
 from operate import again, own_clock
 from rig import case, create
@@ -80,7 +80,9 @@ def imported_file_from_the_future_keeps_its_mtime_through_writes(cluster, a, b, 
     """An import has no ctime to go by but the mtime."""
     source = cluster.folder / "source"
     source.mkdir(), (source / "log").touch(), os.utime(source / "log", (time.time() + 365 * 86400,) * 2)
-    cluster.run("import", "/old", "--tree", source).check_returncode()
+    listing = cluster.folder / "listing"
+    subprocess.run(["find", source, "-fprintf", listing, r"%y %m %U %G %s %T@ %n %D %i %P\0%l\0"], check=True)
+    cluster.run("import", "/old", "--listing", listing).check_returncode()
     with open(a / "old/log", mode) as file:
         file.write("line\n"), file.flush()
         shown = times(file.fileno())

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rankfs_client::Client;
 use rankfs_database::inspect::{Inspector, LostTail};
 use rankfs_monitor::backup::stored_map;
+pub use rankfs_namespace::audit::Totals;
 use rankfs_namespace::{
     audit::{Audit, BlocksInUse, Damage, Fact, Passes, facts_of},
     rows::{Key, Table},
@@ -52,7 +53,7 @@ const BETWEEN_PASSES: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = EVICT_AFTER.saturating_add(SLOW_STORE_CACHE_LEASE);
 
 pub struct Verdict {
-    pub inodes: u64,
+    pub totals: Totals,
     /// What every pass found, in inodes that did not change meanwhile.
     pub damage: Vec<Damage>,
     /// Inodes that looked wrong in every pass, but kept changing.
@@ -63,14 +64,14 @@ pub struct Verdict {
 pub async fn check(client: &Client) -> Result<Verdict> {
     let give_up_at = Instant::now() + PATIENCE;
     await_migrations(client, give_up_at).await?;
-    let (inodes, found) = pass(client, None).await?;
+    let (totals, found) = pass(client, None).await?;
     let mut passes = Passes::new(found);
     while passes.needs_another() || (passes.saw_work_stand_still() && Instant::now() < give_up_at) {
         tokio::time::sleep(BETWEEN_PASSES).await;
         let (_, found) = pass(client, passes.inodes_in_question()).await?;
         passes.add(&found);
     }
-    Ok(Verdict { inodes, damage: passes.damage().cloned().collect(), unverified: passes.unverified() })
+    Ok(Verdict { totals, damage: passes.damage().cloned().collect(), unverified: passes.unverified() })
 }
 
 /// Reads the contents of every small file from its pack, straight from the store. Returns what is lost, in words.
@@ -211,7 +212,7 @@ async fn await_migrations(client: &Client, give_up_at: Instant) -> Result<()> {
     Ok(())
 }
 
-async fn pass(client: &Client, only: Option<BTreeSet<Ino>>) -> Result<(u64, Vec<Damage>)> {
+async fn pass(client: &Client, only: Option<BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
     let expected = client.usage(&Caller::root()).await?.inodes;
     let progress = progress("reading", expected);
     let spill = Arc::new(Spill::new(expected / INODES_PER_FILE + 1, only)?);
@@ -272,7 +273,7 @@ impl Spill {
         Ok(rows.iter().filter(|(key, _)| matches!(Key::decode(key), Some(Key::Counts(_)))).count() as u64)
     }
 
-    fn judge(&self, map: &RankMap, progress: &ProgressBar) -> Result<(u64, Vec<Damage>)> {
+    fn judge(&self, map: &RankMap, progress: &ProgressBar) -> Result<(Totals, Vec<Damage>)> {
         let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_JUDGES);
         let mut whole = Audit::new(map);
         thread::scope(|scope| {
@@ -283,7 +284,7 @@ impl Spill {
                 .try_for_each(|judge| judge.join().expect("it does not panic").map(|part| whole.merge(part)))
         })?;
         progress.finish_and_clear();
-        Ok((whole.inodes, whole.finish()))
+        Ok((whole.totals, whole.finish()))
     }
 }
 
@@ -294,7 +295,7 @@ fn judge<'a>(
 ) -> Result<Audit<'a>> {
     let mut audit = Audit::new(map);
     for file in files {
-        let (mut file, mut bytes, before) = (file.lock(), Vec::new(), audit.inodes);
+        let (mut file, mut bytes, before) = (file.lock(), Vec::new(), audit.totals.inodes);
         file.rewind().context(NO_ROOM)?;
         file.get_mut().read_to_end(&mut bytes)?;
         let mut rest = &bytes[..];
@@ -304,7 +305,7 @@ fn judge<'a>(
             Some(fact)
         }));
         anyhow::ensure!(rest.is_empty(), "a temporary file was damaged: run the check again");
-        progress.inc(audit.inodes - before);
+        progress.inc(audit.totals.inodes - before);
     }
     Ok(audit)
 }

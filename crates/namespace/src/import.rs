@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rankfs_database::{Loaded, Reservation};
-use rankfs_proto::{Errno, Handle, Ino, Name, RankId, mark, ops::Query};
+use rankfs_proto::{Core, Errno, Handle, Ino, Kind, Name, RankId, mark, ops::Query};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,6 +21,15 @@ use crate::{
 pub const RESERVATION_LASTS: Duration = Duration::from_secs(60);
 /// So that no one request can use up a rank's inode numbers.
 pub const MAX_INODES: u64 = 1 << 36;
+
+/// Begins the name of the directory in which the import of a tree keeps each file until it is whole.
+pub const STAGE_PREFIX: &str = ".rankfs-import-";
+
+/// Only root can make one, and nobody else can enter it.
+pub fn is_stage(name: &[u8], core: &Core) -> bool {
+    name.starts_with(STAGE_PREFIX.as_bytes())
+        && (core.kind, core.uid, core.mode & 0o077) == (Kind::Directory, 0, 0)
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {

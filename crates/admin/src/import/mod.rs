@@ -1,14 +1,18 @@
-//! Bulk loading: a whole tree becomes one layer of a rank's tables. The rank's side is `rankfs_namespace::import`.
+//! Imports. [`tree`] copies a directory, with its contents.
+//!
+//! The rest loads names and attributes alone, in bulk: they become one layer of a rank's tables. The rank's side is
+//! `rankfs_namespace::import`.
 //!
 //! ```text
-//! a directory ─┬─ sources.rs ─▶ sorted.rs ─┬─ rows, in key order ─▶ the store ─▶ one swap of the manifest
-//! a listing ───╯                archive.rs ╯
+//! listing.rs ─▶ sorted.rs ─┬─ rows, in key order ─▶ the store ─▶ one swap of the manifest
+//!               archive.rs ╯
 //! ```
 
 mod archive;
+mod listing;
 mod rows;
 mod sorted;
-mod sources;
+pub mod tree;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -27,7 +31,7 @@ use rankfs_store::SharedStore;
 use tokio::{select, sync::mpsc, task::spawn_blocking, time::sleep};
 
 use self::rows::{Site, Tree};
-pub use self::{archive::Archive, sources::FIND_FORMAT};
+pub use self::{archive::Archive, listing::FIND_FORMAT};
 use super::subtree::locate;
 use crate::output::progress;
 
@@ -37,9 +41,9 @@ const ROWS_PER_BATCH: usize = 8192;
 /// Enough for the rows to keep coming while an object is being written.
 const BATCHES_AHEAD: usize = 32;
 const LOST: &str = "the rank changed holders or is being drained; nothing was imported, so run this again";
+const SEALED: &str = "nothing can be imported into a sealed tree";
 
 pub enum Source {
-    Directory(PathBuf),
     /// In [`FIND_FORMAT`]. `-` is standard input.
     Listing(PathBuf),
     Generated(Archive),
@@ -72,11 +76,10 @@ pub async fn import(
     // Only a change can tell whether a mark belongs to a finished seal.
     if client.core(paths.caller(), parent).await?.seal.has_marks() {
         let probed = client.setattr(paths.caller(), parent, SetAttr::default()).await;
-        probed.context("nothing can be imported into a sealed tree")?;
+        probed.context(SEALED)?;
     }
     let rank = rank.unwrap_or(parent.rank);
-    let serves = client.map().serving().any(|serving| serving == rank);
-    ensure!(serves, "rank {rank} does not exist or is being drained: see `rankfs status`");
+    check_serves(client, rank)?;
 
     let tree = spawn_blocking(move || read(source)).await??;
     let inodes = tree.most_inodes();
@@ -100,10 +103,15 @@ pub async fn import(
     Ok(Imported { rank, inodes, stored_bytes: layer.bytes() })
 }
 
+fn check_serves(client: &Client, rank: RankId) -> Result<()> {
+    let serves = client.map().serving().any(|serving| serving == rank);
+    ensure!(serves, "rank {rank} does not exist or is being drained: see `rankfs status`");
+    Ok(())
+}
+
 fn read(source: Source) -> Result<Box<dyn Tree>> {
     Ok(match source {
-        Source::Directory(top) => Box::new(sorted::Sorted::new(sources::walk(&top))?),
-        Source::Listing(file) => Box::new(sorted::Sorted::new(sources::parse(&file)?)?),
+        Source::Listing(file) => Box::new(sorted::Sorted::new(listing::parse(&file)?)?),
         Source::Generated(archive) => Box::new(archive),
     })
 }

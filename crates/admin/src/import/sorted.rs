@@ -11,8 +11,8 @@ use rankfs_proto::{Kind, Name, content::MAX_FILE_BYTES, ops::MAX_SYMLINK_BYTES};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
+    listing::Found,
     rows::{Attributes, Member, Row, Sink, Site, Tree},
-    sources::Found,
 };
 use crate::output::progress;
 

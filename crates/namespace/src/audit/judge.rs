@@ -10,10 +10,13 @@ use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use super::{
-    Damage,
+    Damage, Totals,
     facts::{Fact, Says},
 };
-use crate::rows::{Directory, Inode, Place, Shadow, encode};
+use crate::{
+    import::is_stage,
+    rows::{Directory, Inode, Place, Shadow, encode},
+};
 
 /// All that the rows say of one inode.
 #[derive(Default)]
@@ -78,6 +81,14 @@ impl Dossier {
 
     pub fn exists(&self) -> bool {
         !self.owners.is_empty()
+    }
+
+    pub fn add_to(&self, totals: &mut Totals) {
+        let Some((_, Inode { core, directory, .. })) = self.owners.first() else { return };
+        totals.inodes += 1;
+        totals.without_contents += u64::from(core.lacks_contents() && self.names > 0);
+        totals.unfinished_imports +=
+            u64::from(self.names > 0 && directory.as_ref().is_some_and(|it| is_stage(&it.name, core)));
     }
 
     pub fn is_moving(&self) -> bool {

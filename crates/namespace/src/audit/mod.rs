@@ -46,13 +46,23 @@ impl fmt::Display for Damage {
     }
 }
 
+/// What an audit has counted. None of it is damage.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    pub inodes: u64,
+    /// Files of which only the attributes were imported.
+    pub without_contents: u64,
+    /// Imports of trees that are running, or were killed and have not been run again.
+    pub unfinished_imports: u64,
+}
+
 pub struct Audit<'a> {
     map: &'a RankMap,
     /// Only of directories that have subdirectories, since a cycle consists of nothing else. With the evidence.
     parents: FxHashMap<Ino, (Ino, u64)>,
     /// What is being moved or imported. A directory that is half moved has some of its names on two ranks.
     moving: FxHashSet<Ino>,
-    pub inodes: u64,
+    pub totals: Totals,
     damage: Vec<Damage>,
     has_root: bool,
 }
@@ -67,7 +77,7 @@ impl<'a> Audit<'a> {
             map,
             parents: FxHashMap::default(),
             moving: FxHashSet::default(),
-            inodes: 0,
+            totals: Totals::default(),
             damage: Vec::new(),
             has_root: false,
         }
@@ -78,7 +88,7 @@ impl<'a> Audit<'a> {
         let mut by_inode = BTreeMap::<_, judge::Dossier>::new();
         facts.into_iter().for_each(|(ino, fact)| by_inode.entry(ino).or_default().add(fact));
         for (ino, dossier) in by_inode {
-            self.inodes += u64::from(dossier.exists());
+            dossier.add_to(&mut self.totals);
             self.has_root |= ino == Ino::ROOT && dossier.exists();
             self.parents.extend(dossier.parent_if_interior().map(|parent| (ino, parent)));
             self.moving.extend(dossier.is_moving().then_some(ino));
@@ -88,7 +98,9 @@ impl<'a> Audit<'a> {
 
     /// Takes in an audit of other inodes.
     pub fn merge(&mut self, other: Audit) {
-        self.inodes += other.inodes;
+        self.totals.inodes += other.totals.inodes;
+        self.totals.without_contents += other.totals.without_contents;
+        self.totals.unfinished_imports += other.totals.unfinished_imports;
         self.has_root |= other.has_root;
         self.parents.extend(other.parents);
         self.moving.extend(other.moving);

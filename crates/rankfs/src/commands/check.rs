@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    check::{Look, Verdict, check, check_blocks, check_metadata, check_packs},
+    check::{Look, Totals, Verdict, check, check_blocks, check_metadata, check_packs},
     output::say,
 };
 
@@ -25,30 +25,47 @@ pub struct Args {
 pub async fn run(dir: &Path, Args { skim, format: Format { json } }: Args) -> Result<()> {
     let damage = check_metadata(dir).await?;
     if !damage.is_empty() {
-        report(json, 0, &damage, 0)?;
+        report(json, Totals::default(), &damage, 0)?;
     }
     // The rest could wait for ever for a rank that has stopped.
     ensure!(damage.is_empty(), "the store is damaged: put that right, and check again");
     session::as_admin(dir, async |paths| {
-        let Verdict { inodes, damage, unverified } = check(paths.client()).await?;
+        let Verdict { totals, damage, unverified } = check(paths.client()).await?;
         let mut damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
         damage.extend(check_packs(dir, &paths.client().map()).await?);
         damage.extend(
             check_blocks(dir, paths.client(), if skim { Look::AtTheEnd } else { Look::Throughout }).await?,
         );
-        report(json, inodes, &damage, unverified)?;
+        report(json, totals, &damage, unverified)?;
         ensure!(damage.is_empty(), "the namespace is damaged");
         Ok(())
     })
     .await
 }
 
-fn report(json: bool, inodes: u64, damage: &[String], unverified: usize) -> Result<()> {
+fn report(json: bool, totals: Totals, damage: &[String], unverified: usize) -> Result<()> {
+    let Totals { inodes, without_contents, unfinished_imports } = totals;
     if json {
-        say(serde_json::json!({ "inodes": inodes, "damage": damage, "unverified": unverified }))?;
+        say(serde_json::json!({
+            "inodes": inodes,
+            "damage": damage,
+            "unverified": unverified,
+            "without_contents": without_contents,
+            "unfinished_imports": unfinished_imports,
+        }))?;
     } else {
         damage.iter().try_for_each(say)?;
         say(format_args!("{inodes} inodes checked, {} problems found", damage.len()))?;
+        if without_contents > 0 {
+            say(format_args!(
+                "{without_contents} files have no contents yet: keep their source, and run `rankfs import --tree`"
+            ))?;
+        }
+        if unfinished_imports > 0 {
+            say(format_args!(
+                "{unfinished_imports} imports have not finished: keep their sources, and run any that was killed again"
+            ))?;
+        }
     }
     if unverified > 0 {
         eprintln!(

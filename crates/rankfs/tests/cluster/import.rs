@@ -1,4 +1,4 @@
-//! `rankfs import` is all or nothing, whatever it is given and whoever dies.
+//! A bulk `rankfs import` is all or nothing, whatever it is given and whoever dies.
 
 use std::{
     fs,
@@ -75,7 +75,10 @@ async fn every_source_arrives_whole_and_can_be_changed() {
     }
     paths.client().close().await.unwrap();
     // The root, twice 11 for the tree, and the archive's 10,000 files in 180 directories.
-    assert!(harness.run("check").starts_with("10203 inodes checked"));
+    eventually("the copy's stage is purged", async || {
+        harness.run("check").starts_with("10203 inodes checked")
+    })
+    .await;
     harness.run(&format!("fs mv /made/{} /walked/moved", archive.path(7)));
     harness.run("fs touch /made/new /walked/a/new");
     harness.run("pin /made 0");

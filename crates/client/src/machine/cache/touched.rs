@@ -100,10 +100,9 @@ impl Table {
             Change::Rename { from_dir, from_name, to_dir, to_name, .. } => {
                 resources.extend(name_resources(from_dir.ino, from_name));
                 self.removal(to_dir.ino, to_name, &mut resources);
-                if let Some(Entry { handle, kind }) = self.entry(from_dir.ino, from_name).flatten() {
+                if let Some(Entry { handle, .. }) = self.entry(from_dir.ino, from_name).flatten() {
                     resources.push(Resource::counts(handle.ino));
-                    let reparented = kind == Kind::Directory && from_dir.ino != to_dir.ino;
-                    if reparented || from_dir.rank != to_dir.rank {
+                    if from_dir != to_dir {
                         resources.push(Resource::core(handle.ino));
                     }
                 }

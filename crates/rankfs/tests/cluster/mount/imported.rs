@@ -8,7 +8,8 @@ fn they_never_read_as_zeros_and_the_advised_rsync_fills_them() {
         mkdir source
         for name in copied linked overwritten; do head -c 100000 /dev/urandom > source/$name; done
         ln source/linked source/second-name; touch source/empty
-        advice=$($RANKFS import /old --tree source | grep -o 'rsync -aH.*SOURCE')
+        listing='%y %m %U %G %s %T@ %n %D %i %P\0%l\0'
+        advice=$(find source -printf "$listing" | $RANKFS import /old --listing - | grep -o 'rsync -aH.*SOURCE')
 
         refused() { if "$@" 2>error >/dev/null; then exit 1; fi; grep -q 'Input/output error' error; }
         cat a/old/empty

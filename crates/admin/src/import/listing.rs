@@ -1,9 +1,8 @@
-//! Reading names and attributes, in any order, from a directory or from the output of `find`.
+//! Reading names and attributes, in any order, from the output of `find`.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, BufRead, BufReader, Read},
-    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::Path,
     str::FromStr,
 };
@@ -12,7 +11,6 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use rankfs_proto::{Core, Kind, Timestamp, access::NO_ID};
 use serde::{Deserialize, Serialize};
-use walkdir::{DirEntry, WalkDir};
 
 use super::rows::Attributes;
 
@@ -22,7 +20,7 @@ pub const FIND_FORMAT: &str = r"%y %m %U %G %s %T@ %n %D %i %P\0%l\0";
 const MAX_FIELD_BYTES: u64 = 1 << 20;
 
 /// The letter that `find` prints for each kind.
-const KINDS: [(Kind, &[u8]); 7] = [
+pub const KINDS: [(Kind, &[u8]); 7] = [
     (Kind::File, b"f"),
     (Kind::Directory, b"d"),
     (Kind::Symlink, b"l"),
@@ -39,34 +37,6 @@ pub struct Found {
     pub attributes: Attributes,
     /// Its device and inode at the source, if it has several names there.
     pub shared: Option<[u64; 2]>,
-}
-
-pub fn walk(top: &Path) -> impl Iterator<Item = Result<Found>> {
-    WalkDir::new(top).into_iter().map(move |entry| {
-        let entry = entry?;
-        examine(top, &entry).with_context(|| format!("cannot read {}", entry.path().display()))
-    })
-}
-
-fn examine(top: &Path, entry: &DirEntry) -> Result<Found> {
-    let bytes = |path: &Path| Bytes::copy_from_slice(path.as_os_str().as_bytes());
-    let stat = if entry.depth() == 0 { fs::metadata(top)? } else { fs::symlink_metadata(entry.path())? };
-    let known = KINDS.iter().find(|(kind, _)| kind.type_bits() == stat.mode() & libc::S_IFMT);
-    let &(kind, _) = known.context("it is of an unknown kind")?;
-    let core = Core {
-        uid: stat.uid(),
-        gid: stat.gid(),
-        rdev: stat.rdev().try_into().context("its device number is too large")?,
-        size: stat.size(),
-        ..Core::new(kind, (stat.mode() & 0o7777) as u16)
-    };
-    let mtime = Timestamp { seconds: stat.mtime(), nanos: stat.mtime_nsec() as u32 };
-    let target = if kind == Kind::Symlink { bytes(&fs::read_link(entry.path())?) } else { Bytes::new() };
-    Ok(Found {
-        path: bytes(entry.path().strip_prefix(top)?),
-        attributes: Attributes { core, mtime, target },
-        shared: (stat.nlink() > 1).then_some([stat.dev(), stat.ino()]),
-    })
 }
 
 pub fn parse(file: &Path) -> Result<impl Iterator<Item = Result<Found>>> {

@@ -1,0 +1,92 @@
+//! Giving an inode its original's owner, mode, extended attributes, access lists and times.
+//!
+//! That can take several changes, and the importer may be killed after any. So the first takes away all rights that the original
+//! does not surely give, and only the last ones give any.
+
+use anyhow::{Context, Result, bail};
+use rankfs_client::Client;
+use rankfs_proto::{
+    Attr, Caller, Core, Errno, Handle, Kind, Name,
+    ops::{SetAttr, SetTime, XattrMode},
+};
+
+use super::source::{Original, Xattrs};
+
+const ACCESS_LIST: &[u8] = b"system.posix_acl_access";
+/// Other families, such as `lustre.` and `btrfs.`, say how the source stores a file.
+const COPIED: [&[u8]; 4] = [b"user.", b"trusted.", b"security.", b"system.posix_acl_"];
+
+/// Which extended attributes an import looks after. It neither copies nor removes the others.
+pub struct XattrFilter {
+    pub left_out: Vec<Name>,
+}
+
+impl XattrFilter {
+    fn takes(&self, name: &Name) -> bool {
+        COPIED.iter().any(|family| name.starts_with(family)) && !self.left_out.contains(name)
+    }
+
+    pub fn wanted_of(&self, original: &Original) -> Result<Xattrs> {
+        let mut names =
+            original.xattrs.keys().filter(|name| !self.takes(name) && !self.left_out.contains(name));
+        if let Some(name) = names.find(|name| name.starts_with(b"system.") && name.ends_with(b"acl")) {
+            bail!(
+                "its access list, {name}, is not a POSIX one; `--without-xattr {name}` goes by the mode alone"
+            );
+        }
+        Ok(original.xattrs.clone().into_iter().filter(|(name, _)| self.takes(name)).collect())
+    }
+
+    pub async fn found_at(&self, client: &Client, node: Handle) -> Result<Xattrs> {
+        let (root, mut xattrs) = (&Caller::root(), Xattrs::new());
+        for name in client.listxattrs(root, node).await?.into_iter().filter(|name| self.takes(name)) {
+            let value = client.getxattr(root, node, &name).await?;
+            xattrs.insert(name, value);
+        }
+        Ok(xattrs)
+    }
+}
+
+pub fn times_of(original: &Original) -> SetAttr {
+    let (atime, mtime) = (Some(SetTime::To(original.atime())), Some(SetTime::To(original.mtime())));
+    SetAttr { atime, mtime, ..SetAttr::default() }
+}
+
+/// `times` go with the last change. Returns whether it changed anything.
+pub async fn apply(
+    client: &Client,
+    (found, found_xattrs): (&Attr, &Xattrs),
+    (core, xattrs): (&Core, &Xattrs),
+    times: SetAttr,
+) -> Result<bool> {
+    let (root, node) = (&Caller::root(), found.handle);
+    let has_owner = (found.core.uid, found.core.gid) == (core.uid, core.gid);
+    let mode = |mode| (core.kind != Kind::Symlink).then_some(mode);
+    // A chown takes a file's capabilities, even if it changes nothing.
+    let (uid, gid) = if has_owner { (None, None) } else { (Some(core.uid), Some(core.gid)) };
+    let mut last = SetAttr { uid, gid, mode: mode(core.mode), ..times };
+    if found_xattrs != xattrs || !(has_owner || xattrs.is_empty()) {
+        let list = Name::new(ACCESS_LIST);
+        let means_the_same = has_owner && found_xattrs.get(&list) == xattrs.get(&list);
+        let meanwhile = if means_the_same { found.core.mode & core.mode } else { 0 };
+        client.setattr(root, node, SetAttr { uid, gid, mode: mode(meanwhile), ..SetAttr::default() }).await?;
+        (last.uid, last.gid) = (None, None);
+        for name in found_xattrs.keys().filter(|name| !xattrs.contains_key(name)) {
+            let removed = client.setxattr(root, node, name, None, XattrMode::Any).await;
+            match removed {
+                Err(error) if error.errno() == Errno::NoAttribute => {}
+                removed => _ = removed.with_context(|| format!("cannot remove {name}"))?,
+            }
+        }
+        // An access list sets the mode too, so it comes last.
+        let others = xattrs.iter().filter(|(name, _)| **name != list);
+        for (name, value) in others.chain(xattrs.get_key_value(&list)) {
+            let set = client.setxattr(root, node, name, Some(value.clone()), XattrMode::Any).await;
+            set.with_context(|| format!("cannot set {name}"))?;
+        }
+    } else if has_owner && mode(found.core.mode) == last.mode && times == SetAttr::default() {
+        return Ok(false);
+    }
+    client.setattr(root, node, last).await.context("cannot set its attributes")?;
+    Ok(true)
+}

@@ -1,0 +1,154 @@
+//! Importing one name that is not a directory's: keeping what an earlier run has made, or replacing it.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use rankfs_client::file::Access;
+use rankfs_proto::{
+    Attr, Caller, Counts, Handle, Kind, Name,
+    ops::{NewNode, SetAttr},
+};
+
+use super::{
+    Importer,
+    attributes::{self, times_of},
+    contents,
+    source::{Original, Xattrs},
+    tally::Done,
+};
+
+/// How far the source's clock may be behind the cluster's before a change that kept a file's size and time is missed.
+const CLOCK_SLACK_SECONDS: i64 = 2;
+const READING: Access = Access { read: true, write: false, execute: false, truncate: false };
+
+/// A name in the file system, and what it held when the importer looked.
+pub struct Place {
+    pub dir: Handle,
+    pub name: Name,
+    pub found: Option<Attr>,
+}
+
+impl Importer {
+    pub(super) async fn import_file(&self, original: &Arc<Original>, place: Place) -> Result<Done> {
+        let (copy, mut done) = (self.links.copy_of(original), None);
+        let first = async || {
+            let (handle, how) = self.keep_or_copy(original, &place).await?;
+            done = Some(how);
+            anyhow::Ok(handle)
+        };
+        let &handle = copy.get_or_try_init(first).await?;
+        if let Some(done) = done {
+            return Ok(done);
+        }
+        if place.found.as_ref().is_some_and(|found| found.handle.ino == handle.ino) {
+            return Ok(Done::Unchanged);
+        }
+        let (root, staged) = (&Caller::root(), self.stage.new_name());
+        let Some(replaced) = self.make_way(original, &place).await? else {
+            self.client.link(root, handle, place.dir, &place.name).await?;
+            return Ok(Done::Linked);
+        };
+        self.client.link(root, handle, self.stage.dir, &staged).await?;
+        self.stage.publish(&self.client, staged, (place.dir, place.name.clone()), Some(replaced)).await?;
+        Ok(Done::Linked)
+    }
+
+    async fn keep_or_copy(&self, original: &Arc<Original>, place: &Place) -> Result<(Handle, Done)> {
+        let xattrs = self.xattrs.wanted_of(original)?;
+        if let Some(found) = &place.found
+            && self.has_contents_of(original, found).await?
+            && self.links.may_keep(found, original)
+        {
+            let times =
+                if found.counts.mtime == original.mtime() { SetAttr::default() } else { times_of(original) };
+            let found_xattrs = self.xattrs.found_at(&self.client, found.handle).await?;
+            let applied =
+                attributes::apply(&self.client, (found, &found_xattrs), (&original.core, &xattrs), times);
+            return Ok((found.handle, Done::updated_if(applied.await?)));
+        }
+        let (replaced, staged) = (self.make_way(original, place).await?, self.stage.new_name());
+        let copied = async {
+            let handle = self.copy_to_stage(original, &xattrs, &staged).await?;
+            self.stage
+                .publish(&self.client, staged.clone(), (place.dir, place.name.clone()), replaced)
+                .await?;
+            Ok((handle, Done::Copied))
+        };
+        let copied = copied.await;
+        if copied.is_err() {
+            // The stage's removal takes it otherwise, but that may be days away.
+            _ = self.client.unlink(&Caller::root(), self.stage.dir, &staged).await;
+        }
+        copied
+    }
+
+    async fn copy_to_stage(&self, original: &Arc<Original>, xattrs: &Xattrs, name: &[u8]) -> Result<Handle> {
+        let (root, stage, core) = (&Caller::root(), self.stage.dir, &original.core);
+        let made = if core.size > 0 {
+            let access = Access { write: true, ..READING };
+            let (file, made) = self.files.create(root, (stage, name), 0, access, true).await?;
+            contents::copy(&self.files, original, &file, &self.tally).await?;
+            made
+        } else {
+            let node = NewNode { kind: core.kind, mode: 0, rdev: core.rdev, target: original.target.clone() };
+            self.client.make(root, stage, name, node).await?.outcome
+        };
+        attributes::apply(&self.client, (&made, &Xattrs::new()), (core, xattrs), times_of(original)).await?;
+        Ok(made.handle)
+    }
+
+    async fn has_contents_of(&self, original: &Arc<Original>, found: &Attr) -> Result<bool> {
+        let (root, core) = (&Caller::root(), &original.core);
+        match found.core.kind {
+            kind if kind != core.kind => Ok(false),
+            Kind::Symlink => Ok(self.client.readlink(root, found.handle).await? == original.target),
+            Kind::File => {
+                if (found.core.size, found.counts.mtime) != (core.size, original.mtime())
+                    || found.core.lacks_contents()
+                {
+                    return Ok(false);
+                }
+                // A size and a time can be given to any file. So they must not be enough to hand one to another user,
+                // nor to pass over an original that has been touched since.
+                let is_in_doubt = found.core.uid != core.uid
+                    || original.ctime().seconds.saturating_add(CLOCK_SLACK_SECONDS)
+                        >= found.counts.ctime.seconds;
+                if !(is_in_doubt || self.options.checksum) {
+                    return Ok(true);
+                }
+                contents::is_the_same(original, &self.files.open(root, found.handle, READING).await?.0).await
+            }
+            _ => Ok(found.core.rdev == core.rdev),
+        }
+    }
+
+    /// Returns what is left at the place, for a rename to replace.
+    pub(super) async fn make_way<'a>(
+        &self,
+        original: &Original,
+        place: &'a Place,
+    ) -> Result<Option<&'a Attr>> {
+        let Some(found) = &place.found else { return Ok(None) };
+        if found.core.kind == Kind::Directory {
+            let removed = self.client.rmdir(&Caller::root(), place.dir, &place.name).await;
+            return removed
+                .map(|_| None)
+                .map_err(|error| anyhow::Error::new(error).context("a directory has its name"));
+        }
+        ensure!(
+            self.options.overwrite || !was_written_here(found, original),
+            "a file that was written in rankfs has its name: move that away, or use --overwrite"
+        );
+        Ok(Some(found))
+    }
+}
+
+/// Whether it may be somebody's only copy, since its time cannot have come from an import.
+fn was_written_here(found: &Attr, original: &Original) -> bool {
+    let Counts { mtime, ctime, .. } = found.counts;
+    let holds_anything = found.core.version > 0 || found.core.kind == Kind::Symlink;
+    // An mtime beyond the ctime was set by hand.
+    holds_anything
+        && mtime != original.mtime()
+        && (mtime == ctime || (original.ctime() < mtime && mtime < ctime))
+}

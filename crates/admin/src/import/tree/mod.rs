@@ -1,0 +1,125 @@
+//! Copying a whole tree in, through an ordinary client. Each change takes effect once, so a takeover costs only time.
+//!
+//! ```text
+//! walk.rs ─▶ files.rs ─▶ contents.rs, attributes.rs ─▶ stage.rs: a rename gives the whole file its name
+//! ```
+//! It keeps no notes. A run compares each name with what it finds, so the same code resumes and brings a copy up to date.
+
+mod attributes;
+mod contents;
+mod files;
+mod links;
+mod source;
+mod stage;
+mod tally;
+mod walk;
+
+use std::{os::unix::ffi::OsStrExt, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use rankfs_client::{Client, Paths, file::Files};
+use rankfs_proto::{Attr, Caller, Errno, Handle, Kind, Name, RankId};
+use tokio::{select, sync::Semaphore, task::spawn_blocking};
+
+pub use self::tally::Totals;
+use self::{
+    attributes::XattrFilter,
+    links::Links,
+    source::Original,
+    stage::Stage,
+    tally::{Done, Tally},
+    walk::{DIRECTORIES_AT_ONCE, Directory, NAMES_AT_ONCE},
+};
+use crate::subtree::{locate, pin};
+
+pub struct Options {
+    /// To pin the tree to.
+    pub rank: Option<RankId>,
+    /// Compares the contents of every file that is there already.
+    pub checksum: bool,
+    /// Replaces files that were written in the file system, too.
+    pub overwrite: bool,
+    pub without_xattrs: Vec<Name>,
+}
+
+struct Importer {
+    client: Client,
+    files: Files,
+    options: Options,
+    xattrs: XattrFilter,
+    stage: Stage,
+    links: Links,
+    tally: Tally,
+    name_turns: Arc<Semaphore>,
+    directory_turns: Arc<Semaphore>,
+}
+
+/// Makes the directory `path` like `source`, except that it removes no name which the source lacks. `paths` must be an
+/// administrator's. All that it has done is safe when it returns, and each name that failed has been reported.
+pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: Options) -> Result<Totals> {
+    rankfs_net::raise_descriptor_limit();
+    let (client, shown) = (paths.client(), source.as_os_str().as_bytes().to_vec());
+    let open = move || Original::top(&source).with_context(|| format!("cannot read {}", source.display()));
+    let original = Arc::new(spawn_blocking(open).await??);
+    let xattrs = XattrFilter { left_out: options.without_xattrs.clone() };
+    xattrs.wanted_of(&original)?;
+    let (top, is_new) = find_or_make_top(paths, path, options.rank).await?;
+
+    let importer = Arc::new(Importer {
+        client: client.clone(),
+        files: Files::new(client.clone()),
+        options,
+        xattrs,
+        stage: Stage::replace_all_in(client, top.handle).await?,
+        links: Links::default(),
+        tally: Tally::new(top.handle.rank),
+        name_turns: Semaphore::new(NAMES_AT_ONCE).into(),
+        directory_turns: Semaphore::new(DIRECTORIES_AT_ONCE).into(),
+    });
+    let dir = Arc::new(Directory { original, copy: top.handle, is_new, path: shown });
+    let fill = async {
+        let was_guarded_anew = importer.guard(&dir.original, &top).await?;
+        importer.fill(&dir).await.map(|()| was_guarded_anew)
+    };
+    let filled = select! {
+        filled = fill => filled,
+        never = importer.tally.show() => match never {},
+    };
+    let removed = importer.stage.remove(client).await;
+    let has_changed = filled? || top.counts.mtime != dir.original.mtime();
+    removed.context("cannot remove its stage: has another import to this directory begun?")?;
+    importer.restore_times(&dir).await?;
+    importer.tally.count(if is_new { Done::Copied } else { Done::updated_if(has_changed) });
+    importer.files.sync().await.context("some of it was lost: run this again")?;
+    ensure!(
+        !importer.tally.has_given_up(),
+        "too many names failed, so it stopped: {}",
+        importer.tally.totals()
+    );
+    Ok(importer.tally.totals())
+}
+
+/// Says too whether it is new. Then it is closed to all but root.
+async fn find_or_make_top(paths: &Paths, path: &[u8], rank: Option<RankId>) -> Result<(Attr, bool)> {
+    let client = paths.client();
+    rank.into_iter().try_for_each(|rank| super::check_serves(client, rank))?;
+    let (top, is_new) = match paths.stat(path).await {
+        Err(error) if error.errno() == Errno::NotFound => match paths.mkdir(path, 0).await {
+            Err(error) if error.errno() == Errno::NotPermitted => return Err(error).context(super::SEALED),
+            made => (made?.outcome, true),
+        },
+        found => (found?, false),
+    };
+    ensure!(top.core.kind == Kind::Directory, "it exists already, and is not a directory");
+    if let Some(rank) = rank {
+        pin(paths, path, rank).await?;
+    }
+    Ok((Attr { handle: locate(client, top.handle).await?, ..top }, is_new))
+}
+
+async fn find(client: &Client, dir: Handle, name: &[u8]) -> Result<Option<Attr>> {
+    match client.lookup(&Caller::root(), dir, name).await {
+        Err(error) if error.errno() == Errno::NotFound => Ok(None),
+        found => Ok(Some(found?)),
+    }
+}
