@@ -80,7 +80,7 @@ def restore_without_contents_is_not_refused(cluster, a, b):
     subprocess.run(["cp", "-a", folder, copy], check=True)
     for name in files:
         (a / "results" / name).write_bytes(os.urandom(MIB)), sync(a / "results" / name)
-    cluster.run("backup", folder).check_returncode()
+    cluster.run("backup", folder, "--keep", 1).check_returncode()
     time.sleep(20)
     stop(cluster)
     if (restored := restore(cluster, copy)).returncode:

@@ -27,6 +27,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Monitor {{ $labels.monitor }} is down.
+      - alert: RankfsMonitorApart
+        expr: max(rankfs_warnings{code="monitor_apart"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A monitor runs, but has another list of monitors or misses some daemons. `rankfs status` says which.
       - alert: RankfsNoStandby
         expr: max(sum by (instance) (rankfs_standbys)) == 0
         for: 2m

@@ -60,6 +60,8 @@ pub async fn restore_map(
 ) -> Result<(), String> {
     map.ranks.iter_mut().for_each(|slot| (slot.epoch, slot.holder) = (generation.first_epoch(), None));
     (map.version, map.standbys, map.on_trial) = (generation.first_version(), Vec::new(), Vec::new());
+    // The monitors may have moved since.
+    map.monitors.clear();
     let notes = vec![RankDetails::default(); map.ranks.len()];
     let record = Record { version: map.version, map: Arc::new(map), key, notes, ..Record::default() };
     let deleted = second_copy::delete_all(store).await;

@@ -47,6 +47,9 @@ use self::{
 /// The longest that the monitor goes without looking at its timers.
 const TICK: Duration = Duration::from_millis(100);
 
+/// By then all who can have connected to a new monitor, or a new server to all monitors.
+const SETTLING: Duration = Duration::from_secs(5);
+
 type Out = Vec<Effect<Done>>;
 
 fn send(out: &mut Out, conn: Conn, control: Control) {
@@ -66,6 +69,8 @@ pub struct MonitorConfig {
     /// The name of its own.
     pub credential: String,
     pub pid: u32,
+    /// Of its program.
+    pub build: String,
     /// Different for each run of the process.
     pub incarnation: u64,
 }
@@ -84,6 +89,7 @@ pub struct Monitor {
     published: Option<u64>,
     /// Events that may call for a decision bring this forward. A flood of subscribers does not.
     next_round: Instant,
+    started: Option<Instant>,
 }
 
 impl Monitor {
@@ -100,6 +106,7 @@ impl Monitor {
             appeals: Appeals::default(),
             published: None,
             next_round: Instant(0),
+            started: None,
             config,
         }
     }
@@ -127,6 +134,10 @@ impl Monitor {
     fn view(&self, now: Instant) -> View {
         View {
             pid: self.config.pid,
+            build: self.config.build.clone(),
+            monitors: self.config.monitors.clone(),
+            hears: self.quorum.heard(now),
+            is_settled: self.started.is_some_and(|started| now - started >= SETTLING),
             subscribers: self.subscribers.len() as u64,
             trouble: self.map_store.trouble(now),
             waiting: self.waits.summary(),
@@ -137,6 +148,7 @@ impl Monitor {
 
     /// One round of looking, telling the other monitors, and deciding.
     fn round(&mut self, now: Now, out: &mut Out) {
+        self.started.get_or_insert(now.instant);
         self.publish(now.instant, out);
         for conn in self.watch.abandoned(now.instant) {
             self.disconnect(now.instant, conn, out);
@@ -183,7 +195,8 @@ impl Monitor {
         let mut draft = plan::Draft::new(record, &survey, now.wall);
         // Even a request that changes nothing is answered by a swap, which proves the record current.
         let asked = self.requests.decide(|action| draft.act(action));
-        let next = Record { monitors: self.config.monitors.len(), ..draft.finish() };
+        draft.list_monitors(&self.config.monitors);
+        let next = draft.finish();
         let (changed, deposes) = (next != **record, next.deposes_since(record));
         // A swap cannot be recalled. Sent into a stall, it would land long after the holder had come back.
         if deposes && !self.map_store.check_store(now.instant) {

@@ -27,6 +27,13 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct View {
     pub pid: u32,
+    pub build: String,
+    /// As its configuration lists them.
+    pub monitors: Vec<String>,
+    /// Those of them with which it is in touch.
+    pub hears: Vec<usize>,
+    /// It has run for long enough that whoever it does not hear cannot reach it.
+    pub is_settled: bool,
     pub subscribers: u64,
     pub trouble: Option<String>,
     pub waiting: Option<ClientWaits>,
@@ -115,6 +122,10 @@ impl Quorum {
 
     fn all_fresh(&self, now: Instant) -> impl Iterator<Item = &Gossip> {
         (0..self.peers.len()).filter_map(move |index| self.fresh(now, index))
+    }
+
+    pub fn heard(&self, now: Instant) -> Vec<usize> {
+        self.all_fresh(now).map(|gossip| gossip.from).chain([self.index]).collect()
     }
 
     pub fn view_of(&self, now: Instant, index: usize) -> Option<&View> {

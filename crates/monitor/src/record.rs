@@ -9,25 +9,26 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rankfs_proto::{
     RankId,
-    control::{Cause, MAP_OBJECT, Orders, RankMap, RankSlot, Reached, ServerId, Service, Takeover},
+    control::{
+        Cause, MAP_FORMAT, MAP_MAGIC, MAP_OBJECT, Orders, RankMap, RankMap4, RankSlot, Reached, ServerId,
+        Service, Takeover,
+    },
     ids::{Generation, MAX_RANKS},
     token::ClusterKey,
 };
 use serde::{Deserialize, Serialize};
 
-const MAGIC: &[u8; 4] = b"RKMP";
-const FORMAT: u16 = 4;
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
 
 /// Servers read its first three fields too, by [`RankMap::from_object`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
+pub struct Record<Map = RankMap> {
     /// Rises with each record. The map has a version of its own, since most records leave it alone.
     pub version: u64,
     /// The object's epoch and position while it holds this record. What the object itself says here is ignored.
     pub guard: (u64, u64),
-    pub map: Arc<RankMap>,
+    pub map: Arc<Map>,
     /// It never changes, and only servers are told it.
     pub key: ClusterKey,
     /// Indexed like the map's ranks.
@@ -36,7 +37,7 @@ pub struct Record {
     pub takeovers: VecDeque<Takeover>,
     /// For each rank that is known to have served. It is brought up to date only when the record changes anyway.
     pub reached: BTreeMap<RankId, Reached>,
-    /// How many monitors the last leader's list had.
+    /// How many monitors the last leader's list had. A map of format 4 does not have the list itself.
     pub monitors: usize,
 }
 
@@ -145,7 +146,7 @@ impl Record {
     }
 
     pub fn encode(&self) -> Bytes {
-        let header = [MAGIC.as_slice(), &FORMAT.to_le_bytes()].concat();
+        let header = [MAP_MAGIC.as_slice(), &MAP_FORMAT.to_le_bytes()].concat();
         let mut bytes = postcard::to_extend(self, header).expect("a record always encodes");
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         bytes.into()
@@ -157,15 +158,26 @@ impl Record {
         if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
             return Err(damaged("wrong checksum"));
         }
-        let header = body.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+        let header = body.strip_prefix(MAP_MAGIC).and_then(<[u8]>::split_first_chunk);
         let (format, fields) = header.ok_or_else(|| damaged("not a rank map"))?;
-        let format = u16::from_le_bytes(*format);
-        if format != FORMAT {
-            return Err(format!(
-                "the rank map has format {format}, and this monitor reads only {FORMAT}: run the rankfs that wrote it"
-            ));
-        }
-        postcard::from_bytes(fields).ok().filter(Record::is_coherent).ok_or_else(|| damaged("malformed"))
+        let record = match u16::from_le_bytes(*format) {
+            4 => postcard::from_bytes(fields).ok().and_then(Record::<RankMap4>::upgraded),
+            MAP_FORMAT => postcard::from_bytes(fields).ok(),
+            format => {
+                return Err(format!(
+                    "the rank map has format {format}, and this monitor reads only 4 to {MAP_FORMAT}: run the rankfs that wrote it"
+                ));
+            }
+        };
+        record.filter(Record::is_coherent).ok_or_else(|| damaged("malformed"))
+    }
+}
+
+impl Record<RankMap4> {
+    fn upgraded(self) -> Option<Record> {
+        let Record { version, guard, map, key, notes, follows, takeovers, reached, monitors } = self;
+        let map = Arc::new(Arc::into_inner(map)?.into());
+        Some(Record { version, guard, map, key, notes, follows, takeovers, reached, monitors })
     }
 }
 
@@ -224,7 +236,7 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_by_name() {
-        let mut bytes = [MAGIC.as_slice(), &7u16.to_le_bytes()].concat();
+        let mut bytes = [MAP_MAGIC.as_slice(), &7u16.to_le_bytes()].concat();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         assert!(Record::decode(&bytes).unwrap_err().contains("format 7"));
     }

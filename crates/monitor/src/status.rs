@@ -2,15 +2,23 @@
 
 use rankfs_proto::{
     Instant, RankId,
-    control::{Beacon, ClusterStatus, Duty, MonitorInfo, RankInfo, StandbyInfo},
+    control::{Apart, BEACON_EVERY, Beacon, ClusterStatus, Duty, MonitorInfo, RankInfo, StandbyInfo},
 };
 
-use crate::{Monitor, quorum::View, record::Record, survey::Survey};
+use crate::{Monitor, SETTLING, quorum::View, record::Record, survey::Survey, watch::Health};
 
 impl Monitor {
     pub fn status(&self, now: Instant) -> ClusterStatus {
         let view = self.view(now);
-        let monitors = (0..self.config.monitors.len()).map(|index| self.monitor_info(now, index, &view));
+        let survey = Survey::new(self.quorum.views(now, &view), self.quorum.majority());
+        let views: Vec<_> = (0..self.config.monitors.len())
+            .map(
+                |index| {
+                    if index == self.config.index { Some(&view) } else { self.quorum.view_of(now, index) }
+                },
+            )
+            .collect();
+        let monitors = (0..views.len()).map(|index| self.monitor_info(now, index, &views, &survey));
         // A client that waits tells every monitor that it reaches, so their counts overlap.
         let waiting = self.quorum.views(now, &view).filter_map(|view| view.waiting.clone());
         let waiting = waiting.max_by_key(|waits| (waits.clients, waits.longest.seconds));
@@ -22,7 +30,6 @@ impl Monitor {
         let status =
             ClusterStatus { monitors: monitors.collect(), waiting, stopped, ..ClusterStatus::default() };
         let Some(record) = self.map_store.record() else { return status };
-        let survey = Survey::new(self.quorum.views(now, &view), self.quorum.majority());
         let idle = survey.all_living().filter(|beacon| record.map.held_by(&beacon.server).is_none());
         ClusterStatus {
             map_version: record.map.version,
@@ -45,17 +52,52 @@ impl Monitor {
         ))
     }
 
-    fn monitor_info(&self, now: Instant, index: usize, own: &View) -> MonitorInfo {
-        let view = if index == self.config.index { Some(own) } else { self.quorum.view_of(now, index) };
+    fn monitor_info(
+        &self,
+        now: Instant,
+        index: usize,
+        views: &[Option<&View>],
+        survey: &Survey,
+    ) -> MonitorInfo {
+        let view = views[index];
+        let settled = view.filter(|view| view.is_settled);
         MonitorInfo {
-            name: ('a'..='z').nth(index).map_or_else(|| index.to_string(), String::from),
+            name: monitor_name(index),
             leader: self.quorum.leader(now) == Some(index),
             pid: view.map(|view| view.pid),
+            build: view.map(|view| view.build.clone()),
             address: self.config.monitors[index].clone(),
             subscribers: view.map_or(0, |view| view.subscribers),
             trouble: view.and_then(|view| view.trouble.clone().or_else(|| self.short_list())),
+            apart: settled.and_then(|view| self.other_list(view).or_else(|| unheard(view, views, survey))),
         }
     }
+
+    fn other_list(&self, view: &View) -> Option<Apart> {
+        let in_map = &self.map()?.monitors;
+        let differs = !in_map.is_empty() && *in_map != view.monitors;
+        differs.then(|| Apart::OtherList { configured: view.monitors.clone(), in_map: in_map.clone() })
+    }
+}
+
+fn monitor_name(index: usize) -> String {
+    ('a'..='z').nth(index).map_or_else(|| index.to_string(), String::from)
+}
+
+/// A takeover needs a majority of monitors that hear each other and miss the holder. So a path that is broken while all
+/// run, by a firewall or a wrong address, would show only once a monitor had died, and then as no takeover.
+fn unheard(view: &View, views: &[Option<&View>], survey: &Survey) -> Option<Apart> {
+    let peers = (0..views.len()).filter(|&index| views[index].is_some_and(|peer| peer.is_settled));
+    let monitors: Vec<_> = peers.filter(|index| !view.hears.contains(index)).map(monitor_name).collect();
+    let is_heard = |beacon: &&Beacon| {
+        let sighting = view.sightings.iter().find(|sighting| sighting.server == beacon.server);
+        sighting.is_some_and(|sighting| !matches!(sighting.health, Health::Silent | Health::Exited))
+    };
+    let settled =
+        survey.all_living().filter(|beacon| beacon.serial > SETTLING.div_duration_f32(BEACON_EVERY) as u64);
+    let servers: Vec<_> =
+        settled.filter(|it| !is_heard(it)).map(|beacon| beacon.server.name.clone()).collect();
+    (monitors.len() + servers.len() > 0).then_some(Apart::Unheard { monitors, servers })
 }
 
 fn rank_info(rank: RankId, record: &Record, survey: &Survey) -> RankInfo {
@@ -64,12 +106,14 @@ fn rank_info(rank: RankId, record: &Record, survey: &Survey) -> RankInfo {
     let living = holder.and_then(|holder| survey.living(holder));
     let working = living.filter(|beacon| beacon.standing.duty.holds(rank, slot.epoch));
     let status = working.and_then(|beacon| beacon.status.clone());
+    let last_word = holder.and_then(|holder| survey.last_word(holder));
     RankInfo {
         rank,
         epoch: slot.epoch,
         phase: status.as_ref().map(|status| status.phase),
         server: holder.map(|holder| holder.name.clone()),
-        pid: holder.and_then(|holder| survey.last_word(holder)).map(|beacon| beacon.pid),
+        pid: last_word.map(|beacon| beacon.pid),
+        build: last_word.map(|beacon| beacon.build.clone()),
         address: holder.map(|holder| holder.address.clone()),
         service: slot.service,
         status,
@@ -88,6 +132,7 @@ fn standby_info(beacon: &Beacon, survey: &Survey) -> Option<StandbyInfo> {
     (!beacon.standing.stopping).then(|| StandbyInfo {
         server: beacon.server.name.clone(),
         pid: beacon.pid,
+        build: beacon.build.clone(),
         address: beacon.server.address.clone(),
         following,
         warm,

@@ -10,6 +10,9 @@ use std::io::Write;
 use crate::commands::Cli;
 use rankfs_admin::{log::Log, output::OutputClosed, runtime::exit};
 
+/// What `--version` prints, and `status` shows of each daemon.
+const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("RANKFS_COMMIT"), ")");
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

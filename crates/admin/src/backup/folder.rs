@@ -1,10 +1,10 @@
-//! A backup's folder. It has each object under its own name, and an index, which is replaced last. So a backup that is
-//! interrupted leaves the one before it whole, and objects that the two share are copied once.
+//! A folder of backups. It has each object under its own name, and an index for each backup, which is put there last. So a
+//! backup that is interrupted leaves those before it whole, and objects that several share are copied once.
 
 use std::{
-    collections::BTreeMap,
+    collections::BTreeSet,
     fs::{self, DirBuilder, File},
-    io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
+    io::{self, Read, Seek, SeekFrom, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::Duration,
@@ -16,34 +16,27 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, ready},
 };
-use rankfs_database::inspect::RankImage;
-use rankfs_proto::{control::RankMap, snapshot::Snapshot};
-use rankfs_store::{Guard, Pending, Places, Space, Store, StoreError};
+use itertools::Itertools;
+use rankfs_proto::snapshot::BACKUP_PREFIX;
+use rankfs_store::{Guard, Pending, Space, Store, StoreError};
 use rustix::{
     fs::{FlockOperation, flock},
     io::Errno,
 };
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::index::Index;
+
+/// An index has this name, a dot and its snapshot's. One of version 3 has just this, and was its folder's only one.
 const INDEX: &str = "rankfs-backup";
 const DRAFT: &str = "rankfs-backup.draft";
 const LOCK: &str = "rankfs-backup.lock";
-/// Begins the index, and is followed by the version of the objects' format.
-const MAGIC: &[u8] = b"rankfs backup 3\n";
 const OBJECT_PREFIX: &str = "rank.";
 
-#[derive(Serialize, Deserialize)]
-pub struct Index {
-    pub cluster: String,
-    /// Where the backup was made. If the index is found elsewhere, it may be a copy.
-    pub folder: PathBuf,
-    pub pools: Places,
-    pub snapshot: Snapshot,
-    pub map: RankMap,
-    pub ranks: Vec<RankImage>,
-    /// Each with its hash.
-    pub objects: BTreeMap<String, u64>,
+/// One of those in a folder.
+pub struct Backup {
+    file: String,
+    pub index: Index,
 }
 
 /// While it is open, no other process changes it.
@@ -53,8 +46,7 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Also returns the backup that is there, if any.
-    pub fn open_to_write(path: &Path, cluster: &str) -> Result<(Folder, Option<Index>)> {
+    pub fn open_to_write(path: &Path) -> Result<Folder> {
         // Tables have the keys of all blocks.
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let is_ours = |name: &String| {
@@ -65,77 +57,96 @@ impl Folder {
         }
         let lock = create(&path.join(LOCK))?;
         flock(&lock, FlockOperation::NonBlockingLockExclusive).map_err(explain_lock)?;
-        let folder = Folder { path: path.canonicalize()?, _lock: Some(lock) };
-        let earlier = path.join(INDEX).try_exists()?.then(|| folder.read_index(cluster)).transpose()?;
-        Ok((folder, earlier))
+        Ok(Folder { path: path.canonicalize()?, _lock: Some(lock) })
     }
 
     /// It may be a copy on a medium that has no locks, and that no backup writes to.
-    pub fn open_to_read(path: &Path, cluster: &str) -> Result<(Folder, Index)> {
+    pub fn open_to_read(path: &Path) -> Result<Folder> {
         let lock = File::open(path.join(LOCK)).ok();
         let locked = lock.as_ref().map(|lock| flock(lock, FlockOperation::NonBlockingLockShared));
         if let Some(Err(busy @ Errno::WOULDBLOCK)) = locked {
             return Err(explain_lock(busy));
         }
-        let folder = Folder { path: path.to_owned(), _lock: lock };
-        let index = folder.read_index(cluster)?;
-        Ok((folder, index))
+        Ok(Folder { path: path.to_owned(), _lock: lock })
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
 
-    fn read_index(&self, cluster: &str) -> Result<Index> {
-        let bytes = fs::read(self.path.join(INDEX)).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => anyhow!("it has no finished backup"),
-            _ => error.into(),
-        })?;
-        let sound = bytes.split_last_chunk().filter(|(body, hash)| xxh3_64(body).to_le_bytes() == **hash);
-        let (body, _) = sound.with_context(|| format!("its file {INDEX} is damaged"))?;
-        let index = match body.strip_prefix(MAGIC) {
-            Some([format, fields @ ..]) if rankfs_database::READABLE_FORMATS.contains(format) => {
-                postcard::from_bytes::<Index>(fields).ok()
-            }
-            _ => None,
+    /// Oldest first. It fails if any is unreadable: that could be the latest, and nothing says which objects it needs.
+    pub fn backups(&self, cluster: &str) -> Result<Vec<Backup>> {
+        let is_index = |name: &String| name == INDEX || name.starts_with(&index_of(BACKUP_PREFIX));
+        let files = names_in(&self.path)?.into_iter().filter(is_index);
+        let mut backups: Vec<_> = files.map(|file| self.read_index(file, cluster)).try_collect()?;
+        backups.sort_by_key(|backup| backup.index.snapshot.id);
+        Ok(backups)
+    }
+
+    /// The one of this snapshot, whatever has become of the others, or else the latest.
+    pub fn backup(&self, cluster: &str, snapshot: Option<&str>) -> Result<Index> {
+        let Some(name) = snapshot else {
+            return Ok(self.backups(cluster)?.pop().context("it has no finished backup")?.index);
         };
-        let index = index.context("its backup was made by another version of rankfs")?;
+        let file = [index_of(name), INDEX.to_owned()].into_iter().find(|file| self.path.join(file).exists());
+        let found = file.map(|file| self.read_index(file, cluster)).transpose()?.map(|backup| backup.index);
+        found
+            .filter(|index| index.snapshot.name == name)
+            .with_context(|| format!("it has no backup {name:?}: see `rankfs backup --list`"))
+    }
+
+    fn read_index(&self, file: String, cluster: &str) -> Result<Backup> {
+        let bytes =
+            fs::read(self.path.join(&file)).with_context(|| format!("cannot read its file {file}"))?;
+        let index = Index::decode(&bytes).map_err(|why| {
+            anyhow!("cannot use its file {file}, for {why}. To do without that backup, move the file out of the folder")
+        })?;
         ensure!(
             index.cluster == cluster,
             "its backup is of the cluster {}, and this is {cluster}",
             index.cluster
         );
-        Ok(index)
+        Ok(Backup { file, index })
     }
 
     /// The last step that takes room.
     pub fn write_draft(&self, index: &Index) -> Result<()> {
-        let mut bytes = postcard::to_extend(index, header())?;
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        self.write_object(DRAFT, &bytes)?;
-        Ok(File::open(&self.path)?.sync_all()?)
+        self.write_object(DRAFT, &index.encode()?)?;
+        self.sync()
     }
 
-    /// Makes the draft of this index the folder's backup, and deletes what only others had. Returns its size.
-    pub fn commit(&self, index: &Index) -> Result<u64> {
-        fs::rename(self.path.join(DRAFT), self.path.join(INDEX))?;
-        self.keep_only(&index.objects)
+    /// Makes the draft of this index one of the folder's backups.
+    pub fn commit(&self, index: Index) -> Result<Backup> {
+        let file = index_of(&index.snapshot.name);
+        fs::rename(self.path.join(DRAFT), self.path.join(&file))?;
+        self.sync()?;
+        Ok(Backup { file, index })
     }
 
-    /// `objects` must be those of the folder's index. Returns their size.
-    pub fn keep_only(&self, objects: &BTreeMap<String, u64>) -> Result<u64> {
+    /// Its objects stay until [`keep_only`](Self::keep_only).
+    pub fn forget(&self, backup: &Backup) -> Result<()> {
+        Ok(fs::remove_file(self.path.join(&backup.file))?)
+    }
+
+    /// Deletes the objects that none of the folder's backups needs. Returns the size of the rest.
+    pub fn keep_only(&self, backups: &[Backup]) -> Result<u64> {
         // Otherwise a crash could bring back an older index, which needs the others.
-        File::open(&self.path)?.sync_all()?;
+        self.sync()?;
+        let needed: BTreeSet<_> = backups.iter().flat_map(|backup| backup.index.objects.keys()).collect();
         let mut size = 0;
         for name in
             names_in(&self.path)?.into_iter().filter(|name| name.starts_with(OBJECT_PREFIX) || name == DRAFT)
         {
-            match objects.contains_key(&name) {
+            match needed.contains(&name) {
                 true => size += fs::metadata(self.path.join(name))?.len(),
                 false => fs::remove_file(self.path.join(name))?,
             }
         }
         Ok(size)
+    }
+
+    fn sync(&self) -> Result<()> {
+        Ok(File::open(&self.path)?.sync_all()?)
     }
 
     pub fn read_object(&self, name: &str, hash: u64) -> Result<Vec<u8>> {
@@ -219,8 +230,8 @@ fn explain_lock(error: Errno) -> anyhow::Error {
     }
 }
 
-fn header() -> Vec<u8> {
-    [MAGIC, &[rankfs_database::FORMAT_VERSION]].concat()
+fn index_of(snapshot: &str) -> String {
+    format!("{INDEX}.{snapshot}")
 }
 
 fn names_in(folder: &Path) -> Result<Vec<String>> {
@@ -229,29 +240,4 @@ fn names_in(folder: &Path) -> Result<Vec<String>> {
 
 fn create(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
-}
-
-#[cfg(test)]
-mod tests {
-    use rankfs_proto::control::{RankSlot, ServerId, Service};
-
-    use super::*;
-
-    /// The index has no names for its fields, so one with another layout could be misread.
-    #[test]
-    fn the_version_of_the_index_follows_the_layout_of_the_rank_map() {
-        let empty_map = postcard::to_extend(&RankMap::default(), Vec::new()).unwrap();
-        assert_eq!(
-            (MAGIC, empty_map.len()),
-            (&b"rankfs backup 3\n"[..], 6),
-            "raise the version with the layout"
-        );
-        let slot = RankSlot {
-            epoch: 1,
-            holder: Some(ServerId { name: String::new(), incarnation: 0, address: String::new() }),
-            service: Service::Retired { heir: 4 },
-        };
-        let slot = postcard::to_extend(&slot, Vec::new()).unwrap();
-        assert_eq!(slot, [1, 1, 0, 0, 0, 2, 4], "raise the version with the layout");
-    }
 }

@@ -5,10 +5,13 @@
 
 mod claims;
 mod folder;
+mod index;
 mod restore;
+mod retention;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZeroU16,
     path::Path,
     sync::Arc,
     time::SystemTime,
@@ -23,70 +26,112 @@ use rankfs_monitor::backup::stored_map;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{
     control::{RankMap, Service},
-    snapshot::{BACKUP_PREFIX, Snapshot, SnapshotRequest},
+    snapshot::{BACKUP_PREFIX, Snapshot, SnapshotRequest, count_like},
 };
 use rankfs_rank::Ledger;
 use rankfs_store::Pools;
 use tokio::task::spawn_blocking;
 
-use self::folder::{Folder, Index};
 pub use self::{
     claims::without_abandoned_restores,
-    restore::{Contents, restore},
+    index::Index as BackupIndex,
+    restore::{Contents, Restored, restore},
+};
+use self::{
+    folder::{Backup, Folder},
+    index::Index,
 };
 use crate::{output::progress, snapshots};
 
 const THREADS: usize = 16;
 
 pub struct Copied {
-    pub snapshot: Snapshot,
     pub ranks: usize,
+    /// The folder's backups, oldest first. The last is the new one.
+    pub kept: Vec<Snapshot>,
+    /// Of them all.
     pub bytes: u64,
-    /// The snapshot of the backup that this one has replaced, if that was made in another folder, which may still
-    /// need it.
-    pub spared: Option<String>,
+    /// Snapshots of backups that the folder has given up, but that were made in another, which may still need them.
+    pub spared: Vec<String>,
 }
 
-/// Needs an administrator's client. The folder must be new or empty, or hold a backup that this one is to replace.
-pub async fn back_up(dir: &Path, client: &Client, path: &Path) -> Result<Copied> {
+/// The backups in a folder, oldest first.
+pub fn list(dir: &Path, path: &Path) -> Result<Vec<Snapshot>> {
+    let cluster = ClusterConfig::load(dir)?.id;
+    let backups = Folder::open_to_read(path).and_then(|folder| folder.backups(&cluster));
+    Ok(snapshots_of(&backups.with_context(|| format!("cannot list {}", path.display()))?))
+}
+
+/// Needs an administrator's client. The folder must be new or empty, or hold earlier backups. It remembers `keep`.
+pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZeroU16>) -> Result<Copied> {
     let config = ClusterConfig::load(dir)?;
-    let (folder, earlier) = Folder::open_to_write(path, &config.id)
-        .with_context(|| format!("cannot back up to {}", path.display()))?;
+    let opened = Folder::open_to_write(path).and_then(|folder| Ok((folder.backups(&config.id)?, folder)));
+    let (mut backups, folder) = opened.with_context(|| format!("cannot back up to {}", path.display()))?;
     let folder = Arc::new(folder);
-    if earlier.is_none() {
+    if backups.is_empty() {
         snapshots::ensure_room_for_another_backup(client).await?;
     }
-    let replaced = earlier.as_ref().map(|it| (it.snapshot.clone(), it.folder == folder.path()));
+    let keep = keep.or(backups.last().and_then(|latest| latest.index.keep));
+    // A lower number must help on a disk that has no room for one more.
+    let mut spared = give_up_surplus(client, &folder, &mut backups, keep).await?;
+    folder.keep_only(&backups)?;
+
     let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
     let snapshot = snapshots::create(client, &name).await?;
     let (taken, target) = (snapshot.id, folder.clone());
-    let kept = earlier.map(|earlier| earlier.objects).unwrap_or_default();
-    // A backup that has filled the disk must not leave it full.
-    let copy = move || {
-        copy_out(config.pools(), &target, snapshot, &kept).inspect_err(|_| _ = target.keep_only(&kept))
-    };
+    let present = backups.iter().flat_map(|backup| backup.index.objects.clone()).collect();
     // Off the runtime's thread, which must go on renewing the session.
-    let index = match spawn_blocking(copy).await? {
-        Ok(index) => index,
-        Err(error) => return snapshots::ask(client, SnapshotRequest::Remove(taken)).await.and(Err(error)),
-    };
+    let index =
+        match spawn_blocking(move || copy_out(config.pools(), &target, snapshot, &present, keep)).await? {
+            Ok(index) => index,
+            Err(error) => {
+                // A backup that has filled the disk must not leave it full.
+                _ = folder.keep_only(&backups);
+                return snapshots::ask(client, SnapshotRequest::Remove(taken)).await.and(Err(error));
+            }
+        };
     // A rank that had dropped its part would have been taken for a new one.
     snapshots::find(client, &name).await.context("the backup's snapshot was removed meanwhile")?;
-    let bytes = folder.commit(&index)?;
-    let mut spared = None;
-    match replaced {
-        Some((replaced, true)) => _ = snapshots::ask(client, SnapshotRequest::Remove(replaced.id)).await?,
-        Some((replaced, false)) => spared = snapshots::find(client, &replaced.name).await.ok(),
-        None => {}
+    let ranks = index.ranks.len();
+    backups.push(folder.commit(index)?);
+    spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
+    Ok(Copied { ranks, bytes: folder.keep_only(&backups)?, kept: snapshots_of(&backups), spared })
+}
+
+fn snapshots_of(backups: &[Backup]) -> Vec<Snapshot> {
+    backups.iter().map(|backup| backup.index.snapshot.clone()).collect()
+}
+
+/// Returns the snapshots that it has [spared](Copied::spared).
+async fn give_up_surplus(
+    client: &Client,
+    folder: &Folder,
+    backups: &mut Vec<Backup>,
+    keep: Option<NonZeroU16>,
+) -> Result<Vec<String>> {
+    let all = snapshots::ask(client, SnapshotRequest::List).await?;
+    let times = backups.iter().map(|backup| backup.index.snapshot.time).collect_vec();
+    let surplus = retention::surplus(&times, keep, count_like(BACKUP_PREFIX, &all.snapshots));
+    let mut spared = Vec::new();
+    for backup in backups.drain(..surplus) {
+        let Index { snapshot, folder: made_in, .. } = &backup.index;
+        // The snapshot goes first, since only the index tells the next run that it is this folder's.
+        if made_in == folder.path() {
+            snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await?;
+        } else {
+            spared.extend(all.named(&snapshot.name).map(|it| it.name.clone()));
+        }
+        folder.forget(&backup)?;
     }
-    Ok(Copied { ranks: index.ranks.len(), snapshot: index.snapshot, bytes, spared: spared.map(|it| it.name) })
+    Ok(spared)
 }
 
 fn copy_out(
     pools: Pools,
     folder: &Arc<Folder>,
     snapshot: Snapshot,
-    kept: &BTreeMap<String, u64>,
+    present: &BTreeMap<String, u64>,
+    keep: Option<NonZeroU16>,
 ) -> Result<Index> {
     let store = pools.open_metadata()?;
     let mut map = RankMap::clone(&*block_on(stored_map(&store)).map_err(anyhow::Error::msg)?);
@@ -110,7 +155,7 @@ fn copy_out(
 
     let keys: BTreeSet<_> = ranks.iter().flat_map(RankImage::keys).collect();
     let names = ranks.iter().flat_map(RankImage::objects).chain(keys.iter().cloned()).collect_vec();
-    let hashes = in_parallel("copying", &names, |name| match kept.get(name) {
+    let hashes = in_parallel("copying", &names, |name| match present.get(name) {
         Some(&hash) if folder.read_object(name, hash).is_ok() => Ok(Some(hash)),
         _ => match block_on(store.load(name)) {
             Ok((bytes, _)) => folder.write_object(name, &bytes).map(Some),
@@ -121,7 +166,7 @@ fn copy_out(
     // The copies are verified, since the originals may have been read differently, or have changed since.
     let ranks = in_parallel("verifying", &ranks, |image| {
         block_on(image.clone().verify::<Ledger>(folder.clone(), |_, _| {}))
-            .with_context(|| format!("rank {} is damaged, so the last backup stays", image.rank))
+            .with_context(|| format!("rank {} is damaged, so the earlier backups stay", image.rank))
     })?;
     let index = Index {
         folder: folder.path().to_owned(),
@@ -130,6 +175,7 @@ fn copy_out(
         snapshot,
         map,
         ranks,
+        keep,
         objects: names.into_iter().zip(hashes).filter_map(|(name, hash)| Some((name, hash?))).collect(),
     };
     folder.write_draft(&index)?;

@@ -15,15 +15,11 @@ use rankfs_database::inspect::{RankImage, erase_ranks, find_a_holder, last_epoch
 use rankfs_monitor::backup::{restore_map, stored_generation, stored_map};
 use rankfs_namespace::audit::BlocksInUse;
 use rankfs_net::ClusterConfig;
-use rankfs_proto::{control::MAP_OBJECT, ids::Generation, token::ClusterKey};
+use rankfs_proto::{control::MAP_OBJECT, ids::Generation, snapshot::Snapshot, token::ClusterKey};
 use rankfs_rank::Ledger;
 use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 
-use super::{
-    Copied, claims,
-    folder::{Folder, Index},
-    in_parallel,
-};
+use super::{claims, folder::Folder, in_parallel, index::Index};
 use crate::{
     contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
     revocations,
@@ -38,6 +34,13 @@ pub enum Contents {
     MayBeLost,
 }
 
+pub struct Restored {
+    pub snapshot: Snapshot,
+    pub ranks: usize,
+}
+
+/// Restores the folder's backup of this snapshot, or else its latest.
+///
 /// Replaces all that the metadata pool holds, unless the backup is unsound or `may_replace`, which is asked only if the
 /// pool has a file system, says no. If it is interrupted once it has begun to erase, the cluster does not start
 /// until it has been run again.
@@ -46,11 +49,13 @@ pub enum Contents {
 pub fn restore(
     dir: &Path,
     path: &Path,
+    snapshot: Option<&str>,
     contents: Contents,
     may_replace: impl FnOnce() -> Result<()>,
-) -> Result<Copied> {
+) -> Result<Restored> {
     let config = ClusterConfig::load(dir)?;
-    let (folder, mut index) = Folder::open_to_read(path, &config.id)
+    let (mut index, folder) = Folder::open_to_read(path)
+        .and_then(|folder| Ok((folder.backup(&config.id, snapshot)?, folder)))
         .with_context(|| format!("cannot restore from {}", path.display()))?;
     let (folder, pools) = (Arc::new(folder), config.pools().with_reserve());
     let (store, data) = pools.open_to_restore()?;
@@ -63,8 +68,7 @@ pub fn restore(
         }
     }
     let objects = index.objects.iter().collect_vec();
-    let sizes =
-        in_parallel("checking", &objects, |(name, hash)| Ok(folder.read_object(name, **hash)?.len() as u64))?;
+    in_parallel("checking", &objects, |(name, hash)| folder.read_object(name, **hash).map(drop))?;
     in_parallel("verifying", &index.ranks, |image| verify(image, &folder, &data, Look::AtTheEnd, contents))?;
     if block_on(store.guard(MAP_OBJECT)) != Err(StoreError::Missing) {
         may_replace()?;
@@ -101,7 +105,7 @@ pub fn restore(
         "another restore has begun meanwhile: let it end, and run one of them again"
     );
     pools.reopen_metadata(&store)?;
-    Ok(Copied { snapshot: index.snapshot, ranks, bytes: sizes.into_iter().sum(), spared: None })
+    Ok(Restored { snapshot: index.snapshot, ranks })
 }
 
 /// A holder goes on without monitors, and would go on freeing blocks.

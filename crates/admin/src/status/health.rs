@@ -2,7 +2,7 @@
 //! all show these same warnings.
 
 use rankfs_proto::control::{
-    ClientWait, ClientWaits, ClusterStatus, Phase, RankInfo, Service, StoppedClient,
+    Apart, ClientWait, ClientWaits, ClusterStatus, Phase, RankInfo, Service, StoppedClient,
 };
 use serde::Serialize;
 
@@ -154,8 +154,19 @@ fn of_monitors(status: &ClusterStatus) -> Vec<Warning> {
             let remedy = format!("Start `rankfs mon --name {name}` at {address}, or mend its network.");
             return Some(warning("monitor_down", format!("monitor {name} is down"), remedy));
         }
-        let cause = format!("monitor {name} is in trouble: {}", monitor.trouble.as_ref()?);
-        Some(warning("monitor_store", cause, CHECK_STORE))
+        if let Some(trouble) = &monitor.trouble {
+            return Some(warning("monitor_store", format!("monitor {name} is in trouble: {trouble}"), CHECK_STORE));
+        }
+        let apart = monitor.apart.as_ref()?;
+        let remedy = match apart {
+            Apart::OtherList { .. } => {
+                "Give every monitor the same list, and restart it. If all have moved, and no server has found them, give them \
+                 any order, such as `rankfs balancer off`."
+                    .to_owned()
+            }
+            Apart::Unheard { .. } => format!("Mend the network between those machines and {address}."),
+        };
+        Some(warning("monitor_apart", format!("a takeover cannot count on monitor {name}: {apart}"), remedy))
     });
     leaderless.into_iter().chain(unwell).collect()
 }
@@ -185,6 +196,7 @@ mod tests {
             phase: Some(Phase::Active),
             server: None,
             pid: None,
+            build: None,
             address: None,
             service: Service::Serving,
             status: Some(status),

@@ -3,6 +3,7 @@
 use std::fmt::{self, Display};
 
 use indicatif::HumanBytes;
+use itertools::Itertools;
 use rankfs_proto::control::{ClusterStatus, Phase, RankCounters, RankInfo, Service, Takeover};
 
 use crate::{
@@ -23,6 +24,7 @@ impl Display for Report<'_> {
             packs(status),
             standbys(status),
             monitors(status),
+            builds(status),
             takeovers(status),
         ];
         sections.push(health(status));
@@ -139,6 +141,15 @@ fn monitors(status: &ClusterStatus) -> String {
         [monitor.name.clone(), or_dash(monitor.pid), monitor.address.clone(), format!("{state}{trouble}")]
     });
     table(["MONITOR", "PID", "ADDRESS", "STATE"], rows)
+}
+
+/// A line for each build, with the daemons that run it.
+fn builds(status: &ClusterStatus) -> String {
+    let monitors = status.monitors.iter().filter_map(|it| Some((it.build.as_ref()?, &it.name)));
+    let holders = status.living_ranks().filter_map(|it| it.build.as_ref().zip(it.server.as_ref()));
+    let standbys = status.standbys.iter().map(|it| (&it.build, &it.server));
+    let by_build = monitors.chain(holders).chain(standbys).into_group_map().into_iter().sorted();
+    by_build.map(|(build, names)| format!("build {build}: {}", names.iter().join(", "))).join("\n")
 }
 
 fn takeovers(status: &ClusterStatus) -> String {

@@ -10,19 +10,21 @@ mod layout;
 use std::{collections::BTreeSet, fs, path::Path};
 
 use itertools::Itertools;
-use rankfs_database::{FrameLabel, PackPointer, inspect::RankImage};
+use rankfs_admin::backup::BackupIndex;
+use rankfs_database::{FrameLabel, PackPointer};
 use rankfs_monitor::backup::Record;
 use rankfs_namespace::rows::{self, Key};
-use rankfs_proto::{Entry, Ino, Name, TxnId, snapshot::Snapshot};
+use rankfs_proto::{Entry, Ino, Name, TxnId, control::RankMap4};
 use rankfs_rank::{Edit, Ledger};
-use rankfs_store::Places;
 
 use self::layout::Layouts;
 
 fn present_layouts() -> BTreeSet<String> {
     let mut layouts = Layouts::new();
-    layouts.add::<Record>("rank map 4");
-    layouts.add::<(Places, Snapshot, RankImage)>("manifest, and the rest of a backup's index");
+    layouts.add::<Record<RankMap4>>("rank map 4");
+    layouts.add::<Record>("rank map 5");
+    layouts.add::<BackupIndex<RankMap4, ()>>("backup index 3");
+    layouts.add::<BackupIndex>("backup index 4");
     layouts.add::<FrameLabel>("journal frame");
     layouts.add::<Edit>("journal record");
     layouts.add::<Ledger>("ledger");
@@ -100,7 +102,7 @@ fn no_stored_type_of_a_release_has_been_altered() {
         assert!(
             altered.is_empty(),
             "stores of {} have these, which this build would misread:\n{altered}\n\
-             Add a new row or a last variant instead. If only a name has changed, change it in that file too. \
+             Add a new row or a last variant instead. If only a name has changed, keep the old one with #[serde(rename)]. \
              This build's layouts are in {}",
             release.display(),
             draft.display()

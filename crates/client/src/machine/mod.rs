@@ -365,6 +365,7 @@ impl ClientMachine {
             tracing::error!("{}", Error::Restored);
             return self.shut_out(Error::Restored);
         }
+        self.monitors.follow(&map, &mut self.env);
         self.routes.map = map;
         self.goodbyes.tick(&self.routes.map, &mut self.env);
         for rank in self.ranks() {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use rankfs_proto::{
     Instant,
-    control::{ClientWait, Control, RankMap},
+    control::{ClientWait, Control, MonitorList, RankMap},
     machine::Conn,
     mark,
 };
@@ -63,7 +63,8 @@ impl Subscription {
 }
 
 pub(super) struct Monitors {
-    /// In the order of the configured addresses.
+    list: MonitorList,
+    /// Indexed like the list.
     subscriptions: Vec<Subscription>,
     /// The one that is kept when all is well.
     chosen: usize,
@@ -86,6 +87,7 @@ impl Monitors {
     pub fn new(env: &mut Env) -> Monitors {
         let count = env.config.monitors.len();
         Monitors {
+            list: MonitorList::new(env.config.monitors.clone()),
             subscriptions: vec![Subscription::default(); count],
             chosen: env.rng.random_range(0..count.max(1)),
             checked_at: None,
@@ -115,6 +117,17 @@ impl Monitors {
             }
             self.relay_at = env.now + SILENCE;
             env.wake_by(env.now + SILENCE);
+        }
+    }
+
+    /// A subscription that works is kept, wherever it leads. The list says where to dial next.
+    pub fn follow(&mut self, map: &RankMap, env: &mut Env) {
+        if self.list.follow(map) {
+            let count = self.list.addresses().len();
+            self.subscriptions.iter_mut().skip(count).for_each(|subscription| subscription.end(env));
+            self.subscriptions.resize(count, Subscription::default());
+            self.chosen %= count;
+            env.wake_by(env.now);
         }
     }
 
@@ -175,7 +188,7 @@ impl Monitors {
             if !all && index != self.chosen {
                 subscription.end(env);
             } else if subscription.conn.is_none() && env.is_due(subscription.at) {
-                let conn = env.dial(Peer::Monitor, env.config.monitors[index].clone());
+                let conn = env.dial(Peer::Monitor, self.list.address(index, subscription.failures).clone());
                 env.send(conn, Control::Subscribe);
                 (subscription.conn, subscription.at) = (Some(conn), env.now);
                 subscription.serial = env.next_serial();

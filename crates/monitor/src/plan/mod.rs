@@ -33,6 +33,14 @@ impl<'a> Draft<'a> {
         Draft { before, record: before.clone(), survey, wall }
     }
 
+    /// Servers and clients go by this list, and so follow a monitor that has moved.
+    pub fn list_monitors(&mut self, addresses: &[String]) {
+        self.record.monitors = addresses.len();
+        if self.record.map.monitors != addresses {
+            self.map_mut().monitors = addresses.to_vec();
+        }
+    }
+
     pub fn finish(mut self) -> Record {
         for rank in self.wanted_ranks() {
             self.note_progress(rank);

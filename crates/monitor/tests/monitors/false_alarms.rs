@@ -265,3 +265,22 @@ fn a_shorter_list_of_monitors_takes_effect_by_an_order() {
     world.ask(0, Role::Admin, AdminRequest::Act(Action::Fail { rank: 0, epoch: 1 }));
     assert_eq!((world.epochs(), &world.status().monitors[0].trouble), (vec![2], &None));
 }
+
+#[test]
+fn a_broken_path_that_would_stop_a_takeover_once_a_monitor_has_died_is_named() {
+    let mut world = World::new(1, 2);
+    let leader = world.leader();
+    let (one, other) = ((leader + 1) % 3, (leader + 2) % 3);
+    let apart = |world: &World| {
+        Vec::from_iter(world.status().monitors.iter().filter_map(|it| Some(it.apart.as_ref()?.to_string())))
+    };
+    world.run(2000);
+    assert!(apart(&world).is_empty());
+    world.sever(Monitor(one), Server(1));
+    world.run(6000);
+    assert_eq!(apart(&world), ["it does not hear server s1"]);
+    world.cut.clear();
+    world.sever(Monitor(one), Monitor(other));
+    world.run(6000);
+    assert!(apart(&world).len() == 2 && apart(&world).iter().all(|it| it.contains("hear monitor")));
+}

@@ -92,6 +92,7 @@ impl Puppet {
         let (server, standing) = (self.id.clone(), self.standing.clone());
         Some(Beacon {
             server,
+            build: String::new(),
             pid: 1,
             serial: self.serial,
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),

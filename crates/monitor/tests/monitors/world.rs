@@ -93,6 +93,7 @@ impl World {
             initial_key: Default::default(),
             credential: format!("monitor{index}"),
             pid: 1,
+            build: String::new(),
             incarnation: self.number(),
         };
         let machine = Monitor::new(config, Arc::new(self.store.clone()));

@@ -25,6 +25,8 @@ const MAX_TEXTS: usize = 2;
 pub struct Beacon {
     pub server: ServerId,
     pub pid: u32,
+    /// Of its program.
+    pub build: String,
     /// Rises with each beacon.
     pub serial: u64,
     /// Of the newest orders that it has had.
@@ -70,7 +72,7 @@ impl Beacon {
         if let Duty::Released { why: Release::Damaged(damage), .. } = &mut self.standing.duty {
             shorten(damage);
         }
-        self.trouble.iter_mut().chain([&mut self.progress]).for_each(shorten);
+        self.trouble.iter_mut().chain([&mut self.progress, &mut self.build]).for_each(shorten);
         fits(self)
     }
 }

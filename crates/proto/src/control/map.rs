@@ -6,6 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, RankId, ids::Generation};
 
+/// These two begin the object in which the monitors store the map.
+pub const MAP_MAGIC: &[u8; 4] = b"RKMP";
+/// It rises with the store's format too. A monitor stores a map before any server has a rank, so an older build then
+/// stops at the map, and never meets a journal that it would take for damaged.
+pub const MAP_FORMAT: u16 = 5;
+
 /// One run of a server process. A restarted server is a stranger.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ServerId {
@@ -66,6 +72,26 @@ pub struct RankMap {
     /// Standbys that would suit a rank's peers, but that its clients have once turned out. They are to call on it, and so
     /// show whether they reach it now.
     pub on_trial: Vec<(RankId, String)>,
+    /// The monitors' addresses, as their leader has them. Empty until one has said. See [`MonitorList`](super::MonitorList).
+    pub monitors: Vec<String>,
+}
+
+/// As maps of format 4 and backups of version 3 have it.
+#[derive(Deserialize)]
+#[serde(rename = "RankMap")]
+pub struct RankMap4 {
+    version: u64,
+    ranks: Vec<RankSlot>,
+    revoked: BTreeSet<String>,
+    standbys: Vec<String>,
+    balancer: bool,
+    on_trial: Vec<(RankId, String)>,
+}
+
+impl From<RankMap4> for RankMap {
+    fn from(RankMap4 { version, ranks, revoked, standbys, balancer, on_trial }: RankMap4) -> RankMap {
+        RankMap { version, ranks, revoked, standbys, balancer, on_trial, monitors: Vec::new() }
+    }
 }
 
 impl RankMap {
@@ -86,25 +112,26 @@ impl RankMap {
     }
 
     /// Out of the object in which the monitors store it. After its magic and format, that has a version, a guard and
-    /// the map, and it ends with a checksum. None if it is damaged.
+    /// the map, and it ends with a checksum. None if it is damaged, or has another format.
     pub fn from_object(bytes: &[u8]) -> Option<RankMap> {
-        const HEADER_BYTES: usize = 6;
         let sound =
             bytes.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
-        let (_, _, map): (u64, (u64, u64), RankMap) =
-            postcard::from_bytes(sound?.0.get(HEADER_BYTES..)?).ok()?;
+        let fields = sound?.0.strip_prefix(MAP_MAGIC)?.strip_prefix(&MAP_FORMAT.to_le_bytes())?;
+        let (_, _, map): (u64, (u64, u64), RankMap) = postcard::from_bytes(fields).ok()?;
         Some(map)
     }
 
     /// The list of revoked credentials may be long, and most who are sent the map have no use for it.
     pub fn without_revoked(&self) -> RankMap {
-        let RankMap { version, ref ranks, ref standbys, balancer, ref on_trial, revoked: _ } = *self;
+        let RankMap { version, ref ranks, ref standbys, balancer, ref on_trial, ref monitors, revoked: _ } =
+            *self;
         RankMap {
             version,
             ranks: ranks.clone(),
             standbys: standbys.clone(),
             balancer,
             on_trial: on_trial.clone(),
+            monitors: monitors.clone(),
             revoked: BTreeSet::new(),
         }
     }

@@ -3,6 +3,7 @@
 mod admin;
 mod beacon;
 mod map;
+mod monitor_list;
 mod paths;
 mod rank;
 mod status;
@@ -12,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::{admin::*, beacon::*, map::*, paths::*, rank::*, status::*};
+pub use self::{admin::*, beacon::*, map::*, monitor_list::*, paths::*, rank::*, status::*};
 use crate::{Epoch, Instant, RankId};
 
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);

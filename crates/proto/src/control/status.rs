@@ -102,6 +102,7 @@ pub struct RankInfo {
     pub phase: Option<Phase>,
     pub server: Option<String>,
     pub pid: Option<u32>,
+    pub build: Option<String>,
     pub address: Option<String>,
     pub service: Service,
     /// The holder's latest report, if it lives.
@@ -117,6 +118,7 @@ pub struct RankInfo {
 pub struct StandbyInfo {
     pub server: String,
     pub pid: u32,
+    pub build: String,
     pub address: String,
     pub following: Option<RankId>,
     pub warm: bool,
@@ -133,10 +135,41 @@ pub struct MonitorInfo {
     pub leader: bool,
     /// None if the monitor that answered does not hear it.
     pub pid: Option<u32>,
+    pub build: Option<String>,
     pub address: String,
     pub subscribers: u64,
     /// What keeps it from the rank map.
     pub trouble: Option<String>,
+    /// Why it could not do its part in a takeover, though it runs.
+    pub apart: Option<Apart>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Apart {
+    /// Its configuration lists other monitors than the rank map does.
+    OtherList { configured: Vec<String>, in_map: Vec<String> },
+    /// It does not hear these, and other monitors do.
+    Unheard { monitors: Vec<String>, servers: Vec<String> },
+}
+
+impl fmt::Display for Apart {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Apart::OtherList { configured, in_map } => write!(
+                f,
+                "its rankfs.toml lists the monitors {}, and the rank map lists {}",
+                configured.join(", "),
+                in_map.join(", ")
+            ),
+            Apart::Unheard { monitors, servers } => {
+                let monitors = monitors.iter().map(|name| format!("monitor {name}"));
+                let all: Vec<_> =
+                    monitors.chain(servers.iter().map(|name| format!("server {name}"))).collect();
+                write!(f, "it does not hear {}", all.join(", "))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -51,6 +51,8 @@ const REPORT_AFTER: Duration = Duration::from_secs(6);
 pub struct ServerConfig {
     pub id: ServerId,
     pub pid: u32,
+    /// Of its program.
+    pub build: String,
     pub monitors: Vec<String>,
     pub tuning: Tuning,
     pub limits: Limits,
@@ -86,6 +88,7 @@ enum Life {
 pub struct Server {
     id: ServerId,
     pid: u32,
+    build: String,
     life: Life,
     orders: Option<Orders>,
     post: Post,
@@ -113,6 +116,7 @@ impl Server {
         Server {
             id: config.id,
             pid: config.pid,
+            build: config.build,
             life: Life::Running,
             orders: None,
             post: Post::new(
@@ -161,6 +165,7 @@ impl Server {
         let mut beacon = Beacon {
             server: self.id.clone(),
             pid: self.pid,
+            build: self.build.clone(),
             serial: self.serial,
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing: self.standing(),
@@ -227,6 +232,7 @@ impl Server {
         } else if self.orders.as_ref().is_none_or(|last| last.version < orders.version) {
             // The monitor may be behind the stored map.
             self.orders.iter().for_each(|last| _ = add_revoked(&mut orders.map, &last.map));
+            self.monitors.follow(&orders.map);
             self.post.obey(now.instant, &self.id, &orders, out);
             self.backlog.review(orders.map.clone(), self.post.seat(), out);
             self.calls.follow_map(self.now, &self.id, &orders.map, out);
@@ -234,8 +240,11 @@ impl Server {
         }
     }
 
-    fn read_revocations(&mut self, object: &[u8], out: &mut Out) {
-        if let (Some(orders), Some(stored)) = (&mut self.orders, RankMap::from_object(object))
+    /// A server that hears too few monitors still learns of revocations, and of where the monitors have gone.
+    fn read_stored_map(&mut self, object: &[u8], out: &mut Out) {
+        let Some(stored) = RankMap::from_object(object) else { return };
+        self.monitors.follow(&stored);
+        if let Some(orders) = &mut self.orders
             && add_revoked(&mut orders.map, &stored)
         {
             self.post.add_revocations(orders.map.clone());
@@ -419,7 +428,7 @@ impl Machine for Server {
             }
             Event::Done(ServerDone(Done::StoredMap(object))) => {
                 self.probes.finish(self.now, None, true);
-                self.read_revocations(&object, out)
+                self.read_stored_map(&object, out)
             }
             Event::Done(ServerDone(Done::Follower(done))) => self.post.finish_following(now.instant, done),
             Event::Done(ServerDone(Done::Rank(term, done))) => self.post.finish(now, term, done, out),

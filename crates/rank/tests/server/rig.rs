@@ -38,6 +38,7 @@ impl Rig {
         let config = ServerConfig {
             id: id(name),
             pid: 1,
+            build: String::new(),
             monitors: vec!["a".into()],
             tuning: Tuning::default(),
             // Tests stage an eviction by silence alone.

@@ -42,7 +42,7 @@ use tracing_subscriber::EnvFilter;
 
 /// A shared file system whose metadata service survives the death of its servers
 #[derive(Parser)]
-#[command(name = "rankfs", version)]
+#[command(name = "rankfs", version = crate::BUILD)]
 pub struct Cli {
     /// The folder that holds rankfs.toml and the credentials [default: .rankfs]
     #[arg(long, global = true, env = "RANKFS_CLUSTER", value_name = "DIR")]

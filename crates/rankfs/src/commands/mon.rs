@@ -45,6 +45,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         initial_ranks,
         credential: credential.identity().name.clone(),
         pid: std::process::id(),
+        build: crate::BUILD.to_owned(),
         incarnation: rand::random(),
     };
     block_on(async {

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    backup::{Contents, Copied, restore},
+    backup::{Contents, Restored, restore},
     output::say,
 };
 use rankfs_proto::snapshot::RESTORED;
@@ -20,6 +20,9 @@ use tokio::task::spawn_blocking;
 pub struct Args {
     /// A folder that `rankfs backup` has filled
     folder: PathBuf,
+    /// Which of its backups, by the name that `rankfs backup --list` shows [default: the latest]
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<String>,
     // Off by default. It brings back the names and the whole files of a backup that would be refused, so there is
     // no gain to measure. It is off because such a backup would otherwise replace a healthy cluster unnoticed. Turn
     // it on when no better backup is left. See journal bug-F2.
@@ -28,16 +31,16 @@ pub struct Args {
     accept_lost_contents: bool,
 }
 
-pub async fn run(dir: &Path, Args { folder, accept_lost_contents }: Args) -> Result<()> {
+pub async fn run(dir: &Path, Args { folder, snapshot, accept_lost_contents }: Args) -> Result<()> {
     // `rankfs down` stops the Ceph that `rankfs up` made, too.
     if let Ok(local) = LocalCluster::open(dir, Launch::lasting()?) {
         local.start_store().await?;
     }
     let contents = if accept_lost_contents { Contents::MayBeLost } else { Contents::MustBeWhole };
     let dir = dir.to_owned();
-    let Copied { snapshot, ranks, .. } =
-        spawn_blocking(move || restore(&dir, &folder, contents, confirm)).await??;
-    let taken = jiff::Timestamp::from_second(snapshot.time.seconds).unwrap_or_default();
+    let Restored { snapshot, ranks } =
+        spawn_blocking(move || restore(&dir, &folder, snapshot.as_deref(), contents, confirm)).await??;
+    let taken = super::snapshot::taken(&snapshot);
     say(format_args!(
         "The {ranks} ranks are as they were at {taken}. Start the cluster, run `rankfs check`, and mount afresh.\n\
          The snapshot `{RESTORED}` keeps the files' contents for all backups so far. Remove it once you want none of them."

@@ -59,6 +59,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let config = ServerConfig {
         id,
         pid: std::process::id(),
+        build: crate::BUILD.to_owned(),
         monitors,
         tuning: database_tuning(&tuning),
         limits: Default::default(),

@@ -78,18 +78,23 @@ fn seconds(interval: &str) -> Result<u64> {
         .context("it must be a second at least")
 }
 
+pub fn taken(snapshot: &Snapshot) -> String {
+    jiff::Timestamp::from_second(snapshot.time.seconds).unwrap_or_default().to_string()
+}
+
+pub fn as_table(snapshots: &[Snapshot]) -> String {
+    table(["NAME", "TAKEN"], snapshots.iter().map(|it| [it.name.clone(), taken(it)]))
+}
+
 /// Standard output has only the snapshots, so that a script can look for a name in it.
 fn show(SnapshotList { snapshots, schedule, hindrance }: SnapshotList, format: &Format) -> Result<()> {
-    let taken = |snapshot: &Snapshot| {
-        jiff::Timestamp::from_second(snapshot.time.seconds).unwrap_or_default().to_string()
-    };
     if format.json {
         let snapshots: Vec<_> =
             snapshots.iter().map(|it| json!({ "name": it.name, "taken": taken(it) })).collect();
         return say(json!({ "snapshots": snapshots, "schedule": schedule, "hindrance": hindrance }));
     }
     if !snapshots.is_empty() {
-        say(table(["NAME", "TAKEN"], snapshots.iter().map(|it| [it.name.clone(), taken(it)])))?;
+        say(as_table(&snapshots))?;
     }
     if let Some(Schedule { every_seconds, keep }) = schedule {
         eprintln!(

@@ -4,6 +4,15 @@ use std::{fs, os::unix::fs::symlink, process::Command};
 
 const POSTRM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/debian/postrm");
 
+/// systemd escapes the brackets of an IPv6 address in an instance's name, and only `%I` gives them back.
+#[test]
+fn a_server_is_given_its_address_unescaped() {
+    let unit = include_str!("../../../../deploy/systemd/rankfs-server@.service");
+    assert!(
+        unit.lines().any(|line| line.starts_with("ExecStart=") && line.ends_with("--name %I --listen %I"))
+    );
+}
+
 #[test]
 fn a_purge_disables_our_units_and_a_removal_does_not() {
     let root = tempfile::tempdir().unwrap();

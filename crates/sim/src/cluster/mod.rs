@@ -220,6 +220,7 @@ impl Cluster {
                 initial_ranks: self.shape.ranks,
                 initial_key: KEY,
                 pid,
+                build: String::new(),
                 incarnation,
             };
             self.world.start(node, Monitor::new(config, metadata));
@@ -229,6 +230,7 @@ impl Cluster {
             let config = ServerConfig {
                 id,
                 pid,
+                build: String::new(),
                 monitors,
                 tuning: self.shape.tuning.clone(),
                 limits: self.shape.limits,

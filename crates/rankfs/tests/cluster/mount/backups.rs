@@ -63,7 +63,7 @@ fn a_restore_gives_back_the_tree_with_its_contents_though_they_were_deleted_and_
         $RANKFS backup copy
         echo later > a/one/tree/later; cp a/one/tree/later original/tree/
         exec 3<a/large; flock 3
-        $RANKFS backup copy
+        $RANKFS backup copy --keep 1
         test "$($RANKFS snapshot list | grep -c backup-)" = 1
         if $RANKFS backup original || $RANKFS restore copy; then exit 1; fi
         exec 3<&-
@@ -94,6 +94,54 @@ fn a_restore_gives_back_the_tree_with_its_contents_though_they_were_deleted_and_
     let blocks = mounts.blocks_stored().len();
     mounts.sh("$RANKFS snapshot remove restored");
     eventually("the backup's blocks are deleted", || mounts.blocks_stored().len() < blocks);
+}
+
+#[test]
+fn yesterdays_copy_of_a_folder_restores_and_so_does_each_backup_that_the_folder_keeps() {
+    let mounts = Mounts::start();
+    mounts.sh(r#"
+        for day in monday tuesday; do head -c 200000 /dev/urandom > $day; done
+        cp monday a/file; $RANKFS backup nightly; cp -a nightly copy
+        cp tuesday a/file; $RANKFS backup nightly; rm a/file
+        for _ in {1..8}; do $RANKFS backup nightly; done
+    "#);
+    mounts.await_collection();
+    mounts.restore("copy");
+    mounts.sh("cmp monday a/file");
+    mounts.restore("nightly --snapshot $($RANKFS backup nightly --list | awk 'NR == 3 { print $1 }')");
+    mounts.sh("cmp tuesday a/file; $RANKFS check");
+    mounts.restore("nightly");
+    mounts.sh("test ! -e a/file");
+}
+
+#[test]
+fn a_folder_remembers_how_many_backups_it_keeps_and_frees_all_of_the_others() {
+    let mounts = Mounts::start();
+    mounts.sh("head -c 200000 /dev/urandom > a/file; $RANKFS backup copy --keep 2; rm a/file");
+    mounts.await_collection();
+    assert_eq!(mounts.blocks_stored().len(), 1);
+    mounts.sh(r#"
+        first=$(ls copy/rank.0.ledger.*)
+        for _ in 1 2 3; do touch a/$RANDOM; $RANKFS backup copy; done
+        test ! -e $first
+        test "$($RANKFS backup copy --list | grep -c backup-)" = 2
+        test "$($RANKFS backup copy --list)" = "$($RANKFS snapshot list)"
+    "#);
+    eventually("the first one's block is deleted", || mounts.blocks_stored().is_empty());
+}
+
+#[test]
+fn a_damaged_index_is_never_passed_over_and_costs_only_its_own_backup() {
+    let mounts = Mounts::start();
+    mounts.sh("$RANKFS backup copy; touch a/later; $RANKFS backup copy");
+    let names = mounts.sh("$RANKFS backup copy --list | grep -o 'backup-[0-9]*'");
+    let [first, second] = names.lines().collect::<Vec<_>>()[..] else { panic!("{names}") };
+    mounts.sh(&format!("echo >> copy/rankfs-backup.{second}; if $RANKFS backup copy; then exit 1; fi"));
+    mounts.stop();
+    mounts.refuses_to_restore("copy", &format!("{second}, for it is damaged"));
+    mounts.refuses_to_restore("copy --snapshot backup-1", "it has no backup");
+    mounts.restore(&format!("copy --snapshot {first}"));
+    mounts.sh("test ! -e a/later");
 }
 
 #[test]
@@ -148,7 +196,7 @@ fn older_and_newer_backups_outlast_the_restore_of_another_and_its_replacement() 
     mounts.restore("tuesday");
     mounts.sh("test ! -e a/early; rm a/late");
     mounts.await_collection();
-    mounts.sh("$RANKFS backup tuesday");
+    mounts.sh("$RANKFS backup tuesday --keep 1");
     mounts.await_collection();
     mounts.restore("wednesday");
     mounts.sh("cmp late a/late");
@@ -294,7 +342,7 @@ fn a_backup_leaves_a_folder_alone_that_another_is_using_and_spares_the_snapshot_
         mounts.sh("$RANKFS backup copy; flock copy/rankfs-backup.lock $RANKFS backup copy 2>&1 || true");
     assert!(said.contains("another backup or restore is using it"), "{said}");
     mounts.sh(r#"
-        cp -a copy other; $RANKFS backup other; $RANKFS backup other
+        cp -a copy other; $RANKFS backup other --keep 1; $RANKFS backup other
         test "$($RANKFS snapshot list | grep -c backup-)" = 2
     "#);
     mounts.cluster.refuses("rank drain 1", "a backup needs backup-");
