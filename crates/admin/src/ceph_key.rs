@@ -5,11 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
-use rankfs_proto::{
-    Identity,
-    block::{BlockId, BlockName, Place},
-    control::MAP_OBJECT,
-};
+use rankfs_proto::{Identity, block::Place, control::MAP_OBJECT};
 use rankfs_store::{DataUser, Login, RadosStore, Store, StoreConfig, StoreError};
 
 pub struct CephKey {
@@ -56,10 +52,8 @@ impl CephKey {
         let can_read = |store: &RadosStore| {
             matches!(block_on(store.guard(MAP_OBJECT)), Ok(_) | Err(StoreError::Missing))
         };
-        // No rank ever issues this id, so deleting it changes nothing.
-        let block = |place| BlockName { place, id: BlockId(u64::MAX) }.object();
-        let can_delete = |place| block_on(data.delete(&block(place))).is_ok();
-        let can_write = |place| can_delete(place) || block_on(data.may_create(&block(place))) == Ok(true);
+        let can_delete = |place: Place| block_on(data.delete(&place.spare_object())).is_ok();
+        let can_write = |place: Place| block_on(data.may_create(&place.spare_object())) == Ok(true);
         let faults = [
             (!can_read(&data), "cannot read the data pool"),
             (can_write(Place(!self.place.0)), "can write to other credentials' blocks"),

@@ -10,11 +10,12 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rankfs_net::{Authority, ClusterConfig, CredentialError};
 use rankfs_proto::{Identity, Role};
-use rankfs_store::StoreConfig;
+use rankfs_store::{StoreConfig, replace_file, replace_secret};
 
 use super::ceph_key::CephKey;
 
 const CEPH_CONF: &str = "ceph.conf";
+const KEYRING: &str = "ceph.keyring";
 /// The settings by which a Ceph client finds and talks to its cluster. Others may be secret, or local paths.
 const CEPH_SETTINGS: [&str; 5] = ["fsid", "mon_host", "mon_dns_srv_name", "auth_", "ms_"];
 
@@ -41,22 +42,30 @@ pub fn issue(
         .with_context(|| format!("cannot make the new folder {}", out.display()))?;
     authority.issue_until(identity, end).inspect_err(|_| _ = fs::remove_dir(out))?;
     authority.export(&identity.name, out, identity.role.name())?;
-    files.into_iter().try_for_each(|(name, text)| fs::write(out.join(name), text))?;
+    if let Some(CephFiles { conf, keyring }) = files {
+        replace_file(&out.join(CEPH_CONF), &conf)?;
+        replace_secret(&out.join(KEYRING), &keyring)?;
+    }
     Ok(config.save(out)?)
 }
 
-/// Points `store` at files inside the kit, and returns their names and contents.
+struct CephFiles {
+    conf: String,
+    keyring: String,
+}
+
+/// Points `store` at files inside the kit, and returns their contents.
 fn carry_store(
     store: &mut StoreConfig,
     identity: &Identity,
     chosen: Option<CephUser>,
-) -> Result<Vec<(&'static str, String)>> {
+) -> Result<Option<CephFiles>> {
     let own_key = CephKey::of(identity, store).filter(|_| identity.role == Role::Client);
     let StoreConfig::Rados { ceph_conf, user, keyring, data_user, data_keyring, metadata_pool, data_pool } =
         store
     else {
         ensure!(chosen.is_none(), "this cluster does not use Ceph");
-        return Ok(Vec::new());
+        return Ok(None);
     };
     ensure!(
         own_key.is_none() || metadata_pool != data_pool,
@@ -75,10 +84,10 @@ fn carry_store(
             (login.0.clone(), key_of(&login)?)
         }
     };
-    let files = vec![(CEPH_CONF, client_settings(&read(ceph_conf)?)), ("ceph.keyring", key)];
-    (*ceph_conf, *user, *keyring) = (CEPH_CONF.into(), Some(name), Some("ceph.keyring".into()));
+    let files = CephFiles { conf: client_settings(&read(ceph_conf)?), keyring: key };
+    (*ceph_conf, *user, *keyring) = (CEPH_CONF.into(), Some(name), Some(KEYRING.into()));
     (*data_user, *data_keyring) = (None, None);
-    Ok(files)
+    Ok(Some(files))
 }
 
 fn client_settings(conf: &str) -> String {

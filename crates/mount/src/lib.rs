@@ -60,6 +60,8 @@ use crate::{
 pub enum Error {
     #[error("cannot mount the directory {0:?} of the file system: {1}")]
     Root(String, rankfs_client::Error),
+    #[error("cannot mount, as large files could not be used: {0}")]
+    DataPool(rankfs_client::Error),
     #[error("{0:?} is not the top of a sealed tree: see `rankfs seal --help`")]
     NotSealed(String),
     #[error("not every user may reach {0:?}, so its mount cannot be for all: give -o noallow_other")]
@@ -93,6 +95,7 @@ impl Mount {
         // The kernel answers `access` by itself if it checks permissions, so it must know.
         let writing = client.may(&Caller::root(), WRITE, &Core::new(Kind::Directory, 0o777));
         let is_read_only = options.is_read_only() || writing == Err(Errno::ReadOnly);
+        client.prove_data_pool(!is_read_only).await.map_err(Error::DataPool)?;
         let guards_access = options.kernel_checks_permissions()
             && !(is_read_only && root_reads_all)
             && process::can_see_every_check();
@@ -105,7 +108,6 @@ impl Mount {
         }
         tokio::spawn(Shared::await_stop(Arc::downgrade(&shared)));
         shared.keep_spare_threads();
-        shared.client.connect_to_data_pool();
         if options.is_synchronous() {
             shared.client.make_synchronous();
         }

@@ -23,6 +23,11 @@ impl Place {
     pub fn prefix(self) -> String {
         format!("block.{:016x}.", self.0)
     }
+
+    /// The name of an object here that never exists, since no rank issues its id. It is for trying a key's rights.
+    pub fn spare_object(self) -> String {
+        BlockName { place: self, id: BlockId(u64::MAX) }.object()
+    }
 }
 
 /// Names an immutable object in the data pool.

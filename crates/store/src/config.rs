@@ -77,16 +77,20 @@ impl StoreConfig {
     }
 
     pub(crate) fn open(&self, pool: Pool, reserve: Reserve) -> Result<SharedStore, SetupError> {
-        Ok(match self.clone() {
-            Self::Local { dir } => {
-                let folder = if pool == Pool::Metadata { "metadata" } else { "data" };
-                Arc::new(LocalStore::open_with(dir.join(folder), reserve)?)
-            }
-            Self::Rados { ceph_conf, user, keyring, metadata_pool, data_pool, .. } => {
-                let name = if pool == Pool::Metadata { metadata_pool } else { data_pool };
-                Arc::new(RadosStore::connect(&Login { ceph_conf, user, keyring }, &name)?.with(reserve))
-            }
-        })
+        if let Self::Local { dir } = self {
+            let folder = if pool == Pool::Metadata { "metadata" } else { "data" };
+            return Ok(Arc::new(LocalStore::open_with(dir.join(folder), reserve)?));
+        }
+        Ok(Arc::new(self.open_rados(pool)?.expect("it is not local").with(reserve)))
+    }
+
+    /// None for a local store.
+    pub(crate) fn open_rados(&self, pool: Pool) -> Result<Option<RadosStore>, SetupError> {
+        let Self::Rados { ceph_conf, user, keyring, metadata_pool, data_pool, .. } = self.clone() else {
+            return Ok(None);
+        };
+        let name = if pool == Pool::Metadata { metadata_pool } else { data_pool };
+        RadosStore::connect(&Login { ceph_conf, user, keyring }, &name).map(Some)
     }
 }
 

@@ -31,7 +31,7 @@ pub use rados::{
     Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, Service, finish_connecting, has_shut_down,
     run_exit_helper,
 };
-pub use settings::replace_file;
+pub use settings::{replace_file, replace_secret};
 pub use watch::{OpenOperation, Unanswered, Watch};
 
 /// An operation's result. Nothing happens until the future is first polled. If it is dropped after

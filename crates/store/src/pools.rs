@@ -12,7 +12,8 @@ use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LocalStore, Login, Pending, RadosStore, Reserve, SetupError, SharedStore, Store, StoreConfig, StoreError,
+    Guard, LocalStore, Login, Pending, RadosStore, Reserve, SetupError, SharedStore, Store, StoreConfig,
+    StoreError,
     config::Pool,
     layer::{Layer, Layered},
 };
@@ -60,6 +61,7 @@ impl Pools {
         let [metadata_label, data_label] = self.labels();
         let metadata = self.store.open(Pool::Metadata, self.reserve)?;
         let data = self.store.open(Pool::Data, self.reserve)?;
+        self.ensure_fit_for_journals(&metadata, &metadata_label)?;
         block_on(metadata_label.write(&metadata)).map_err(wrong)?;
         block_on(data_label.write(&data)).inspect_err(|_| _ = block_on(metadata.delete(LABEL))).map_err(wrong)
     }
@@ -79,13 +81,50 @@ impl Pools {
         Ok(Arc::new(Layered(Arc::new(check), store)))
     }
 
+    /// Fails unless the data pool answers and is this cluster's, and this process could make the object `writable` there.
+    /// A pool that is merely full passes, since it must be possible to delete files. It waits through an outage.
+    pub fn prove_data(&self, writable: Option<&str>) -> Result<(), SetupError> {
+        let ([_, label], store) = (self.labels(), self.store.open(Pool::Data, self.reserve)?);
+        block_on(label.check(&store)).map_err(wrong)?;
+        let Some(object) = writable else { return Ok(()) };
+        let probed = match self.store.open_rados(Pool::Data)? {
+            Some(rados) => block_on(rados.may_create(object)),
+            // A folder that refuses a swap has tried whether it can be written to.
+            None => {
+                block_on(store.swap(object, Guard { epoch: 0, position: 0 }, Bytes::new())).map(|()| true)
+            }
+        };
+        match probed {
+            Ok(true) | Err(StoreError::Missing | StoreError::Full) => Ok(()),
+            Ok(false) => Err(SetupError::Wrong(format!(
+                "this credential's Ceph key cannot add blocks to {}: use the key that was issued with it, and keep \
+                 `cas` in the OSDs' osd_class_load_list",
+                label.pool
+            ))),
+            Err(error) => Err(wrong(label.unusable(error))),
+        }
+    }
+
+    /// It must be this cluster's, or nobody's. And a journal grows by small appends, which an erasure-coded pool does
+    /// not take.
+    fn ensure_fit_for_journals(&self, metadata: &SharedStore, label: &Label) -> Result<(), SetupError> {
+        if block_on(metadata.guard(LABEL)) != Err(StoreError::Missing) {
+            return block_on(label.check(metadata)).map_err(wrong);
+        }
+        match self.store.open_rados(Pool::Metadata)? {
+            Some(rados) if rados.is_erasure_coded().map_err(wrong)? => Err(SetupError::Wrong(format!(
+                "{} is erasure-coded, and cannot hold journals: give the metadata a replicated pool",
+                label.pool
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// The metadata pool, which may have lost its label, and the data pool.
     pub fn open_to_restore(&self) -> Result<(SharedStore, SharedStore), SetupError> {
         let ([metadata_label, data_label], metadata) =
             (self.labels(), self.store.open(Pool::Metadata, self.reserve)?);
-        if block_on(metadata.guard(LABEL)) != Err(StoreError::Missing) {
-            block_on(metadata_label.check(&metadata)).map_err(wrong)?;
-        }
+        self.ensure_fit_for_journals(&metadata, &metadata_label)?;
         let data = self.store.open(Pool::Data, self.reserve)?;
         if data_label.text != metadata_label.text {
             block_on(data_label.check(&data)).map_err(wrong)?;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rankfs_admin::ceph_key::CephKey;
 use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role};
-use rankfs_store::{StoreConfig, replace_file};
+use rankfs_store::{StoreConfig, replace_secret};
 
 use super::{
     Launch, Layout, LocalCluster, MONITORS, Plan, StoreChoice, ceph::Options, free_address, own_ceph,
@@ -75,7 +75,7 @@ fn create_default_clients_key(store: &StoreConfig) -> Result<()> {
     if let (StoreConfig::Rados { data_keyring: Some(keyring), .. }, Some(key)) =
         (store, CephKey::of(&client, store))
     {
-        replace_file(keyring, &key.create()?)?;
+        replace_secret(keyring, &key.create()?)?;
     }
     Ok(())
 }

@@ -121,7 +121,7 @@ fn of_stopped(StoppedClient { client, seconds, lost }: &StoppedClient) -> Warnin
 /// All ranks see the same store, so one of them speaks for all.
 fn of_room(status: &ClusterStatus) -> Option<Warning> {
     let cause = status.living_ranks().filter_map(|rank| rank.status.as_ref()?.lack_of_room.clone());
-    let remedy = "Delete files, remove snapshots that keep deleted ones, or add space. A full store takes no new files.";
+    let remedy = "Delete files, remove snapshots that keep deleted ones, or add space, which may mean raising the pool's quota of bytes or of objects. A full store takes no new files.";
     Some(warning("store_full", cause.max_by_key(String::len)?, remedy))
 }
 

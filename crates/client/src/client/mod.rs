@@ -2,6 +2,7 @@
 
 mod changes;
 mod contents;
+mod data_pool;
 mod reads;
 mod reply;
 mod seals;
@@ -73,6 +74,9 @@ struct Cluster {
     options: Options,
     data: tokio::sync::OnceCell<SharedStore>,
     data_watch: Watch,
+    /// A mount has begun to serve though the data pool was silent, so that must yet give this proof.
+    is_unproven: AtomicBool,
+    proof: tokio::sync::OnceCell<()>,
 }
 
 impl Cluster {
@@ -81,6 +85,7 @@ impl Cluster {
             return Ok(store.clone());
         }
         let _connecting = self.data_watch.note_open(None);
+        self.await_proof().await?;
         loop {
             match self.try_to_open_data().await {
                 // Reads and writes wait through an outage, and so does the first.
@@ -119,6 +124,8 @@ impl Connector {
             options,
             data: <_>::default(),
             data_watch: <_>::default(),
+            is_unproven: <_>::default(),
+            proof: <_>::default(),
         })))
     }
 

@@ -37,6 +37,9 @@ const SETTINGS: &[(&CStr, &CStr)] = &[
     (c"objecter_inflight_op_bytes", c"0"),
 ];
 
+/// How librados talks to OSDs, and to monitors. Ceph's default for the first prefers `crc`, which is in the clear.
+const CONNECTION_MODES: [&CStr; 2] = [c"ms_client_mode", c"ms_mon_client_mode"];
+
 /// How to reach a cluster, and as whom.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Login {
@@ -84,7 +87,8 @@ impl Cluster {
                     ))
                 }
                 _ => SetupError::Wrong(format!(
-                    "{failure}; check mon_host, and that the keyring is readable and has this user's key"
+                    "{failure}; check mon_host, that the keyring is readable and has this user's key, and that this \
+                     machine's librados knows that kind of key: one older than Ceph's `aes256k` cannot use those"
                 )),
             }
         })?;
@@ -94,17 +98,30 @@ impl Cluster {
     /// Whether this error from connecting may only mean that no name server answers. librados reports a host that it
     /// cannot look up as an invalid argument. With no `mon_host` it asks for a service record, and finds nothing.
     fn may_lack_an_address(&self, kind: io::ErrorKind) -> bool {
-        let mut hosts = [0u8; 4096];
-        // SAFETY: the handle is live, and librados writes no more than the buffer's length.
-        let code = unsafe {
-            (self.api.conf_get)(self.handle, c"mon_host".as_ptr(), hosts.as_mut_ptr().cast(), hosts.len())
-        };
-        let hosts = CStr::from_bytes_until_nul(&hosts).ok().filter(|_| code == 0);
-        hosts.is_some_and(|hosts| match kind {
+        self.setting(c"mon_host").is_some_and(|hosts| match kind {
             io::ErrorKind::InvalidInput => !hosts.is_empty(),
             io::ErrorKind::NotFound => hosts.is_empty(),
             _ => false,
         })
+    }
+
+    fn setting(&self, name: &CStr) -> Option<String> {
+        let mut value = [0u8; 4096];
+        // SAFETY: the handle is live, and librados writes no more than the buffer's length.
+        let code = unsafe {
+            (self.api.conf_get)(self.handle, name.as_ptr(), value.as_mut_ptr().cast(), value.len())
+        };
+        let value = CStr::from_bytes_until_nul(&value).ok().filter(|_| code == 0)?;
+        Some(value.to_string_lossy().into_owned())
+    }
+
+    /// Journals have names, small files and the keys of blocks. So wherever the configuration allows encryption, it is
+    /// required. A site does without by allowing only `crc`. Without cephx there is no key to encrypt with.
+    fn encryption(&self) -> impl Iterator<Item = (&CStr, &CStr)> {
+        let allows = |name, word| self.setting(name).is_some_and(|words| words.contains(word));
+        let has_keys = allows(c"auth_client_required", "cephx");
+        let modes = CONNECTION_MODES.into_iter().filter(move |mode| has_keys && allows(mode, "secure"));
+        modes.map(|mode| (mode, c"secure"))
     }
 
     fn configure(api: &'static Api, login: &Login) -> io::Result<Self> {
@@ -118,7 +135,7 @@ impl Cluster {
             check((api.create)(&mut handle, user.as_ptr()))?;
             let cluster = Self { api, handle };
             check((api.conf_read_file)(handle, conf.as_ptr()))?;
-            for (name, value) in SETTINGS.iter().copied().chain(keyring) {
+            for (name, value) in SETTINGS.iter().copied().chain(cluster.encryption()).chain(keyring) {
                 check((api.conf_set)(handle, name.as_ptr(), value.as_ptr()))?;
             }
             Ok(cluster)

@@ -27,7 +27,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{TryFutureExt, future::BoxFuture};
+use futures::{TryFutureExt, executor::block_on, future::BoxFuture};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -55,6 +55,9 @@ const RESERVE_ONE_IN: u64 = 40;
 const USUAL_COPIES: u64 = 3;
 /// A pool may lie on only a few of the OSDs, so no more than this is counted on for the sake of the others.
 const MOST_SHARED_RESERVE_BYTES: u64 = 1 << 30;
+
+/// What each object that a quota still allows is taken to hold: a whole block.
+const BYTES_PER_OBJECT: u64 = 4 << 20;
 
 /// Operations wait for as long as the cluster is paused, but fail with `Full` if it has no room.
 #[derive(Clone, Copy)]
@@ -122,13 +125,35 @@ impl RadosStore {
         Self(self.0, reserve)
     }
 
-    /// Whether the key has a [`DataUser`]'s right to make this object. Nothing is made.
+    /// Whether the key may make this object, in either of the ways that [`Store::create`] tries. The OSD is sent a write
+    /// that it can only turn down, and its reason shows whether the key got that far. So nothing is made.
     pub fn may_create(&self, name: &str) -> Pending<bool> {
         let (object, reserve) = (name.to_owned(), self.1);
         self.0.run(Some(name), move |pool| async move {
-            let probed = pool.write(&object, &[create_only::probe()], reserve).await;
-            Ok(probed.is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput))
+            let mut probed = pool.write(&object, &[Step::MustExist, Step::MustBeNew], reserve).await;
+            if probed.as_ref().is_err_and(is_denied) {
+                probed = pool.write(&object, &[create_only::probe()], reserve).await;
+            }
+            let Err(error) = probed else { return Ok(true) };
+            match error.raw_os_error() {
+                Some(libc::ENOENT | libc::EEXIST | libc::EINVAL) => Ok(true),
+                // The last is from an OSD that lacks the class.
+                Some(libc::EPERM | libc::EACCES | libc::EOPNOTSUPP) => Ok(false),
+                _ => Err(translate(error)),
+            }
         })
+    }
+
+    /// It blocks the thread.
+    pub fn is_erasure_coded(&self) -> Result<bool, StoreError> {
+        const ERASURE_CODED: u64 = 3;
+        block_on(self.0.run(None, |pool| async move {
+            let pools =
+                pool.cluster.query(Service::Monitor, json!({"prefix": "osd pool ls", "detail": "detail"}));
+            let pools = pools.map_err(|error| StoreError::Unknown(error.to_string()))?;
+            let mut pools = pools.as_array().into_iter().flatten();
+            Ok(pools.any(|it| it["pool_name"] == *pool.name && it["type"] == ERASURE_CODED))
+        }))
     }
 
     fn write(&self, name: &str, steps: Vec<Step>) -> Pending<()> {
@@ -327,8 +352,10 @@ fn space_of(pool: &str, usage: &Value) -> Result<Space, StoreError> {
     let mut pools = usage["pools"].as_array().into_iter().flatten();
     let ours = pools.find(|entry| entry["name"] == pool).cloned().unwrap_or_default();
     let figure = |name: &str| ours["stats"][name].as_u64().unwrap_or(0);
-    let quota = Some(figure("quota_bytes")).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
-    let total_bytes = quota.min(figure("stored") + figure("max_avail"));
+    let quota = |name| Some(figure(name)).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
+    let in_objects =
+        quota("quota_objects").saturating_sub(figure("objects")).saturating_mul(BYTES_PER_OBJECT);
+    let total_bytes = quota("quota_bytes").min(figure("stored") + figure("max_avail").min(in_objects));
     if total_bytes == 0 {
         return Err(StoreError::Unknown("Ceph has yet to measure the pool: is ceph-mgr running?".into()));
     }
@@ -341,6 +368,19 @@ fn space_of(pool: &str, usage: &Value) -> Result<Space, StoreError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_quota_of_objects_bounds_the_room_as_one_of_bytes_does() {
+        let space = |quota_objects: u64| {
+            let stats = json!({"stored": 1u64 << 32, "max_avail": 1u64 << 40, "objects": 1000, "quota_objects": quota_objects});
+            space_of("data", &json!({"pools": [{"name": "data", "stats": stats}]})).unwrap()
+        };
+        assert_eq!(
+            [0, 1 << 30, 1010, 1000, 5].map(|it| space(it).free_bytes),
+            [1 << 40, 1 << 40, 40 << 20, 0, 0]
+        );
+        assert_eq!([0, 2000, 1010, 1000].map(|it| space(it).is_low()), [false, false, true, true]);
+    }
 
     #[test]
     fn a_small_pool_has_a_reserve_on_osds_that_another_has_filled() {

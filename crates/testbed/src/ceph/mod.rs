@@ -174,7 +174,7 @@ impl LocalCeph {
 
     fn issue_key(&self, admin: &Admin, entity: &str, caps: &[&str]) -> Result<()> {
         let key = admin.run(json!({"prefix": "auth get-or-create", "entity": entity, "caps": caps}))?;
-        Ok(rankfs_store::replace_file(&self.keyring(entity), &key)?)
+        Ok(rankfs_store::replace_secret(&self.keyring(entity), &key)?)
     }
 
     fn create_pools_and_users(&self, admin: &Admin, options: &Options) -> Result<()> {
