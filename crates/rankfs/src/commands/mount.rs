@@ -209,6 +209,7 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
             _ = client.close_within(super::session::CLOSE_PATIENCE).await;
         }
         let mount = mount?;
+        tracing::info!("rankfs {} serves {}", crate::BUILD, path.display());
         tokio::spawn(unmount_when_asked(stop, mount.entry()));
         if args.detached {
             // Its own group keeps the terminal's signals from it. A session of its own would, on many systems, also be a
