@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rankfs_client::machine::Read;
 use rankfs_proto::{
     Handle, Kind as NodeKind, Name, RankId, Timestamp,
+    acl::{Acl, Which, Who},
     block::{Block, BlockName},
     content::{CHUNK_BYTES, Data, Extent},
     lock::{FileLock, LockFamily, LockMode},
@@ -27,6 +28,7 @@ pub enum Kind {
     ChmodDirectory,
     SetAttr,
     SetXattr,
+    SetAcl,
     Write,
     WriteBlock,
     Lock,
@@ -110,6 +112,12 @@ impl Choices<'_> {
                     XattrMode::Replace,
                 ]);
                 Change::SetXattr { node: self.node(), name: self.xattr(), value, mode }
+            }
+            Kind::SetAcl => {
+                let which = self.dice.one_of(&Which::BOTH);
+                let node = if which == Which::Default { self.dir() } else { self.node() };
+                let value = self.dice.chance(0.8).then(|| self.acl().encode());
+                Change::SetXattr { node, name: Name::new(which.name()), value, mode: XattrMode::Any }
             }
             Kind::Write => self.write(None),
             Kind::Lock => Change::Lock { file: self.file(), lock: self.lock(true) },
@@ -225,6 +233,12 @@ impl Choices<'_> {
 
     fn bytes(&mut self) -> Bytes {
         Bytes::copy_from_slice(&self.dice.any().to_le_bytes()[..4])
+    }
+
+    /// It names one of the workers' users, and the group of the other.
+    fn acl(&mut self) -> Acl {
+        let named = [Who::Owner, Who::User(1), Who::OwningGroup, Who::Group(2), Who::Mask, Who::Others];
+        Acl::new(named.map(|who| (who, self.dice.one_of(&[7, 7, 7, 5, 0]))).into()).expect("it is in order")
     }
 
     fn xattr(&mut self) -> Name {

@@ -50,6 +50,8 @@ pub enum Jobs {
     Snapshots,
     /// Many workers change the same few names in small trees, while holders lose their tails and clients replay in any order
     Intents,
+    /// Any call, mostly by ordinary users, while access control lists are set, inherited and removed
+    Acls,
 }
 
 #[derive(Clone, Debug)]
@@ -103,6 +105,8 @@ impl Plan {
             Jobs::Snapshots => plan.snapshots(dice),
             Jobs::Witnesses => plan.witnesses(dice),
             Jobs::Intents => plan.intents(dice),
+            Jobs::Acls if dice.chance(0.5) => plan.intents(dice).acls(),
+            Jobs::Acls => plan.acls(),
         };
         // No outage here lasts ten minutes, so with the default only a client that somebody waits for would be evicted.
         if plan.episodes % 2 == 0 {
@@ -162,6 +166,12 @@ impl Plan {
             initials: false,
             ..self
         }
+    }
+
+    fn acls(mut self) -> Plan {
+        let others: u32 = self.calls.iter().map(|(_, weight)| weight).sum();
+        self.calls.push((Kind::SetAcl, others / 6));
+        Plan { unprivileged: 0.6, ..self }
     }
 
     fn zombies(mut self) -> Plan {

@@ -113,7 +113,8 @@ impl FileSystem {
             Fact::Target(_, target) => node.core.kind == Kind::Symlink && node.target == target,
             Fact::Xattr(_, name, value) => may(READ) && node.xattrs.get(name) == Some(value),
             Fact::XattrNames(_, names) => {
-                node.xattrs.len() == names.len() && names.iter().all(|name| node.xattrs.contains_key(name))
+                let expected: Vec<_> = node.core.acls.names().chain(node.xattrs.keys().cloned()).collect();
+                expected.len() == names.len() && names.iter().all(|name| expected.contains(name))
             }
             Fact::Contents { version, chunks: (first, next), extents, .. } => {
                 let (from, to) = (first * CHUNK_BYTES, next.map_or(u64::MAX, |next| next * CHUNK_BYTES));

@@ -3,6 +3,7 @@
 use rankfs_proto::{
     Caller, Errno, Kind,
     access::WRITE,
+    acl::{Acl, Which},
     attr::STICKY,
     content::Data,
     ops::{Change, SetAttr, SetTime, Write, XattrMode},
@@ -18,6 +19,10 @@ impl Node {
         let caller = &context.caller;
         match change {
             Change::SetAttr { set, .. } => self.object_to_setattr(objections, caller, set),
+            Change::SetXattr { name, .. } if Which::named(name).is_some() => {
+                objections.raise(self.core.kind == Kind::Symlink, Errno::Unsupported);
+                objections.raise(!caller.owns(&self.core), Errno::NotPermitted);
+            }
             Change::SetXattr { name, value, mode, .. } => {
                 let (core, exists) = (&self.core, self.xattrs.contains_key(name));
                 objections.raise(!matches!(core.kind, Kind::File | Kind::Directory), Errno::NotPermitted);
@@ -68,6 +73,11 @@ impl Node {
     pub(super) fn perform(&mut self, context: &Context, change: &Change) {
         match change {
             Change::SetAttr { set, .. } => self.setattr(set),
+            Change::SetXattr { name, value, .. } if let Some(which) = Which::named(name) => {
+                let list =
+                    Acl::decode(value.as_deref().unwrap_or_default()).expect("workers set only valid lists");
+                self.core.set_acl(which, list);
+            }
             Change::SetXattr { name, value, .. } => {
                 match value {
                     Some(value) => self.xattrs.insert(name.clone(), value.clone()),

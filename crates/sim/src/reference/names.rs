@@ -162,8 +162,11 @@ impl FileSystem {
         new: &NewNode,
         ino: Ino,
     ) -> Option<Ino> {
-        let core =
+        let mut core =
             Core { rdev: new.rdev, size: new.target.len() as u64, ..fresh_core(new.kind, new.mode, caller) };
+        if new.kind != Kind::Symlink {
+            core.inherit(&self.get(dir)?.core, caller.umask);
+        }
         self.insert(ino, Node::new(core, Ino::ROOT, new.target.clone()))
             .then(|| self.attach(dir, name, ino))?;
         Some(ino)

@@ -44,6 +44,12 @@ fn thirty_seeds_in_which_clients_replay_in_any_order_pass() {
 }
 
 #[test]
+fn sixty_seeds_with_access_lists_pass() {
+    let total = all_pass(0..60, Jobs::Acls);
+    assert!(total.takeovers > 30 && total.early_replies > 1000, "too tame: {total:?}");
+}
+
+#[test]
 fn thirty_seeds_of_long_outages_pass() {
     // Any change to the protocol deals these seeds anew, and they average little more evictions than it asks for.
     // So if they fall short, thirty more must pass too.
