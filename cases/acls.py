@@ -202,7 +202,7 @@ def sealed_trees_and_snapshots_ignore_lists(cluster, a, b):
     trees = [
         b / "tree",
         mount_with(cluster, "unchecked", "nodefault_permissions") / "tree",
-        mount_with(cluster, "own", "sealed,root=/tree"),
+        mount_with(cluster, "own", "sealed,root=/tree,noacl"),
         mount_with(cluster, "snapshot", "snapshot=before") / "tree",
         mount_with(cluster, "unchecked-snapshot", "snapshot=before,nodefault_permissions") / "tree",
     ]
@@ -288,22 +288,24 @@ def longest_lists_are_too_much_for_a_listing(cluster, a, b):
 @case("H280")
 def lists_cost_more_than_a_trip_for_each_step(cluster, a, b):
     """In a tree with no lists. An owner must pay nothing, and nobody a request or a reading of groups."""
-    deep, steps, rounds = a / "1/2/3/4/5/6/7/8", 8, 200
-    deep.mkdir(parents=True)
+    deep, steps, rounds = "1/2/3/4/5/6/7/8", 8, 200
+    (a / deep).mkdir(parents=True)
     subprocess.run(["chown", "-R", str(OWNER), a], check=True)
 
-    def counters():
-        words = os.getxattr(a, "system.rankfs.counters").decode().split()
+    def counters(top):
+        words = os.getxattr(top, "system.rankfs.counters").decode().split()
         return {name: int(count) for name, count in (word.split("=") for word in words)}
 
-    def cost(uid):
-        by(uid, lambda: os.stat(deep))
-        before = counters()
-        by(uid, lambda: [os.stat(deep) for _ in range(rounds)] and None)
-        after = counters()
+    def cost(top, uid):
+        by(uid, lambda: os.stat(top / deep))
+        before = counters(top)
+        by(uid, lambda: [os.stat(top / deep) for _ in range(rounds)] and None)
+        after = counters(top)
         return [round((after[name] - before[name]) / rounds) for name in ("trips", "requests", "group_reads")]
 
-    return verdict([cost(OWNER), cost(STRANGER)], [[2 * steps + 1, 0, 0], [3 * steps + 1, 0, 0]])
+    without_lists, unchecked = (mount_with(cluster, option, option) for option in ("noacl", "nodefault_permissions"))
+    seen = [cost(a, OWNER), *(cost(top, STRANGER) for top in (a, without_lists, unchecked))]
+    return verdict(seen, [[trips * steps + 1, 0, 0] for trips in (2, 3, 2, 1)])
 
 
 @case("H281")

@@ -84,7 +84,7 @@ impl fuser::Filesystem for Filesystem {
             _ = config.add_capabilities(capability);
         }
         // This turns `default_permissions` on. Without it, that option would refuse those whom only a list lets in.
-        if self.0.kernel_checks_permissions {
+        if self.0.kernel_checks_acls {
             _ = config.add_capabilities(InitFlags::FUSE_POSIX_ACL);
         }
         self.0.kernel.note_capabilities(config.capabilities());

@@ -37,6 +37,12 @@ pub struct Options {
     // shared. See journals 95 and bug-H7.
     /// `default_permissions` or its opposite, if either was given.
     default_permissions: Option<bool>,
+    // `noacl` is off by default. It saves a trip for each step of a path through a directory that is not the caller's
+    // own: two in place of three. It is off because the kernel then checks by modes alone. So it refuses those whom only
+    // a list lets in, and lets those whom a list shuts out watch a directory or open a pipe. Turn it on where nobody
+    // uses lists. See journal 187.
+    /// Whether a kernel that checks permissions is told of access control lists. The mount and the ranks go by them anyway.
+    acl: bool,
     flags: Vec<MountOption>,
 }
 
@@ -50,6 +56,7 @@ impl Options {
             follow_callers: true,
             snapshot: None,
             default_permissions: None,
+            acl: true,
             flags: Vec::new(),
         }
     }
@@ -62,6 +69,7 @@ impl Options {
             ("default_permissions" | "nodefault_permissions", "") => {
                 self.default_permissions = Some(option == "default_permissions")
             }
+            ("acl" | "noacl", "") => self.acl = option == "acl",
             ("sealed", "") => self.sealed = true,
             ("snapshot", name) => self.snapshot = Some(name.to_owned()),
             ("root", root) => self.root = root.to_owned(),
@@ -85,6 +93,11 @@ impl Options {
     pub(crate) fn kernel_checks_permissions(&self) -> bool {
         let is_shared = self.allow_other && rustix::process::geteuid().is_root();
         self.sealed || self.flags.contains(&MountOption::Dev) || self.default_permissions.unwrap_or(is_shared)
+    }
+
+    /// On a sealed tree's own mount nobody else checks, and the kernel asks only once for each list.
+    pub(crate) fn kernel_checks_acls(&self) -> bool {
+        self.kernel_checks_permissions() && (self.acl || self.sealed)
     }
 
     // `sync` is off by default. With it, every change is safe once it returns, so an eviction loses none. It is off

@@ -23,6 +23,7 @@ use rankfs_proto::{Caller, Errno, Handle};
 use tokio::sync::oneshot;
 
 use crate::{
+    Options,
     answer::Answer,
     groups::{Groups, RecentGroups},
     handles::Handles,
@@ -63,6 +64,8 @@ pub struct Shared {
     pub kernel: Arc<Kernel>,
     /// The mount has `default_permissions`.
     pub kernel_checks_permissions: bool,
+    /// And those checks go by access control lists.
+    pub kernel_checks_acls: bool,
     pub open_files: OpenFiles,
     pub open_directories: Handles<OpenDirectory>,
     pub listing_shares: ListingShares,
@@ -112,7 +115,7 @@ impl Shared {
         client: Client,
         root: Handle,
         mount_point: PathBuf,
-        kernel_checks_permissions: bool,
+        options: &Options,
         sealed: Sealed,
     ) -> Shared {
         // Threads that a reader started later could inherit its scheduling class and its core.
@@ -121,7 +124,8 @@ impl Shared {
             files: Files::new(client.clone()),
             client,
             kernel: Arc::new(Kernel::new(root, mount_point)),
-            kernel_checks_permissions,
+            kernel_checks_permissions: options.kernel_checks_permissions(),
+            kernel_checks_acls: options.kernel_checks_acls(),
             open_files: OpenFiles::new(),
             open_directories: Handles::new(),
             listing_shares: ListingShares::default(),

@@ -47,6 +47,7 @@ pub struct Args {
     foreground: bool,
     /// As for mount(8): ro, noexec, suid, sync, allow_other and default_permissions (which are root's defaults),
     /// noallow_other, nodefault_permissions (faster, for a node with one user), dev (which needs default_permissions),
+    /// noacl (a little faster, if nobody uses access control lists),
     /// async (stay fast even where syncfs and umount would then save nothing, as on an ordinary user's mount),
     /// root=DIRECTORY, sealed (if that is a sealed tree),
     /// nofollow_callers (never serve a program on its own core), credential=NAME, snapshot=NAME
