@@ -20,7 +20,7 @@ pub fn permissions(mode: u32) -> u16 {
 
 pub fn fill_stat(out: Out<libc::stat>, Attr { handle, core, counts }: Attr) -> Result<()> {
     let out = given(out)?.write(empty_stat());
-    (out.st_ino, out.st_mode) = (handle.ino.0, core.kind.type_bits() | u32::from(core.mode));
+    (out.st_ino, out.st_mode) = (handle.ino.shown(), core.kind.type_bits() | u32::from(core.mode));
     (out.st_nlink, out.st_uid, out.st_gid, out.st_rdev) =
         (counts.links as _, core.uid, core.gid, core.rdev.into());
     (out.st_size, out.st_blocks, out.st_blksize) = (core.size as i64, core.blocks() as i64, 128 << 10);

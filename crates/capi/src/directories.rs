@@ -43,7 +43,7 @@ extern "C" fn rankfs_readdir(dir: Option<&mut Dir>, out: Out<Dirent>) -> i32 {
         let listing = dir.directory.read(dir.offset, false).await?;
         let Some((next, name, entry)) = listing.entries().next() else { return Ok(0) };
         let out = out.write(Dirent {
-            ino: entry.handle.ino.0,
+            ino: entry.handle.ino.shown(),
             type_bits: entry.kind.type_bits(),
             name: [0; MAX_NAME + 1],
         });

@@ -104,10 +104,10 @@ impl Answer<Found> for ReplyEntry {
 }
 
 impl Answer<Attr> for ReplyAttr {
-    fn answer(self, mount: &Shared, attr: Attr) {
+    fn answer(self, _: &Shared, attr: Attr) {
         self.attr(
             &NO_CACHING,
-            &convert::file_attr(mount.kernel.id(attr.handle.ino), &attr.core, &attr.counts),
+            &convert::file_attr(convert::shown(attr.handle.ino), &attr.core, &attr.counts),
         );
     }
 }
@@ -163,10 +163,10 @@ impl Answer<OpenDirectory> for ReplyOpen {
 }
 
 impl Answer<Listing> for ReplyDirectory {
-    fn answer(mut self, mount: &Shared, listing: Listing) {
+    fn answer(mut self, _: &Shared, listing: Listing) {
         listing.entries().any(|(next, name, entry)| {
             self.add(
-                mount.kernel.id(entry.handle.ino),
+                convert::shown(entry.handle.ino),
                 next,
                 convert::file_type(entry.kind),
                 OsStr::from_bytes(name),
@@ -178,9 +178,9 @@ impl Answer<Listing> for ReplyDirectory {
 
 /// The attributes have gone into the client's cache, where a revoke can reach them.
 impl Answer<Listing> for ReplyDirectoryPlus {
-    fn answer(mut self, mount: &Shared, listing: Listing) {
+    fn answer(mut self, _: &Shared, listing: Listing) {
         listing.entries().any(|(next, name, entry)| {
-            let (id, file_type) = (mount.kernel.id(entry.handle.ino), convert::file_type(entry.kind));
+            let (id, file_type) = (convert::shown(entry.handle.ino), convert::file_type(entry.kind));
             self.add_without_attr(id, next, file_type, OsStr::from_bytes(name))
         });
         self.ok();

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{FileAttr, FileType, INodeNo, LockType, TimeOrNow};
 use rankfs_proto::{
-    Core, Counts, Errno, Kind, Timestamp,
+    Core, Counts, Errno, Ino, Kind, Timestamp,
     lock::{FileLock, LockFamily, LockMode},
     ops::{SetAttr, SetTime},
 };
@@ -34,6 +34,11 @@ pub fn kind(file_type: FileType) -> Kind {
 
 pub fn errno(errno: Errno) -> fuser::Errno {
     fuser::Errno::from_i32(errno as i32)
+}
+
+/// For an answer that has no node id. Even the mount's top shows its own number, as it does on any other mount.
+pub fn shown(ino: Ino) -> INodeNo {
+    INodeNo(ino.shown())
 }
 
 pub fn file_attr(id: INodeNo, core: &Core, counts: &Counts) -> FileAttr {

@@ -52,7 +52,7 @@ impl Generation {
     }
 }
 
-/// An inode number. It is never reused.
+/// An inode number. It is never reused. Programs see [another](Ino::shown).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ino(pub u64);
 

@@ -10,6 +10,7 @@ pub mod control;
 pub mod errno;
 pub mod hash;
 pub mod ids;
+pub mod inode_numbers;
 pub mod lock;
 pub mod machine;
 pub mod manage;

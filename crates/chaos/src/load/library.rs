@@ -76,12 +76,13 @@ impl Library {
                 let (listing, name) =
                     (paths.list(self.layout.directory(cell, slot), false).await?, cell.name(slot));
                 let found = listing.iter().find(|listed| *listed.name == *name.as_bytes());
-                (Answer::Found(found.map(|listed| listed.entry.handle.ino.0)), None)
+                (Answer::Found(found.map(|listed| listed.entry.handle.ino.shown())), None)
             }
             (Op::Count(slot), _) => match paths.lstat(path(slot)).await {
-                Ok(file) => {
-                    (Answer::Counted { inode: file.handle.ino.0, links: file.counts.links.into() }, None)
-                }
+                Ok(file) => (
+                    Answer::Counted { inode: file.handle.ino.shown(), links: file.counts.links.into() },
+                    None,
+                ),
                 Err(Error::Errno(Errno::NotFound)) => (Answer::Found(None), None),
                 Err(error) => return Err(error),
             },
@@ -90,7 +91,7 @@ impl Library {
                     Use::Directories => paths.mkdir(path(slot), 0o755).await?,
                     _ => paths.create(path(slot), 0o644).await?,
                 };
-                let inode = reply.outcome.handle.ino.0;
+                let inode = reply.outcome.handle.ino.shown();
                 done(reply, Some(inode))
             }
             (Op::Remove(slot), Use::Directories) => done(paths.rmdir(path(slot)).await?, None),
@@ -118,7 +119,7 @@ impl Library {
         match usage {
             Use::Files | Use::Directories => match self.paths.lstat(path).await {
                 Err(Error::Errno(Errno::NotFound)) => Ok(None),
-                found => Ok(Some(found?.handle.ino.0)),
+                found => Ok(Some(found?.handle.ino.shown())),
             },
             Use::Owners => Ok(contents::owner(self.paths.lstat(path).await?.core.uid)),
             Use::Contents => Ok(contents::decode(&self.start_of(path, size_of::<u64>()).await?)),

@@ -76,7 +76,7 @@ impl Session {
         match &self.interface {
             Interface::Library(library) => {
                 let file = library.handle(cell, from).await?;
-                self.record(cell, Op::Link(file.ino.0, to), library.link(cell, file, to)).await
+                self.record(cell, Op::Link(file.ino.shown(), to), library.link(cell, file, to)).await
             }
             Interface::Mount(posix) => {
                 let (file, inode) = blocking(posix, move |p| p.handle(cell, from)).await?;

@@ -183,7 +183,7 @@ impl Directories {
             .collect()
     }
 
-    /// Inode numbers count up from each rank's base, and never get this far.
+    /// Inode numbers never get this far.
     pub fn spare_id(&mut self) -> INodeNo {
         self.spare_ids_used += 1;
         INodeNo(u64::MAX - self.spare_ids_used)

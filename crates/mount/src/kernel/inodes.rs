@@ -1,4 +1,4 @@
-//! The inodes that the kernel knows. Its node ids are inode numbers, except that its root is always 1,
+//! The inodes that the kernel knows. Its node ids are the inode numbers that programs see, except that its root is always 1,
 //! and that an inode can have more than one (see [`Node`] and [`directories`](super::directories)).
 
 use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
@@ -89,7 +89,7 @@ pub type WriteTurn = tokio::sync::OwnedMutexGuard<()>;
 
 impl Kernel {
     pub fn id(&self, ino: Ino) -> INodeNo {
-        if ino == self.inodes.root { INodeNo::ROOT } else { INodeNo(ino.0) }
+        if ino == self.inodes.root { INodeNo::ROOT } else { INodeNo(ino.shown()) }
     }
 
     pub fn handle(&self, id: INodeNo) -> Result<Handle, Errno> {

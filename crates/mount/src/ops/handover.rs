@@ -263,7 +263,7 @@ impl Locking {
 impl OpenFile {
     /// `/proc` may show either of its numbers.
     fn is_among(&self, inodes: &FxHashSet<u64>) -> bool {
-        [self.file.handle().ino.0, self.id.0].iter().any(|ino| inodes.contains(ino))
+        [self.file.handle().ino.shown(), self.id.0].iter().any(|ino| inodes.contains(ino))
     }
 }
 

@@ -278,7 +278,7 @@ impl Call {
             return false;
         }
         let Some((descriptor, _)) = process::fcntl_arguments(self.pid).await else { return false };
-        process::has_closed(self.pid, descriptor, [open.id.0, open.file.handle().ino.0]).await
+        process::has_closed(self.pid, descriptor, [open.id.0, open.file.handle().ino.shown()]).await
     }
 }
 

@@ -71,14 +71,9 @@ impl Call {
 
 impl SealedListing {
     /// Calls `add` until it says that the reply is full.
-    fn fill(&self, mount: &Shared, mut add: impl FnMut(INodeNo, u64, fuser::FileType, &OsStr) -> bool) {
+    fn fill(&self, mut add: impl FnMut(INodeNo, u64, fuser::FileType, &OsStr) -> bool) {
         self.entries.iter().zip(1..).any(|((name, ino, kind), count)| {
-            add(
-                mount.kernel.id(*ino),
-                self.offset + count,
-                convert::file_type(*kind),
-                OsStr::from_bytes(name),
-            )
+            add(convert::shown(*ino), self.offset + count, convert::file_type(*kind), OsStr::from_bytes(name))
         });
     }
 }
@@ -90,15 +85,15 @@ impl Answer<MayList> for ReplyOpen {
 }
 
 impl Answer<SealedListing> for ReplyDirectory {
-    fn answer(mut self, mount: &Shared, listing: SealedListing) {
-        listing.fill(mount, |id, next, kind, name| self.add(id, next, kind, name));
+    fn answer(mut self, _: &Shared, listing: SealedListing) {
+        listing.fill(|id, next, kind, name| self.add(id, next, kind, name));
         self.ok();
     }
 }
 
 impl Answer<SealedListing> for ReplyDirectoryPlus {
-    fn answer(mut self, mount: &Shared, listing: SealedListing) {
-        listing.fill(mount, |id, next, kind, name| self.add_without_attr(id, next, kind, name));
+    fn answer(mut self, _: &Shared, listing: SealedListing) {
+        listing.fill(|id, next, kind, name| self.add_without_attr(id, next, kind, name));
         self.ok();
     }
 }

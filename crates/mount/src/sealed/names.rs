@@ -189,7 +189,7 @@ impl Answer<Arc<SealedNode>> for ReplyAttr {
         let Attr { handle, core, counts } = &node.attr;
         self.attr(
             &kept_if(mount.keeps_attributes_of(&node)),
-            &convert::file_attr(mount.kernel.id(handle.ino), core, counts),
+            &convert::file_attr(convert::shown(handle.ino), core, counts),
         );
     }
 }

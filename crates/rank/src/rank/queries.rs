@@ -211,6 +211,9 @@ impl Rank {
         let reply = match request {
             import::Request::Begin { inodes } if serving && inodes <= import::MAX_INODES => {
                 let first = cx.db.ledger().next_imported(cx.id);
+                if !cx.db.ledger().may_issue(Ino(first.0 + inodes.saturating_sub(1))) {
+                    return (Err(Errno::NoSpace.into()), plan);
+                }
                 plan.depends_on = cx.edit_ledger(Edit::ReserveInodes { count: inodes });
                 Ok(import::Reply::Begun { layer: cx.db.reserve_layer(until), first })
             }

@@ -50,7 +50,7 @@ pub async fn stat(fs: &Paths, path: &[u8], follow: bool) -> Result<()> {
     let Attr { handle, core, counts } = &attr;
     let rank = locate(fs.client(), *handle).await?.rank;
     say_bytes(&[b"path:  ".into(), printable(path), arrow(fs, &attr).await?].concat())?;
-    say(format_args!("type:  {}\ninode: {}\nrank:  {rank}", name_of(core.kind), handle.ino.0))?;
+    say(format_args!("type:  {}\ninode: {}\nrank:  {rank}", name_of(core.kind), handle.ino.shown()))?;
     say(format_args!("mode:  {:04o} ({})\nuid:   {}\ngid:   {}", core.mode, mode(core), core.uid, core.gid))?;
     say(format_args!("links: {}\nsize:  {}", counts.links, core.size))?;
     say(format_args!(
