@@ -1,6 +1,6 @@
 //! What the workers of one round did and saw.
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, time::Duration};
 
 use itertools::Itertools;
 use rustix::time::{ClockId, clock_gettime};
@@ -114,6 +114,12 @@ pub struct Event {
     pub begin: Time,
     pub end: Time,
     pub call: Call,
+}
+
+impl Event {
+    pub fn duration(&self) -> Duration {
+        Duration::from_nanos(self.end - self.begin)
+    }
 }
 
 impl fmt::Display for Event {

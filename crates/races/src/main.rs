@@ -12,12 +12,14 @@ mod judge;
 mod mapping;
 mod round;
 mod shapes;
+mod stalls;
 mod worker;
 
 use std::{
     collections::BTreeMap,
     path::PathBuf,
     process::ExitCode,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -33,6 +35,8 @@ use crate::{
 
 /// How many rounds of a shape have their first finding printed. The rest are only counted.
 const ROUNDS_SHOWN: u64 = 2;
+/// A rank waits at least this long for a node to give up its pages. If no call has taken as long, no lease has lapsed.
+const SHORTEST_LAPSE: Duration = Duration::from_millis(200);
 
 /// Races processes on two mounts over one small file, and judges every byte that they saw.
 ///
@@ -58,9 +62,13 @@ struct Options {
     /// How long the workers of one round race
     #[arg(long, default_value_t = 200)]
     round_ms: u64,
-    /// Demand that another node's synced changes show at once, and not only after an `open` or a lock
+    /// Demand that another node's synced changes show at once, and not only after an `open` or a lock, unless a lease may
+    /// have lapsed
     #[arg(long)]
     coherent: bool,
+    /// In each round, stop one of these mount processes, or its helper, for up to 2.5 s
+    #[arg(long, value_name = "PID", value_delimiter = ',')]
+    stall: Vec<i32>,
     /// Write the history of each round that fails into this directory
     #[arg(long)]
     histories: Option<PathBuf>,
@@ -83,18 +91,28 @@ fn main() -> Result<ExitCode> {
 
 /// Runs rounds of one shape until its time is over. Returns whether nothing was found.
 fn run(shape: &'static Shape, options: &Options) -> Result<bool> {
-    let promise = Promise { is_coherent: options.coherent, orders_repeated_stores: shape.repeats_values };
-    let (mut rounds, mut failed, mut calls, mut slowest) = (0, 0, 0, 0);
-    let mut counts = BTreeMap::new();
+    let (mut rounds, mut failed, mut slow, mut calls) = (0, 0, 0, 0);
+    let (mut counts, mut slowest) = (BTreeMap::new(), None);
     let began = Instant::now();
     while rounds == 0 || began.elapsed().as_secs() < options.seconds {
         let seed = options.seed.wrapping_add(if options.repeat { 0 } else { rounds });
         let length = Duration::from_millis(options.round_ms);
-        let history = Round { shape, seed, length, directories: [&options.first, &options.second] }.run()?;
+        let round = Round { shape, seed, length, directories: [&options.first, &options.second] };
+        let history = thread::scope(|scope| {
+            let stalling = scope.spawn(|| stalls::stall_one(&options.stall, seed, length));
+            let history = round.run();
+            stalling.join().expect("it does not panic").and(history)
+        })?;
+        let may_have_lapsed = history.events.iter().any(|event| event.duration() >= SHORTEST_LAPSE);
+        let promise = Promise {
+            is_coherent: options.coherent && !may_have_lapsed,
+            orders_repeated_stores: shape.repeats_values && !may_have_lapsed,
+        };
         let findings = judge::judge(&history, promise);
         rounds += 1;
+        slow += u64::from(may_have_lapsed);
         calls += history.events.len();
-        slowest = history.events.iter().map(|event| event.end - event.begin).fold(slowest, u64::max);
+        slowest = history.events.iter().chain(&slowest).max_by_key(|event| event.duration()).cloned();
         for finding in &findings {
             *counts.entry(finding.label()).or_insert(0) += 1;
         }
@@ -109,11 +127,13 @@ fn run(shape: &'static Shape, options: &Options) -> Result<bool> {
         }
     }
     println!(
-        "{} {}: {failed} of {rounds} rounds failed, in {calls} calls, of which the slowest took {} ms{}",
+        "{} {}: {failed} of {rounds} rounds failed and {slow} were slow, in {calls} calls{}",
         if failed == 0 { "ok   " } else { "WRONG" },
         shape.name,
-        slowest / 1_000_000,
         counts.iter().map(|(label, count)| format!("; {count} {label}")).join("")
     );
+    if let Some(event) = slowest.filter(|_| slow > 0) {
+        println!("      the slowest took {:.2?}: {event}", event.duration());
+    }
     Ok(failed == 0)
 }
