@@ -391,9 +391,10 @@ def a_writer_of_a_set_uid_program_becomes_its_owner(cluster, a, b):
     old, new = (program(cluster, source.replace("NUMBER", number)) for number in "12")
 
     def overwrite_while_it_runs(here, there):
-        process = subprocess.Popen([here], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        process.stdout.read(1)
+        # Once it runs, this would be refused.
         with open(there, "r+b") as file:
+            process = subprocess.Popen([here], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            process.stdout.read(1)
             file.write(new)
         here.read_bytes()
         return process.communicate(b"!")[0].decode()

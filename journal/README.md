@@ -144,6 +144,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
 - 157 [An outside check after the third mends](157-an-outside-check-after-the-third-mends.md)
 - 158 [An outside check after the last mends](158-an-outside-check-after-the-last-mends.md)
+- 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
+- 178 [Databases that share memory through a file](178-shared-memory-across-nodes.md)
+- 179 [Knowing who runs a program, with no record for each start](179-who-runs-a-program.md)
 - 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
 - 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
 - 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
@@ -322,6 +325,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B89 | [An append through the cache is also written over another node's](bug-B89-a-cached-append-is-written-twice.md) | mended |
 | B90 | [`close` moves the mtime of a fragmented file](bug-B90-close-moves-the-mtime-of-a-fragmented-file.md) | mended |
 | B91 | [The C library's `stat` misses a write that a full store has refused](bug-B91-the-librarys-stat-misses-a-refused-write.md) | mended |
+| B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | mended |
+| B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
+| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open** |
 
 ### C. Names, locks and the C library
 | | Bug | State |

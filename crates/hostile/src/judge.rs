@@ -50,8 +50,10 @@ impl Judge {
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
             | Query::IsSealed { node: ino }
+            | Query::IsRunning { file: ino }
             | Query::Extents { file: ino, .. }
             | Query::AwaitLock { file: ino, .. }
+            | Query::TestOtherClients { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),
             Query::Writers { seal, .. } => self.is_not_inside(seal.top.ino),
             Query::Layouts { .. } | Query::Usage | Query::Snapshots(SnapshotRequest::List) => false,

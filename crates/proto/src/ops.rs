@@ -124,6 +124,15 @@ pub enum Query {
     IsSealed {
         node: Ino,
     },
+    /// Whether another client may be running the file. Those that have only run it lately soon say so, so ask again.
+    IsRunning {
+        file: Ino,
+    },
+    /// A `TestLock` that passes over all of this client's locks, whoever owns them.
+    TestOtherClients {
+        file: Ino,
+        lock: FileLock,
+    },
 }
 
 /// A value, and whether a capability comes with it.
@@ -226,6 +235,7 @@ pub enum Answer {
     Writers(Writers),
     Snapshots(Box<SnapshotList>),
     IsSealed(bool),
+    IsRunning(bool),
 }
 
 /// A change goes to the rank of [`Change::home`], which involves other ranks as needed.
@@ -336,7 +346,10 @@ impl Query {
             | GetXattr { node, .. }
             | ListXattrs { node }
             | IsSealed { node } => Some(node),
-            Extents { file, .. } | TestLock { file, .. } => Some(file),
+            Extents { file, .. }
+            | TestLock { file, .. }
+            | TestOtherClients { file, .. }
+            | IsRunning { file } => Some(file),
             Layouts { ref files } => files.first().copied(),
             _ => None,
         }

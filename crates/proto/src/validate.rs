@@ -69,6 +69,8 @@ impl ToRank {
             | ToRank::LocksKept { .. }
             | ToRank::LockGivenUp { .. }
             | ToRank::Withdraw(_)
+            | ToRank::Runs { .. }
+            | ToRank::RunsNoMore(_)
             | ToRank::Goodbye
             | ToRank::Flush => Ok(0),
         }
@@ -123,8 +125,10 @@ impl Query {
             | Query::ReadLink { .. }
             | Query::ListXattrs { .. }
             | Query::IsSealed { .. }
+            | Query::IsRunning { .. }
             | Query::Extents { .. }
             | Query::TestLock { .. }
+            | Query::TestOtherClients { .. }
             | Query::AwaitLock { .. }
             | Query::Usage
             | Query::Writers { .. }

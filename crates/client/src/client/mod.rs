@@ -3,6 +3,7 @@
 mod changes;
 mod contents;
 mod data_pool;
+pub(crate) mod programs;
 mod reads;
 mod reply;
 mod seals;

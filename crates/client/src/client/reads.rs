@@ -125,6 +125,10 @@ impl Client {
         read!(self, caller, Read::IsSealed { node }, IsSealed)
     }
 
+    pub async fn is_running_elsewhere(&self, caller: &Caller, file: Handle) -> Result<bool> {
+        read!(self, caller, Read::IsRunning { file }, IsRunning)
+    }
+
     pub async fn extents(&self, caller: &Caller, file: Handle, first_chunk: u64) -> Result<Extents> {
         read!(self, caller, Read::Extents { file, first_chunk }, Extents)
     }
@@ -132,6 +136,15 @@ impl Client {
     /// A lock that is in the way of this one, if any.
     pub async fn test_lock(&self, caller: &Caller, file: Handle, lock: FileLock) -> Result<Option<FileLock>> {
         read!(self, caller, Read::TestLock { file, lock }, Lock)
+    }
+
+    pub async fn test_other_clients(
+        &self,
+        caller: &Caller,
+        file: Handle,
+        lock: FileLock,
+    ) -> Result<Option<FileLock>> {
+        read!(self, caller, Read::TestOtherClients { file, lock }, Lock)
     }
 
     /// Summed over the ranks, without waiting long for one that is down.

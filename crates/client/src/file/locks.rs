@@ -104,6 +104,7 @@ struct Table {
     owners_turns: FxHashMap<Owner, Weak<Turn>>,
     /// The locks that callers are waiting for, and since when.
     waits: Vec<Weak<(FileLock, Instant)>>,
+    last_unlock: Option<Instant>,
 }
 
 /// An opening's part in locking.
@@ -222,6 +223,22 @@ impl File {
     /// A lock that is in the way of this one, if any.
     pub async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>> {
         self.inode.test(&self.caller, self.with_true_owner(lock)).await
+    }
+
+    /// A lock of another client's that is in the way of this one, if any.
+    pub async fn test_other_clients(&self, lock: FileLock) -> Result<Option<FileLock>> {
+        Ok(self.inode.shared.client.test_other_clients(&self.caller, self.inode.handle, lock).await?)
+    }
+
+    /// The mode of the first record lock that this one's owner has in its range.
+    pub fn owners_mode(&self, range: FileLock) -> Option<LockMode> {
+        self.inode.locks.table.lock().held.within(range).next().map(|(held, _)| held.mode)
+    }
+
+    /// Whether any owner on this client has a lock in this range, or has given up any of the file's since then.
+    pub fn was_locked_here_since(&self, range: FileLock, since: Instant) -> bool {
+        let table = self.inode.locks.table.lock();
+        table.last_unlock >= Some(since) || table.held.iter().any(|(held, _)| held.overlaps(&range))
     }
 
     /// Drops this owner's `fcntl` locks, as each `close` must. It is free if there are none.
@@ -395,7 +412,11 @@ impl Inode {
                 Err(Error::Lost(_)) if lock.mode == LockMode::Unlock => {}
                 reply => {
                     let session = reply?.session;
-                    self.locks.table.lock().held.apply(&lock, opening);
+                    let mut table = self.locks.table.lock();
+                    table.held.apply(&lock, opening);
+                    if lock.mode == LockMode::Unlock {
+                        table.last_unlock = Some(Instant::now());
+                    }
                     return Ok(session);
                 }
             }

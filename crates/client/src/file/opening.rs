@@ -8,6 +8,7 @@ use rankfs_proto::{Caller, Core, Errno, Handle, access::Job, content::CHUNK_BYTE
 use super::{Result, holes::Survey, inode::Inode, locks::Locker};
 use crate::{
     Client, Held, StatFs,
+    client::programs::Run,
     contents::{Done, IfHeld, Op, OpeningId, Settings},
 };
 
@@ -20,13 +21,23 @@ pub struct File {
     opening: OpeningId,
     /// If it is open for writing.
     writing: Option<Held>,
+    /// If it is being run as a program.
+    pub(super) run: Option<Run>,
 }
 
 impl File {
     pub(super) fn new(inode: Arc<Inode>, caller: Caller, is_writable: bool) -> File {
         let opening = inode.shared.client.open_contents(caller.clone(), inode.handle, is_writable);
         let writing = is_writable.then(|| inode.shared.client.hold_for_writing(inode.handle.ino));
-        File { inode, caller, locker: Locker::default(), survey: Survey::default(), opening, writing }
+        File {
+            inode,
+            caller,
+            locker: Locker::default(),
+            survey: Survey::default(),
+            opening,
+            writing,
+            run: None,
+        }
     }
 
     pub(super) fn kept_to_sealed(self, core: Core) -> File {

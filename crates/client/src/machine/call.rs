@@ -110,10 +110,14 @@ pub enum Read {
     ListXattrs { node: Handle },
     /// `IsSealed`. Never cached, since publishing a seal recalls only its top.
     IsSealed { node: Handle },
+    /// `IsRunning`. Never cached.
+    IsRunning { file: Handle },
     /// `Extents`. Never cached here: they hold for as long as the file's version does.
     Extents { file: Handle, first_chunk: u64 },
     /// `Lock`.
     TestLock { file: Handle, lock: FileLock },
+    /// `Lock`, and never one of this client's.
+    TestOtherClients { file: Handle, lock: FileLock },
     /// `Usage`. It waits about a second at most.
     Usage,
     /// `Raw`: that rank's own answer, errors and `Moved` included, never from the cache.
@@ -133,6 +137,7 @@ pub enum Value {
     /// A lock that is in the way, if any.
     Lock(Option<FileLock>),
     IsSealed(bool),
+    IsRunning(bool),
     Usage(Usage),
     Raw(Answer),
     /// `outcome` may be an `Error`, but is never `Moved`. If `early`, a [`Notice::Settled`] follows.

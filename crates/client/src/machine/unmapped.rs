@@ -66,8 +66,11 @@ fn highest_rank(call: &Call) -> RankId {
             | Read::ReadLink { node }
             | Read::GetXattr { node, .. }
             | Read::IsSealed { node }
+            | Read::IsRunning { file: node }
             | Read::ListXattrs { node } => node.rank,
-            Read::Extents { file, .. } | Read::TestLock { file, .. } => file.rank,
+            Read::Extents { file, .. }
+            | Read::TestLock { file, .. }
+            | Read::TestOtherClients { file, .. } => file.rank,
             Read::Raw { rank, .. } => *rank,
             Read::Usage => 0,
         },

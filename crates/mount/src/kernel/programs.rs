@@ -1,7 +1,7 @@
 //! Keeps a program that runs with its owner's rights from being given somebody else's code.
 //!
-//! A local disk refuses to write to a program that runs. Another client may, which takes the program's privileges. But
-//! the kernel would read the new bytes into the process that has them, or would start it by the mode that it last heard of.
+//! A local disk refuses to start a program that is open for writing. Here another client may go on to write, which takes
+//! the program's privileges. But the kernel would read the new bytes into the process that has them, or would start it by the mode that it last heard of.
 
 use std::sync::{Arc, Weak};
 

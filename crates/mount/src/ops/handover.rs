@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{OpenFile, locks::Closers, open_files::Group};
+use super::{OpenFile, locks::Closers, open_files::Group, shared_memory::MemoryUse};
 use crate::{
     jobs::{self, Process, Tenure, Writing},
     process,
@@ -43,6 +43,7 @@ pub(super) struct Locking {
     pub opener_thread: u32,
     pub opener_uid: u32,
     pub closers: Mutex<Closers>,
+    pub memory: MemoryUse,
     pub is_readable: bool,
     pub(super) is_writable: bool,
     /// Who opened it, if it can have a mapping that writes.
@@ -57,6 +58,7 @@ impl Locking {
             opener_thread: opener.pid,
             opener_uid: opener.caller.uid,
             closers: Mutex::default(),
+            memory: MemoryUse::default(),
             is_readable: access.read,
             is_writable: access.write,
             mapper: (access.read && access.write).then(|| opener.process()),

@@ -140,7 +140,9 @@ impl Drop for LockWait<'_> {
 
 impl Call {
     pub async fn test_lock(self, file: FileHandle, lock: FileLock) -> Result<Option<FileLock>> {
-        self.mount.open_files.get(file)?.file.test_lock(lock).await
+        let open = self.mount.open_files.get(file)?;
+        self.note_probe(&open, lock);
+        open.file.test_lock(lock).await
     }
 
     /// With `waiting`, it waits until it has the lock or that request is interrupted.
@@ -150,6 +152,7 @@ impl Call {
             self.note_locking(file, &open, lock);
         }
         let job = self.leaving(&open, |it| (it.lock.family, it.lock.owner) == (lock.family, lock.owner));
+        let joining = self.admit_to_memory(&open, &job, lock).await?;
         if let Some(request) = waiting {
             let wait = self.mount.lock_waits.begin(request, open.clone(), lock);
             let gives_up = || wait.with(|it| it.is_interrupted || it.is_in_circle);
@@ -172,6 +175,9 @@ impl Call {
         }
         if lock.mode == LockMode::Unlock {
             return Ok(Locked::Yes);
+        }
+        if let Some(joining) = joining {
+            joining.confirm().await?;
         }
         if lock.family == LockFamily::Fcntl && self.has_closed_descriptor(&open, lock.owner).await {
             open.file.unlock_owner_for(&job, lock.owner).await?;

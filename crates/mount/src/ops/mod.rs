@@ -15,6 +15,7 @@ mod names;
 mod open_files;
 mod refresh;
 mod removals;
+mod shared_memory;
 mod writes;
 
 pub use attributes::Xattr;

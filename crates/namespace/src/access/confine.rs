@@ -61,8 +61,10 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node }
         | Query::IsSealed { node }
+        | Query::IsRunning { file: node }
         | Query::Extents { file: node, .. }
         | Query::AwaitLock { file: node, .. }
+        | Query::TestOtherClients { file: node, .. }
         | Query::TestLock { file: node, .. } => {
             let node = view.home(node)?;
             view.plan.earns_no_tokens =

@@ -45,8 +45,13 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::TestLock { file, lock } | Query::AwaitLock { file, lock, .. } => {
             contents::test_lock(view, reader.client, *file, lock)
         }
+        Query::TestOtherClients { file, lock } => {
+            contents::test_other_clients(view, reader.client, *file, lock)
+        }
         Query::Sealed { dir, span } => sealed::read(view, ready, caller, *dir, span),
         Query::IsSealed { node } => sealed::is_sealed(view, *node),
+        // Only the rank knows who runs it, and this finds out whether it is the right one to ask.
+        Query::IsRunning { file } => view.home(*file).map(|_| Answer::IsRunning(false)),
         Query::Writers { .. }
         | Query::Usage
         | Query::Rows { .. }

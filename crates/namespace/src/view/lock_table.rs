@@ -88,6 +88,15 @@ impl<'v, 'a> FileLocks<'v, 'a> {
 
     /// A live lock that is in the way of `wanted`, or else all the ended ones that are.
     pub fn conflicts(&mut self, client: u64, wanted: &FileLock) -> Step<Result<Vec<HeldLock>, HeldLock>> {
+        self.conflicts_but(wanted, |held| (held.client, held.lock.owner) == (client, wanted.owner))
+    }
+
+    /// The same, apart from the locks that count as the asker's own.
+    pub fn conflicts_but(
+        &mut self,
+        wanted: &FileLock,
+        is_own: impl Fn(&HeldLock) -> bool,
+    ) -> Step<Result<Vec<HeldLock>, HeldLock>> {
         let modes: &[_] = match wanted.mode {
             _ if Breach::NoLocks.planted() => &[],
             LockMode::Exclusive => &[LockMode::Exclusive, LockMode::Shared],
@@ -100,7 +109,7 @@ impl<'v, 'a> FileLocks<'v, 'a> {
             while ended.len() <= SWEEP_LOCKS
                 && let Some(held) = search.next(self)?
             {
-                if (held.client, held.lock.owner) == (client, wanted.owner) {
+                if is_own(&held) {
                     continue;
                 }
                 match self.has_ended(&held) {

@@ -55,6 +55,20 @@ impl Rank {
     }
 
     /// If that holder has long been silent, the request waits for its eviction instead.
+    /// For one who has found another client's lock, and so may be waiting for a dead one's eviction.
+    pub(super) fn await_other_client(
+        &mut self,
+        (file, client, lock): Wanted,
+        remote: &mut RemoteRows,
+    ) -> Progress<()> {
+        let test =
+            |view: &mut View| FileLocks::open(view, file)?.conflicts_but(lock, |held| held.client == client);
+        match self.operate(Actor::Rank, remote, test).0 {
+            Ok(Err(held)) if held.rank == self.cx.id => self.await_eviction(held.session),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn holder_in_the_way(
         &mut self,
         (file, client, lock): Wanted,

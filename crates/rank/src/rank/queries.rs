@@ -40,7 +40,7 @@ impl Rank {
             Ok(()) => self.run_query(task, &mut lessor, remote),
             Err(stop) => (Err(stop), Plan::default()),
         };
-        let answer = match result {
+        let mut answer = match result {
             Ok(answer) => answer,
             Err(Stop::Fail(errno)) => Answer::Error(errno),
             Err(Stop::Damaged) => Answer::Error(Errno::Io),
@@ -71,7 +71,15 @@ impl Rank {
             let awaited = ToClient::LockAwaited { file: *file, held: held.lock, mark, hops };
             self.lock_holders.pass_mark(&mut self.cx, holder, awaited);
         }
+        if let (Query::TestOtherClients { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
+            && let Some(client) = self.cx.db.ledger().sessions.get(&task.session).map(|record| record.client)
+        {
+            self.await_other_client((*file, client, lock), remote)?;
+        }
         let cx = &mut self.cx;
+        if let (&Query::IsRunning { file }, Answer::IsRunning(is_running)) = (&task.query, &mut answer) {
+            *is_running = self.programs.is_running(cx, &self.sessions, file, task.session);
+        }
         if let (&Query::TestLock { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
             && let Some(record) = cx.db.ledger().sessions.get(&task.session)
         {
@@ -260,7 +268,9 @@ fn run_in_snapshot(view: &mut View, task: &QueryTask) -> Step<Answer> {
     confine::check_query(view, identity, caller, query)?;
     match query {
         Query::Rows { from } => dump_rows(view, from),
-        Query::TestLock { .. } | Query::AwaitLock { .. } => Ok(Answer::Lock(None)),
+        Query::TestLock { .. } | Query::TestOtherClients { .. } | Query::AwaitLock { .. } => {
+            Ok(Answer::Lock(None))
+        }
         _ => queries::run(view, &mut ReadyPages::default(), &Reader { identity, caller, client: 0 }, query),
     }
 }

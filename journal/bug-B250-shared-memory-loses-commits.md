@@ -1,0 +1,14 @@
+# B250. LMDB, and SQLite in WAL mode, lose commits between nodes
+
+State: mended
+
+**How it showed.** Two nodes committed to one LMDB strictly in turn, and 9 of 20 commits vanished. SQLite gave "disk I/O error" and "malformed".
+
+**Cause.** Both share memory through a mapped file, which is coherent on one node only.
+
+**Mend.** While one node changes that memory, another is refused the lock by which it would join or write (`mount/src/ops/shared_memory.rs`, [journal 178](178-shared-memory-across-nodes.md)).
+
+**Test.** `cases/shared_memory.py`. Before the mend, five of its first ten cases failed, one of them by hanging. The race of SQLite's writers passed in that run, and the other four guard what must go on working.
+The scripts that first showed this counted any error as a fault. These cases allow the refusal, and demand that every commit which succeeded is kept.
+
+**Cost.** LMDB cannot be open on two nodes even to read, unless with `MDB_NOLOCK`. A WAL database cannot be written while another node has it open.
