@@ -151,6 +151,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
 - 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
 - 160 [A client that has lost something stops](160-a-client-that-has-lost-something-stops.md)
+- 186 [Where an access list lives](186-where-an-access-list-lives.md)
+- 187 [The kernel's third trip for each step of a path](187-the-kernels-third-trip.md)
+- 188 [Inode numbers of 53 bits](188-inode-numbers-of-53-bits.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -415,6 +418,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C200 | [When clocks differ by seconds, changes move neither mtime nor ctime](bug-C200-times-stand-still-when-clocks-differ.md) | mended |
 | C201 | [A write leaves an mtime that lies in the future](bug-C201-a-write-keeps-a-future-mtime.md) | mended |
 | C202 | [Three errors of the C library differ from Linux's](bug-C202-three-errors-of-the-library.md) | mended |
+| C282 | [Inode numbers collide in programs that keep them as doubles](bug-C282-inode-numbers-collide-as-doubles.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -603,6 +607,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H37 | [Files that were closed long ago slow every unlock](bug-H37-closed-files-slow-every-unlock.md) | mended |
 | H38 | [A job on a healthy rank waits for a dead one at each level of its path](bug-H38-each-check-waits-for-a-dead-rank.md) | mended |
 | H39 | [A holder that hears no monitor serves a revoked credential](bug-H39-a-deaf-holder-serves-a-revoked-credential.md) | mended |
+| H280 | [A file that a list shares with one user arrives open to its group](bug-H280-a-copied-list-opens-a-file.md) | mended |
+| H281 | [A descriptor can show an access list that another node has changed](bug-H281-a-descriptor-shows-an-old-list.md) | **open** |
 
 ### I. Checks that could not see a defect
 | | Bug | State |

@@ -1,0 +1,39 @@
+# Where an access list lives
+
+**Problem.** With no access lists, a copied file's mask became its group's bits ([H280](bug-H280-a-copied-list-opens-a-file.md)). Lists must be enforced wherever a mode is. That is some thirty places: the rank's operations, its shadows,
+sealed pages, snapshots, the limits of root squash, the client's cache, the mount and the C library. Each of them judges by a `Core`, which was a plain value of 40 bytes.
+
+## Options
+Only the last was built. The others were weighed on paper.
+
+| Where | For | Against |
+|---|---|---|
+| Among the extended attributes, with a flag in the core | No new type, and `Core` stays `Copy` | Every judge needs a second row. The client's are not `async`, and would need a third verdict, "ask". Shadows and sealed pages need new rows. A mode and a list that come in two answers can be of two moments. Each place that is forgotten leaks |
+| A digest in the core, and a table of lists by digest | The same, and equal lists are sent once. They need no capability | The same "ask" in each judge, and a table whose entries must be counted or leak |
+| A short list inside the core | `Copy`, and one row | Every inode pays for it, and lists that ext4 holds would be refused |
+| **Both lists in the core, behind one pointer** | Every judge has the list that goes with its mode, with no new code. Revokes, shadows, replays, migration, snapshots and backups carry it as they carry the mode | `Core`, `Attr` and `Outcome` are no longer `Copy`, which touched some 75 files. Each inode stores and sends its own copy |
+
+## Choice: in the core
+Enforcement came to one branch in `Caller::may`. Only the three places that reason about *all* callers needed more: unknown groups, root squash, and whether everybody may search a directory, on which the kernel's keeping of sealed and permanent names rests.
+Unit tests hold each of the three against every caller, over 16,384 lists.
+
+- An inode with no list takes 8 bytes more in memory, and none in its row. So the first release's rows decode as they are.
+- The mode is the only home of the owner's, the mask's and others' rights. `chmod` does not touch the list, and the two cannot disagree.
+- The default list is there too, so a create reads no further row, and `getfacl` and `ls -l` are answered from the cache.
+- The umask now travels with the caller, since only the rank knows whether a default list overrides it. That replaced the mount's own rule for set-gid under a umask.
+- Linux ignores a list while its mask is empty, so a user whom it names then gets the rights of others. We do the same, or the kernel and the rank would disagree.
+
+## What a long list costs
+A list can have 511 entries, which is what the kernel's buffer of one page holds. Two such lists take 12 KB in memory. So their bytes now count in the client's cache, in sealed pages, in a session's results and in tombstones, and one answer carries
+at most 1 MiB of them. Results are charged for theirs only at the next measurement, half a second later at most. The case `longest_lists_are_too_much_for_a_listing` makes, moves, lists and seals 2,200 such inodes.
+
+## Checks
+| Check | Result |
+|---|---|
+| The differential test, which now sets, reads and removes lists | No difference in their rules, from the first run on. One seed met [C33](bug-C33-new-owner-cannot-fchmod.md) in a new place: `fremovexattr` on a sticky directory |
+| The simulator, `--jobs acls`, 400 seeds | 198,587 calls, 54,631 early replies and 1,516 takeovers, with no broken promise. Its reference shares `Caller::may`, so it judges coherence and replays, not the rules |
+| xfstests' generic tests of the group `acl` | 026 (told of the limit of 511), 053, 099, 105, 237, 307, 318, 319, 375, 444, 529 and 697 pass. 077 and 449 need a file system of a given size, and 389 `O_TMPFILE`. They were run one by one, with the functions that mount and clear the scratch tree replaced |
+| The same with `nodefault_permissions` | 697 fails. It drops `CAP_FSETID` from uid 0, and without the kernel's checks only the uid counts |
+| pjdfstest | All 8,798 pass, on both kinds of mount |
+
+The differential test did not find [H281](bug-H281-a-descriptor-shows-an-old-list.md) in nearly 40,000 steps. Reading the kernel's source did.
