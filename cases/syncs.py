@@ -1,12 +1,13 @@
 """What `syncfs` and `umount` wait for. They matter most before Linux 6.18, so CI also runs them there."""
 
 import ctypes
+import json
 import os
 import signal
 import subprocess
 import time
 
-from durable import earn_early_replies, outcome
+from durable import earn_early_replies, jam, outcome
 from rig import case
 
 
@@ -20,7 +21,7 @@ def syncfs(path):
 
 
 def stop_every_daemon(cluster):
-    status = cluster.status()
+    status = json.loads(cluster.run("status", "--json").stdout)
     pids = [daemon["pid"] for kind in ("ranks", "standbys", "monitors") for daemon in status[kind]]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
@@ -28,20 +29,21 @@ def stop_every_daemon(cluster):
 
 
 @case("A17")
-def writes_go_on_and_syncfs_waits_while_every_daemon_is_stopped(cluster, a, b):
+def writes_do_not_wait_for_the_journal_and_syncfs_does(cluster, a, b):
     """Twice, since a mount that is not told of `syncfs` must be ready for the next one too."""
     earn_early_replies(a)
     seen = []
     for name in ("first", "second"):
         file = os.open(a / name, os.O_WRONLY | os.O_CREAT)
         os.write(file, b"begun "), os.fsync(file)
+        mend = jam(cluster, 0)
+        wrote = outcome(os.write, file, b"and ended", within=30)
         resume = stop_every_daemon(cluster)
-        wrote = outcome(os.write, file, b"and ended", within=20)
         syncer = subprocess.Popen(
             ["python3", "-c", f"import ctypes; exit(ctypes.CDLL(None).syncfs({file}))"], pass_fds=[file]
         )
         waited = outcome(syncer.wait, within=8)
-        resume()
+        mend(), resume()
         seen.append((wrote, waited, syncer.wait(120), (b / name).read_bytes()))
         os.close(file)
     return seen == [("ok", "waits", 0, b"begun and ended")] * 2, f"the write, syncfs, its status and the file: {seen}"

@@ -1,0 +1,92 @@
+"""The health check in `deploy/slurm`, under a real Slurm. They need `slurmctld`, `slurmd` and `slurm-client`."""
+
+import os
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+from known import client_of
+from rig import by_hand, case
+
+CHECK = Path(__file__).resolve().parent.parent / "deploy/slurm/recover-stopped-mounts"
+# The first try is evicted under its lock, and takes no notice of any error. Only the rerun may remove the input.
+JOB = """#!/bin/sh
+cd "$1" && exec 9>lock && flock 9
+if [ -z "$SLURM_RESTART_COUNT" ]; then touch "$2"; sleep "$3"; rm "$1/input"; exit; fi
+cp input output && rm input
+"""
+
+
+def start_slurm(cluster, mount):
+    (folder := cluster.folder / "slurm").mkdir(), socket.sethostname("localhost")
+    (folder / "fstab").write_text(
+        f"{cluster.folder}/cluster {str(mount).replace(' ', chr(92) + '040')} rankfs _netdev 0 0\n"
+    )
+    subprocess.run(["mount", "--bind", folder / "fstab", "/etc/fstab"], check=True)
+    # Slurm resolves no address on a machine that has only 127.0.0.1.
+    subprocess.run(["ip", "address", "add", "127.0.0.2/8", "dev", "lo"], check=True)
+    (check := folder / "check").write_text(
+        f"#!/bin/sh\nSLURM_CONF={folder}/conf RANKFS={cluster.binary} exec {CHECK} >>{folder}/check.log 2>&1\n"
+    )
+    check.chmod(0o755)
+    settings = f"""ClusterName=case SlurmctldHost=localhost(127.0.0.1) SlurmUser=root AuthType=auth/none CredType=cred/none
+        StateSaveLocation={folder}/state SlurmdSpoolDir={folder}/spool ProctrackType=proctrack/linuxproc
+        SlurmctldPidFile={folder}/slurmctld.pid SlurmdPidFile={folder}/slurmd.pid MailProg=/bin/true
+        SlurmctldLogFile={folder}/slurmctld.log SlurmdLogFile={folder}/slurmd.log AuthInfo=cred_expire=5
+        HealthCheckProgram={check} HealthCheckInterval=5 Epilog={check} SlurmdParameters=config_overrides"""
+    nodes = ["NodeName=node NodeHostname=localhost NodeAddr=127.0.0.1", "PartitionName=all Nodes=node Default=YES"]
+    (folder / "conf").write_text("\n".join([*settings.split(), *nodes, ""]))
+    os.environ["SLURM_CONF"] = str(folder / "conf")
+    subprocess.run(["slurmctld"], check=True), subprocess.run(["slurmd", "-N", "node"], check=True)
+    return folder
+
+
+def slurm(*words):
+    return subprocess.run(words, capture_output=True, text=True, check=True).stdout.strip()
+
+
+def until(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (holds := condition()) and time.monotonic() < deadline:
+        time.sleep(0.5)
+    return holds
+
+
+def job_is_run_again(cluster, b, harm, first_try_lasts):
+    node = cluster.mount("node 1")
+    folder = start_slurm(cluster, node)
+    (b / "input").write_text("reads"), (folder / "job").write_text(JOB)
+    slurm("sbatch", "--chdir", folder, folder / "job", node, folder / "begun", str(first_try_lasts))
+    assert until((folder / "begun").exists, 60), (folder / "slurmctld.log").read_text()
+    harm(node)
+    ended = until(lambda: not slurm("squeue", "--noheader"), 150)
+    left = {path.name: path.read_text() for path in b.iterdir()}
+    state = slurm("sinfo", "--noheader", "--format", "%t")
+    is_well = ended and left == {"lock": "", "output": "reads"} and state == "idle"
+    return (
+        is_well,
+        f"{left} is left, the node is {state}, and the check said {(folder / 'check.log').read_text()[-600:]!r}",
+    )
+
+
+def evict(cluster):
+    return lambda node: cluster.run("client", "evict", client_of(cluster, node)).check_returncode()
+
+
+@case("A9")
+@by_hand
+def slurm_runs_a_job_again_whose_mount_has_stopped(cluster, a, b):
+    return job_is_run_again(cluster, b, evict(cluster), 600)
+
+
+@case("A9")
+@by_hand
+def slurm_runs_a_job_again_that_has_failed_before_the_next_check(cluster, a, b):
+    return job_is_run_again(cluster, b, evict(cluster), 3)
+
+
+@case("A9")
+@by_hand
+def slurm_runs_a_job_again_whose_mount_has_died(cluster, a, b):
+    return job_is_run_again(cluster, b, lambda node: cluster.mounts[node].kill(), 600)
