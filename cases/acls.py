@@ -220,6 +220,22 @@ def sealed_trees_and_snapshots_ignore_lists(cluster, a, b):
 
 
 @case("H280")
+def sealed_mount_skips_a_list_on_the_way(cluster, a, b):
+    """A tree's own mount leads past the directories above it. So it may be for all only if they shut nobody out."""
+    closed_to_a_stranger(a / "dir")
+    (a / "dir/tree").mkdir()
+    cluster.run("seal", "/dir/tree").check_returncode()
+    is_mounted = []
+    for name, entry in (("closed", f"u:{STRANGER}:-"), ("open", f"u:{STRANGER}:x")):
+        setfacl("-m", entry, a / "dir")
+        try:
+            is_mounted.append(mount_with(cluster, name, "sealed,root=/dir/tree").is_mount())
+        except AssertionError:
+            is_mounted.append(False)
+    return verdict(is_mounted, [False, True])
+
+
+@case("H280")
 def permanent_name_skips_a_list(cluster, a, b):
     """The kernel keeps permanent names for good. So no list may shut anybody out of the directory that has one."""
     closed_to_a_stranger(a / "closed")

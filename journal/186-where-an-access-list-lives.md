@@ -15,7 +15,8 @@ Only the last was built. The others were weighed on paper.
 
 ## Choice: in the core
 Enforcement came to one branch in `Caller::may`. Only the three places that reason about *all* callers needed more: unknown groups, root squash, and whether everybody may search a directory, on which the kernel's keeping of sealed and permanent names rests.
-Unit tests hold each of the three against every caller, over 16,384 lists.
+I missed a fourth at first: a sealed tree's own mount is for all only if a stranger can reach the tree, and a list can shut out just one user. That stranger now stands for any user.
+Unit tests hold each against every caller, over 16,384 lists.
 
 - An inode with no list takes 8 bytes more in memory, and none in its row. So the first release's rows decode as they are.
 - The mode is the only home of the owner's, the mask's and others' rights. `chmod` does not touch the list, and the two cannot disagree.

@@ -9,12 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{
-    Core, Errno, Kind,
-    acl::{Acl, Who},
-    attr::STICKY,
-    token::OpenToken,
-};
+use crate::{Core, Errno, Kind, acl::Who, attr::STICKY, token::OpenToken};
 
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
@@ -118,9 +113,7 @@ pub fn is_closed_under_squash(core: &Core) -> bool {
 
 /// Whether nobody is kept from searching this directory, so that a path through it needs no check.
 pub fn is_searchable_by_all(core: &Core) -> bool {
-    let lets_all_search =
-        |list: &Acl| list.entries().iter().all(|(who, rights)| who.is_in_mode() || rights & EXECUTE != 0);
-    core.mode & 0o111 == 0o111 && core.acl_in_force().is_none_or(lets_all_search)
+    core.mode & 0o111 == 0o111 && Caller::anybody().may(EXECUTE, core).is_ok()
 }
 
 /// The user on whose behalf a client asks.
@@ -166,6 +159,11 @@ impl Caller {
     /// A user whose supplementary groups are not known. It may do only what it could with any of them, or none.
     pub fn with_unknown_groups(uid: u32, gid: u32) -> Caller {
         Caller { uid, gid, groups: [UNKNOWN_GROUPS][..].into(), ..Caller::default() }
+    }
+
+    /// A user of whom nothing is known. It may do only what everybody may, apart from the owner.
+    pub fn anybody() -> Caller {
+        Caller::with_unknown_groups(NO_ID, NO_ID)
     }
 
     pub fn has_unknown_groups(&self) -> bool {

@@ -81,11 +81,6 @@ impl Who {
         all.into_iter().find(|who| who.encode().0 == tag && !(who.is_named() && id == NO_ID))
     }
 
-    /// Whether, in an inode's access list, the inode's mode has this entry's rights.
-    pub(crate) fn is_in_mode(self) -> bool {
-        matches!(self, Who::Owner | Who::Mask | Who::Others)
-    }
-
     fn is_named(self) -> bool {
         matches!(self, Who::User(_) | Who::Group(_))
     }
@@ -174,6 +169,11 @@ impl Acl {
         let mask = core.mode >> 3;
         if let Some((_, rights)) = self.0.iter().find(|(who, _)| *who == Who::User(caller.uid)) {
             return enough(rights & mask);
+        }
+        let shuts_a_user_out =
+            |&(who, rights): &(Who, u16)| matches!(who, Who::User(_)) && !enough(rights & mask);
+        if caller.uid == NO_ID && self.0.iter().any(shuts_a_user_out) {
+            return false;
         }
         let groups = self.0.iter().filter_map(|&(who, rights)| match who {
             Who::OwningGroup => Some((core.gid, enough(rights & mask))),
@@ -317,6 +317,7 @@ mod tests {
         for core in many_lists() {
             let callers = |groups| members_of_any(groups, 1).chain(members_of_any(groups, 2));
             let all_search = callers(&[0, 10, 11]).all(|caller| caller.may(EXECUTE, &core).is_ok());
+            assert_eq!(Caller::anybody().may(EXECUTE, &core).is_ok(), all_search, "{core:?}");
             assert_eq!(is_searchable_by_all(&core), all_search && core.mode & 0o100 != 0, "{core:?}");
             let any_reads = callers(&[10, 11]).any(|caller| caller.may(READ, &core).is_ok());
             assert_eq!(rights_under_squash(&core) & READ != 0, any_reads, "{core:?}");

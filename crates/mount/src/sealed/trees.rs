@@ -21,8 +21,6 @@ use crate::{
 
 /// This decides only how soon a removed tree's space comes back. The client's cache answers most of these checks.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
-/// Somebody who owns nothing.
-const STRANGER: u32 = u32::MAX - 1;
 /// Beyond this many, the trees that are still there are asked about again.
 const MAX_RULED_OUT: usize = 64 << 10;
 const CHECKED_AT_ONCE: usize = 16;
@@ -49,7 +47,7 @@ pub async fn own_mount_top(client: &Client, options: &Options) -> std::result::R
         return Err(Error::NotSealed(path()));
     }
     if options.allow_other {
-        let found = find(Caller::with_unknown_groups(STRANGER, STRANGER)).await;
+        let found = find(Caller::anybody()).await;
         if !found.is_ok_and(|found| found.handle.ino == top.handle.ino) {
             return Err(Error::PrivateWay(path()));
         }
