@@ -579,7 +579,7 @@ def program_exits_during_a_second_attempt_to_connect(cluster, a, b, end=""):
 
 
 @case("A108")
-@expected_to_fail
+@by_hand
 @on(ceph_of_its_own)
 def another_thread_exits_during_a_second_attempt_to_connect(cluster, a, b):
     return program_exits_during_a_second_attempt_to_connect(cluster, a, b, "if (part == 9) pthread_create(bytes, NULL, exit, NULL), pause();")
@@ -589,9 +589,9 @@ def another_thread_exits_during_a_second_attempt_to_connect(cluster, a, b):
 @by_hand
 @on(ceph_of_its_own)
 def program_exits_as_cephs_monitor_comes_back(cluster, a, b):
-    """The first attempt has met a silent monitor."""
+    """The first attempt meets a silent monitor, which is back after 15 s."""
     monitor = int(next(cluster.ceph.glob("run/mon.*.pid")).read_text())
-    return exits_as_librados_starts(cluster, b, f"kill({monitor}, {signal.SIGSTOP:d}), rankfs_write(fs, file, bytes, 1L, 0L), kill({monitor}, {signal.SIGCONT:d});")
+    return exits_as_librados_starts(cluster, b, f'system("kill -STOP {monitor}; (sleep 15; kill -CONT {monitor}) >&- 2>&- &"), rankfs_write(fs, file, bytes, 1L, 0L);')
 
 
 @case("A14")

@@ -10,7 +10,6 @@ use std::{
 use parking_lot::Mutex;
 use rankfs_client::{Client, ConnectError, Options, Paths, current_user, file::Files};
 use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
-use tokio::sync::OnceCell;
 
 use crate::{
     Failure, Result, count,
@@ -29,14 +28,13 @@ pub struct Rankfs {
     paths: Mutex<Paths>,
     /// The process that connected. A forked child has none of the threads that serve this client.
     process: u32,
-    has_tried_the_data_pool: OnceCell<()>,
 }
 
 impl Rankfs {
     /// For a write, whose upload may begin after it has returned. If that were the first use of Ceph, the program could
-    /// exit while librados was being started, which crashes it.
-    pub async fn connect_to_data_pool(&self) {
-        self.has_tried_the_data_pool.get_or_init(async || _ = self.client.connect_to_data_pool().await).await;
+    /// exit while librados was being started, which crashes it. So no byte is accepted until the connection has been made.
+    pub async fn connect_to_data_pool(&self) -> Result<()> {
+        Ok(self.client.data_store().await.map(drop)?)
     }
 }
 
@@ -92,16 +90,7 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
             Caller { process_group: Some(process), lineage: Some([process].into()), ..current_user() };
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
         let descriptors = Descriptors::default();
-        let has_tried_the_data_pool = OnceCell::new();
-        Ok(fs.write(Box::new(Rankfs {
-            client,
-            caller,
-            files,
-            descriptors,
-            paths,
-            process,
-            has_tried_the_data_pool,
-        })))
+        Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors, paths, process })))
     })
 }
 

@@ -173,7 +173,7 @@ extern "C" fn rankfs_read(fs: Fs, fd: i32, buffer: Output, size: usize, offset: 
 extern "C" fn rankfs_write(fs: Fs, fd: i32, buffer: Input, size: usize, offset: i64) -> i64 {
     count(async {
         let (open, bytes) = (opened_for(fs, fd, |access| access.write)?, buffer.bytes(size)?);
-        connected(fs)?.connect_to_data_pool().await;
+        connected(fs)?.connect_to_data_pool().await?;
         if open.flags & libc::O_APPEND != 0 {
             if let Some(end) = open.file.append(bytes).await?.filter(|_| offset == -1) {
                 *open.position.lock().await = end;

@@ -24,20 +24,6 @@ static BACKGROUND: PerProcess<Handle> = PerProcess::new(|| READERS.get().next().
 
 thread_local! {
     static REPLIES: Spinner = const { Spinner::new(LONGEST_SPIN) };
-    static FIRST_AT_EXIT: FirstAtExit = const { FirstAtExit };
-}
-
-/// `exit` drops its own thread's variables before it runs any handler, however late that was registered. Only for the
-/// main thread does their end mean the program's.
-struct FirstAtExit;
-
-impl Drop for FirstAtExit {
-    fn drop(&mut self) {
-        // SAFETY: it only returns a number.
-        if unsafe { libc::gettid() } as u32 == std::process::id() {
-            rankfs_net::finish_connecting();
-        }
-    }
 }
 
 pub fn run<T: Send>(call: impl Future<Output = T>) -> T {
@@ -61,7 +47,6 @@ impl<F: Future> SendCall<F> {
 }
 
 fn run_here<T>(call: impl Future<Output = T>) -> T {
-    _ = FIRST_AT_EXIT.try_with(|_| ());
     let background = BACKGROUND.get();
     let (_context, mut call) = (background.enter(), pin!(call));
     let mut look = || (&mut call).now_or_never();

@@ -11,7 +11,7 @@ mod transport;
 pub use config::{ClusterConfig, ConfigError, Tuning};
 pub use credential::{Authority, Credential, CredentialError, DAY, Issued};
 pub use driver::{Driver, Threads, spin_before_sleeping, start_threads_for_jobs};
-pub use rankfs_store::{PerProcess, finish_connecting};
+pub use rankfs_store::PerProcess;
 pub use spin::Spinner;
 pub use transport::{
     Refusal, frame,

@@ -28,8 +28,7 @@ pub use memory::MemoryStore;
 pub use per_process::PerProcess;
 pub use pools::{Places, Pools, create_exactly};
 pub use rados::{
-    Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, Service, finish_connecting, has_shut_down,
-    run_exit_helper,
+    Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, Service, has_shut_down, run_exit_helper,
 };
 pub use settings::{replace_file, replace_secret};
 pub use watch::{OpenOperation, Unanswered, Watch};

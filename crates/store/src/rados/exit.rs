@@ -52,13 +52,6 @@ pub fn has_shut_down() -> bool {
     *EXITING.read_recursive()
 }
 
-/// For a process that is exiting with no connection.
-pub fn refuse_connections() {
-    if let Some(mut exiting) = EXITING.try_write_for(PATIENCE) {
-        *exiting = true;
-    }
-}
-
 extern "C" fn shut_down() {
     let ours = |it: &Connected| it.maker == process::id();
     if CONNECTED.try_lock_for(PATIENCE).is_some_and(|connected| connected.iter().any(ours))

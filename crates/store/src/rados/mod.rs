@@ -19,10 +19,7 @@ use std::{
     collections::HashMap,
     ffi::{CStr, CString},
     fs, io,
-    sync::{
-        LazyLock,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{LazyLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -69,13 +66,10 @@ type Key = (u32, Login, String, String);
 
 /// It is locked during each attempt to connect.
 static STORES: LazyLock<Mutex<Stores>> = LazyLock::new(Mutex::default);
-/// The process in which one last failed. A forked child may find that lock held for ever.
-static FAILED_IN: AtomicU32 = AtomicU32::new(0);
 
 #[derive(Default)]
 struct Stores {
     open: HashMap<Key, RadosStore>,
-    last_failure: Option<(Login, String)>,
 }
 
 impl Stores {
@@ -94,30 +88,11 @@ impl Stores {
     }
 }
 
-/// For a process that is about to run its exit handlers. After a failure, more attempts to connect may follow in the
-/// background, and one that meets those handlers crashes it. So the last is made now.
-pub fn finish_connecting() {
-    if FAILED_IN.load(Relaxed) != std::process::id() {
-        return;
-    }
-    let mut stores = STORES.lock();
-    if !stores.open.keys().any(|(process, ..)| *process == std::process::id())
-        && let Some((login, pool)) = stores.last_failure.take()
-        && stores.connect(&login, &pool).is_err()
-    {
-        exit::refuse_connections();
-    }
-}
-
 impl RadosStore {
     /// It waits about 10 s if the cluster does not answer. A connection costs a dozen threads, so
     /// a process makes one for each login and pool, and keeps it.
     pub fn connect(login: &Login, pool: &str) -> Result<Self, SetupError> {
-        let mut stores = STORES.lock();
-        stores.connect(login, pool).inspect_err(|_| {
-            stores.last_failure = Some((login.clone(), pool.to_owned()));
-            FAILED_IN.store(std::process::id(), Relaxed);
-        })
+        STORES.lock().connect(login, pool)
     }
 
     /// The reserve is what lies beyond Ceph's full ratio, or the pool's quota.
