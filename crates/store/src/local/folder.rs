@@ -85,7 +85,8 @@ impl Folder {
     }
 
     /// Servers probe the store with a swap that is to be refused, and must not take that for a sign that they can write.
-    /// So this does to a draft what a swap would have done. A full disk has answered.
+    /// So this does to a draft what a swap would have done. A full disk has answered. But if the disk has room,
+    /// a refusal may be for this server alone, as under a quota, and another might be able to write.
     pub fn ensure_writable(&self) -> Result<(), StoreError> {
         let [first, second] = [(); 2].map(|()| self.drafts.join(format!("{:016x}", rand::random::<u64>())));
         let tried = fs::File::create_new(&first)
@@ -93,7 +94,10 @@ impl Folder {
             .and_then(|()| fs::rename(&first, &second));
         _ = fs::remove_file(if tried.is_ok() { second } else { first });
         match tried.map_err(StoreError::from) {
-            Err(StoreError::Full) => Ok(()),
+            Err(StoreError::Full) if self.space()?.free_bytes == 0 => Ok(()),
+            Err(StoreError::Full) => {
+                Err(StoreError::Unknown("no room for this process, though the disk has some".into()))
+            }
             tried => tried,
         }
     }
