@@ -4,11 +4,14 @@ import ctypes
 import errno
 import fcntl
 import mmap
+import multiprocessing
 import os
 import subprocess
 import time
+from pathlib import Path
 
-from rig import MIB, case, create, fails, on, sync
+from locks import evict
+from rig import MIB, case, create, epochs, fails, on, sync
 
 # Less than a block, so that nothing is uploaded before the writer closes or syncs.
 OUTPUT = 3 * MIB
@@ -20,9 +23,7 @@ OPENS_ITS_OUTPUT = f"""python3 -c "import os; file = os.open('output', os.O_WRON
 def small_pool(cluster):
     cluster.pool = cluster.folder / "cluster/store/data"
     cluster.pool.mkdir(parents=True)
-    subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", "size=64m", "none", cluster.pool], check=True
-    )
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "none", cluster.pool], check=True)
     cluster.undo.append(["umount", "-l", cluster.pool])
     return []
 
@@ -30,9 +31,7 @@ def small_pool(cluster):
 def leave_room(cluster, room=2 * MIB):
     """With so much, writes are still accepted, and the store then refuses `OUTPUT`. It keeps an eighth of its disk."""
     disk = os.statvfs(cluster.pool)
-    (cluster.pool / "ballast").write_bytes(
-        bytes((disk.f_bavail - disk.f_blocks // 8) * disk.f_frsize - room)
-    )
+    (cluster.pool / "ballast").write_bytes(bytes((disk.f_bavail - disk.f_blocks // 8) * disk.f_frsize - room))
 
 
 def make_room(cluster):
@@ -74,12 +73,8 @@ def input_outlives(cluster, a, b, program, shell="bash"):
     (a / "input").write_text("input")
     sync(a / "input")
     leave_room(cluster)
-    script = subprocess.Popen(
-        [shell, "-ec", f"{program}; rm input"], cwd=a, process_group=0
-    )
-    assert soon(
-        lambda: (a / "output").exists() and (a / "output").stat().st_size > 2 * MIB
-    )
+    script = subprocess.Popen([shell, "-ec", f"{program}; rm input"], cwd=a, process_group=0)
+    assert soon(lambda: (a / "output").exists() and (a / "output").stat().st_size > 2 * MIB)
     time.sleep(4)
     waits = script.poll() is None and (b / "input").exists()
     make_room(cluster)
@@ -109,9 +104,7 @@ def program_in_another_process_group_waits_for_room(cluster, a, b):
 
 @case("A55")
 @on(small_pool)
-def program_in_another_process_group_that_opens_its_output_waits_for_room(
-    cluster, a, b
-):
+def program_in_another_process_group_that_opens_its_output_waits_for_room(cluster, a, b):
     return input_outlives(cluster, a, b, f"setsid -w {OPENS_ITS_OUTPUT}")
 
 
@@ -125,9 +118,7 @@ def program_two_groups_below_its_script_waits_for_room(cluster, a, b):
 @on(small_pool)
 def program_whose_script_reads_a_pipe_waits_for_room(cluster, a, b):
     """The script waits for the program as a scheduler would. A pipe can be closed before the output is."""
-    return input_outlives(
-        cluster, a, b, f"read ended < <(exec setsid {OPENS_ITS_OUTPUT}) || wait $!"
-    )
+    return input_outlives(cluster, a, b, f"read ended < <(exec setsid {OPENS_ITS_OUTPUT}) || wait $!")
 
 
 @case("A55")
@@ -138,12 +129,8 @@ def output_whose_close_failed_unheeded_lands_in_the_room_of_its_input(cluster, a
     sync(a / "input")
     leave_room(cluster)
     program = f'python3 -c "import ctypes, os; file = 1; {WRITE}; assert ctypes.CDLL(None).close(1) < 0"'
-    subprocess.run(
-        ["bash", "-ec", f"{program} > output; rm input"], cwd=a, timeout=60, check=True
-    )
-    return soon(
-        lambda: (b / "output").read_bytes() == b"x" * OUTPUT
-    ), f"{(b / 'output').stat().st_size} bytes landed"
+    subprocess.run(["bash", "-ec", f"{program} > output; rm input"], cwd=a, timeout=60, check=True)
+    return soon(lambda: (b / "output").read_bytes() == b"x" * OUTPUT), f"{(b / 'output').stat().st_size} bytes landed"
 
 
 def fill_and_free(a, b, script):
@@ -161,9 +148,7 @@ def fill_and_free(a, b, script):
 @case("A55")
 @on(small_pool)
 def job_that_fills_the_store_can_remove_its_output(cluster, a, b):
-    return fill_and_free(
-        a, b, "! dd if=/dev/zero of=big bs=1M && ls -l big >&2 && rm big"
-    )
+    return fill_and_free(a, b, "! dd if=/dev/zero of=big bs=1M && ls -l big >&2 && rm big")
 
 
 @case("A55")
@@ -191,10 +176,7 @@ def every_byte_that_was_accepted_before_the_store_filled_lands(cluster, a, b):
     fails(os.close, file)
     is_shown = (a / "big").read_bytes() == data[:accepted]
     subprocess.run(["mount", "-o", "remount,size=512m", cluster.pool], check=True)
-    has_landed = (
-        soon(lambda: (b / "big").stat().st_size == accepted)
-        and (b / "big").read_bytes() == data[:accepted]
-    )
+    has_landed = soon(lambda: (b / "big").stat().st_size == accepted) and (b / "big").read_bytes() == data[:accepted]
     return (
         is_shown and has_landed,
         f"of {accepted} bytes, shown on their node: {is_shown}, landed: {has_landed}",
@@ -222,10 +204,7 @@ def writes_are_refused_while_there_is_a_margin(cluster, a, b):
 def held_file_cannot_be_published_and_can_once_there_is_room(cluster, a, b):
     (a / "result").write_text("old")
     file = refused_file(cluster, a / "new")
-    errors = [
-        error_of(call, a / "new", a / name)
-        for call, name in [(os.rename, "result"), (os.link, "link")]
-    ]
+    errors = [error_of(call, a / "new", a / name) for call, name in [(os.rename, "result"), (os.link, "link")]]
     old = (b / "result").read_bytes()
     make_room(cluster)
     os.fsync(file)
@@ -330,9 +309,7 @@ def append_that_was_refused_never_lands(cluster, a, b):
 @on(small_pool)
 def fallocate_refuses_what_cannot_fit(cluster, a, b):
     file = create(a / "f")
-    errors = [
-        error_of(os.posix_fallocate, file, 0, length) for length in (640 * MIB, 8 * MIB)
-    ]
+    errors = [error_of(os.posix_fallocate, file, 0, length) for length in (640 * MIB, 8 * MIB)]
     size = os.fstat(file).st_size
     return (errors, size) == (
         [errno.ENOSPC, None],
@@ -345,20 +322,12 @@ def disconnect_after_a_refusal(cluster, removes):
         ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")),
         ctypes.c_void_p(),
     )
-    assert (
-        library.rankfs_connect(
-            bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)
-        )
-        == 0
-    )
+    library.rankfs_connect_error.restype = ctypes.c_char_p
+    connected = library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs))
+    assert connected == 0, library.rankfs_connect_error()
     file = library.rankfs_open(fs, b"/f", os.O_WRONLY | os.O_CREAT, 0o644)
     leave_room(cluster)
-    assert (
-        library.rankfs_write(
-            fs, file, b"x" * OUTPUT, ctypes.c_size_t(OUTPUT), ctypes.c_int64(0)
-        )
-        == OUTPUT
-    )
+    assert library.rankfs_write(fs, file, b"x" * OUTPUT, ctypes.c_size_t(OUTPUT), ctypes.c_int64(0)) == OUTPUT
     assert library.rankfs_close(fs, file) == -errno.ENOSPC
     if removes:
         assert library.rankfs_unlink(fs, b"/f") == 0
@@ -377,3 +346,42 @@ def disconnect_says_that_held_bytes_found_no_room(cluster, a, b):
 def disconnect_succeeds_once_the_refused_file_is_removed(cluster, a, b):
     said = disconnect_after_a_refusal(cluster, removes=True)
     return said == 0, f"it gave {said}"
+
+
+@case("G220")
+def holder_that_alone_finds_no_room_loses_its_rank(cluster, a, b):
+    """Its writes give ENOSPC, as under a quota of its own, while the disk has room and the standbys can write."""
+    before, holder, calls = epochs(cluster), cluster.status()["ranks"][0]["pid"], "pwrite64,pwritev"
+    inject = ["strace", "-fqqo/dev/null", f"-p{holder}", f"-etrace={calls}", f"-einject={calls}:error=ENOSPC"]
+    with subprocess.Popen(inject) as tracer:
+        assert soon(lambda: "TracerPid:\t0" not in Path(f"/proc/{holder}/status").read_text())
+        time.sleep(0.5)
+        job = subprocess.Popen(["sh", "-ec", "mkdir after; sync ."], cwd=a)
+        has_ended = soon(lambda: job.poll() is not None)
+        tracer.kill()
+    after = epochs(cluster)
+    return (
+        has_ended and job.returncode == 0 and after != before,
+        f"the job gave {job.returncode}; epochs {before}, {after}",
+    )
+
+
+@case("A222")
+def evicted_mount_loses_no_unsynced_byte(cluster, a, b):
+    """The writer is another process, since each child of this one would close its descriptor, and so commit."""
+    data, (ours, theirs) = os.urandom(32 * MIB), multiprocessing.Pipe()
+
+    def write():
+        file = create(a / "f")
+        sync(a)
+        theirs.send(os.write(file, data[: 16 * MIB]))
+        theirs.recv()
+        theirs.send([error_of(os.write, file, data[16 * MIB :]), error_of(os.fsync, file)])
+
+    multiprocessing.Process(target=write).start()
+    assert ours.recv() == 16 * MIB
+    time.sleep(1)
+    evict(cluster, a)
+    ours.send("go on")
+    errors, is_whole = ours.recv(), (b / "f").read_bytes() == data
+    return errors == [None, None] and is_whole, f"the errors are {errors}, and the file is whole: {is_whole}"

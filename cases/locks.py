@@ -1,5 +1,5 @@
 """File locks, and what their next holders see. One needs a network namespace of its own and `nft`."""
-import ctypes, fcntl, mmap, signal, sqlite3, struct, sys, threading
+import ctypes, errno, fcntl, mmap, signal, sqlite3, struct, sys, threading
 from multiprocessing.pool import ThreadPool
 
 from durable import jam
@@ -890,7 +890,7 @@ def killed_jobs_records_are_dropped_between_anothers(cluster, a, b):
 
 
 @case("A140")
-@expected_to_fail
+@by_hand
 def killed_jobs_long_write_is_dropped_between_anothers_records(cluster, a, b):
     """The job has written all of the file, and the other then overwrites every second record."""
     return kill_beside_anothers_records(cluster, a, b, [(0, 2_000_000)], alternate_records(1000, 1000)[1])
@@ -1002,6 +1002,15 @@ def killed_jobs_records_are_dropped_between_anothers_stores(cluster, a, b):
 @expected_to_fail
 def killed_jobs_short_records_are_dropped_between_anothers_stores(cluster, a, b):
     return kill_beside_a_mapping(cluster, a, b, length=64)
+
+
+@case("A140")
+@by_hand
+def killed_jobs_short_records_are_not_dropped_in_silence(cluster, a, b):
+    try:
+        return kill_beside_a_mapping(cluster, a, b, length=64)
+    except OSError as error:
+        return error.errno == errno.EIO, f"the next fsync gave: {error.strerror}"
 
 
 @case("A140")

@@ -11,6 +11,10 @@
  * change, bytes or a lock stops: every later call fails with -EIO, for good. Disconnect, connect again, and
  * start over from what is there.
  *
+ * On a full store, writes give -ENOSPC. Bytes that had been accepted are kept in memory until there is room,
+ * and closes and syncs give -ENOSPC meanwhile. If rankfs_disconnect gives it, they are lost. A client's first
+ * write waits until it has reached the data pool, and gives -EIO if that is not set up for it.
+ *
  * Close files before the program ends. An exit handler or a static destructor may do so. On RADOS, its
  * reads and writes are slow: they run the `rankfs` program, from the library's folder or ../bin beside
  * that, and give -EIO if it is not there, is a stranger's or cannot reach Ceph.

@@ -154,6 +154,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 186 [Where an access list lives](186-where-an-access-list-lives.md)
 - 187 [The kernel's third trip for each step of a path](187-the-kernels-third-trip.md)
 - 188 [Inode numbers of 53 bits](188-inode-numbers-of-53-bits.md)
+- 164 [A full store drops no accepted byte](164-a-full-store-drops-no-byte.md)
+- 165 [Keeping bytes until their commit is answered](165-keeping-bytes-until-their-commit.md)
+- 166 [A late write is kept, or else reported](166-a-late-write-is-kept-or-reported.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -210,7 +213,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A52 | [A credential that is confined to nothing keeps every deleted file](bug-A52-confined-credential-stops-all-purges.md) | mended |
 | A53 | [A hostile credential can keep deleted files from being freed](bug-A53-a-credential-keeps-deleted-files.md) | **no mend is possible** |
 | A54 | [`rankfs down` says nothing of a loss if the mount has ended before](bug-A54-down-forgets-a-loss.md) | mended |
-| A55 | [A script removes its input after a full store has lost its output](bug-A55-script-goes-on-after-a-lost-output.md) | **partly mended** |
+| A55 | [A script removes its input after a full store has lost its output](bug-A55-script-goes-on-after-a-lost-output.md) | mended |
 | A56 | [On RADOS, the library hangs when an exit handler writes](bug-A56-library-hangs-in-an-exit-handler.md) | mended |
 | A57 | [A commit of two jobs' writes counts for only one](bug-A57-a-shared-commit-counts-for-one-job.md) | mended |
 | A58 | [A refused truncation is sent again after its lock has gone](bug-A58-refused-truncation-ignores-its-lock.md) | mended |
@@ -232,7 +235,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A105 | [The refused removal of a scratch file lets a later one destroy an original](bug-A105-scratch-file-uses-up-the-guard.md) | mended |
 | A106 | [On RADOS, an exit handler waits for ever for an upload that `exit` has ended](bug-A106-exit-handler-waits-for-an-ended-upload.md) | mended |
 | A107 | [On a full store, a buffered overwrite is given up with EIO](bug-A107-full-store-fails-an-overwrite-with-eio.md) | mended |
-| A108 | [On RADOS, a program crashes if it exits just after its first large write](bug-A108-exit-while-librados-starts.md) | **partly mended** |
+| A108 | [On RADOS, a program crashes if it exits just after its first large write](bug-A108-exit-while-librados-starts.md) | mended |
 | A109 | [An exit handler can run a stranger's program](bug-A109-exit-handler-runs-a-strangers-program.md) | mended |
 | A110 | [The library loses its way if it was given relative paths](bug-A110-relative-paths-fail-the-library.md) | mended |
 | A111 | [The exit helper outlives its program](bug-A111-exit-helper-outlives-its-program.md) | mended |
@@ -251,6 +254,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A161 | [A job reads a file that it has closed without the writes that an eviction lost, and gets no error](bug-A161-a-job-reads-a-closed-file-without-its-writes.md) | mended |
 | A210 | [Nothing tells an administrator that a node has lost something](bug-A210-nobody-is-told-of-a-nodes-loss.md) | mended |
 | A211 | [An `msync` is lost to a neighbour's lost lock](bug-A211-msync-is-lost-to-a-neighbours-lock.md) | mended |
+| A220 | [`fallocate` grants ten times the size of the store](bug-A220-fallocate-promises-missing-room.md) | mended |
+| A221 | [`rankfs_disconnect` gives EIO for an ENOSPC that was already reported](bug-A221-disconnect-gives-eio-for-a-full-store.md) | mended |
+| A222 | [An eviction with no server fault loses the writes that were uploaded and not committed](bug-A222-eviction-loses-uploaded-bytes.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -261,7 +267,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B4 | [A mapped page's write-back undoes a write to its other bytes](bug-B4-a-mapped-page-undoes-a-write.md) | mended |
 | B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | **partly mended** |
 | B6 | [Reads that follow a growing log show zeros](bug-B6-a-growing-log-reads-as-zeros.md) | **partly mended** |
-| B7 | [An append that a full store refused reads as zeros](bug-B7-a-refused-append-reads-as-zeros.md) | **partly mended** |
+| B7 | [An append that a full store refused reads as zeros](bug-B7-a-refused-append-reads-as-zeros.md) | mended |
 | B8 | [A read beside a truncation shows zeros](bug-B8-a-read-beside-a-truncation-shows-zeros.md) | **partly mended** |
 | B9 | [After a write at the end, another node's bytes before it read as zeros](bug-B9-a-write-at-the-end-hides-bytes.md) | mended |
 | B10 | [Contents change under the same size, mtime and ctime](bug-B10-contents-change-and-times-do-not.md) | mended |
@@ -290,7 +296,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B33 | [On a mount that cannot see its callers, a failed write can still truncate the file](bug-B33-an-old-look-lets-a-write-truncate.md) | mended |
 | B34 | [Stored zeros are lost once a file has an earlier size again](bug-B34-zeros-are-lost-at-an-earlier-size.md) | mended |
 | B35 | [Renaming a file that was filled through a mapping takes minutes](bug-B35-renaming-a-mapped-file-takes-minutes.md) | **partly mended** |
-| B36 | [A write that a full store refused fails readers after room is back](bug-B36-a-refused-write-fails-readers-for-long.md) | **partly mended** |
+| B36 | [A write that a full store refused fails readers after room is back](bug-B36-a-refused-write-fails-readers-for-long.md) | mended |
 | B40 | [On a full store, a write vanishes from its own mount before its writer is told](bug-B40-a-refused-write-vanishes-before-its-error.md) | mended |
 | B41 | [An append that ends early is held back, and outlives a truncation](bug-B41-a-short-append-is-held-back.md) | mended |
 | B42 | [Stores through a mapping land after a later `rename`, `link` or `chmod`](bug-B42-mapped-stores-come-after-a-rename.md) | mended |
@@ -564,6 +570,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G44 | [The administrator's own folder cannot list snapshots](bug-G44-the-administrator-cannot-list-snapshots.md) | mended |
 | G45 | [On an overloaded machine, the worst day took 85 s and cost a healthy server its rank](bug-G45-worst-day-took-85-s.md) | **open** |
 | G50 | [`rank handover` waits two minutes for a handover that was called off](bug-G50-a-handover-that-is-called-off-waits-on.md) | mended |
+| G220 | [A holder that alone gets ENOSPC keeps its rank](bug-G220-a-holder-alone-finds-no-room.md) | mended |
 
 ### H. Access
 | | Bug | State |

@@ -13,3 +13,5 @@ State: mended
 **Cost.** None.
 
 **Review.** One more refusal gave EIO for a full store: [A107](bug-A107-full-store-fails-an-overwrite-with-eio.md). `syncfs` reports such lost writes as EIO too, which was left.
+
+**Since then** a full store drops no accepted byte, and this mend has gone with the loss that it dealt with ([journal 164](164-a-full-store-drops-no-byte.md)).

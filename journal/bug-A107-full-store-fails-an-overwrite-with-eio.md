@@ -13,3 +13,5 @@ State: mended
 **Cost.** None.
 
 **Review.** From reading only. Nothing was found.
+
+**Since then** a full store drops no accepted byte, and this mend has gone with the loss that it dealt with ([journal 164](164-a-full-store-drops-no-byte.md)).

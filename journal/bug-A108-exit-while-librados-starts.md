@@ -1,6 +1,6 @@
 # A108. On RADOS, a program crashes if it exits just after its first large write
 
-State: partly mended
+State: mended
 
 **How it showed.** A program wrote 8 MiB through the C library and returned from `main`. It ended with SIGSEGV or SIGABRT, before its exit handler could sync the file.
 
@@ -10,13 +10,17 @@ State: partly mended
 If that attempt fails, as in an outage of Ceph, later ones are made in the background. `exit` destroys its thread's variables before it runs any handler, so one of the main thread's waits for the attempt that is under way, or makes a last one.
 If that fails too, no more are allowed (`capi/src/threads.rs`, and `finish_connecting` in `store/src/rados`).
 
-**Still open.** After a failed attempt the race is left if another thread calls `exit`, or if the main thread has never called the library. Another thread's variables also end when only that thread does, so their end says nothing.
+**What that left.** After a failed attempt the race is left if another thread calls `exit`, or if the main thread has never called the library. Another thread's variables also end when only that thread does, so their end says nothing.
 An exit handler cannot do it: librados registers its own during the attempt, and those run first.
 
-**Test.** The cases `program_exits_while_librados_starts`, `program_exits_during_a_second_attempt_to_connect` and `program_exits_as_cephs_monitor_comes_back`. Without the second mend, the last two crashed in all three tries. `another_thread_exits_during_a_second_attempt_to_connect` is expected to fail.
+**Test.** The cases `program_exits_while_librados_starts`, `program_exits_during_a_second_attempt_to_connect` and `program_exits_as_cephs_monitor_comes_back`. Without the second mend, the last two crashed in all three tries. `another_thread_exits_during_a_second_attempt_to_connect` was expected to fail.
 
 **Cost.** A program that writes only small files now connects to Ceph too. That takes tens of milliseconds and a dozen threads, or 10 s once if Ceph's monitors are silent. A program that has never reached Ceph can wait for two more attempts as it exits. Not measured.
 
 **Review.** A program that had written only small files, and so now had librados running, forked twelve children. Each connected for itself, wrote a small or a large file, and exited well.
 
 **Review.** Of the second mend, on RADOS. Both cases crashed the old program in all three tries, and passed on the new. A program that exited while Ceph's monitor stayed silent ended after 20 s, and its handler's `rankfs_fsync` gave EIO. Its writes were lost, though the monitor came back 35 s later. The old program crashed there.
+
+**Final mend.** `rankfs_write` accepts no byte until the data pool is connected. It waits through an outage, and gives EIO if the pool is not set up for the client. So no upload ever connects in the background,
+and `finish_connecting` and the main thread's variable are deleted. The open case passes. In `program_exits_as_cephs_monitor_comes_back` the monitor now comes back by a timer, since the write that used to precede that waits for it.
+The price: a program that writes only small files can no longer do so while Ceph is out of its reach. A `rankfs_statfs` that times out still leaves an attempt running, with no bytes at stake.

@@ -17,10 +17,10 @@ A tester of this mend showed the same loss where the other node stored through a
 **Cost.** The row of a chunk that is written in many small pieces is larger, by about 14 bytes a range, and each change of it journals the whole row. Not measured. No format changed.
 A mapping that is filled in long parts with long gaps is written back more slowly: 32 MiB of 1,000-byte parts and gaps took 1.4 s, against 0.35 s.
 
-**What is left.** A killed job's last bytes can still be dropped, with no error:
+**What that left.** A killed job's last bytes can still be dropped, with no error:
 - if the chunk has had over 128 commits since that job last wrote, or has over 6,144 ranges;
-- if later writes cut one of its commits into over 128 more pieces, which keeps the extents of a chunk bounded. The longest are kept. `killed_jobs_long_write_is_dropped_between_anothers_records` shows that, and is expected to fail;
-- between over 64 shorter or closer parts that another node stores through a mapping: `killed_jobs_short_records_are_dropped_between_anothers_stores` is expected to fail;
+- if later writes cut one of its commits into over 128 more pieces, which keeps the extents of a chunk bounded. The longest are kept. `killed_jobs_long_write_is_dropped_between_anothers_records` shows that, and was expected to fail;
+- between over 64 shorter or closer parts that another node stores through a mapping: `killed_jobs_short_records_are_dropped_between_anothers_stores` was expected to fail;
 - by reading, between holes of whole chunks, if more than eight were punched meanwhile.
 
 An exact record would need rows without bound for each chunk, and a client that can split one stored piece over several commits. Neither was built.
@@ -30,3 +30,7 @@ But the mend as it was at `7c23973` does not help if the other node stores its r
 
 **Review.** Of the mend for mappings, on real processes: its case fails on the old program and passes on the new. Its first form made a dense fill with one unchanged byte in 800 eleven times slower, which is mended: 64 MiB take 0.87 s, against 0.78 s before.
 A killed job's records of 100 bytes between stores of 1,000 are still dropped, 199 of 200, as on the old program.
+
+**Second mend.** See [journal 166](166-a-late-write-is-kept-or-reported.md). A late commit that is cut into too many parts is now split by its client, and loses nothing.
+
+**What is left.** The other three ways of dropping bytes, but no longer in silence: the mount logs an error, and the file's next `fsync` there gives EIO. `killed_jobs_short_records_are_dropped_between_anothers_stores` is expected to fail, and `killed_jobs_short_records_are_not_dropped_in_silence` passes.

@@ -1,6 +1,6 @@
 # A55. A script removes its input after a full store has lost its output
 
-State: partly mended
+State: mended
 
 **How it showed.** With a full data pool, `program > output; rm input` exited 0 under `set -e`, and left an empty output and no input. On a disk the `write` would have failed.
 
@@ -15,8 +15,8 @@ So it is for each process group above the program, as far up as a parent waits f
 
 **Cost.** That job's own `rm` fails for up to a minute, or until it has synced. So does that of a script which was waiting for it, with all the other tasks in that script's process group. Overwrites that those tasks still had buffered are given up too, with an error at `close`. Any other job can make room. A mount that cannot see its caller's system call takes it for `close`.
 
-**What is left.** A program in a process group of its own that opens its output itself, and leaves the closing to its exit, does not stop a parent that waits in another way, as on a pipe or by polling.
-The case `script_that_polls_removes_its_input_after_another_process_group_lost_the_output` shows that, and is expected to fail.
+**What that left.** A program in a process group of its own that opens its output itself, and leaves the closing to its exit, does not stop a parent that waits in another way, as on a pipe or by polling.
+The case `script_that_polls_removes_its_input_after_another_process_group_lost_the_output` shows that, and was expected to fail.
 
 **Tried and failed.** On paper: the loss could count for every ancestor. But a scheduler, or a terminal's server, waits just like such a parent, and its other work would then be refused.
 
@@ -25,3 +25,5 @@ It was removed behind `setsid -w program > output`. That program is another job 
 
 **Review.** Of the rule about parents. Its two cases failed on the old program and passed on the new. It costs more than a refused `rm`: another task in the script's process group had overwritten three bytes of a file, and lost them when a program under `timeout` lost its output.
 Its `close` gave ENOSPC. The old program kept those bytes, and lost them only if both tasks were in one group. The rule for terminals was only read.
+
+**Final mend.** All of the above is deleted. A full store drops no accepted byte, and an exit waits for room ([journal 164](164-a-full-store-drops-no-byte.md)). The cases of A55 are now in `cases/full.py`, with the one that was open among them.

@@ -20,3 +20,5 @@ It now excuses only ENOSPC, and no read that begins beyond the writes. `appends_
 refused place while a writer was open. It also demands that earlier bytes can be read throughout, and that place once the writers have closed, with no zeros in any read.
 Since an append gets its own error ([A45](bug-A45-killed-jobs-appends-land-late.md)), nobody believes in one that a full store refuses, and its place no longer fails reads. So that test again lets no read fail.
 A second reader found that test stricter than before. Its load, repeated on real processes over 1,260 logs, gave no error and no zeros. The older program gave none either, so that shows no need for this last change.
+
+**Since then** a full store drops no accepted byte, and this mend has gone with the loss that it dealt with ([journal 164](164-a-full-store-drops-no-byte.md)).

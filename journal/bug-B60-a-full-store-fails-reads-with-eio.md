@@ -14,3 +14,5 @@ Most were of a log to which another job on the same client had appended.
 **Cost.** None.
 
 **Review.** Someone who did not write it put EIO back, and saw the test fail. They then moved the check for [B36](bug-B36-a-refused-write-fails-readers-for-long.md), and staged nothing else.
+
+**Since then** a full store drops no accepted byte, and this mend has gone with the loss that it dealt with ([journal 164](164-a-full-store-drops-no-byte.md)).

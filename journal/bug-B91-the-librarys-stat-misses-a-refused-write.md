@@ -17,3 +17,5 @@ State: mended
 **Review.** By its finder, on real processes. The script that showed it gave a size of 0 three times in three before the mend, and the written size with it. A hard link and a symbolic link then gave that too, also after another client's `chmod`.
 The size went back to the stored one once the writer had had its error or closed, and followed its own truncation, another client's lengthening and a replacement of the name. An idle open file showed each of 300 sizes and times that another client set.
 After another client's shortening the refused size stays until the writer has heard. By reading, this `stat` still lacks the times of the refused write. The seed that found it was run again, and showed no wrong size.
+
+**Since then** a full store drops no accepted byte, and this mend has gone with the loss that it dealt with ([journal 164](164-a-full-store-drops-no-byte.md)).

@@ -15,3 +15,5 @@ State: mended
 **Cost.** A few system calls for each refused swap, and one fewer for any other.
 
 **Review.** Both cases fail on the old program and pass. When every server's writes failed for 20 s, no rank moved and calls went on afterwards. A holder that alone gets ENOSPC or EDQUOT keeps its rank, since that counts as a full store. One that could neither rename nor delete lost its rank in 9 s, and left 64 drafts.
+
+**Since then** a holder that alone gets ENOSPC loses its rank too ([G220](bug-G220-a-holder-alone-finds-no-room.md)).

@@ -449,6 +449,8 @@ impl Inventor {
             superseded: [(version..size, self.number())].into(),
             is_awaited: false,
             is_bulky: false,
+            must_be_exact: first.is_multiple_of(2),
+            is_rough: size.is_multiple_of(2),
             room: self.one_of(&[Room::default(), Room::MOST]),
         }
     }

@@ -69,4 +69,7 @@ pub enum Errno {
     LockLost = 67,
     #[error("another node is running this program")]
     TextBusy = 26,
+    /// A late write might lose bytes that nobody has replaced. Only the client's machine for contents ever sees this.
+    #[error("the order of changes to these bytes is no longer known exactly")]
+    Inexact = 84,
 }

@@ -498,6 +498,11 @@ pub struct Write {
     /// Bytes that a late write of the same client has already replaced, each with the version that it saw. What that
     /// write must go beneath, this earlier one must too.
     pub superseded: Box<[(Range<u64>, u64)]>,
+    /// A late write fails rather than lose bytes that nobody has replaced: with `TooBig` if later changes cut it into too many
+    /// parts, and with `Inexact` if it would go beneath one that is known only roughly.
+    pub must_be_exact: bool,
+    /// Some of its bytes are only copies of what the file had, so it is itself known only roughly.
+    pub is_rough: bool,
     /// Somebody is waiting for it to be safe, so it must not linger.
     pub is_awaited: bool,
     /// It carries more of a small file's bytes than metadata is worth, and the rank may refuse them with `Bulky`.

@@ -80,7 +80,11 @@ impl Client {
     }
 
     pub(crate) fn hear_through(&self, opening: OpeningId, caller: &Caller) {
-        self.0.driver.read(|shell, _| shell.contents.machine.hear(&mut shell.machine, opening, caller));
+        self.0.driver.read(|shell, _| shell.contents.machine.hear(opening, caller));
+    }
+
+    pub(crate) fn hear_sync(&self, caller: &Caller) {
+        self.0.driver.read(|shell, _| shell.contents.machine.hear_sync(caller));
     }
 
     pub(crate) fn loss_count(&self) -> u64 {

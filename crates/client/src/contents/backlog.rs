@@ -58,6 +58,7 @@ impl Writer {
     }
 }
 
+#[derive(Clone)]
 pub struct Piece {
     pub serial: u64,
     /// Or [`LAST_CHUNK`].
@@ -114,6 +115,7 @@ impl Piece {
     }
 }
 
+#[derive(Clone)]
 enum Stage {
     /// It waits for its upload. Only an append makes more than one block.
     Sealed { blocks: usize },
@@ -429,11 +431,12 @@ impl Backlog {
         })
     }
 
-    /// Returns the runs of each of the piece's blocks. It is committed soon if ids are scarce.
-    pub fn begin_upload(&mut self, serial: u64, ids: &Reserved, settings: &Settings) -> Vec<Vec<Parts>> {
-        let piece = self.pieces.iter_mut().find(|piece| piece.serial == serial).expect("it is the next");
+    /// Returns the runs of each of that piece's blocks. It is committed soon if ids are scarce.
+    pub fn begin_upload(&mut self, ids: &Reserved, settings: &Settings) -> Vec<Vec<Parts>> {
+        let piece = self.pieces.iter_mut().find(|piece| matches!(piece.stage, Stage::Sealed { .. }));
+        let piece = piece.expect("it has a next upload");
         piece.stage = Stage::Uploading(ids.session, ids.names[0]);
-        self.awaited.extend(ids.scarce.then_some(serial));
+        self.awaited.extend(ids.scarce.then_some(piece.serial));
         groups(&piece.extents, settings)
     }
 
@@ -463,6 +466,27 @@ impl Backlog {
         let removed = self.pieces.split_off(kept);
         self.await_in_place_of_removed();
         removed.into()
+    }
+
+    /// Whether the first piece is a late one that [`split_first`](Backlog::split_first) can make smaller.
+    pub fn can_split_first(&self) -> bool {
+        self.pieces.front().is_some_and(|piece| {
+            piece.chunk != LAST_CHUNK
+                && piece.late.is_some_and(|seen| seen.late)
+                && piece.extents.iter().map(Extent::length).sum::<u64>() > 1
+        })
+    }
+
+    /// Halves it. It must have no blocks. Both halves keep its serial, so whoever waits for it waits for both.
+    pub fn split_first(&mut self) {
+        let mut second = self.pieces.pop_front().expect("it can be split");
+        let (start, end) = (second.extents[0].offset, second.extents[second.extents.len() - 1].end());
+        let [before, after] = [start..start.midpoint(end), start.midpoint(end)..end]
+            .map(|half| within(&second.extents, half).collect());
+        let first = Piece { extents: before, cost: 0, ..second.clone() };
+        second.extents = after;
+        self.pieces.push_front(second);
+        self.pieces.push_front(first);
     }
 
     /// Removes this one piece, unless it is with the rank.
@@ -540,7 +564,7 @@ impl Backlog {
 
     pub fn end_commit(&mut self) -> Vec<Piece> {
         let done: Vec<_> = self.pieces.drain(..std::mem::take(&mut self.committing)).collect();
-        done.iter().for_each(|piece| _ = self.awaited.remove(&piece.serial));
+        self.awaited = self.awaited.split_off(&self.first_serial().unwrap_or(u64::MAX));
         done
     }
 
@@ -572,7 +596,17 @@ impl Backlog {
 
     /// What it grows to through all the rest.
     pub fn size_after_unsent(&self, size: u64) -> u64 {
-        let pieces = self.pieces.range(self.committing..).map(|piece| (piece.chunk, &piece.extents[..]));
+        self.grown_by(self.pieces.range(self.committing..), size)
+    }
+
+    /// What it grows to through all but the late pieces.
+    pub fn size_without_late(&self, size: u64) -> u64 {
+        self.grown_by(self.pieces.iter().filter(|piece| piece.late.is_none()), size)
+    }
+
+    /// By these pieces, and then the buffers.
+    fn grown_by<'a>(&'a self, pieces: impl Iterator<Item = &'a Piece>, size: u64) -> u64 {
+        let pieces = pieces.map(|piece| (piece.chunk, &piece.extents[..]));
         let buffers = self.buffers.iter().map(|(&(chunk, _), buffer)| (chunk, buffer.extents()));
         pieces.chain(buffers).fold(size, |size, (chunk, extents)| grown(size, chunk, extents))
     }

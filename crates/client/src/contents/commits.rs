@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
-    Caller, Errno, Ino,
+    Errno, Ino,
     access::Job,
     content::{CHUNK_BYTES, Extent},
     mark,
@@ -23,11 +23,12 @@ use rankfs_proto::{
 use super::{
     Contents, Done, OpId, Output,
     backlog::{LAST_CHUNK, Piece, Writer},
+    failures::Failure,
     file::{Committer, Rider, Writers},
     ops::Running,
     outbox::{Purpose, new_attr},
 };
-use crate::{Error, Read, Value, machine::ClientMachine};
+use crate::{Error, Lost, Read, Value, machine::ClientMachine};
 
 /// For so long after a refusal, appends are not checked. Or one node could lose to the others for ever.
 const SHARED_FOR: Duration = Duration::from_secs(1);
@@ -106,6 +107,8 @@ impl Contents {
             seen: Some(seen),
             superseded: file.backlog.superseded(&commit),
             is_awaited: file.waiting.iter().any(|op| self.ops.get(op).is_some_and(Running::syncs)),
+            must_be_exact: !file.is_inexact,
+            is_rough: !commit.appends() && commit.late.is_some_and(|seen| !seen.late),
             is_bulky: commit.is_bulky,
             room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()
@@ -140,7 +143,8 @@ impl Contents {
             return;
         };
         let rider = file.rider.take_if(|rider| rider.is_sent);
-        if matches!(answer, Err(Error::Lost(_))) {
+        // It may have landed, so it cannot be sent again.
+        if answer == Err(Error::Lost(Lost::Unknown)) {
             client.stop_for_lost_bytes(ino);
         }
         let attr = match new_attr(answer) {
@@ -183,6 +187,17 @@ impl Contents {
                 file.most_pieces = commit.pieces / 2;
                 return file.backlog.cancel_commit();
             }
+            Err(Errno::TooBig) if file.backlog.can_split_first() => {
+                file.backlog.cancel_commit();
+                file.most_pieces = 1;
+                self.upload_again_from(ino, 0);
+                return self.woken(ino).backlog.split_first();
+            }
+            // Most of its bytes may yet be right, so they are committed all the same, and the doubt is reported.
+            Err(Errno::Inexact) if !file.is_inexact => {
+                file.is_inexact = true;
+                return file.backlog.cancel_commit();
+            }
             Err(Errno::NoSpace) => {
                 file.backlog.cancel_commit();
                 return self.hold_all(ino);
@@ -192,7 +207,7 @@ impl Contents {
                 return self.lose_from(ino, 0, errno);
             }
         };
-        let pieces = file.backlog.end_commit();
+        let (pieces, is_inexact) = (file.backlog.end_commit(), std::mem::take(&mut file.is_inexact));
         file.on_changed(now, attr.clone());
         file.has_compacted = false;
         file.most_pieces = file.most_pieces.saturating_add(1);
@@ -202,6 +217,13 @@ impl Contents {
             file.compactor.note_load(chunk, load, attr.core.clone(), &settings);
         }
         let share = file.share;
+        if is_inexact {
+            tracing::error!(
+                %ino,
+                "the last writes of a job that has gone may be lost in part, beneath very many changes by other clients"
+            );
+            self.note_failure(ino, <_>::default(), Failure::Inexact);
+        }
         if appends {
             self.note_ends(ino, &pieces, attr.core.size, waiting);
         }
@@ -250,10 +272,6 @@ impl Contents {
         }
     }
 
-    fn callers_of(&self, writers: &Writers) -> Vec<Caller> {
-        writers.iter().filter_map(|id| Some(self.openings.get(id)?.caller.clone())).collect()
-    }
-
     /// Gives up this piece and all that was written after it, unless that is with the rank. What a file keeps of its
     /// writes therefore has no gap.
     pub(super) fn lose_from(&mut self, ino: Ino, serial: u64, errno: Errno) {
@@ -267,14 +285,14 @@ impl Contents {
         if pieces.is_empty() {
             return;
         }
+        let jobs = pieces.iter().filter_map(|piece| piece.writer.job).collect();
         let writers = self.discard(ino, pieces);
         // The kernel would take ESTALE as a reason to look the name up again.
         let errno = match errno {
             Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig => errno,
             _ => Errno::Io,
         };
-        let callers = self.callers_of(&writers).into_iter().chain([self.files[&ino].writer.clone()]);
-        self.unrecorded.extend(callers.map(|caller| (ino, caller, errno)));
+        self.note_failure(ino, jobs, Failure::Lost(errno));
         self.report_loss(ino, &writers, errno);
         self.wake_waiters(ino);
     }

@@ -44,6 +44,8 @@ pub struct File {
     pub has_compacted: bool,
     /// How many pieces the next commit may take, since more were too much work for the rank.
     pub most_pieces: usize,
+    /// The next commit is a late one that may lose bytes, since the rank cannot tell exactly which others have replaced.
+    pub is_inexact: bool,
     pub compactor: Compactor,
     /// The serial of the last piece of a rewrite that was overtaken.
     pub last_withdrawn: u64,
@@ -99,6 +101,7 @@ impl File {
             rider: None,
             has_compacted: false,
             most_pieces: usize::MAX,
+            is_inexact: false,
             compactor: Compactor::default(),
             last_withdrawn: 0,
             is_shared_until: Instant(0),
@@ -153,7 +156,12 @@ impl File {
     /// The attributes as they will be once the backlog is committed.
     pub fn with_own_writes(&self, attr: Attr) -> Attr {
         let mut attr = self.newest(attr);
-        let size = self.size_with_own_writes(attr.core.size);
+        let size = if self.is_held() && self.may_be_hidden_by_others(attr.core.version) {
+            // Until there is room, nothing can tell whether another client has truncated those away.
+            self.backlog.size_without_late(attr.core.size)
+        } else {
+            self.size_with_own_writes(attr.core.size)
+        };
         attr.core.resize(size, self.backlog.most_bytes_gained().cast_signed());
         // `attr` may have the commit that is on its way.
         if !self.backlog.is_empty() && [attr.counts.mtime, attr.counts.ctime] != [self.written; 2] {
@@ -188,14 +196,22 @@ impl File {
 
     /// The version over which the backlog will land just as it is, if that is so for the newest known one.
     pub fn overlay_is_exact_at(&self) -> Option<u64> {
-        let is_exact = !self.backlog.has_appends() && !self.backlog.may_be_hidden_at(self.alone_since);
+        let is_exact = !self.backlog.has_appends() && !self.may_be_hidden_by_others(self.seen.version);
         is_exact.then_some(self.seen.version)
+    }
+
+    /// Whether some late piece will go beneath another client's change, in a file that is at this version.
+    fn may_be_hidden_by_others(&self, version: u64) -> bool {
+        self.backlog.may_be_hidden_at(if version > self.seen.version { version } else { self.alone_since })
     }
 
     /// Whether only the rank can tell the size, since `attr` may or may not include the commit that is on its way,
     /// or a truncation that a late write will go beneath.
     pub fn is_size_unsure(&self, attr: Attr, purpose: SizeFor) -> bool {
         let version = self.newest(attr).core.version;
+        if self.is_held() {
+            return self.may_be_hidden_by_others(version);
+        }
         version > self.overlay_holds_until()
             || self.backlog.may_be_hidden_at(version)
             || (purpose == SizeFor::Reading && self.backlog.has_unplaced())
@@ -220,8 +236,8 @@ pub struct Opening {
     pub is_unreadable: bool,
     /// It counts among the writers of a truncation, but cannot have lost bytes of its own.
     pub is_read_only: bool,
-    /// The client's count of losses when it was opened, or last heard of one. Its `fsync` reports the file's later ones.
-    pub heard: u64,
+    /// The file has lost anybody's writes while it was open, and its next `fsync` reports that.
+    pub unheard: Option<Errno>,
     /// The file has had a new version since it was opened, so its writes are known to follow any that were left before.
     pub has_begun: bool,
     pub read_ahead: super::reads::ReadAhead,

@@ -11,6 +11,7 @@
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
 //! | `full` | which writes a full store refuses, and what becomes of those that had been accepted |
 //! | `stop` | what becomes of all that when the client stops |
+//! | `failures` | which files lack accepted writes for a reason of their own, and who has yet to hear of that |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
 //! | `layouts`, `fetcher`, `lru` | the extents and the bytes that have been read |
 //! | `neighbours` | reading ahead from one file of a directory to the next |
@@ -20,6 +21,7 @@ mod backlog;
 mod buffer;
 mod commits;
 mod compaction;
+mod failures;
 mod fetcher;
 mod file;
 mod full;
@@ -45,6 +47,7 @@ use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now, RankId}
 
 use self::{
     backlog::{Backlog, Writer},
+    failures::Failures,
     fetcher::{Fetcher, Reader},
     file::{File, Opening},
     layouts::Layouts,
@@ -101,8 +104,7 @@ pub struct Contents {
     compacting: BTreeMap<RankId, Vec<Ino>>,
 
     losses: u64,
-    /// Lost writes that the client's machine has yet to put on record, each with who wrote them.
-    unrecorded: Vec<(Ino, Caller, Errno)>,
+    failures: Failures,
 
     layouts: Layouts,
     fetcher: Fetcher,
@@ -138,7 +140,7 @@ impl Contents {
             reservations: Reservations::new(settings),
             compacting: BTreeMap::new(),
             losses: 0,
-            unrecorded: Vec::new(),
+            failures: Failures::default(),
             layouts: Layouts::new(settings.layout_bytes),
             fetcher: Fetcher::new(settings),
             neighbours: Neighbours::default(),
@@ -163,7 +165,7 @@ impl Contents {
             failed: None,
             is_unreadable: false,
             is_read_only: false,
-            heard: client.loss_count(),
+            unheard: None,
             read_ahead,
             has_begun: false,
         };
@@ -236,15 +238,6 @@ impl Contents {
         }
     }
 
-    /// Says that the error of an `fsync` has reached its caller. Returns the rank for whose losses that counts.
-    pub fn hear(&mut self, client: &mut ClientMachine, id: OpeningId, caller: &Caller) -> Option<RankId> {
-        let opening = self.openings.get_mut(&id)?;
-        opening.heard = client.loss_count();
-        let file = self.files[&opening.file.ino].handle;
-        client.hear(caller, Some(file));
-        Some(client.rank_of(file))
-    }
-
     pub fn on_notice(&mut self, client: &mut ClientMachine, notice: &Notice) {
         match notice {
             Notice::Done { ticket, result } => {
@@ -294,9 +287,6 @@ impl Contents {
         }
         self.end_rests(client);
         loop {
-            self.unrecorded
-                .drain(..)
-                .for_each(|(ino, writer, errno)| client.note_lost_writes(ino, &writer, errno));
             while let Some(id) = self.woken_ops.pop_first() {
                 self.run_op(client, id);
             }
@@ -306,7 +296,7 @@ impl Contents {
             self.admit_writers(client);
             self.advance_compactions(client);
             self.start_uploads(client);
-            if self.woken_ops.is_empty() && self.woken_files.is_empty() && self.unrecorded.is_empty() {
+            if self.woken_ops.is_empty() && self.woken_files.is_empty() {
                 break;
             }
         }
@@ -327,9 +317,7 @@ impl Contents {
 
     /// Whether only an [`Op::Commit`] can tell the size.
     pub fn is_size_unsure(&self, attr: Attr, purpose: SizeFor) -> bool {
-        self.files
-            .get(&attr.handle.ino)
-            .is_some_and(|file| !file.is_held() && file.is_size_unsure(attr, purpose))
+        self.files.get(&attr.handle.ino).is_some_and(|file| file.is_size_unsure(attr, purpose))
     }
 
     /// Whether the opening has lost writes, so that its reads fail.

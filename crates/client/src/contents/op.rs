@@ -55,7 +55,7 @@ pub enum Op {
     /// still held after that goes beneath the next owner's writes.
     HandOver { file: Ino },
     /// Waits until every write and every other change so far is safe. If the caller gets its error, tell
-    /// [`ClientMachine::hear`](crate::machine::ClientMachine::hear).
+    /// [`Contents::hear_sync`](super::Contents::hear_sync).
     Sync { caller: Caller },
     /// Commits every file's writes so far, however long they must wait for room.
     CommitAll,

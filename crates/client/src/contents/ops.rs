@@ -254,6 +254,11 @@ impl Contents {
         (running.parked, running.answer) = (false, Some(answer.clone()));
         self.woken_ops.insert(id);
         let Some((ino, attr)) = running.ino().zip(new_attr(answer).ok()) else { return };
+        if let Op::SetAttr { set: SetAttr { size: Some(0), .. }, .. } = running.op
+            && self.losses == running.losses_before
+        {
+            self.failures.on_emptied(ino);
+        }
         let Some(file) = self.files.get_mut(&ino) else { return };
         file.on_changed(self.now.instant, attr);
     }
@@ -422,7 +427,7 @@ impl Contents {
         self.committed(run)?;
         let ino = self.opening(opening)?.file.ino;
         if run.progress == Progress::Begun {
-            let call = Call::Sync { caller, of: Some(self.files[&ino].handle) };
+            let call = Call::Sync { caller: caller.clone(), of: Some(self.files[&ino].handle) };
             run.progress = Progress::Synced(self.ask(run, call)?.map(drop).map_err(Errno::from));
         }
         let Progress::Synced(synced) = run.progress else { unreachable!("it has just synced") };
@@ -433,9 +438,9 @@ impl Contents {
             _ => Ok(()),
         };
         self.check_opening(opening)?;
+        let synced = synced.and(exists).and(self.failures.check(Some(ino), &caller));
         let opening = self.opening(opening)?;
-        let synced =
-            client.loss_since(ino, opening.heard).map_or(synced.and(exists), |error| Err(error.into()));
+        let synced = opening.unheard.map_or(synced, Err);
         // Whosever bytes were lost, the caller must take its own for lost, and no later call may say otherwise.
         opening.failed = synced.err().filter(|&errno| errno == Errno::Io);
         Ok(synced?)
@@ -443,7 +448,8 @@ impl Contents {
 
     fn sync(&mut self, run: &mut Running, caller: Caller) -> Step<()> {
         let is_committed = self.committed_unless_held(run)?;
-        self.ask(run, Call::Sync { caller, of: None })?.map_err(Errno::from)?;
+        self.ask(run, Call::Sync { caller: caller.clone(), of: None })?.map_err(Errno::from)?;
+        self.failures.check(None, &caller)?;
         if !is_committed {
             return Err(Errno::NoSpace.into());
         }

@@ -8,7 +8,7 @@ use rankfs_proto::{
 };
 
 use super::{FIRST_TICKET, OpId, Output, reservations::Held, shares::Share};
-use crate::{Error, Read, SessionId, Ticket, Value, machine::Call};
+use crate::{Error, Lost, Read, SessionId, Ticket, Value, machine::Call};
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
@@ -73,7 +73,7 @@ impl Outbox {
 
 /// What a change to a file made of it. `Again` says that it did nothing, and must be built anew.
 pub fn new_attr(answer: Result<Value, Error>) -> Result<Attr, Errno> {
-    if answer == Err(Error::SessionEnded) {
+    if matches!(answer, Err(Error::SessionEnded | Error::Lost(Lost::Discarded))) {
         return Err(Errno::Again);
     }
     match answer? {

@@ -63,6 +63,10 @@ impl Transfer {
         matches!(&self.0, Job::Fetch { fetch, .. } if fetch.range.len() <= LIGHT_BYTES)
     }
 
+    pub fn is_upload(&self) -> bool {
+        matches!(self.0, Job::Upload { .. })
+    }
+
     /// It awaits nothing but the store, so the simulator can run it too.
     pub async fn run(self, store: SharedStore) -> Transferred {
         Transferred(match self.0 {

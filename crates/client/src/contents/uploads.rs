@@ -140,7 +140,7 @@ impl Contents {
                 let Some(taken) = taken.transpose() else { return false };
                 match taken {
                     Ok(reserved) => {
-                        let blocks = file.backlog.begin_upload(serial, &reserved, &self.settings);
+                        let blocks = file.backlog.begin_upload(&reserved, &self.settings);
                         self.upload(ino, Some(serial), share, reserved, blocks);
                     }
                     Err(errno) => self.on_piece_failed(ino, serial, errno),

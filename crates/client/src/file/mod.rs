@@ -290,12 +290,18 @@ impl Files {
 
     /// Commits the file with this name before a rename, so that it is whole when it appears.
     pub async fn commit_named(&self, caller: &Caller, (dir, name): (Handle, &[u8])) -> Result<()> {
-        if self.0.client.contents(|contents| contents.has_any_backlog())
+        if self.0.client.contents(|contents| contents.has_any_backlog() || contents.has_failures())
             && let Ok(step) = self.0.client.step(caller, dir, name).await
         {
-            self.commit(step.entry.handle.ino).await?;
+            self.commit_to_name(caller, step.entry.handle.ino).await?;
         }
         Ok(())
+    }
+
+    /// The same by number. It fails while the file's writes are held for a full store, or if it has lost some.
+    pub async fn commit_to_name(&self, caller: &Caller, file: Ino) -> Result<()> {
+        self.commit(file).await?;
+        self.0.client.contents(|contents| contents.check_naming(caller, file))
     }
 
     /// Commits a file's writes, if it has any. It fails while they are held for a full store. Those who wrote them hear of a loss.
@@ -323,7 +329,7 @@ impl Files {
     pub async fn sync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.0.client.perform(Op::Sync { caller: caller.clone() }).await;
         if synced.as_ref().is_err_and(|&errno| errno != Errno::NoSpace) && is_listening.await {
-            self.0.client.hear(caller, None);
+            self.0.client.hear_sync(caller);
         }
         synced.map(drop)
     }

@@ -149,8 +149,10 @@ impl File {
     /// Fails if the store has no room just now for what the file lacks of this range. Nothing is set aside.
     pub async fn check_room_for(&self, range: Range<u64>) -> Result<()> {
         let client = self.client();
-        let stored = client.core(&self.caller, self.handle()).await?.size;
-        let wanted = range.end.saturating_sub(range.start.max(stored));
+        let Core { size, holes, .. } = client.core(&self.caller, self.handle()).await?;
+        // Where its holes lie is not asked, so as many of its bytes as can be are taken to be in the range.
+        let present = size.saturating_sub(holes).min(size.saturating_sub(range.start));
+        let wanted = (range.end - range.start).saturating_sub(present);
         if wanted == 0 {
             return Ok(());
         }

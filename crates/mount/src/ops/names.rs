@@ -247,7 +247,7 @@ impl Call {
         let file = self.handle(id)?;
         self.check_protected_link(file).await.map_err(|errno| self.gone_if_stale(errno))?;
         _ = self.mount.kernel.write_back(id).await;
-        self.mount.files.commit(file.ino).await?;
+        self.mount.files.commit_to_name(&self.caller, file.ino).await?;
         let linked = self.mount.client.link(&self.caller, file, self.handle(dir)?, &name).await;
         let attr = linked.map_err(|error| self.gone_if_stale(error))?.outcome;
         self.mount.kernel.note_no_rename_into(dir);

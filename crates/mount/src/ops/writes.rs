@@ -174,7 +174,13 @@ impl Call {
 
     async fn finish_append(&self, open: &OpenFile, writes: &mut Writes) -> Result<()> {
         if let Some(unfinished) = mem::take(&mut writes.unfinished) {
-            writes.failure = writes.failure.or(self.buffer(open, None, unfinished.bytes.into()).await.err());
+            let bytes = Bytes::from(unfinished.bytes);
+            let appended = match self.buffer(open, None, bytes.clone()).await {
+                // Its first parts have been accepted.
+                Err(Errno::NoSpace) => open.file.write_back(None, bytes).await,
+                appended => appended,
+            };
+            writes.failure = writes.failure.or(appended.err());
         }
         writes.failure.map_or(Ok(()), Err)
     }

@@ -107,6 +107,9 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     require(late.is_some() || !has_rival, Errno::Again)?;
     // A late write is as old as what it saw, so that another late one which saw more goes on top of it.
     let origin = late.unwrap_or(Origin::new(file.core().version, author.client));
+    let origin = if write.is_rough { origin.roughly() } else { origin };
+    // A replay has been promised its outcome.
+    let exact = late.filter(|_| write.must_be_exact && !view.budget.is_repeating());
     let (may_grow, mut size) =
         (late.and_then(|seen| file.inode.cuts.truncated_since(seen)).is_none(), file.core().size);
     let (mut changed, mut pieces) = (Vec::new(), 0);
@@ -138,7 +141,17 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
             mark!("contents: the rank lays a late write beneath a later one");
         }
         let cuts = file.inode.cuts.count();
-        keep_longest(&mut laid, outside(&offered, []).len() + superseded.len() + cuts + MAX_SPLITS);
+        let whole = outside(&offered, []);
+        let most = whole.len() + superseded.len() + cuts + MAX_SPLITS;
+        if let Some(seen) = exact {
+            let rough =
+                open.chunk.roughly_changed_since(index, seen).chain(file.inode.cuts.roughly_since(seen));
+            let (fits, is_known) = (laid.len() <= most, outside(&offered, rough) == whole);
+            view.plan.safe_only |= !(fits && is_known);
+            require(fits, Errno::TooBig)?;
+            require(is_known, Errno::Inexact)?;
+        }
+        keep_longest(&mut laid, most);
         changed.push((open, offered, laid));
     }
     let mut gained = 0;

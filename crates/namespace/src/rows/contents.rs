@@ -3,6 +3,7 @@
 //! The order is kept so that a killed job's last commit can go beneath what its rerun has written. It is apart from
 //! the extents, so that compaction does not blur it. Both lists are bounded: when one overflows, its oldest
 //! neighbours are taken as one change at the later version, which hides more of a late write, and never less.
+//! Such a change is marked as *rough*, so that the late write's client can be told.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -21,13 +22,16 @@ const MAX_SWEPT_CUTS: usize = 8;
 /// Each was too large for one step, so only a flood of those gets here.
 const MAX_CUTS: usize = 256;
 
+/// The change is on record for more bytes than it touched, or may be. No version comes near this bit.
+const ROUGH: u64 = 1 << 63;
+
 /// When bytes were changed, and by whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub version: u64,
     /// Part of the client's id, which is random.
     client: u32,
-    /// Other clients' changes to these bytes, up to this version, may have been forgotten for this one.
+    /// Other clients' changes to these bytes, up to this version, may have been forgotten for this one. Its top bit is [`ROUGH`].
     stands_for: u64,
 }
 
@@ -49,12 +53,21 @@ impl Origin {
     }
 
     fn last_not_by(self, client: u32) -> u64 {
-        if self.client == client { self.stands_for } else { self.version }
+        if self.client == client { self.stands_for & !ROUGH } else { self.version }
     }
 
     pub fn joined(self, other: Origin) -> Origin {
         let later = std::cmp::max_by_key(self, other, |origin| origin.version);
-        Origin { stands_for: self.last_not_by(later.client).max(other.last_not_by(later.client)), ..later }
+        let stands_for = self.last_not_by(later.client).max(other.last_not_by(later.client));
+        Origin { stands_for, ..later }.roughly()
+    }
+
+    pub fn roughly(self) -> Origin {
+        Origin { stands_for: self.stands_for | ROUGH, ..self }
+    }
+
+    fn may_wrongly_overtake(self, seen: Origin) -> bool {
+        self.stands_for & ROUGH != 0 && self.overtakes(seen)
     }
 }
 
@@ -190,6 +203,12 @@ impl Chunk {
         self.changed_around(index, 0..u64::MAX, seen)
     }
 
+    /// Those of them that are known only roughly.
+    pub fn roughly_changed_since(&self, index: u64, seen: Origin) -> impl Iterator<Item = Range<u64>> {
+        let rough = self.changes.iter().filter(move |(_, origin)| origin.may_wrongly_overtake(seen));
+        rough.map(move |(range, _)| in_file(index, range))
+    }
+
     /// Those of these ranges that reach into `bytes`.
     pub fn changed_around(
         &self,
@@ -202,8 +221,12 @@ impl Chunk {
         let around =
             self.changes[first..].iter().take_while(move |(range, _)| offset(range.start) < bytes.end);
         let later = around.filter(move |(_, origin)| origin.overtakes(seen));
-        later.map(move |(range, _)| offset(range.start)..offset(range.end))
+        later.map(move |(range, _)| in_file(index, range))
     }
+}
+
+fn in_file(index: u64, in_chunk: &Range<u32>) -> Range<u64> {
+    index * CHUNK_BYTES + u64::from(in_chunk.start)..index * CHUNK_BYTES + u64::from(in_chunk.end)
 }
 
 /// A file's truncations, and its holes of whole chunks, oldest first. One of any size is a single record, because
@@ -277,6 +300,11 @@ impl Cuts {
     /// The bytes that were cut after what a writer has seen.
     pub fn since(&self, seen: Origin) -> impl Iterator<Item = Range<u64>> {
         self.0.iter().filter(move |cut| cut.origin.overtakes(seen)).map(Cut::bytes)
+    }
+
+    /// Those of them that are known only roughly.
+    pub fn roughly_since(&self, seen: Origin) -> impl Iterator<Item = Range<u64>> {
+        self.0.iter().filter(move |cut| cut.origin.may_wrongly_overtake(seen)).map(Cut::bytes)
     }
 
     /// The least size that the file has been truncated to since then.

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rankfs_client::{
-    Ticket,
+    Error, Lost, Ticket,
     contents::{Contents, Done, IfHeld, Op, OpeningId, Output, Settings, SizeFor, Transferred},
     machine::{self, ClientMachine, Ending, Notice, Value},
 };
@@ -59,6 +59,8 @@ struct Client {
     /// With the ticks at which they began.
     transferred: Arc<Mutex<Vec<(Tick, Transferred)>>>,
     wakes_at: Instant,
+    /// So many of its next uploads fail for good, as with a key that may not write.
+    failing_uploads: usize,
     /// The files with changes that may yet be lost.
     unsettled: BTreeSet<Ino>,
 }
@@ -101,7 +103,16 @@ impl Clients {
         let store = Arc::new(cluster.world.reach(&cluster.data));
         self.clients.insert(
             id,
-            Client { contents, store, calls, notices, transferred, wakes_at: Instant::NEVER, unsettled },
+            Client {
+                contents,
+                store,
+                calls,
+                notices,
+                transferred,
+                wakes_at: Instant::NEVER,
+                failing_uploads: 0,
+                unsettled,
+            },
         );
     }
 
@@ -131,6 +142,10 @@ impl Clients {
             let tick = self.record.tick();
             self.record.first_full.get_or_insert(tick);
         }
+    }
+
+    pub fn fail_next_upload(&mut self, client: ClientId) {
+        self.client(client).failing_uploads += 1;
     }
 
     /// Without a reserve the ranks never call the pool full, so that clients accept writes which it then refuses.
@@ -353,10 +368,16 @@ impl Clients {
                 );
                 promise!(call.result.replace(result).is_none(), "call {op} of a job was answered twice");
                 (call.ended, call.ended_at) = (tick, cluster.now());
-                self.on_done(cluster, id, op as usize);
+                self.on_done(id, op as usize);
             }
             Output::Call { ticket, call } => {
                 _ = self.client(id).calls.insert(cluster.submit(id, call), (ticket, tick))
+            }
+            Output::Transfer(transfer) if transfer.is_upload() && self.client(id).failing_uploads > 0 => {
+                self.note_trouble(id);
+                let client = self.client(id);
+                client.failing_uploads -= 1;
+                client.contents.on_transferred(transfer.fail("as planned".into()));
             }
             Output::Transfer(transfer) => {
                 let (store, transferred) =
@@ -368,16 +389,13 @@ impl Clients {
         }
     }
 
-    fn on_done(&mut self, cluster: &mut Cluster, id: ClientId, call: usize) {
+    fn on_done(&mut self, id: ClientId, call: usize) {
         let call = &self.record.calls[call];
         let (opening, caller, file) = self.openings[call.opening].clone();
         match (&call.action, call.failed()) {
             _ if call.lacked_room() => {}
-            (Action::Sync, true) => cluster.hear(id, caller, None),
-            (Action::Fsync, true) => {
-                self.client(id)
-                    .input(cluster, id, |contents, machine, _| contents.hear(machine, opening, &caller));
-            }
+            (Action::Sync, true) => self.client(id).contents.hear_sync(&caller),
+            (Action::Fsync, true) => self.client(id).contents.hear(opening, &caller),
             (Action::Write { .. } | Action::Truncate(_) | Action::Allocate { .. }, false) => {
                 self.client(id).unsettled.insert(file.ino);
             }
@@ -424,7 +442,24 @@ impl Clients {
 
     fn observe(&mut self, cluster: &Cluster, client: ClientId, notice: &Notice) {
         match *notice {
-            Notice::SessionEnded(ref end) if end.why == Ending::Evicted => self.note_trouble(client),
+            Notice::SessionEnded(ref end) if end.why == Ending::Evicted => {
+                _ = self.record.evicted.insert(client)
+            }
+            Notice::Done {
+                result:
+                    Err(Error::Errno(Errno::Stale))
+                    | Ok(Value::Changed { outcome: Outcome::Error(Errno::Stale), .. }),
+                ..
+            } => {
+                let tick = self.record.tick();
+                self.record.purges.push((client, tick));
+            }
+            Notice::Done {
+                result:
+                    Err(Error::Lost(Lost::Unknown))
+                    | Ok(Value::Changed { outcome: Outcome::Error(Errno::Inexact), .. }),
+                ..
+            } => self.note_trouble(client),
             Notice::Done {
                 result: Ok(Value::Changed { outcome: Outcome::Error(Errno::NoSpace), .. }),
                 ..

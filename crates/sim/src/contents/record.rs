@@ -1,6 +1,10 @@
 //! All that jobs asked of the machine for contents, and were told.
 
-use std::{collections::BTreeMap, fmt::Write, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Write,
+    ops::Range,
+};
 
 use bytes::Bytes;
 use rankfs_proto::{Errno, Ino, Instant, access::Job};
@@ -77,8 +81,12 @@ pub struct Loss {
 pub struct Record {
     pub openings: Vec<Opening>,
     pub calls: Vec<Call>,
-    /// When a client learnt of an eviction. Nothing else may cost it a write, not even a full store.
+    /// When a client stopped, lost an early reply or the fate of a change, or had an upload fail. Nothing else may cost it a
+    /// write: neither a full store, nor an eviction as such.
     pub troubles: Vec<(ClientId, Tick)>,
+    /// The clients that have been evicted, and when any found a file purged. An evicted one cannot keep a file that has no name.
+    pub evicted: BTreeSet<ClientId>,
+    pub purges: Vec<(ClientId, Tick)>,
     /// From when a full store refused a client something, until that client had nothing left to commit.
     pub refusals: Vec<(ClientId, Range<Tick>)>,
     /// When the data pool first had too little room for new writes, so that a rank may say so.
@@ -120,7 +128,8 @@ impl Record {
     }
 
     pub fn had_trouble(&self, client: ClientId, span: Range<Tick>) -> bool {
-        self.troubles.iter().any(|(who, tick)| *who == client && span.contains(tick))
+        let purges = self.purges.iter().filter(|_| self.evicted.contains(&client));
+        self.troubles.iter().chain(purges).any(|(who, tick)| *who == client && span.contains(tick))
     }
 
     /// Whether a trouble came after this change began, and before it was surely safe.

@@ -38,6 +38,7 @@ enum Kind {
     StallBlocks,
     StallPacks,
     FillDataPool,
+    FailUpload,
 }
 
 const KINDS: &[(Kind, u32)] = &[
@@ -51,6 +52,7 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::StallBlocks, 5),
     (Kind::StallPacks, 3),
     (Kind::FillDataPool, 6),
+    (Kind::FailUpload, 4),
 ];
 
 enum Due {
@@ -122,7 +124,8 @@ impl Upheavals {
         let (file, to_dir) = (self.dice.below(files.all.len()), self.dice.one_of(&files.directories));
         let (name, from_dir) =
             (Name::new(Files::name(file)), files.all[file].directory.filter(|_| self.rename.is_none()));
-        let node = cluster.clients[self.dice.one_of(&clients.ids().collect::<Vec<_>>())];
+        let client = self.dice.one_of(&clients.ids().collect::<Vec<_>>());
+        let node = cluster.clients[client];
         let (ways, lasts) = (
             self.dice.one_of(&[Ways::Both, Ways::Out, Ways::In]),
             self.dice.any_scale(millis(10), seconds(3)),
@@ -166,6 +169,7 @@ impl Upheavals {
             (Kind::StallPacks, _) => {
                 self.inflict(cluster, Fault::StoreStall(Objects::Named(".pack.")), lasts)
             }
+            (Kind::FailUpload, _) => clients.fail_next_upload(client),
             (Kind::FillDataPool, _) => {
                 if ways == Ways::Both {
                     clients.give_data_pool_a_reserve(cluster);

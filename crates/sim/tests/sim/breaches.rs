@@ -240,6 +240,11 @@ fn a_full_store_drops_accepted_bytes() {
     is_noticed_by_chance(Breach::FullStoreDropsBytes, Jobs::Contents, "owed at");
 }
 
+#[test]
+fn an_eviction_drops_uploaded_bytes() {
+    is_noticed_by_chance(Breach::StrandedBlocksAreLost, Jobs::Contents, "no fault explains this error");
+}
+
 /// A child's `close` once took the only report of its parent's loss this way.
 #[test]
 fn a_loss_is_reported_only_once() {

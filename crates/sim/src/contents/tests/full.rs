@@ -142,14 +142,14 @@ fn new_writes_are_refused_while_the_ranks_say_that_the_store_is_full() {
 
 #[test]
 fn an_eviction_loses_no_uploaded_byte_and_no_record_lands_twice() {
-    for has_sent_its_commit in [false; 1] {
+    for has_sent_its_commit in [false, true] {
         let settings = Settings { commit_after: seconds(1000), small_file_bytes: 0, ..Settings::tiny() };
         let mut script = Script::new(Shape::new(1, 0), settings);
         let file = script.own_file(script.ids[1]);
         let writer = script.open(script.ids[1], file);
         script.perform(writer, Action::Write { stamp: 1, offset: None, length: 64, appends: true });
         script.run_for(1);
-        assert!(script.clients.record.troubles.is_empty());
+        assert!(script.clients.record.evicted.is_empty());
 
         let node = script.cluster.clients[script.ids[1]];
         let from = script.cluster.others(node, false);
@@ -161,8 +161,67 @@ fn an_eviction_loses_no_uploaded_byte_and_no_record_lands_twice() {
         script.run_for(60);
         script.cluster.lift(isolation);
         script.run_for(10);
-        assert!(!script.clients.record.troubles.is_empty(), "it was not evicted");
+        assert!(!script.clients.record.evicted.is_empty(), "it was not evicted");
         script.perform(writer, Action::Fsync);
         assert_eq!(script.contents_on(0, file), Ok(bytes(1, 0..64)));
+    }
+}
+
+#[test]
+fn a_failed_upload_takes_later_writes_with_it_and_is_told_to_a_later_opening_and_sync() {
+    let mut script = Script::new(Shape::new(1, 0), Settings { small_file_bytes: 0, ..Settings::tiny() });
+    let file = script.own_file(script.ids[0]);
+    let writer = script.open(script.ids[0], file);
+    script.clients.fail_next_upload(script.ids[0]);
+    for action in [write(1, 0, 30), write(2, CHUNK_BYTES, 2)] {
+        script.perform(writer, action);
+    }
+    assert_eq!(script.outcome(writer, Action::Flush), Err(Errno::Io));
+    script.clients.close(&mut script.cluster, writer);
+    assert_eq!(script.contents_on(1, file), Ok(vec![]));
+    for action in [Action::Fsync, Action::Sync] {
+        let outcomes = [(); 2].map(|()| {
+            let later = script.open(script.ids[0], file);
+            script.outcome(later, action.clone())
+        });
+        assert_eq!(outcomes, [Err(Errno::Io), Ok(vec![])], "{action:?}");
+    }
+}
+
+/// The first client's job has written 4,000 bytes. The other then writes every second byte of the first `records` pairs, and
+/// the job is killed.
+fn kill_beside(records: u64, commits_each: bool) -> (Script, Handle) {
+    let shape = Shape { tuning: <_>::default(), ..Shape::new(1, 0) };
+    let mut script = Script::new(shape, Settings { commit_after: seconds(1000), ..Settings::default() });
+    let file = script.own_file(script.ids[0]);
+    let [killed, other] = script.ids.map(|client| script.open(client, file));
+    script.perform(killed, write(1, 0, 4000));
+    for record in 0..records {
+        script.perform(other, write(2, 2 * record, 1));
+        if commits_each {
+            script.perform(other, Action::Flush);
+        }
+    }
+    script.perform(other, Action::Fsync);
+    script.clients.close(&mut script.cluster, killed);
+    script.clients.expect(&mut script.cluster, "its bytes land", |clients, _| clients.are_idle());
+    (script, file)
+}
+
+#[test]
+fn a_killed_jobs_write_is_kept_however_many_parts_another_client_cuts_it_into() {
+    let (mut script, file) = kill_beside(2000, false);
+    let wanted = (0..4000).map(|at| record::byte(2 - at as u8 % 2, at)).collect();
+    assert!(script.contents_on(1, file) == Ok(wanted));
+    let later = script.open(script.ids[0], file);
+    script.perform(later, Action::Fsync);
+}
+
+#[test]
+fn a_killed_jobs_write_beneath_more_commits_than_its_rank_remembers_fails_the_next_fsync() {
+    for (commits, expected) in [(100, Ok(vec![])), (200, Err(Errno::Io))] {
+        let (mut script, file) = kill_beside(commits, true);
+        let later = script.open(script.ids[0], file);
+        assert_eq!(script.outcome(later, Action::Fsync), expected);
     }
 }

@@ -1,0 +1,35 @@
+# 164. A full store drops no accepted byte
+
+## The problem
+`write` succeeded once its bytes were buffered. If the store then refused them they were dropped, and the error went to a `close` that many programs leave to their exit. So `program > out; rm in`
+lost both files with no crash at all ([A55](bug-A55-script-goes-on-after-a-lost-output.md)). Each mend guessed better who must hear, from process groups and their parents, and the file showed a size
+without its bytes meanwhile ([B40](bug-B40-a-refused-write-vanishes-before-its-error.md), [B36](bug-B36-a-refused-write-fails-readers-for-long.md)).
+
+## The options, all weighed on paper
+| Option | Verdict |
+|---|---|
+| Every writer waits | `dd of=big; rm big` waits in `close` for the room that its own `rm` makes |
+| Grant room ahead, as Lustre does | Ranks do not see uploads, and Ceph's figures lag by seconds. A grant would be no surer than a margin, and needs state for each of 12,000 clients |
+| Only a margin | It is a guess: others can fill Ceph, and a small pool fills between two looks |
+| **A margin, and hold what is refused all the same** | Chosen |
+
+## The rule
+- A rank tells its clients when either pool has no more than a margin left: a quarter of the reserve, and at most a thirty-second of the pool. That is 0.6% of a large Ceph pool. It is pushed, since an idle client asks nothing.
+- A refused piece stays in its backlog, and is tried each second. While the rank says "full" it is tried only every sixteenth time, since each refusal releases a block id, which is a record. A call that needs it tries at once, so an `fsync` never gives a stale ENOSPC.
+- Such calls fail with ENOSPC, which is no longer sticky. A close whose error reaches nobody waits, but only for its own process's bytes, and only if that has had no error since. Otherwise a shell's `rm` would wait at its exit for the shell's log.
+
+## What was not obvious
+- **The client itself kept the room from coming back.** It holds a file for as long as that has a backlog, so `rm big` would free nothing. Each try therefore begins with a look at the link count, which also covers a removal on another node.
+- **Block ids.** A refused piece cannot keep its id: a part of it may have been stored under another key. With a new id it could wait behind later pieces that hold the last ones. So all later pieces give theirs up, which also frees their blocks.
+- **A truncation must overtake the queue,** and may be refused, or abandoned while it is with the rank. So pieces are cut only at its answer, and nothing is tried until then.
+- **Held bytes land long after their writer has failed,** perhaps under another's lock or on a rerun. A failed close and an unlock therefore make them late ones ([75](75-beneath-the-rerun.md)). Making them late at every ENOSPC was simpler, and was dropped: a writer that retries would have come under the bounded history of [A140](bug-A140-a-killed-jobs-records-are-dropped.md).
+- **Reads of late bytes used to wait for their commit.** Held ones are laid over the file if every version since is this client's. Otherwise the read gives ENOSPC. At first `stat` counted them all the same, and a seed showed a size that another client's truncation had ended. It now leaves them out there: it cannot fail, since `rm` begins with it.
+- **An append is not acknowledged until it is committed,** so a refused one is withdrawn. If it landed later, a program that tried again would have its record twice.
+- New writes are refused only for the rank that has held bytes. For the whole client, one dead rank could have kept a hold alive, and all writes failing, after room was back.
+
+## How it was checked
+The simulator's judge no longer lets a refusal excuse a lost byte, and catches the breach `FullStoreDropsBytes`. `cases/full.py` stages the rest on mounts, with a pool that has room above the margin but not for the write.
+
+## What is left
+Stores through a mapping cannot be refused up front. Those beyond the buffers, 96 MiB for one user on one rank, are lost with an error. Waiting there would stop the kernel's write-back, and `msync` could not be killed.
+An exit that waits cannot be killed either: make room, or remove the file.
