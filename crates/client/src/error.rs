@@ -23,7 +23,7 @@ pub enum Error {
     /// From a change: its own fate. From a close: the fate of some change that was answered early.
     #[error(transparent)]
     Lost(#[from] Lost),
-    /// Nothing was done. The change rested on blocks that went with a session, or on a lock that has changed since.
+    /// Nothing was done. The change rested on blocks that went with a session.
     #[error("the session that the change relied on has ended")]
     SessionEnded,
     /// The rank gives this credential no session. Nothing was done.

@@ -139,7 +139,9 @@ impl ClientMachine {
         }
         let out_of_time = self.env.is_due(deadline);
         for rank in self.ranks() {
-            if out_of_time || self.sessions[&rank].can_say_goodbye() {
+            let session = &self.sessions[&rank];
+            let reached_or_absent = session.link.is_welcomed() || (session.new && session.link.is_down());
+            if out_of_time || (reached_or_absent && !session.has_changes()) {
                 self.end_session(rank, Ending::Closed, None);
             }
         }

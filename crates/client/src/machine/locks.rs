@@ -23,7 +23,7 @@ use rankfs_proto::{
 };
 
 use super::{ClientMachine, Ending, Out, SessionId, session::Session, window::Order};
-use crate::{Error, lock_set::LockSet};
+use crate::lock_set::LockSet;
 
 /// Well before a rank may evict a silent session, so that what was buffered by then has been committed.
 const DOUBTED_AFTER: Duration = Duration::from_secs(30);
@@ -248,11 +248,8 @@ impl ClientMachine {
             mark!("client: a rank refused a change under a lost lock");
             self.stop_for_lost_lock(file);
         }
-        match order.change {
-            _ if self.has_stopped() => self.env.finish(order.ticket, Err(Error::Stopped)),
-            Change::Lock { .. } => self.rest(order, super::TICK),
-            _ => self.env.finish(order.ticket, Err(Error::SessionEnded)),
-        }
+        // It then fails, or names the locks that the client has by then.
+        self.rest(order, super::TICK);
     }
 }
 

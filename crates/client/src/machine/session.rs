@@ -112,11 +112,6 @@ impl Session {
         !self.window.is_idle()
     }
 
-    /// Whether it has no change left to settle, and its rank either has it or never had.
-    pub fn can_say_goodbye(&self) -> bool {
-        !self.has_changes() && (self.link.is_welcomed() || (self.new && self.link.is_down()))
-    }
-
     pub fn is_idle(&self) -> bool {
         !self.has_changes() && self.unasked.is_idle()
     }

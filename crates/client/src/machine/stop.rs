@@ -85,11 +85,12 @@ impl ClientMachine {
         self.env.wake_by(self.env.now);
     }
 
-    /// Ends each session that has no change left to settle.
+    /// Ends each session that has no change left to settle. A rank may have one that it has yet to welcome, so that waits.
     pub(super) fn leave_if_stopped(&mut self) {
         if self.has_stopped() {
             for rank in self.ranks() {
-                if self.sessions[&rank].can_say_goodbye() {
+                let session = &self.sessions[&rank];
+                if session.link.is_welcomed() && !session.has_changes() {
                     self.end_session(rank, Ending::Closed, None);
                 }
             }

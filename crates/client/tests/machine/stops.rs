@@ -136,3 +136,29 @@ fn a_stopped_client_answers_nothing_from_its_cache() {
     stage.machine.stop_for_lost_bytes(Ino(5));
     assert_eq!(stage.cached(lookup("x")), None);
 }
+
+#[test]
+fn a_stopped_client_says_goodbye_to_a_rank_that_may_have_had_its_hello() {
+    let mut stage = Stage::new(2).joined(&[0]);
+    stage.change(create(handle(6, 1), "first"));
+    stage.cut(stage.connection(1).unwrap());
+    stage.machine.stop_for_lost_bytes(Ino(5));
+    stage.pass(1000);
+    stage.welcome(1);
+    assert_eq!(stage.sent(1), [ToRank::Goodbye]);
+}
+
+#[test]
+fn a_change_that_named_a_lock_which_its_client_has_given_up_since_is_made_again() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let locked = stage.send(locking(LockMode::Shared));
+    stage.reply(0, locked, Outcome::Done);
+    let written = stage.change(Change::Write { file: handle(5, 1), write: Write::default() });
+    let write = stage.request(1);
+    assert!(matches!(write.proviso, Proviso::Holds(_)));
+    let unlocked = stage.send(locking(LockMode::Unlock));
+    stage.reply(0, unlocked, Outcome::Done);
+    stage.reply(1, write.id, Outcome::Error(Errno::LockLost));
+    stage.pass(20);
+    assert_eq!((stage.result(written), stage.request(1).proviso), (None, Proviso::None));
+}
