@@ -172,7 +172,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A6 | [A lost rename does not fail its file's `fsync`](bug-A6-lost-rename-is-not-told.md) | mended |
 | A7 | [The second half of a lost sequence destroys safe files](bug-A7-second-half-of-a-lost-sequence.md) | **partly mended** |
 | A8 | [A file that has moved is written under a lock that its old rank has ended](bug-A8-moved-file-is-written-under-a-lost-lock.md) | mended |
-| A9 | [An evicted job never hears that its lock has gone](bug-A9-job-never-hears-that-its-lock-was-lost.md) | **partly mended** |
+| A9 | [An evicted job never hears that its lock has gone](bug-A9-job-never-hears-that-its-lock-was-lost.md) | mended |
 | A10 | [A killed job's delayed `rm` deletes its rerun's synced output](bug-A10-killed-jobs-rm-lands-late.md) | mended |
 | A11 | [A killed job's truncation empties a file that was published afterwards](bug-A11-killed-jobs-truncation-lands-late.md) | mended |
 | A12 | [If a job and its rerun are both killed, the first attempt can end on top](bug-A12-twice-killed-job-ends-with-its-first-attempt.md) | mended |

@@ -1,8 +1,8 @@
 # A9. An evicted job never hears that its lock has gone
 
-State: partly mended
+State: mended
 
-**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), so no process is left to tell from another, and the doubt is the whole client's. `worker_that_detaches_later_changes_files_beside_a_lost_lock` passes. What follows is how it was mended before that.
+**Now.** A client that has lost something stops ([journal 160](160-a-client-that-has-lost-something-stops.md)), so no process is left to tell from another, and the doubt is the whole client's. `worker_that_detaches_later_changes_files_beside_a_lost_lock` passes. And `client evict` cuts a client off at every rank before any frees its locks ([journal 196](196-evicting-in-two-steps.md)). What follows is how it was mended before that.
 
 **How it showed.** Jobs added their names to a list, under an `flock` on a file beside it. One was evicted inside its turn, and went on to undo another's update. Its write, `fsync`, unlock and `close` all succeeded.
 

@@ -110,7 +110,6 @@ impl Mount {
         if options.is_synchronous() {
             shared.client.make_synchronous();
         }
-        tokio::spawn(Shared::forget_ended_jobs(Arc::downgrade(&shared)));
         tokio::spawn(tasks::Tasks::end_holdups(Arc::downgrade(&shared)));
         tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
         tokio::spawn(Shared::follow_sizes(Arc::downgrade(&shared)));

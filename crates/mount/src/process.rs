@@ -19,10 +19,6 @@ use std::{
 };
 
 use nix::unistd::getpgid;
-use rustix::{
-    io::Errno,
-    process::{Pid, test_kill_process_group},
-};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
@@ -39,7 +35,6 @@ use crate::readers::spawn_blocking;
 pub const UNSEEN: u32 = 0;
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
 const EXIT_CODE: usize = 49;
-const TERMINALS_GROUP: usize = 5;
 const LAST_CORE: usize = 36;
 const SCHEDULING_CLASS: usize = 38;
 /// How many times to look, a millisecond apart, for a thread to go to sleep.
@@ -106,12 +101,6 @@ pub fn group_of(pid: u32) -> u32 {
     // Not by rustix, which assumes that no group is 0, as one outside the mount's namespace is.
     let group = (pid != UNSEEN).then(|| getpgid(Some(nix::unistd::Pid::from_raw(pid as i32))));
     group.and_then(Result::ok).map_or(UNSEEN, |group| group.as_raw() as u32)
-}
-
-/// Whether a process group has no process left. Nothing can be asked of group 1, whose number stands for all processes.
-pub fn has_ended(group: u32) -> bool {
-    let group = Pid::from_raw(group as i32).filter(|group| !group.is_init());
-    group.is_some_and(|group| test_kill_process_group(group) == Err(Errno::SRCH))
 }
 
 /// False for one of the kernel's own threads, such as an NFS server's, and for one that the mount cannot see.
@@ -276,36 +265,6 @@ pub async fn writes(pid: u32) -> bool {
 pub async fn is_in_close(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
     call.split_whitespace().next().and_then(|number| number.parse().ok()) == Some(libc::SYS_close)
-}
-
-/// Whether it is closing a descriptor by some other call than `close`, such as `exit` or `dup2`. Those drop the error.
-pub async fn closes_in_passing(pid: u32) -> bool {
-    let call = waiting_call(pid).await.unwrap_or_default();
-    let number = call.split_whitespace().next().and_then(|number| number.parse::<libc::c_long>().ok());
-    number.is_some_and(|number| number != libc::SYS_close)
-}
-
-/// The other process groups whose scripts go on when this thread's program has ended: those of its ancestors, as far up
-/// as each waits for a child or its signal. A scheduler waits in other ways, and a user's shell gives each command a group of its own.
-pub async fn groups_waiting_for(mut pid: u32) -> Vec<u32> {
-    let (mut groups, mut group) = (Vec::new(), group_of(pid));
-    while let Some((_, parent)) = with_parent(pid).filter(|&(_, parent)| parent > 1) {
-        let above = group_of(parent);
-        if above != group {
-            let has_given_its_terminal =
-                stat_field(&read_aside(parent, "stat").await, TERMINALS_GROUP) == Some(group);
-            let call = waiting_call(parent).await.unwrap_or_default();
-            let number = call.split_whitespace().next().and_then(|number| number.parse().ok());
-            if has_given_its_terminal
-                || !matches!(number, Some(libc::SYS_wait4 | libc::SYS_waitid | libc::SYS_rt_sigsuspend))
-            {
-                break;
-            }
-            groups.push(above);
-        }
-        (pid, group) = (parent, above);
-    }
-    groups
 }
 
 /// The call's number, its arguments and its place in the program.

@@ -7,7 +7,7 @@ use std::{
     path::PathBuf,
     pin::Pin,
     sync::{
-        Arc, OnceLock, Weak,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
         mpsc,
     },
@@ -43,8 +43,6 @@ pub type Result<T> = std::result::Result<T, Errno>;
 
 const BULK_BYTES: u32 = 128 << 10;
 const BULK_THREADS: usize = 4;
-/// Far sooner than the number of a process group can come round again.
-const FORGET_JOBS_EVERY: Duration = Duration::from_secs(2);
 
 /// What becomes of a waiting operation if its caller is killed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -161,15 +159,6 @@ impl Shared {
         // On a mount that has stopped, the first fails at once. This still waits for what can be saved.
         _ = self.client.sync().await;
         synced.and(self.client.close().await.map_err(Errno::from))
-    }
-
-    /// Keeps a new job from being refused for what an old one with the same number had lost.
-    pub async fn forget_ended_jobs(mount: Weak<Shared>) {
-        while let Some(()) =
-            mount.upgrade().map(|it| it.client.forget_jobs(|job| process::has_ended(job.process_group)))
-        {
-            tokio::time::sleep(FORGET_JOBS_EVERY).await;
-        }
     }
 
     /// For an operation that checks no permission.

@@ -37,8 +37,6 @@ pub struct Writer {
     pub opening: OpeningId,
     pub process: Option<u32>,
     pub job: Option<Job>,
-    /// The client's count of losses when it wrote.
-    pub losses: u64,
 }
 
 impl Writer {
@@ -46,7 +44,7 @@ impl Writer {
 
     /// Enough to tell which writes are that process's.
     pub const fn by(opening: OpeningId, process: Option<u32>) -> Writer {
-        Writer { opening, process, job: None, losses: 0 }
+        Writer { opening, process, job: None }
     }
 
     /// None means everybody, and an unknown process may be any.

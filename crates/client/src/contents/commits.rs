@@ -113,14 +113,6 @@ impl Contents {
             room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()
         };
-        // Its job may have counted on a copy of those bytes, which has been lost since.
-        let loss_of = |writer: Writer| client.loss_of_job_since(writer.job?, writer.losses);
-        let loss = file.backlog.committers().find_map(loss_of);
-        if let Some(loss) = loss.filter(|_| write.overwrites()) {
-            file.rider.iter_mut().for_each(|rider| rider.is_sent = false);
-            file.backlog.cancel_commit();
-            return self.lose_from(ino, 0, loss.errno());
-        }
         let mut jobs = file.storers.clone();
         jobs.extend(file.backlog.committers().filter_map(|writer| writer.job));
         client.note_writers(ino, jobs);

@@ -277,7 +277,7 @@ impl Contents {
             if data.is_empty() {
                 return Ok(());
             }
-            self.buffer(ino, (opening, caller), offset, data, client.loss_count());
+            self.buffer(ino, (opening, caller), offset, data);
             // The rank clears set-id bits, which must be gone when the write returns.
             if core.mode & (SET_UID | SET_GID) == 0 {
                 return Ok(());
@@ -302,7 +302,7 @@ impl Contents {
             // It must have a piece to itself.
             let ino = run.file().ino;
             (run.progress, run.barriers) = (Progress::Offered(self.hurry(ino)), None);
-            self.buffer(ino, (opening, caller), None, data, client.loss_count());
+            self.buffer(ino, (opening, caller), None, data);
             run.last_piece = Some(self.hurry(ino));
         }
         let flushed = self.flush(run, opening);
@@ -327,7 +327,7 @@ impl Contents {
         let Progress::Offered(before) = run.progress else {
             self.prepare_write(client, run, (opening, caller), Some(offset), data)?;
             let before = self.hurry(ino);
-            self.buffer(ino, (opening, caller), Some(offset), data, client.loss_count());
+            self.buffer(ino, (opening, caller), Some(offset), data);
             self.hurry(ino);
             self.woken(ino).backlog.make_conditional(before + 1.., seen);
             (run.progress, run.barriers) = (Progress::Offered(before), None);
@@ -347,7 +347,6 @@ impl Contents {
         data: &Bytes,
     ) -> Step<Core> {
         self.check_opening(opening)?;
-        client.check_write(caller, run.file().ino).map_err(Errno::from)?;
         // Knowing the version at every write is what tells a late commit which changes came after it.
         let core = self.core(client, run)?;
         if data.len() > self.settings.max_write() {
@@ -360,9 +359,6 @@ impl Contents {
             self.check_room(client, run.file().ino)?;
         }
         if !data.is_empty() {
-            if offset.is_some_and(|offset| offset < core.size) {
-                client.check_overwrite(caller, run.file().ino).map_err(Errno::from)?;
-            }
             if offset.is_some() {
                 self.begin_writing(run, (opening, caller))?;
             }

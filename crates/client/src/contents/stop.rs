@@ -14,7 +14,11 @@ impl Contents {
             self.outbox.push(Output::Done { op: id, result: Err(Errno::Io) });
         }
         for ino in self.written.clone() {
+            let losses = self.losses;
             self.lose_from(ino, 0, Errno::Io);
+            if self.losses > losses {
+                client.stop_for_lost_bytes(ino);
+            }
         }
     }
 }

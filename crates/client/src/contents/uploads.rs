@@ -27,7 +27,6 @@ impl Contents {
         (opening, caller): (OpeningId, &Caller),
         offset: Option<u64>,
         data: &Bytes,
-        losses: u64,
     ) {
         let (share, settings, now) = (self.share_for(ino, caller), self.settings, self.now);
         let file = self.woken(ino);
@@ -44,7 +43,7 @@ impl Contents {
             self.due.insert((due, ino));
         }
         // Appends stay together. Being late costs them only what a later truncation would take anyway.
-        let writer = Writer { opening, process: offset.and(caller.process), job: caller.job(), losses };
+        let writer = Writer { opening, process: offset.and(caller.process), job: caller.job() };
         let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
         self.buffers.take(share, cost);
         self.written.insert(ino);

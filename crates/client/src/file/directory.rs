@@ -2,7 +2,6 @@
 
 use std::{
     collections::VecDeque,
-    future::ready,
     hash::{BuildHasher, RandomState},
     sync::{
         Arc,
@@ -43,8 +42,6 @@ pub struct Directory {
     share: ListingShare,
     /// What this directory has added to its share.
     charged_bytes: usize,
-    /// The client's count of losses when it was opened, or last heard of one.
-    heard: u64,
     _held: Held,
 }
 
@@ -95,7 +92,7 @@ impl Listing {
 
 impl Directory {
     pub async fn open(client: &Client, caller: &Caller, handle: Handle) -> Result<Directory> {
-        let (_held, heard) = (client.hold(handle.ino), client.loss_count());
+        let _held = client.hold(handle.ino);
         let core = client.core(caller, handle).await?;
         if core.kind != Kind::Directory {
             return Err(Errno::NotDirectory);
@@ -110,7 +107,6 @@ impl Directory {
             hasher: RandomState::new(),
             share: ListingShare::default(),
             charged_bytes: 0,
-            heard,
             _held,
         })
     }
@@ -121,22 +117,11 @@ impl Directory {
         self
     }
 
-    /// Returns once the directory's changes, and those of the caller's job, are safe. It also reports what the directory
-    /// has lost since it was opened, whoever else has heard of that. See [`Client::sync_as`].
-    pub async fn fsync_as(
-        &mut self,
-        caller: &Caller,
-        is_listening: impl Future<Output = bool>,
-    ) -> Result<()> {
+    /// Returns once the directory's changes, and those of the caller's job, are safe.
+    pub async fn fsync_as(&self, caller: &Caller) -> Result<()> {
         // This finds its present rank.
         let dir = Some(self.client.getattr(caller, self.handle).await?.handle);
-        let synced = self.client.sync_as(caller, dir, ready(false)).await;
-        let synced = self.client.loss_since(self.handle.ino, self.heard).map_or(synced, Err);
-        if synced.is_err() && is_listening.await {
-            self.heard = self.client.loss_count();
-            self.client.hear(caller, dir);
-        }
-        Ok(synced?)
+        Ok(self.client.sync_as(caller, dir).await?)
     }
 
     /// Offset 0 starts afresh. With `attrs`, the entries' attributes are fetched into the cache.

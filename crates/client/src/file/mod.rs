@@ -276,13 +276,10 @@ impl Files {
                 client.check_not_running(caller, handle, &core).await?;
             }
         }
-        let losses = client.is_synchronous().then(|| client.loss_count());
         match client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {
-            Done::Attr(attr) if losses.is_some() => match client.settle(attr.handle).await {
-                // An older loss is somebody else's.
-                Err(error) if Some(client.loss_count()) != losses => Err(error.into()),
-                _ => Ok(attr),
-            },
+            Done::Attr(attr) if client.is_synchronous() => {
+                Ok(client.settle(attr.handle).await.map(|()| attr)?)
+            }
             Done::Attr(attr) => Ok(attr),
             other => unreachable!("setting attributes gave {other:?}"),
         }
@@ -325,7 +322,8 @@ impl Files {
         self.sync_as(&Caller::root(), ready(true)).await
     }
 
-    /// The same, and it also fails if this user or job has yet to hear of a loss of its own. See [`Client::sync_as`].
+    /// The same, and it also fails if this user or job has yet to hear of a loss of its own. An error counts as heard only if its
+    /// caller is still there, which `is_listening` says. That is awaited only if there is an error to give.
     pub async fn sync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.0.client.perform(Op::Sync { caller: caller.clone() }).await;
         if synced.as_ref().is_err_and(|&errno| errno != Errno::NoSpace) && is_listening.await {

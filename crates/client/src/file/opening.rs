@@ -196,7 +196,7 @@ impl File {
         self.fsync_as(&self.caller, ready(true)).await
     }
 
-    /// The same for whoever has the descriptor now, and for all the changes of that job. See [`Client::sync_as`].
+    /// The same for whoever has the descriptor now, and for all the changes of that job. See [`Files::sync_as`](super::Files::sync_as).
     pub async fn fsync_as(&self, caller: &Caller, is_listening: impl Future<Output = bool>) -> Result<()> {
         let synced = self.run(Op::Fsync { opening: self.opening, caller: caller.clone() }).await;
         if synced.is_err_and(|errno| errno != Errno::NoSpace) && is_listening.await {

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 
 use rankfs_proto::{
     Errno, Handle, Ino, Kind, RankId, mark,
-    ops::{Change, Expected, Outcome, SetAttr},
+    ops::{Change, Expected, Outcome},
     session::RequestId,
     token::Receipt,
 };
@@ -27,9 +27,6 @@ impl ClientMachine {
         }
         if self.has_stopped() {
             return self.env.finish(order.ticket, Err(Error::Stopped));
-        }
-        if let Err(error) = self.losses.check_change(&order, self.env.now) {
-            return self.env.finish(order.ticket, Err(error));
         }
         if order.alters_files() && self.is_in_doubt(self.env.now) {
             return self.rest(order, LOOK_AT_DOUBTS_EVERY);
@@ -129,14 +126,6 @@ impl ClientMachine {
         let Some(sent) = session.window.get_mut(id) else { return };
         if sent.early.is_none() {
             let (now, change, touched) = (self.env.now, &sent.order.change, mem::take(&mut sent.touched));
-            if let (Change::SetAttr { node, set: SetAttr { size: Some(0), .. } }, Outcome::Node(_)) =
-                (change, outcome.clone())
-            {
-                self.losses.on_emptied(node.ino, sent.order.losses_before);
-            }
-            if let (Change::Make { .. }, Outcome::Node(made)) = (change, outcome.clone()) {
-                self.losses.on_made(made.handle.ino);
-            }
             session.served_at = now;
             session.deferrals.note_progress();
             session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome.clone()));

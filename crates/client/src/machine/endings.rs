@@ -158,7 +158,7 @@ impl ClientMachine {
         self.monitors.close(&mut self.env);
         self.appeals.close(&mut self.env);
         self.finish_syncs();
-        let lost = self.check_nothing_lost().err().or(self.losses.for_closing());
+        let lost = self.check_nothing_lost().err();
         if let Life::Closing { tickets, .. } = mem::replace(&mut self.life, Life::Closed(lost.clone())) {
             tickets.into_iter().for_each(|ticket| self.env.finish(ticket, verdict(lost.clone())));
         }

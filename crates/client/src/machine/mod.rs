@@ -12,7 +12,6 @@
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `stop` | fails every call, once an eviction has robbed the client of something |
-//! | `losses` | which writes a rank or the store has refused, and who has yet to hear of it |
 //! | `sequences` | keeps a job from destroying an original whose copy may yet be lost |
 //! | `versions` | keeps a change from naming a version of a file that an eviction may yet take back |
 //! | `censuses` | tells the ranks what is open |
@@ -34,7 +33,6 @@ mod goodbyes;
 mod hits;
 mod link;
 mod locks;
-mod losses;
 mod lulls;
 mod monitors;
 mod programs;
@@ -82,7 +80,6 @@ use self::{
     env::{Env, Peer},
     goodbyes::Goodbyes,
     locks::Locks,
-    losses::Losses,
     monitors::Monitors,
     reads::OpenRead,
     routes::Routes,
@@ -119,7 +116,6 @@ pub struct ClientMachine {
     /// Changes that rest until this time: they were sent on once too often, or wait for another rank's replies.
     resting: Vec<(Instant, Order)>,
     syncs: Vec<Sync>,
-    losses: Losses,
     /// For a file whose commit is about to be asked for, the jobs that wrote it.
     writers: BTreeMap<Ino, BTreeSet<Job>>,
     locks: Locks,
@@ -153,7 +149,6 @@ impl ClientMachine {
             tallies: Tallies::default(),
             resting: Vec::new(),
             syncs: Vec::new(),
-            losses: Losses::default(),
             writers: BTreeMap::new(),
             locks: Locks::default(),
             held: BTreeMap::new(),
@@ -204,7 +199,6 @@ impl ClientMachine {
                     named,
                     other_jobs,
                     beside: Vec::new(),
-                    losses_before: self.losses.count(),
                     caller,
                     grounds: Box::default(),
                     change,
@@ -249,7 +243,6 @@ impl ClientMachine {
                 holds.remove();
                 self.tokens.let_go(ino);
                 self.routes.let_go(ino);
-                self.losses.on_closed(ino);
             }
         }
     }

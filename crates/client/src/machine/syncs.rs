@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Ino, RankId,
+    Caller, Handle, Ino, RankId,
     access::{Job, Lineage},
     ops::{Change, Write, WriteKind},
     probe::Breach,
@@ -17,10 +17,12 @@ use rankfs_proto::{
 
 use super::{
     ClientMachine, Holdup, Ticket, Value,
-    losses::Target,
     window::{Early, Order},
 };
 use crate::{Error, Result};
+
+/// What a sync is of: one inode, with its present rank, or everything.
+type Target = Option<(Ino, RankId)>;
 
 pub(super) struct Sync {
     ticket: Ticket,
@@ -32,8 +34,6 @@ pub(super) struct Sync {
     serial: u64,
     /// By rank, the serial of the last early reply that it covers. A rank makes them safe in their order.
     awaited: Vec<(RankId, u64)>,
-    /// It is kept here, since another sync may be heard before this one ends.
-    lost: Option<Error>,
 }
 
 impl Sync {
@@ -51,9 +51,8 @@ impl Sync {
 impl ClientMachine {
     pub(super) fn start_sync(&mut self, ticket: Ticket, caller: &Caller, of: Option<Handle>) {
         let (target, serial) = (self.target(of), self.env.next_serial());
-        let lost = self.losses.for_sync(caller, target, self.env.now);
         let (caller, beside) = (caller.clone(), Vec::new());
-        let mut sync = Sync { ticket, caller, beside, target, serial, awaited: Vec::new(), lost };
+        let mut sync = Sync { ticket, caller, beside, target, serial, awaited: Vec::new() };
         sync.awaited = self.awaited_by(&sync);
         sync.awaited.iter().for_each(|&(rank, _)| self.flush(rank));
         self.syncs.push(sync);
@@ -116,7 +115,7 @@ impl ClientMachine {
             };
             let waits = !Breach::EagerSync.planted() && sync.awaited.iter().any(is_unsafe);
             if !waits {
-                self.env.finish(sync.ticket, verdict(stopped.clone().or(sync.lost.clone())));
+                self.env.finish(sync.ticket, verdict(stopped.clone()));
             }
             waits
         });
@@ -139,62 +138,6 @@ impl ClientMachine {
         };
         let jobs = self.writers.remove(&file.ino).unwrap_or_default();
         jobs.into_iter().filter(|&job| Some(job) != caller.job()).collect()
-    }
-
-    /// Puts on record that writes were acknowledged, and will never be committed.
-    pub fn note_lost_writes(&mut self, file: Ino, writer: &Caller, errno: Errno) {
-        if !Breach::ForgottenWrites.planted() {
-            self.losses.note_writes(file, writer, errno);
-        }
-        if self.held.contains_key(&file) {
-            self.losses.note_open(file, errno.into());
-        }
-    }
-
-    /// Says that the job's writes were lost, and that the only error for it went to a call which reports none.
-    /// That counts as a lost change.
-    pub fn note_unheard_writes(&mut self, job: Job, errno: Errno) {
-        self.losses.note_unheard_writes(job, errno);
-    }
-
-    /// Says that the error of such a sync has reached its caller. Until then the losses that it reports stay on record,
-    /// so a caller that is killed takes none with it.
-    pub fn hear(&mut self, caller: &Caller, of: Option<Handle>) {
-        self.losses.hear(caller, self.target(of), self.env.now);
-    }
-
-    /// Refuses a write that may build on a loss.
-    pub fn check_write(&mut self, caller: &Caller, file: Ino) -> Result<()> {
-        self.losses.check_write(caller, file, self.env.now)
-    }
-
-    /// The same, once it is known that the write would replace bytes.
-    pub fn check_overwrite(&mut self, caller: &Caller, file: Ino) -> Result<()> {
-        self.losses.check_overwrite(caller, file, self.env.now)
-    }
-
-    /// A loss of the job's since the [count](Self::loss_count) was this, of which no sync has told it.
-    pub fn loss_of_job_since(&self, job: Job, count: u64) -> Option<Error> {
-        self.losses.of_job_since(job, count)
-    }
-
-    /// A descriptor keeps this from when it is opened, or last hears of a loss, to ask [`loss_since`](Self::loss_since).
-    pub fn loss_count(&self) -> u64 {
-        self.losses.count()
-    }
-
-    /// A later loss of an inode that has been held all along, whoever else has heard of it.
-    pub fn loss_since(&self, ino: Ino, count: u64) -> Option<Error> {
-        self.losses.since(ino, count)
-    }
-
-    /// Forgets what only ended jobs had yet to hear, since their numbers will be used again.
-    pub fn forget_jobs(&mut self, has_ended: impl Fn(Job) -> bool) {
-        let mut ended: BTreeSet<_> = self.losses.jobs().collect();
-        ended.retain(|&job| has_ended(job));
-        if !ended.is_empty() {
-            self.losses.forget_jobs(|job| ended.contains(&job));
-        }
     }
 }
 

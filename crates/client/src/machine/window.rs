@@ -34,8 +34,6 @@ pub(super) struct Order {
     pub change: Change,
     /// What the name that it removes or moves led to, and the name that it replaces, as far as is known.
     pub named: [Option<Ino>; 2],
-    /// The client's count of losses when it was asked for.
-    pub losses_before: u64,
     pub through: Option<SessionId>,
     /// How often it has been sent on.
     pub detours: u32,

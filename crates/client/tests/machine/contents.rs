@@ -156,14 +156,6 @@ fn no_buffered_write_is_committed_once_its_client_has_lost_a_change() {
     }
 }
 
-#[test]
-fn a_buffered_overwrite_that_is_given_up_for_a_full_store_says_so() {
-    let (mut jobs, caller) = (Jobs::new(), job(1, 1));
-    let opening = jobs.write(&caller, 0);
-    jobs.stage.machine.note_unheard_writes(caller.job().unwrap(), Errno::NoSpace);
-    assert_eq!(jobs.run(Op::Flush { opening }), Some(Err(Errno::NoSpace)));
-}
-
 /// If it did not, and its job were killed just then, it could land on what a rerun has written.
 #[test]
 fn a_change_names_its_version_however_often_it_is_overtaken() {

@@ -237,16 +237,6 @@ impl Stage {
         self.turn(|machine, now, out| machine.submit(now, call, ticket, out));
     }
 
-    /// Whether a sync that need not wait fails. If so, its caller hears that.
-    pub fn sync_fails(&mut self, caller: &Caller, of: Option<Handle>) -> bool {
-        let sync = self.call(Call::Sync { caller: caller.clone(), of });
-        let fails = self.result(sync).expect("the sync waits").is_err();
-        if fails {
-            self.machine.hear(caller, of);
-        }
-        fails
-    }
-
     pub fn read(&mut self, read: Read) -> Ticket {
         self.call(Call::Read { caller: Caller::root(), read })
     }

@@ -2,9 +2,9 @@
 
 use rankfs_client::{Value, machine::Call};
 use rankfs_proto::{
-    Caller, Errno, Handle, Ino, Name,
+    Caller, Handle,
     control::Service,
-    ops::{Change, Outcome, RenameMode, SetAttr},
+    ops::{Change, Outcome, SetAttr},
     session::{ToClient, ToRank},
 };
 
@@ -12,10 +12,6 @@ use crate::stage::*;
 
 fn truncation(node: Handle) -> Change {
     Change::SetAttr { node, set: SetAttr { size: Some(0), ..SetAttr::default() } }
-}
-
-fn rename(from: &str, to: &str) -> Change {
-    Change::rename((ROOT, Name::new(from)), (ROOT, Name::new(to)), RenameMode::Replace)
 }
 
 impl Stage {
@@ -37,11 +33,6 @@ impl Stage {
     fn sync_waits(&mut self, caller: &Caller, node: Handle) -> bool {
         let sync = self.call(Call::Sync { caller: caller.clone(), of: Some(node) });
         self.result(sync).is_none()
-    }
-
-    fn refuses(&mut self, caller: &Caller, change: Change) -> bool {
-        let ticket = self.call(Call::Change { caller: caller.clone(), change, session: None });
-        self.result(ticket).is_some_and(|result| result.is_err())
     }
 }
 
@@ -66,29 +57,6 @@ fn a_sync_by_a_retired_ranks_handle_waits_for_the_heir() {
     stage.publish();
     stage.answered_early(0, &job(1, 1), unlink("a"));
     assert!(stage.sync_waits(&job(2, 2), handle(5, 1)));
-}
-
-#[test]
-fn a_file_that_has_lost_writes_gets_no_new_name_until_it_is_written_anew() {
-    let (mut stage, new, caller) = (Stage::new(1).joined(&[0]), file(5, 0), job(1, 1));
-    stage.fetch(0, lookup("new"), found(new.clone())).unwrap();
-    stage.machine.note_lost_writes(Ino(5), &caller, Errno::NoSpace);
-    let link = || Change::Link { file: new.handle, dir: ROOT, name: Name::new("result") };
-    assert!(stage.refuses(&caller, rename("new", "result")) && stage.refuses(&caller, link()));
-
-    assert!(!stage.refuses(&caller, truncation(new.handle)));
-    stage.reply(0, 0, Outcome::Node(new.clone()));
-    assert!(!stage.refuses(&caller, link()) && !stage.sync_fails(&caller, Some(new.handle)));
-    assert!(stage.sync_fails(&caller, None), "a sync of everything reports every loss");
-}
-
-#[test]
-fn a_truncation_does_not_hide_writes_that_were_lost_while_it_was_on_its_way() {
-    let (mut stage, log, caller) = (Stage::new(1).joined(&[0]), file(5, 0), job(1, 1));
-    assert!(!stage.refuses(&caller, truncation(log.handle)));
-    stage.machine.note_lost_writes(Ino(5), &caller, Errno::NoSpace);
-    stage.reply(0, 0, Outcome::Node(log.clone()));
-    assert!(stage.sync_fails(&caller, Some(log.handle)));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::Poll,
 };
@@ -13,12 +13,12 @@ use std::{
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
 use rankfs_client::file::{Access, File};
-use rankfs_proto::{Errno, Handle, Name, access::Job, probe::Breach};
+use rankfs_proto::{Errno, Handle, Name, probe::Breach};
 
 use super::{handover::Locking, refresh::Following, writes::Writes};
 use crate::{
     kernel::{Found, PATIENCE_UNDER_A_LOCK, PrivilegedProgram, Version},
-    process::{self, Reading, UNSEEN},
+    process::Reading,
     serve::{Call, Result, Shared},
 };
 
@@ -55,8 +55,6 @@ pub struct OpenFile {
     pub(super) writes: tokio::sync::Mutex<Writes>,
     /// It has appended since it was last flushed or synced.
     pub(super) has_appended: AtomicBool,
-    /// The process whose write was the last to succeed, unless a call has given an error since.
-    trusting_writer: AtomicU32,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
     syncs: bool,
     /// If it is being run, with rights of its own.
@@ -79,7 +77,6 @@ impl OpenFile {
             is_direct,
             writes: Writes::default().into(),
             has_appended: false.into(),
-            trusting_writer: UNSEEN.into(),
             syncs: flags & libc::O_DSYNC != 0,
             program: None,
             is_sealed: false,
@@ -119,11 +116,6 @@ impl OpenFile {
     /// Whether it can have a mapping whose stores go to the file.
     pub(super) fn may_store(&self) -> bool {
         self.access.read && self.access.write
-    }
-
-    /// For a call whose error reaches the program.
-    fn note_result(&self, result: Result<()>) -> Result<()> {
-        result.inspect_err(|_| self.trusting_writer.store(UNSEEN, Relaxed))
     }
 }
 
@@ -240,14 +232,13 @@ impl Call {
                 self.learn_groups_if_set_gid(open.id);
                 self.copy_directory_locks().await?;
                 self.name_process();
-                open.note_result(self.write_for_program(&open, offset, appends, data).await)?;
-                open.trusting_writer.store(self.caller.process.unwrap_or(UNSEEN), Relaxed);
+                self.write_for_program(&open, offset, appends, data).await?;
                 self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
                 // The kernel does this only for a write that goes through its cache.
                 if syncs && open.is_direct {
-                    open.note_result(open.file.fsync_as(&self.caller, self.is_listening()).await)?;
+                    open.file.fsync_as(&self.caller, self.is_listening()).await?;
                 } else if self.mount.client.is_synchronous() {
-                    open.note_result(open.file.save_by(self.caller.process).await)?;
+                    open.file.save_by(self.caller.process).await?;
                 }
             }
             Source::Mapping => self.write_back(&open, offset, data).await?,
@@ -312,31 +303,7 @@ impl Call {
             self.pass_on_before_the_end(file, &open, lock_owner)
         );
         self.follow_commit(&open).await;
-        let flushed = settled.and(flushed);
-        if let Err(errno) = flushed
-            && errno != Errno::NoSpace
-        {
-            self.note_failed_close(&open, errno).await;
-        }
-        flushed.and(unlocked)
-    }
-
-    /// A program that leaves its output to be closed by its exit succeeds although that fails, and its script may go on
-    /// to remove the input. The program may have left the script's process group, as it does under `timeout`.
-    async fn note_failed_close(&self, open: &OpenFile, errno: Errno) {
-        let is_the_writer = |id| open.trusting_writer.compare_exchange(id, UNSEEN, Relaxed, Relaxed).is_ok();
-        if self.process().id().is_some_and(is_the_writer)
-            && let Some(job) = self.caller.job()
-            && process::closes_in_passing(self.pid).await
-        {
-            let errno = if errno == Errno::NoSpace { errno } else { Errno::Io };
-            let openers = open.file.opener().job().filter(|it| it.uid == job.uid && *it != job);
-            let scripts = process::groups_waiting_for(self.pid).await;
-            let scripts = scripts.into_iter().map(|process_group| Job { process_group, ..job });
-            for job in openers.into_iter().chain(scripts).chain([job]) {
-                self.mount.client.note_unheard_writes(job, errno);
-            }
-        }
+        settled.and(flushed).and(unlocked)
     }
 
     pub async fn fsync(mut self, file: FileHandle) -> Result<()> {
@@ -347,7 +314,7 @@ impl Call {
             _ = self.mount.files.commit(open.file.handle().ino).await;
             self.follow_commit(&open).await;
         }
-        open.note_result(open.file.fsync_as(&self.caller, self.is_listening()).await)
+        open.file.fsync_as(&self.caller, self.is_listening()).await
     }
 
     async fn follow_commit(&self, open: &OpenFile) {

@@ -61,19 +61,8 @@ impl Call {
 
     pub async fn fsyncdir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
         if dir == NO_OPENING {
-            return Ok(self
-                .mount
-                .client
-                .sync_as(&self.caller, Some(self.handle(id)?), self.is_listening())
-                .await?);
+            return Ok(self.mount.client.sync_as(&self.caller, Some(self.handle(id)?)).await?);
         }
-        self.mount
-            .open_directories
-            .get(dir)?
-            .directory
-            .lock()
-            .await
-            .fsync_as(&self.caller, self.is_listening())
-            .await
+        self.mount.open_directories.get(dir)?.directory.lock().await.fsync_as(&self.caller).await
     }
 }

@@ -69,16 +69,6 @@ fn steps(history: &History) -> Vec<Step> {
                     && bears_on(lost, fact)
             })
         };
-        // A change that names no session can be parted from one only by an eviction.
-        if let (Call::Change { session: None, .. }, Some(Err(Error::SessionEnded))) =
-            (&record.call, record.result())
-        {
-            promise!(
-                history.was_ever_evicted(record.client),
-                "no eviction explains {}",
-                history.describe(call)
-            );
-        }
         for (claim, rank) in claims(record) {
             let context = Context {
                 client: record.client,
@@ -154,7 +144,8 @@ fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
         (Call::Read { read, .. }, Some(Err(Error::Errno(errno))), _) => {
             refusal(read, *errno).map(|fact| (Claim::Saw(fact), None)).into_iter().collect()
         }
-        (Call::Change { .. }, Some(Err(Error::SessionEnded)), _) | (_, Some(Err(Error::Stopped)), _) => {
+        (Call::Change { session: Some(_), .. }, Some(Err(Error::SessionEnded)), _)
+        | (_, Some(Err(Error::Stopped)), _) => {
             vec![]
         }
         (call, result, _) => {

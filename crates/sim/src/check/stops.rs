@@ -12,7 +12,7 @@ use rankfs_proto::{
     ops::{Change, Outcome},
 };
 
-use super::history::{CallId, ClientId, History, Record};
+use super::history::{CallId, ClientId, History};
 use crate::promise;
 
 /// What the judge knows of one client.
@@ -92,16 +92,8 @@ impl History {
             // Another rank may tell it of a lost lock, before the lock's own has.
             let has_lost_lock =
                 locks.iter().any(|(.., through)| self.untold.contains(&(client, through.rank)));
-            let has_written = |record: &Record| {
-                record.client == client
-                    && matches!(
-                        record.call,
-                        Call::Change { change: Change::Write { .. } | Change::ReserveBlocks { .. }, .. }
-                    )
-            };
-            let may_have_lost_bytes = self.was_ever_evicted(client) && self.records.iter().any(has_written);
             promise!(
-                loss.is_some() || has_lost_lock || may_have_lost_bytes,
+                loss.is_some() || has_lost_lock,
                 "client {client} has stopped, though it has lost nothing"
             );
             self.note_loss(client, "something, as it says itself".to_owned());

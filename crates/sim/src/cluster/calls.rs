@@ -90,13 +90,6 @@ impl Cluster {
         Some(id)
     }
 
-    /// The error of a sync reaches its caller.
-    pub fn hear(&mut self, client: ClientId, caller: Caller, of: Option<Handle>) {
-        if let Some(machine) = self.world.machine_mut::<ClientMachine>(self.clients[client]) {
-            machine.hear(&caller, of);
-        }
-    }
-
     /// After a call straight into the client's machine.
     pub fn poll_client(&mut self, client: ClientId) {
         self.world.with(self.clients[client], |_: &mut ClientMachine, _, _| {});
