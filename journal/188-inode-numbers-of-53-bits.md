@@ -27,10 +27,9 @@ Nothing stored changes, and the kernel's node ids are the same numbers, so `/pro
 
 The last corner cannot be much better: 880 ranks in 59 generations are 2^15.7 pairs, so even half of all numbers would give each 2^20 ranges.
 
-Past its limit a rank refuses new inodes with ENOSPC, and does all else. That also closes an older hole: after 2^31 ranges it ran on into the next generation's numbers, which a restore could then issue again.
+Past its limit a rank refuses new inodes with ENOSPC, and does all else. `rankfs status` warns from 80% on. That also closes an older hole: after 2^31 ranges it ran on into the next generation's numbers, which a restore could then issue again.
 If the first release has gone past a limit, those inodes show their whole number with the top bit set: too large, but still their own.
 
 ## Left undone
 - A session takes a range even if it makes nothing, since one counter numbers both. Giving ranges only to makers, and small ones at first, would lift the limit a thousandfold. It needs a new field in the ledger.
-- `rankfs status` does not warn as a rank nears its limit.
 - Numbers of 32 bits would need that denser issue and a renumbering. A program built with `-m32` and no `_FILE_OFFSET_BITS=64` got EOVERFLOW from `stat` and `readdir` on rank 1, and worked on a new rank 0. With that definition it worked on both.

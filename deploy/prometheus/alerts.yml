@@ -62,6 +62,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A pool is full or nearly so. Delete files, remove snapshots or add space.
+      - alert: RankfsInodeNumbersLow
+        expr: max(rankfs_warnings{code="inode_numbers_low"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A rank has used most of its inode numbers. `rankfs status` names it. Pin its directories to another rank.
       - alert: RankfsJobsWait
         expr: max(rankfs_warnings{code="client_waiting"}) > 0
         for: 1m

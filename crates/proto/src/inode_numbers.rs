@@ -51,11 +51,27 @@ impl Ino {
 
     /// None if its range is beyond those that its rank and generation have room for.
     pub fn short_number(self) -> Option<u64> {
+        let (first, length) = self.short_numbers()?;
+        (self.serial() < length).then(|| first + self.serial())
+    }
+
+    /// How many of the short numbers of its rank and generation come before it.
+    pub fn percent_used(self) -> u64 {
+        self.short_numbers().map_or(100, |(_, length)| (100 * self.serial() / length).min(100))
+    }
+
+    /// Its range and its low bits.
+    fn serial(self) -> u64 {
+        self.0 % (1 << GENERATION_SHIFT)
+    }
+
+    /// The first that its rank has in its generation, and how many.
+    fn short_numbers(self) -> Option<(u64, u64)> {
         let rank = (self.0 >> RANK_SHIFT) as RankId;
         let (rank, rank_bits) = (rank < MAX_RANKS).then(|| code(rank.into(), RANK_CLASSES))?;
         let (generation, generation_bits) = code(self.generation().0.into(), GENERATION_CLASSES);
-        let (rest, rest_bits) = (self.0 % (1 << GENERATION_SHIFT), SHOWN_BITS - rank_bits - generation_bits);
-        (rest < 1 << rest_bits).then_some((rank << generation_bits | generation) << rest_bits | rest)
+        let serial_bits = SHOWN_BITS - rank_bits - generation_bits;
+        Some(((rank << generation_bits | generation) << serial_bits, 1 << serial_bits))
     }
 
     /// In which it was issued.

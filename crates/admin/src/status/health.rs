@@ -96,7 +96,12 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
         );
         warning("task_set_aside", cause, remedy)
     });
-    trouble.into_iter().chain(recovering).chain(waits).chain(stuck).chain(set_aside).collect()
+    let used = status.counters.inode_numbers_used_percent;
+    let numbers = (used >= 80).then(|| {
+        let remedy = "Once all are used, nothing can be made there. Pin its directories to another rank, or back up and restore.";
+        warning("inode_numbers_low", format!("rank {rank} has used {used}% of its inode numbers"), remedy)
+    });
+    trouble.into_iter().chain(recovering).chain(waits).chain(stuck).chain(set_aside).chain(numbers).collect()
 }
 
 fn of_clients(ClientWaits { clients, longest }: &ClientWaits) -> Warning {
@@ -175,6 +180,8 @@ fn of_monitors(status: &ClusterStatus) -> Vec<Warning> {
 mod tests {
     use rankfs_proto::control::RankStatus;
 
+    use rankfs_proto::control::RankCounters;
+
     use super::*;
 
     #[test]
@@ -187,7 +194,7 @@ mod tests {
             set_aside: vec!["a purge".into()],
             lack_of_room: None,
             witnesses: Vec::new(),
-            counters: Default::default(),
+            counters: RankCounters { inode_numbers_used_percent: 80, ..RankCounters::default() },
             hot_subtrees: Vec::new(),
         };
         let info = RankInfo {
@@ -205,7 +212,10 @@ mod tests {
             damage: None,
         };
         let codes = |info| Vec::from_iter(of_rank(&ClusterStatus::default(), info).iter().map(|it| it.code));
-        assert_eq!(codes(&info), ["rank_store", "rank_waiting", "background_stuck", "task_set_aside"]);
+        assert_eq!(
+            codes(&info),
+            ["rank_store", "rank_waiting", "background_stuck", "task_set_aside", "inode_numbers_low"]
+        );
         assert_eq!(codes(&RankInfo { status: None, ..info.clone() }), ["rank_store"]);
     }
 }

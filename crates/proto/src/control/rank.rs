@@ -91,6 +91,8 @@ pub struct RankCounters {
     pub throttled_total: u64,
     pub directories_exported_total: u64,
     pub inodes: u64,
+    /// Of those that it can issue until the next restore.
+    pub inode_numbers_used_percent: u64,
     pub sessions: u64,
     pub absent_sessions: u64,
     /// Those of the absent sessions that may have had early replies which no witness kept. They hold locks.

@@ -16,6 +16,7 @@ impl Rank {
         let (ledger, sizes) = (self.cx.db.ledger(), self.cx.db.sizes());
         let counters = RankCounters {
             inodes: ledger.inodes,
+            inode_numbers_used_percent: ledger.inode_numbers_used_percent(self.cx.id),
             sessions: self.sessions.numbers().len() as u64,
             absent_sessions: self.coherence.absent().sessions().len() as u64,
             sessions_owing_replays: ledger.owe_replays.len() as u64,
