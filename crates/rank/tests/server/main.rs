@@ -2,6 +2,7 @@
 
 mod censuses;
 mod crowding;
+mod programs;
 mod rig;
 
 use std::{sync::Arc, time::Duration};

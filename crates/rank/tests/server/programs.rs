@@ -1,0 +1,94 @@
+//! Whom a rank believes that it runs a program, and for how long.
+
+use rankfs_proto::{
+    Caller, Identity, Ino, Role,
+    machine::Conn,
+    ops::{Answer, Query},
+    session::{MAX_PROGRAMS, ToClient, ToRank},
+    time::EVICT_AFTER,
+    token::{Access, ClusterKey},
+};
+use rankfs_store::MemoryStore;
+
+use crate::rig::Rig;
+
+/// The rank does not care what kind of inode it is.
+const FILE: Ino = Ino::ROOT;
+const RUNS: ToRank = ToRank::Runs { file: FILE, token: None };
+
+fn rig() -> (Rig, Conn, Conn) {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let [writer, runner] = [(); 2].map(|()| rig.join(0, 1));
+    rig.run(100);
+    (rig, writer, runner)
+}
+
+fn is_running(rig: &mut Rig, asker: Conn) -> bool {
+    rig.told.remove(&asker);
+    let query = Query::IsRunning { file: FILE };
+    rig.say(asker, ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
+    rig.run(100);
+    let answer = rig.told[&asker].iter().find_map(|told| match *told {
+        ToClient::Answer { answer: Answer::IsRunning(is_running), .. } => Some(is_running),
+        _ => None,
+    });
+    answer.unwrap()
+}
+
+#[test]
+fn a_runner_is_told_once_and_does_not_block_itself() {
+    let (mut rig, writer, runner) = rig();
+    rig.say(runner, RUNS);
+    assert!(!is_running(&mut rig, runner));
+    assert!(is_running(&mut rig, writer) && is_running(&mut rig, writer));
+    assert_eq!(rig.told[&runner].iter().filter(|it| matches!(it, ToClient::ProgramWanted(FILE))).count(), 1);
+    rig.say(runner, ToRank::RunsNoMore(FILE));
+    assert!(!is_running(&mut rig, writer));
+}
+
+#[test]
+fn a_run_ends_with_a_new_connection_or_a_long_silence() {
+    let (mut rig, writer, first) = rig();
+    rig.say(first, RUNS);
+    let second = rig.rejoin(first);
+    rig.run(100);
+    assert!(!is_running(&mut rig, writer));
+
+    rig.say(second, RUNS);
+    let blocked_for = (0..100).take_while(|_| {
+        // Silence counts only while the holder hears its monitors.
+        rig.order("old", 1, |_| {});
+        rig.run(900);
+        is_running(&mut rig, writer)
+    });
+    let seconds = blocked_for.count() as u64;
+    assert!(seconds.abs_diff(EVICT_AFTER.as_secs()) <= 2, "{seconds} s");
+}
+
+#[test]
+fn a_session_is_believed_only_of_so_many_programs() {
+    let (mut rig, writer, runner) = rig();
+    for file in (1000..).take(MAX_PROGRAMS).map(Ino).chain([FILE]) {
+        rig.say(runner, ToRank::Runs { file, token: None });
+    }
+    assert!(!is_running(&mut rig, writer));
+}
+
+#[test]
+fn a_confined_credential_blocks_only_what_it_could_read() {
+    let (mut rig, writer, _) = rig();
+    let lab =
+        rig.join_as(Identity { path: Some("/lab".into()), ..Identity::unrestricted(Role::Client, "lab") });
+    rig.run(100);
+    let token = |name, file, access| Some(ClusterKey::default().open_token(name, file, access));
+    for (token, is_believed) in [
+        (None, false),
+        (token("other", FILE, Access::Read), false),
+        (token("lab", Ino(1000), Access::Read), false),
+        (token("lab", FILE, Access::Attributes), false),
+        (token("lab", FILE, Access::Read), true),
+    ] {
+        rig.say(lab, ToRank::Runs { file: FILE, token });
+        assert_eq!(is_running(&mut rig, writer), is_believed, "{token:?}");
+    }
+}
