@@ -7,7 +7,18 @@ from rig import by_hand, case, expected_to_fail
 
 def race(defect, shape):
     def run(cluster, a, b):
-        command = [cluster.binary.with_name("rankfs-races"), a, b, shape, "--seed", "1", "--seconds", "5"]
+        command = [
+            cluster.binary.with_name("rankfs-races"),
+            a,
+            b,
+            shape,
+            "--seed",
+            "1",
+            "--seconds",
+            "5",
+            "--round-ms",
+            "500",
+        ]
         result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
         return result.returncode == 0, result.stdout.strip()
 

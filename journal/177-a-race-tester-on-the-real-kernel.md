@@ -37,6 +37,10 @@ Linux 7.3, 3 s a shape, at a load of 45 to 90 on 32 cores. The controls on ext4 
 | `emptying` | 12 of 12 | B82 |
 | The other 13 | None of 140 | |
 
+**It did not find what was left of B25,** not even with `--stall`, which stops a mount or its helper for up to 2.5 s in each round (10 rounds a shape). That needs a stop between two steps of one call, or one of 30 s.
+
+On Linux 6.1 under emulation, at 10 s a shape, only `long-appends` failed. `emptying` had time for one round there.
+
 ## What it cannot see
 - A seed fixes the calls and not their interleaving, so a finding may need `--repeat` and many rounds.
 - A byte that is stale by exactly 42 changes of one worker, and the place of an append to a file that is also truncated.
