@@ -64,10 +64,23 @@ def mount_snapshot(cluster, name):
     return path
 
 
+def absent_sessions(cluster):
+    return [session for session in json.loads(must(cluster, "client", "list", "--json"))["found"] if session["absent"]]
+
+
 def evict_the_absent(cluster):
-    sessions = json.loads(must(cluster, "client", "list", "--json"))["found"]
-    if absent := {session["client"] for session in sessions if session["absent"]}:
+    if absent := {session["client"] for session in absent_sessions(cluster)}:
         must(cluster, "client", "evict", "--missing-ok", *absent)
+
+
+def evict_the_old_mount(cluster, mount):
+    """Its lock must hold until then. Only on a very slow machine has the lock's rank evicted it by itself."""
+    rival = subprocess.Popen(["flock", "--nonblock", mount / "held/whole", "true"])
+    time.sleep(2)
+    is_stolen = rival.poll() == 0 and any(session["rank"] == 0 for session in absent_sessions(cluster))
+    evict_the_absent(cluster)
+    rival.wait(120)
+    return ["a lock did not outlast the upgrade"] * is_stolen
 
 
 def locks_are_free(mount):
@@ -123,8 +136,8 @@ def go_on_working(cluster, mount):
 
 
 def judge_store(cluster, mount):
-    evict_the_absent(cluster)
-    wrong = differences(cluster, mount / "tree", "present") + broken_promises(cluster, mount)
+    wrong = evict_the_old_mount(cluster, mount)
+    wrong += differences(cluster, mount / "tree", "present") + broken_promises(cluster, mount)
     wrong += differences(cluster, mount_snapshot(cluster, "before") / "tree", "snapshot")
     must(cluster, "check")
     wrong += go_on_working(cluster, mount)

@@ -149,7 +149,7 @@ fn builds(status: &ClusterStatus) -> String {
     let holders = status.living_ranks().filter_map(|it| it.build.as_ref().zip(it.server.as_ref()));
     let standbys = status.standbys.iter().map(|it| (&it.build, &it.server));
     let by_build = monitors.chain(holders).chain(standbys).into_group_map().into_iter().sorted();
-    by_build.map(|(build, names)| format!("build {build}: {}", names.iter().join(", "))).join("\n")
+    by_build.map(|(build, names)| format!("build {build}: {}", names.iter().sorted().join(", "))).join("\n")
 }
 
 fn takeovers(status: &ClusterStatus) -> String {

@@ -1,13 +1,23 @@
 //! `rankfs up`: starts or completes a cluster on this machine.
 
-use std::path::{Path, PathBuf};
+use std::{
+    convert::Infallible,
+    future,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Result, bail, ensure};
-use rankfs_admin::{output::say, status::report::Report};
+use rankfs_admin::{
+    output::say,
+    status::report::{self, Report},
+};
 use rankfs_net::ClusterConfig;
 use rankfs_proto::control::{Action, Service};
 use rankfs_store::StoreConfig;
 use rankfs_testbed::{Launch, LocalCluster, Plan, StoreArgs, StoreChoice};
+
+const EXPLAIN_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,13 +48,28 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         LocalCluster::create(dir, plan, Launch::lasting()?).await?
     };
     cluster.start_missing().await?;
-    cluster.unless_a_node_exits(grow(&cluster, &args)).await?;
-    let status = cluster.wait_until_serving().await?;
+    let serving = async {
+        cluster.unless_a_node_exits(grow(&cluster, &args)).await?;
+        cluster.wait_until_serving().await
+    };
+    let status = tokio::select! {
+        status = serving => status?,
+        never = explain_delay(&cluster) => match never {},
+    };
     for path in cluster.mounts().iter().chain(&args.mount) {
         cluster.mount(path).await?;
     }
     say(Report(&status))?;
     cluster.mounts().iter().try_for_each(|path| say(format_args!("\nmounted on {}", path.display())))
+}
+
+/// The cause may be one that no wait will mend, such as a store of another release.
+async fn explain_delay(cluster: &LocalCluster) -> Infallible {
+    tokio::time::sleep(EXPLAIN_AFTER).await;
+    if let Ok(status) = cluster.status().await {
+        eprintln!("rankfs: the cluster does not serve yet\n{}", report::health(&status));
+    }
+    future::pending().await
 }
 
 fn check_store(cluster: &LocalCluster, wanted: Option<StoreChoice>) -> Result<()> {
