@@ -157,6 +157,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 164 [A full store drops no accepted byte](164-a-full-store-drops-no-byte.md)
 - 165 [Keeping bytes until their commit is answered](165-keeping-bytes-until-their-commit.md)
 - 166 [A late write is kept, or else reported](166-a-late-write-is-kept-or-reported.md)
+- 181 [An upgrade converts nothing](181-upgrades-convert-nothing.md)
+- 182 [The rank map lists the monitors](182-the-map-lists-the-monitors.md)
+- 183 [A mount proves the data pool before it serves](183-a-mount-proves-the-data-pool.md)
+- 184 [A folder keeps several backups](184-a-folder-keeps-several-backups.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -491,6 +495,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E37 | [After the rank map has gone back, running clients wait for a holder that never served](bug-E37-clients-wait-for-a-holder-that-never-served.md) | **partly mended** |
 | E38 | [A quiet rank keeps the packs of deleted small files](bug-E38-a-quiet-rank-keeps-deleted-packs.md) | mended |
 | E50 | [A full store refuses to make a name that exists](bug-E50-a-full-store-hides-that-a-name-exists.md) | mended |
+| E260 | [No store survives an upgrade](bug-E260-no-store-survives-an-upgrade.md) | mended |
+| E261 | [A mount with a useless Ceph key loses every large file](bug-E261-a-mount-with-a-useless-key.md) | mended |
+| E262 | [A pool at its quota of objects is called healthy](bug-E262-a-quota-of-objects-is-called-healthy.md) | mended |
+| E263 | [An erasure-coded metadata pool is accepted](bug-E263-an-erasure-coded-metadata-pool.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -520,6 +528,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F23 | [A snapshot keeps the blocks of files that were deleted just before it](bug-F23-snapshot-keeps-what-was-just-deleted.md) | **open** |
 | F24 | [A backup that does not fit leaves its disk full](bug-F24-a-failed-backup-leaves-its-disk-full.md) | mended |
 | F25 | [A restore brings an import that the backup's snapshot did not show](bug-F25-a-restore-brings-an-import-that-the-snapshot-lacked.md) | mended |
+| F267 | [The next backup spoils yesterday's copy of the folder](bug-F267-the-next-backup-spoils-a-copy.md) | mended |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -571,6 +580,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G45 | [On an overloaded machine, the worst day took 85 s and cost a healthy server its rank](bug-G45-worst-day-took-85-s.md) | **open** |
 | G50 | [`rank handover` waits two minutes for a handover that was called off](bug-G50-a-handover-that-is-called-off-waits-on.md) | mended |
 | G220 | [A holder that alone gets ENOSPC keeps its rank](bug-G220-a-holder-alone-finds-no-room.md) | mended |
+| G266 | [A moved monitor leaves `status` healthy, and then no takeover comes](bug-G266-a-moved-monitor-stops-takeovers.md) | mended |
+| G268 | [A server's unit cannot take an IPv6 address](bug-G268-the-unit-escapes-an-address.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -616,6 +627,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H39 | [A holder that hears no monitor serves a revoked credential](bug-H39-a-deaf-holder-serves-a-revoked-credential.md) | mended |
 | H280 | [A file that a list shares with one user arrives open to its group](bug-H280-a-copied-list-opens-a-file.md) | mended |
 | H281 | [A descriptor can show an access list that another node has changed](bug-H281-a-descriptor-shows-an-old-list.md) | **open** |
+| H264 | [Small files reach Ceph in the clear](bug-H264-small-files-reach-ceph-in-the-clear.md) | mended |
+| H265 | [An issued Ceph key can be read by anyone](bug-H265-an-issued-ceph-key-is-open.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |

@@ -21,16 +21,22 @@ const USUAL_WITNESSES: usize = 1;
 #[derive(clap::Args)]
 pub struct Args {
     /// Unique in the cluster [default: this machine's host name]
-    #[arg(long)]
+    #[arg(long, value_parser = with_hyphens)]
     name: Option<String>,
     /// Where clients and other servers connect
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = with_hyphens)]
     listen: String,
     /// The address by which they reach it, if that is not the one that it listens on
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     #[command(flatten)]
     daemon: DaemonArgs,
+}
+
+/// The unit passes its instance's name unescaped, for which systemd turns each hyphen into a slash. No host has one
+/// of those, so `rankfs-server@mds-1:7100` still means what it says.
+fn with_hyphens(word: &str) -> Result<String> {
+    Ok(word.replace('/', "-"))
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {

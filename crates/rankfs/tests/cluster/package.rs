@@ -2,6 +2,10 @@
 
 use std::{fs, os::unix::fs::symlink, process::Command};
 
+use crate::harness::Harness;
+
+on_the_local_store!(a_hyphen_in_an_instances_name_is_given_back);
+
 const POSTRM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/debian/postrm");
 
 /// systemd escapes the brackets of an IPv6 address in an instance's name, and only `%I` gives them back.
@@ -27,4 +31,9 @@ fn a_purge_disables_our_units_and_a_removal_does_not() {
     };
     assert_eq!(enabled_after("remove").len(), 3);
     assert_eq!(enabled_after("purge"), ["ssh.service"]);
+}
+
+async fn a_hyphen_in_an_instances_name_is_given_back(cluster: &mut Harness) {
+    // The port is wrong, so that no name is looked up.
+    cluster.refuses("server --listen mds/1:port", "mds-1:port");
 }
