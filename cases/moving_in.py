@@ -272,3 +272,12 @@ def a_list_that_cannot_be_set_leaves_nothing_open(cluster, a, b):
     left = {path.name: oct(path.stat().st_mode & 0o777) for path in (b / "new").rglob("*")}
     well = totals["failed"] == complaints.count(ACCESS) == 3 and left == {"old": "0o0", "dir": "0o0"}
     return well, f"{totals}; what is left, with its modes: {left}"
+
+
+@case("A290")
+def a_new_file_with_buffered_bytes_does_not_look_imported(cluster, a, b):
+    with open(a / "new", "wb", buffering=0) as file:
+        file.write(b"bytes")
+        ages = [time.time() - found.st_mtime for found in (os.fstat(file.fileno()), os.stat(a / "new"))]
+        ages += [time.time() - entry.stat().st_mtime for entry in os.scandir(a)]
+    return max(ages) < 600, f"it looks {ages} s old"

@@ -214,7 +214,7 @@ impl Files {
             return Ok(self.with_own_writes(attr).await);
         }
         let sure = |contents: &Contents| {
-            (!contents.is_size_unsure(attr.clone(), purpose)).then(|| contents.with_own_writes(attr))
+            (!contents.is_size_unsure(attr.clone(), purpose)).then(|| as_written(contents, attr))
         };
         if let Some(attr) = self.0.client.contents(sure) {
             return Ok(attr);
@@ -222,7 +222,7 @@ impl Files {
         // What is written from here on came after the call began, and may be left out.
         let is_held = self.commit(handle.ino).await.is_err();
         let attr = self.0.client.getattr(caller, handle).await?;
-        Ok(if is_held { self.0.client.contents(|contents| contents.with_own_writes(attr)) } else { attr })
+        Ok(if is_held { self.0.client.contents(|contents| as_written(contents, attr)) } else { attr })
     }
 
     /// The same by path. With `follow`, that of a symbolic link's target.
@@ -244,7 +244,7 @@ impl Files {
     /// The same for attributes that were read in another way.
     pub async fn with_own_writes(&self, attr: Attr) -> Attr {
         let _kept = self.settle_size(attr.clone(), SizeFor::Showing).await;
-        self.0.client.contents(|contents| contents.with_own_writes(attr))
+        self.0.client.contents(|contents| as_written(contents, attr))
     }
 
     /// It never waits, so the size may lack another client's appends.
@@ -331,4 +331,13 @@ impl Files {
         }
         synced.map(drop)
     }
+}
+
+/// The attributes with this client's writes. A new file's first bytes give it a size before they give it a version, and it must
+/// not look for that like one that [lacks its contents](Core::lacks_contents).
+fn as_written(contents: &Contents, committed: Attr) -> Attr {
+    let has_contents = !committed.core.lacks_contents();
+    let mut attr = contents.with_own_writes(committed);
+    attr.core.version += u64::from(has_contents && attr.core.lacks_contents());
+    attr
 }
