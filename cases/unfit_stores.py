@@ -1,4 +1,4 @@
-"""A store that cannot work is refused, or named. Each case has its own Ceph."""
+"""A store that cannot work is refused, or named. Most cases have their own Ceph."""
 
 import base64
 import os
@@ -62,6 +62,18 @@ def mount_that_could_not_store_a_block_is_refused(cluster, a, b):
     left = [name for name in tool(cluster, "rados", "-p", DATA, "ls").split() if name != "cluster-id"]
     is_refused = "aes256k" in (seen[0] or "") and "cannot add blocks" in (seen[1] or "")
     return is_refused and seen[2:] == [None, None] and not left, f"the mounts said {seen}, and left {left}"
+
+
+@case("E261")
+def mount_that_could_not_write_to_a_local_store_is_refused(cluster, a, b):
+    """The data pool's disk has become read-only, and then it is not mounted at all."""
+    pool = cluster.folder / "cluster/store/data"
+    cluster.undo += [["umount", "-l", pool]] * 2
+    subprocess.run(["mount", "--bind", "-o", "ro", pool, pool], check=True)
+    seen = [refusal(cluster), refusal(cluster, "-o", "ro")]
+    subprocess.run(["mount", "-t", "tmpfs", "empty", pool], check=True)
+    seen.append(refusal(cluster, "-o", "ro"))
+    return "Read-only" in (seen[0] or "") and not seen[1] and "cluster-id" in (seen[2] or ""), f"they said {seen}"
 
 
 @case("E261")

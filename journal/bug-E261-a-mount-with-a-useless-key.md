@@ -8,6 +8,6 @@ State: mended
 
 **Mend.** See [183](183-a-mount-proves-the-data-pool.md).
 
-**Test.** `mount_that_could_not_store_a_block_is_refused` and `mount_from_an_outage_loses_nothing_by_a_wrong_key`. Both fail on `44879182`. The key is a made-up one of that kind, on Ceph 16.2.
+**Test.** `mount_that_could_not_store_a_block_is_refused`, its twin for the local store, and `mount_from_an_outage_loses_nothing_by_a_wrong_key`. They fail on `44879182`. The key is a made-up one of that kind, on Ceph 16.2.
 
 **Cost.** A mount waits for its connection to Ceph, and for 10 s if Ceph is down.
