@@ -429,81 +429,12 @@ def task_waits_for_the_dead_rank_of_another(cluster, a, b):
 
 
 @case("A60")
-def later_stage_of_a_pipeline_still_waits(cluster, a, b):
-    """These run side by side too, but the second removes what the first says that it has copied."""
-    ends, seen = ends_beside_a_stalled_rank("(cp zero/old one/copy; echo zero/old; until [ -e $FLAG ]; do sleep 0.1; done) | (read name; rm $name; touch $FLAG)", cluster, a, 5)
-    return not ends, seen
-
-
-@case("A103")
-def loop_that_reads_a_copiers_output_still_waits(cluster, a, b):
-    """The same, where the shell itself reads the names. Needs bash."""
-    copier = "cp zero/old one/copy; echo zero/old; until [ -e $FLAG ]; do sleep 0.1; done"
-    ends, seen = ends_beside_a_stalled_rank(f"while read name; do rm $name; touch $FLAG; done < <({copier})", cluster, a, 5, "bash")
-    return not ends, seen
-
-
-def told_task_waits(cluster, a, step, copy="cp zero/old one/copy", first=""):
-    """The same, where the copier says so by a file elsewhere, and stays."""
-    copier, second = f"{copy}; touch $FLAG; sleep 120", f"until [ -e $FLAG ]; do sleep 0.1; done; {step}"
-    ends, seen = ends_beside_a_stalled_rank(f"{first} ({copier}) & ({second}) & wait $!", cluster, a, 5)
-    return not ends, seen
-
-
-@case("A104")
-def task_that_is_told_by_a_file_removes_an_original_too_soon(cluster, a, b):
-    return told_task_waits(cluster, a, "rm zero/old")
-
-
-@case("A104")
-def task_that_is_told_by_a_file_replaces_an_original_too_soon(cluster, a, b):
-    return told_task_waits(cluster, a, "touch zero/next; mv zero/next zero/old")
-
-
-@case("A104")
-def task_that_is_told_by_a_file_empties_an_original_too_soon(cluster, a, b):
-    return told_task_waits(cluster, a, ": > zero/old")
-
-
-@case("A104")
-def task_removes_an_original_that_the_copiers_parent_has_read(cluster, a, b):
-    return told_task_waits(cluster, a, "rm zero/old", "echo $text > one/copy", "read text < zero/old;")
-
-
-@case("A104")
-def task_removes_an_original_that_an_earlier_task_has_read(cluster, a, b):
-    """That one had it open to write too."""
-    return told_task_waits(cluster, a, "rm zero/old", "echo $text > one/copy", "text=$(cat <> zero/old);")
-
-
-@case("A104")
-def task_removes_a_symbolic_link_that_another_has_copied(cluster, a, b):
-    return told_task_waits(cluster, a, "rm zero/link", "cp -P zero/link one/copy", "ln -s old zero/link;")
-
-
-@case("A104")
-@expected_to_fail
-def task_removes_an_original_that_another_job_has_read_for_the_copier(cluster, a, b):
-    return told_task_waits(cluster, a, "rm zero/old", "echo $text > one/copy", "text=$(setsid -w cat zero/old);")
-
-
-@case("A60")
 def task_removes_what_only_it_has_read_beside_a_dead_rank(cluster, a, b):
     first, second = "mkdir one/made; touch $FLAG; sleep 120", "until [ -e $FLAG ]; do sleep 0.1; done; cat zero/old > /dev/null; rm zero/old; true"
     return ends_beside_a_stalled_rank(f"({first}) & ({second}) & wait $!", cluster, a)
 
 
 @case("A60")
-def later_step_on_another_thread_of_a_pool_still_waits(cluster, a, b):
-    """What a mend for threads must keep. A program awaits each step on some thread of a pool: it writes a new version, and removes the old."""
-    program = ("import os; from concurrent.futures import ThreadPoolExecutor as Pool; first, second = Pool(1), Pool(1); "
-               "first.submit(lambda: open('one/new', 'w').close()).result(); second.submit(os.unlink, 'zero/old').result()")
-    ends, seen = ends_beside_a_stalled_rank(f'python3 -c "{program}"', cluster, a, 5)
-    return not ends, seen
-
-
-@case("A60")
-@expected_to_fail
 def thread_waits_for_the_dead_rank_of_another(cluster, a, b):
     """The same for two threads, which is also how the C library's callers are placed."""
     program = "import os, threading; threading.Thread(target=lambda: (os.mkdir('one/made'), threading.Event().wait(3))).start(); threading.Event().wait(1); os.unlink('zero/old')"
@@ -528,7 +459,6 @@ def marker_of_the_library_passes_its_step_at_once(cluster, a, b):
 
 
 @case("A7")
-@expected_to_fail
 def marker_at_another_rank_outlives_a_lost_step(cluster, a, b):
     """A script writes its output on rank 1, and then a marker on rank 0. An eviction loses the output. The marker must not be there."""
     (a / "one").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
@@ -835,21 +765,6 @@ def git_is_corrupt_when_its_objects_are_on_another_rank(cluster, a, b):
     return well, "; ".join(seen)
 
 
-@case("A1")
-@by_hand
-def sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it(cluster, a, b):
-    """The journal of rank 1 stalls with a job's new directory in it. That job's sync of a file on rank 0 must wait. Another job of the same user must not."""
-    (a / "one").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
-    mend = jam(cluster, 1)
-    user = subprocess.Popen(["sh", "-ec", "mkdir one/made; touch begun; sync begun"], cwd=a, process_group=0)
-    while not (a / "begun").exists() and user.poll() is None:
-        time.sleep(0.05)
-    bystander = shell("echo data > other; sync other .", a, 30)
-    waits = user.poll() is None
-    mend()
-    return bystander == 0 and waits and user.wait(60) == 0, f"the bystander ended with {bystander}, and the other job {'waited' if waits else 'did not wait'}"
-
-
 @case("A16")
 def sync_mount_answers_while_the_journal_stalls(cluster, a, b):
     """No change on a mount with `-o sync` may return while the journal takes nothing."""
@@ -953,51 +868,6 @@ def syncfs_misses_mapped_stores(cluster, a, b):
     return mapped_store_is_saved_by("ctypes.CDLL(None).syncfs(file)", cluster, a, b)
 
 
-def step_waits_for_stores(then, cluster, a, group=0, leaves=False):
-    """A job stores to a table at rank 1, whose journal stalls, and unmaps and closes it. A neighbour has mapped the table later, and stores nothing.
-    The job's next step, at rank 0, must wait. With no group the two are tasks of one job."""
-    def mapper(*steps):
-        program = "; ".join(["import mmap, os, signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]); pause = lambda: (print(), signal.sigwait([signal.SIGUSR1]))",
-                             "file = os.open('one/table', os.O_RDWR); os.pwrite(file, b'o', 0); os.fsync(file); table = mmap.mmap(file, 3)", *steps])
-        process = subprocess.Popen([sys.executable, "-uc", program], cwd=a, process_group=group, stdout=subprocess.PIPE)
-        assert process.stdout.readline()
-        return process
-
-    def map_table():
-        (a / "one/table").write_bytes(b"old"), sync(a / "one/table")
-        jobs.append(mapper("os.setsid()" if leaves else "pass", "pause(); table[:] = b'new'; table.close(); os.close(file)", then))
-        leaves or jobs.append(mapper("pause()"))
-
-    jobs = []
-    mend = stall_rank_one(cluster, a, map_table)
-    jobs[0].send_signal(signal.SIGUSR1)
-    waits = outcome(jobs[0].wait, within=5) == "waits"
-    mend(), [job.kill() for job in jobs[1:]]
-    return waits and jobs[0].wait(120) == 0, f"the job {'waited' if waits else 'went on'}"
-
-
-@case("A114")
-def fsync_misses_stores_if_another_job_has_the_file_mapped(cluster, a, b):
-    return step_waits_for_stores("os.fsync(os.open('zero/done', os.O_WRONLY | os.O_CREAT))", cluster, a)
-
-
-@case("A114")
-def input_is_removed_before_stores_if_another_job_has_the_file_mapped(cluster, a, b):
-    return step_waits_for_stores("os.unlink('zero/old')", cluster, a)
-
-
-@case("A114")
-def fsync_misses_stores_if_another_task_has_the_file_mapped(cluster, a, b):
-    return step_waits_for_stores("os.fsync(os.open('zero/done', os.O_WRONLY | os.O_CREAT))", cluster, a, None)
-
-
-@case("A114")
-@expected_to_fail
-def input_is_removed_before_stores_through_an_opening_of_another_job(cluster, a, b):
-    """The program leaves the process group in which it opened the table."""
-    return step_waits_for_stores("os.unlink('zero/old')", cluster, a, None, leaves=True)
-
-
 @case("A102")
 def sync_that_comes_before_the_dirty_pages_misses_them(cluster, a, b):
     """That is the order in which `sync` may send them. Here the store is made while the request of a `syncfs` waits for a stopped mount."""
@@ -1083,13 +953,11 @@ def waiting_sync_of_a_directory_holds_up_its_neighbours(cluster, a, b):
 
 
 @case("A36")
-@expected_to_fail
 def waiting_sync_of_an_open_directory_holds_up_its_neighbours(cluster, a, b):
     return neighbour_goes_on_beside("exec 3< shared; mkdir one/made; python3 -c 'import os; os.fsync(3)'", cluster, a)
 
 
 @case("A36")
-@expected_to_fail
 def waiting_removal_holds_up_its_neighbours(cluster, a, b):
     return neighbour_goes_on_beside("touch shared/old; mkdir one/made; rm shared/old", cluster, a)
 

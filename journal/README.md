@@ -161,6 +161,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 182 [The rank map lists the monitors](182-the-map-lists-the-monitors.md)
 - 183 [A mount proves the data pool before it serves](183-a-mount-proves-the-data-pool.md)
 - 184 [A folder keeps several backups](184-a-folder-keeps-several-backups.md)
+- 168 [A job's order, and deposits through a living rank](168-deposits.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -174,7 +175,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A4 | [A second job's `fsync` succeeds over its loss, a minute after the first job was told](bug-A4-second-job-is-not-told.md) | mended |
 | A5 | [A killed `fsync` uses up the report of a loss](bug-A5-killed-fsync-takes-the-news.md) | mended |
 | A6 | [A lost rename does not fail its file's `fsync`](bug-A6-lost-rename-is-not-told.md) | mended |
-| A7 | [The second half of a lost sequence destroys safe files](bug-A7-second-half-of-a-lost-sequence.md) | **partly mended** |
+| A7 | [The second half of a lost sequence destroys safe files](bug-A7-second-half-of-a-lost-sequence.md) | mended |
 | A8 | [A file that has moved is written under a lock that its old rank has ended](bug-A8-moved-file-is-written-under-a-lost-lock.md) | mended |
 | A9 | [An evicted job never hears that its lock has gone](bug-A9-job-never-hears-that-its-lock-was-lost.md) | mended |
 | A10 | [A killed job's delayed `rm` deletes its rerun's synced output](bug-A10-killed-jobs-rm-lands-late.md) | mended |
@@ -203,7 +204,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A33 | [An unmount drops a killed job's writes after a minute of outage](bug-A33-unmount-drops-a-backlog.md) | mended |
 | A34 | [`mount -a` fails once rankfs is mounted](bug-A34-mount-a-fails-the-second-time.md) | mended |
 | A35 | [`rankfs down` says nothing of a mount's lost changes](bug-A35-down-is-silent-about-a-loss.md) | mended |
-| A36 | [A directory's `fsync` that waits for another rank holds up its neighbours](bug-A36-waiting-sync-holds-its-directory.md) | **partly mended** |
+| A36 | [A directory's `fsync` that waits for another rank holds up its neighbours](bug-A36-waiting-sync-holds-its-directory.md) | mended |
 | A37 | [An `umount` that waits cannot be killed](bug-A37-waiting-umount-cannot-be-killed.md) | **partly mended** |
 | A38 | [A slow client can never truncate a busy file](bug-A38-slow-writer-starves.md) | mended |
 | A40 | [A killed process makes late the writes of a living one that shares its descriptor](bug-A40-killed-process-makes-anothers-writes-late.md) | mended |
@@ -222,7 +223,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A57 | [A commit of two jobs' writes counts for only one](bug-A57-a-shared-commit-counts-for-one-job.md) | mended |
 | A58 | [A refused truncation is sent again after its lock has gone](bug-A58-refused-truncation-ignores-its-lock.md) | mended |
 | A59 | [An append that a full store refuses counts twice in the file's size](bug-A59-refused-append-counts-twice.md) | mended |
-| A60 | [Unrelated tasks in one process group wait for each other's dead rank](bug-A60-tasks-wait-for-each-others-rank.md) | **partly mended** |
+| A60 | [Unrelated tasks in one process group wait for each other's dead rank](bug-A60-tasks-wait-for-each-others-rank.md) | mended |
 | A61 | [The refusal of a harmless change lets a later one destroy an original](bug-A61-harmless-refusal-uses-up-the-guard.md) | mended |
 | A62 | [An overwrite does not wait for its job's copy if another job wrote first](bug-A62-shared-commit-skips-the-order.md) | mended |
 | A63 | [On a mount that waits at each change, a write fails for a stranger's loss, and lands](bug-A63-write-fails-for-a-strangers-loss.md) | mended |
@@ -235,7 +236,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A101 | [On a full store, a script's changes are refused with EIO](bug-A101-a-full-store-refuses-a-script-with-eio.md) | mended |
 | A102 | [`sync` can miss stores through a mapping, on root's mount too](bug-A102-sync-misses-mapped-stores.md) | mended |
 | A103 | [A shell's loop removes originals before their copies are safe](bug-A103-loop-removes-what-a-copier-names.md) | mended |
-| A104 | [A task that is told of another's copy by a file or by their parent does not wait for it](bug-A104-tasks-that-signal-are-not-ordered.md) | **partly mended** |
+| A104 | [A task that is told of another's copy by a file or by their parent does not wait for it](bug-A104-tasks-that-signal-are-not-ordered.md) | mended |
 | A105 | [The refused removal of a scratch file lets a later one destroy an original](bug-A105-scratch-file-uses-up-the-guard.md) | mended |
 | A106 | [On RADOS, an exit handler waits for ever for an upload that `exit` has ended](bug-A106-exit-handler-waits-for-an-ended-upload.md) | mended |
 | A107 | [On a full store, a buffered overwrite is given up with EIO](bug-A107-full-store-fails-an-overwrite-with-eio.md) | mended |
@@ -247,6 +248,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A113 | [The exit helper is not found once a program's first thread has ended](bug-A113-exit-helper-is-not-found-without-the-first-thread.md) | mended |
 | A114 | [Stores through a mapping count for a stranger's job, so `fsync` and a removal do not wait for them](bug-A114-stores-count-for-a-strangers-job.md) | **partly mended** |
 | A115 | [A refused `stat` makes a script empty a safe file](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md) | mended |
+| A114 | [Stores through a mapping count for a stranger's job, so `fsync` and a removal do not wait for them](bug-A114-stores-count-for-a-strangers-job.md) | mended |
+| A115 | [A refused `stat` makes a script empty a safe file](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md) | **partly mended** |
 | A120 | [`rankfs up` hides a mount's loss from the next `down`](bug-A120-up-hides-a-loss-from-down.md) | mended |
 | A121 | [New maps let a holder that no monitor hears take away a lock that is still trusted](bug-A121-new-maps-let-an-unheard-holder-evict.md) | mended |
 | A122 | [Tasks that share a file lose their writes to another task's lost lock](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md) | mended |

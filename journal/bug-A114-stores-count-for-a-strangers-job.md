@@ -1,6 +1,10 @@
 # A114. Stores through a mapping count for a stranger's job, so `fsync` and a removal do not wait for them
 
-State: partly mended
+State: mended
+
+**Last mend.** A write-back is a step of every job on its mount, so nobody need guess who stored. With deposits that makes no stranger wait for a dead rank: [journal 168](168-deposits.md). The tests are `a_write_back_is_a_step_of_every_job`, and the four cases in `cases/order.py`.
+
+The rest of this entry is how it stood before that.
 
 **How it showed.** A job copied its input into a table on another rank through a mapping, and unmapped and closed that. Another job on the node had mapped the table later, and stored nothing. The table's journal stalled.
 The first job's `fsync` of a marker returned, and its removal of the input went through. After a loss of power the table lacked the stores.
@@ -12,7 +16,7 @@ The first job's `fsync` of a marker returned, and its removal of the input went 
 **Mend.** Nothing says who has stored to a page. So if several processes have opened a file to read and write, the commit of a write-back counts for all their jobs, and for no one task (`share_write_back` in `mount/src/ops/mappings.rs`).
 Their syncs and later steps wait for it, it waits for their earlier steps, and its loss is a loss of each.
 
-**What is left.** A process that stores through an opening which it has from another job is not known to the mount, and its job does not wait. `input_is_removed_before_stores_through_an_opening_of_another_job` is expected to fail.
+**What was left.** A process that stores through an opening which it has from another job is not known to the mount, and its job does not wait. `input_is_removed_before_stores_through_an_opening_of_another_job` is expected to fail.
 By reading, and not staged: a write-back is still refused, or not, by the earlier losses of the opening that it comes through. The storer then has the error from `msync`, `fsync` or `close`.
 
 **Test.** The other three cases of A114, which failed without the mend.

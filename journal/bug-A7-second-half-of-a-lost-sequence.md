@@ -1,6 +1,10 @@
 # A7. The second half of a lost sequence destroys safe files
 
-State: partly mended
+State: mended
+
+**Last mend.** Every change waits until its job's earlier steps at other ranks are safe or deposited, with no limit of time and whether or not the mount sees its caller: [journal 168](168-deposits.md). The two cases that no choice of when to wait could both pass, `marker_at_another_rank_outlives_a_lost_step` and `new_name_waits_for_no_other_rank`, now do. The other tests are `order.rs` in `client/tests/machine` and in `sim/tests/sim`, and `cases/order.py`.
+
+The rest of this entry is how it stood before that.
 
 **How it showed.** An eviction lost `mv data data.1`, and the `> data` that followed destroyed data that had long been safe. Every command exited 0. With the steps on two ranks, `cp data other/copy; rm data` left neither file.
 
@@ -20,7 +24,7 @@ So a loss of power no longer parts the two while the ranks keep up. The test is 
 The cost is a wait for one journal write each time that a job changes ranks, and 100 ms once when such a rank stops. All the threads of one client of the C library are one job, so those that use different ranks slow each other; not measured. Give each its own client.
 On a very busy machine, a program that made small files on two ranks in turn ran at 46 to 61% of its rate on one rank with the local store, and at 28 to 55% on RADOS. Before, it ran at 64% or more.
 
-**Still open.** A marker does not wait for a late rank, nor if the mount cannot see its caller. It is then left without its step if that rank's holder and witnesses die, and the node dies or is evicted before it has replayed the step.
+**What was still open.** A marker does not wait for a late rank, nor if the mount cannot see its caller. It is then left without its step if that rank's holder and witnesses die, and the node dies or is evicted before it has replayed the step.
 Run `sync out` between them, or put the marker in place with `mv`. The case `marker_at_another_rank_outlives_a_lost_step` is expected to fail.
 
 **Tried and failed.** New names were made to wait without a limit. That case then passed, but `new_name_waits_for_no_other_rank` failed: a plain `touch` on a healthy rank waited for the stalled one, against the promise that other ranks keep serving. The kernel locks the directory meanwhile, so jobs that never used that rank would wait too.

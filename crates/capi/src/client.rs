@@ -84,10 +84,9 @@ extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs
             CONNECT_ERROR.set(CString::new(error.to_string()).unwrap_or_default());
             Failure(if matches!(error, ConnectError::NoMonitor(_)) { libc::ETIMEDOUT } else { libc::EINVAL })
         })?;
-        // All that goes through one client is one job's. With a lineage, its markers wait for its steps at other ranks.
+        // All that goes through one client is one job's.
         let process = std::process::id();
-        let caller =
-            Caller { process_group: Some(process), lineage: Some([process].into()), ..current_user() };
+        let caller = Caller { process_group: Some(process), ..current_user() };
         let (files, paths) = (Files::new(client.clone()), Mutex::new(client.paths(caller.clone())));
         let descriptors = Descriptors::default();
         Ok(fs.write(Box::new(Rankfs { client, caller, files, descriptors, paths, process })))

@@ -259,7 +259,6 @@ impl Inventor {
             umask: 0,
             token: self.one_of(&[own, own.or(altered), other, None]),
             process_group: None,
-            lineage: None,
             process: None,
         }
     }

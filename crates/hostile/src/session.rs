@@ -10,7 +10,8 @@ use rankfs_proto::{
     machine::{Conn, Effect},
     ops::{Change, Outcome, Query},
     session::{
-        Acked, Deferred, Hello, MAX_CANDIDATES, Request, RequestId, SessionToken, ToClient, ToRank, WINDOW,
+        Acked, Deferred, Deposit, Hello, MAX_CANDIDATES, Request, RequestId, SessionToken, ToClient, ToRank,
+        WINDOW,
     },
     token::{Access, OpenToken, Receipt, Tag},
 };
@@ -225,9 +226,23 @@ impl Session {
                         .collect(),
                 )
             }
+            _ if env.rng.random_bool(0.5) => self.deposit(env),
             _ => ToRank::Flush,
         };
         self.send(message, env);
+    }
+
+    /// Its true early replies or some of them, for any rank and any epoch, and now and then with a false one.
+    fn deposit(&mut self, env: &mut Env) -> ToRank {
+        let rank = env.rng.random_range(0..=env.map.ranks.len());
+        let known = env.map.ranks.get(rank).map_or(0, |slot| slot.epoch);
+        let epoch = one_of(&mut env.rng, &[0, known, known, u64::MAX]);
+        let mut replies: Vec<_> = self.early.iter().filter(|_| env.rng.random_bool(0.8)).cloned().collect();
+        if let Some((request, ..)) = replies.last_mut().filter(|_| env.rng.random_bool(env.mood.garble)) {
+            request.caller.uid ^= 1;
+        }
+        let session = self.token.unwrap_or(SessionToken(0));
+        ToRank::Deposit(Deposit { rank: rank as RankId, epoch, session, number: self.attempt, replies })
     }
 
     fn open_query(&mut self, mut query: Query, env: &mut Env) -> ToRank {

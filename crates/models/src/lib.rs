@@ -4,6 +4,7 @@
 #![cfg(test)]
 
 mod commit;
+mod deposits;
 mod fencing;
 mod witnesses;
 

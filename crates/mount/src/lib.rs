@@ -3,7 +3,7 @@
 //! [`filesystem`] takes the kernel's requests, [`serve`] runs each without blocking a thread, [`ops`]
 //! does the work through the client library, and [`answer`] replies. [`readers`] decides which threads read, and on which cores.
 //!
-//! A request does not say all about its caller, so [`groups`], [`jobs`], [`tasks`] and [`kills`] look at its [`process`].
+//! A request does not say all about its caller, so [`groups`], [`jobs`] and [`kills`] look at its [`process`].
 //!
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
 //! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything.
@@ -28,7 +28,6 @@ mod sealed;
 mod serve;
 mod stop;
 mod table;
-mod tasks;
 
 use std::{
     io,
@@ -110,7 +109,6 @@ impl Mount {
         if options.is_synchronous() {
             shared.client.make_synchronous();
         }
-        tokio::spawn(tasks::Tasks::end_holdups(Arc::downgrade(&shared)));
         tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
         tokio::spawn(Shared::follow_sizes(Arc::downgrade(&shared)));
         if options.kernel_checks_permissions() && !options.sealed && !process::can_see_stacks() {

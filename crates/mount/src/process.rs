@@ -22,9 +22,7 @@ use nix::unistd::getpgid;
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    family::{
-        Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, reads_the_output_of, uses_of,
-    },
+    family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, uses_of},
     paths::{may_be_renaming_to, names_a_directory, unmounts},
     reading::{Reading, Readings, memory_sizes},
     transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},
@@ -67,15 +65,6 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
 pub fn with_parent(pid: u32) -> Option<(u32, u32)> {
     let status = read(pid, "status");
     field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok())
-}
-
-/// Whether its standard input may be a pipe or a socket, other than one that it has from this ancestor.
-pub fn may_read_a_pipe_of_its_own(pid: u32, ancestor: u32) -> bool {
-    let input_of = |pid| fs::read_link(format!("/proc/{pid}/fd/0"));
-    match input_of(pid) {
-        Ok(input) => input.is_relative() && input_of(ancestor).ok() != Some(input),
-        Err(error) => error.kind() != ErrorKind::NotFound,
-    }
 }
 
 /// A thread gives up its memory before it closes its files. This may be one of several, but only the last closes any.

@@ -36,7 +36,6 @@ use crate::{
     readers::Readers,
     sealed::Sealed,
     table::OtherMounts,
-    tasks::Tasks,
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -69,7 +68,6 @@ pub struct Shared {
     pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
     pub jobs: Jobs,
-    pub tasks: Tasks,
     pub closings: Closings,
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
@@ -129,7 +127,6 @@ impl Shared {
             listing_shares: ListingShares::default(),
             lock_waits: LockWaits::default(),
             jobs: Jobs::default(),
-            tasks: Tasks::new(),
             closings: Closings::default(),
             directory_locks: DirectoryLocks::default(),
             mount_points: MountPoints::default(),
@@ -238,8 +235,7 @@ impl Shared {
             (0, gid) => Caller { gid, ..Caller::root() },
             (uid, gid) => Caller::with_unknown_groups(uid, gid),
         };
-        let group = process::group_of(pid);
-        let caller = Caller { process_group: Some(group), lineage: self.tasks.lineage(pid, group), ..caller };
+        let caller = Caller { process_group: Some(process::group_of(pid)), ..caller };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(Err(Errno::Stale)) => drop(tokio::spawn(self.clone().wait(
@@ -292,7 +288,6 @@ impl Shared {
             // It may hold a lock in the kernel, behind which later calls would wait and not fail.
             () = self.client.until_stopped(), if R::IS_AWAITED => return reply.fail(fuser::Errno::EIO),
             () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => {}
-            never = self.tasks.ask_for_looks() => match never {}
         }
         // First, because the job may be run again as soon as it has gone.
         drop(work);

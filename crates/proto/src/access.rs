@@ -3,7 +3,6 @@
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
     net::IpAddr,
-    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
@@ -132,13 +131,7 @@ pub struct Caller {
     /// For a write or an `fsync`, which of the processes that may share the descriptor asks. It is never sent.
     #[serde(skip)]
     pub process: Option<u32>,
-    /// Where in its job the call comes from, if that is known. It is never sent.
-    #[serde(skip)]
-    pub lineage: Option<Lineage>,
 }
-
-/// A process, and then its ancestors up to the first that is outside its process group.
-pub type Lineage = Arc<[u32]>;
 
 /// One user's processes in one process group. A sync covers all of its job's changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -511,18 +511,6 @@ pub struct Write {
     pub room: Room,
 }
 
-impl Write {
-    /// Whether it replaces bytes that its writer knew the file to have.
-    pub fn overwrites(&self) -> bool {
-        let size = self.seen.map_or(u64::MAX, |seen| seen.size);
-        match &self.kind {
-            WriteKind::Place => self.extents.iter().any(|extent| extent.offset < size),
-            WriteKind::Erase(range) => !range.is_empty(),
-            WriteKind::Append | WriteKind::Compact { .. } | WriteKind::Begin => false,
-        }
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
     /// Each extent lies inside one chunk.

@@ -120,8 +120,12 @@ pub enum Breach {
     EagerSync,
     /// A sync of an inode waits only for the rank that its handle names.
     OneRankSync,
-    /// A job's removal or overwrite does not wait for its earlier changes at other ranks to be safe.
+    /// A job's change does not wait for its earlier ones at other ranks.
     UnorderedSteps,
+    /// A session that owes replays is evicted without a look at its deposits.
+    UnreadDeposits,
+    /// A deposit is taken although an eviction has closed its document.
+    UnclosedDeposits,
     /// Writes that are lost before their commit are reported only to the descriptors that are open just then.
     ForgottenWrites,
     /// A client goes on after an eviction has robbed it of a change, bytes or a lock.

@@ -139,6 +139,19 @@ pub struct Request {
     pub proviso: Proviso,
 }
 
+/// One session's early replies, for another rank to store. They are then replayed before that session can be evicted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub rank: RankId,
+    /// Of the holder that gave them.
+    pub epoch: Epoch,
+    pub session: SessionToken,
+    /// The answer repeats it.
+    pub number: u64,
+    /// In the order of their arrival, from the oldest that is neither safe nor known to be deposited.
+    pub replies: Vec<(Request, Outcome, Receipt)>,
+}
+
 /// What makes a rank refuse a request that it has not run yet, whatever the change is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Proviso {
@@ -229,6 +242,8 @@ pub enum ToRank {
         token: Option<OpenToken>,
     },
     RunsNoMore(Ino),
+    /// It gets no answer unless it has been stored.
+    Deposit(Deposit),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -311,6 +326,11 @@ pub enum ToClient {
     StoreFull(bool),
     /// Somebody wants to write to this program. Send `RunsNoMore` as soon as that is true.
     ProgramWanted(Ino),
+    /// The deposit is in the store.
+    Deposited {
+        rank: RankId,
+        number: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -54,6 +54,10 @@ impl ToRank {
         match self {
             ToRank::Hello(hello) => at_most(hello.label.as_bytes(), MAX_LABEL_BYTES, Errno::TooBig),
             ToRank::Change(request) | ToRank::Replay { request, .. } => request.check(),
+            ToRank::Deposit(deposit) => {
+                let own = at_most(&deposit.replies, WINDOW as usize, Errno::TooBig)?;
+                Ok(own + deposit.replies.iter().map(|(request, ..)| request.check()).sum::<Checked>()?)
+            }
             ToRank::Query { caller, query, .. } => Ok(caller.check()? + query.check()?),
             ToRank::Rejoin(resources) | ToRank::Release(resources) => {
                 at_most(resources, MAX_RESOURCES, Errno::TooBig)
@@ -78,7 +82,7 @@ impl ToRank {
 }
 
 impl Request {
-    fn check(&self) -> Checked {
+    pub fn check(&self) -> Checked {
         let locks = if let Proviso::Holds(locks) = &self.proviso { &locks[..] } else { &[] };
         Ok(self.caller.check()?
             + self.change.check()?

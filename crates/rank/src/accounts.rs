@@ -66,7 +66,7 @@ impl MemoryLimits {
 
 /// Whose share of a rank's time a task uses. Each limited credential has its own, and the rest share one.
 /// It is the same at every rank, so the work that a request causes at a peer is charged to it too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenant(u64);
 
 impl Tenant {

@@ -15,6 +15,7 @@ use rankfs_proto::{
 
 use crate::{
     accounts::{Accounts, Tenant},
+    deposits::Deposits,
     ledger::{Edit, Edits, Ledger, Tombstone},
     outbox::{Held, Outbox},
     quarantine::Quarantine,
@@ -33,6 +34,7 @@ pub struct Context {
     pub budget: Budget,
     pub accounts: Accounts,
     pub quarantine: Quarantine,
+    pub deposits: Deposits,
     pub counters: RankCounters,
     /// For a snapshot. Rows change only as open transactions end.
     pub is_paused: bool,

@@ -14,6 +14,7 @@
 //! | `lock_waiters` | clients that a file lock has turned away, so that each gets its turn |
 //! | [`quarantine`] | background tasks in which holders hung or died |
 //! | `collector` | deleting blocks that no file uses |
+//! | `deposits` | keeping a late rank's unsafe requests in the store, so that their jobs can go on |
 //! | `tasks` | what there is to do, and what each task waits for |
 //! | `outbox` | connections, and messages that wait to leave |
 //! | `context` | those of the above that every part works with |
@@ -34,6 +35,7 @@ mod background;
 mod coherence;
 mod collector;
 mod context;
+mod deposits;
 mod host;
 mod ledger;
 mod lock_holders;
@@ -52,6 +54,10 @@ mod tasks;
 mod txn;
 
 pub use accounts::MemoryLimits;
+pub use deposits::{
+    Deposits,
+    document::{Deposited, Document as DepositsDocument, discard as discard_deposits},
+};
 pub use ledger::{Edit, Ledger, number_base};
 pub use outbox::RankDone;
 pub use rank::{Limits, Rank, Setup};

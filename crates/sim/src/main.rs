@@ -90,12 +90,16 @@ fn run(seeds: Range<u64>, jobs: Jobs, threads: usize, max_failures: u64) -> bool
     failed == 0
 }
 
-/// Whether every rare branch was reached. File contents, seals and snapshots have their own, for their own runs.
+/// Whether every rare branch was reached. File contents, seals, snapshots and deposits have their own, for their own runs.
 fn print_marks(jobs: Jobs) -> bool {
     let mut marks = BTreeMap::<_, u64>::new();
     let is_for_this_run = |name: &str| {
-        let own =
-            [("contents: ", Jobs::Contents), ("seal: ", Jobs::Sealing), ("snapshot: ", Jobs::Snapshots)];
+        let own = [
+            ("contents: ", Jobs::Contents),
+            ("seal: ", Jobs::Sealing),
+            ("snapshot: ", Jobs::Snapshots),
+            ("deposit: ", Jobs::Order),
+        ];
         own.into_iter().all(|(prefix, kind)| name.starts_with(prefix) == (jobs == kind))
     };
     for mark in rankfs_proto::probe::marks().filter(|mark| is_for_this_run(mark.name)) {

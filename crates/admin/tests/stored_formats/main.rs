@@ -15,7 +15,7 @@ use rankfs_database::{FrameLabel, PackPointer};
 use rankfs_monitor::backup::Record;
 use rankfs_namespace::rows::{self, Key};
 use rankfs_proto::{Entry, Ino, Name, TxnId, control::RankMap4};
-use rankfs_rank::{Edit, Ledger};
+use rankfs_rank::{Deposited, DepositsDocument, Edit, Ledger};
 
 use self::layout::Layouts;
 
@@ -28,6 +28,8 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<FrameLabel>("journal frame");
     layouts.add::<Edit>("journal record");
     layouts.add::<Ledger>("ledger");
+    layouts.add::<DepositsDocument>("deposits");
+    layouts.add::<Deposited>("deposited request");
     layouts.add::<PackPointer>("packed row");
     layouts.add::<Entry>("Entry row");
     layouts.add::<rows::Place>("Inode row");

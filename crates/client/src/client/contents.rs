@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use rankfs_net::{PerProcess, Threads};
-use rankfs_proto::{Caller, Core, Errno, Handle, Ino, Instant, Now, access::Job};
+use rankfs_proto::{Caller, Core, Errno, Handle, Ino, Instant, Now};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -109,8 +109,8 @@ impl Client {
         self.0.driver.read(|shell, _| shell.contents.machine.note_begun(opening));
     }
 
-    pub(crate) fn begin_shared_write_back(&self, ino: Ino, jobs: impl Iterator<Item = Job>) {
-        self.0.driver.read(|shell, _| shell.contents.machine.begin_shared_write_back(ino, jobs));
+    pub(crate) fn begin_shared_write_back(&self, ino: Ino) {
+        self.0.driver.read(|shell, _| shell.contents.machine.begin_shared_write_back(ino));
     }
 
     pub(crate) fn end_shared_write_back(&self, ino: Ino) {

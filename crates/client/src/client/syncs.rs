@@ -1,15 +1,11 @@
 //! Waiting for changes to be safe.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use rankfs_proto::{Caller, Handle};
 
 use super::Client;
-use crate::{
-    Result,
-    contents::OpeningId,
-    machine::{Call, Holdup},
-};
+use crate::{Result, contents::OpeningId, machine::Call};
 
 impl Client {
     /// Waits until every change that has been answered so far is safe. It fails if the client has stopped.
@@ -22,25 +18,9 @@ impl Client {
         self.call(Call::Sync { caller: caller.clone(), of }).await.map(drop)
     }
 
-    /// Waits now, if the caller's sync of this inode would have to wait for another rank. It reports nothing.
-    pub async fn prepare_to_sync(&self, caller: &Caller, node: Handle) {
-        if self.0.driver.read(|shell, _| shell.machine.is_unsafe_elsewhere(caller, node)) {
-            _ = self.sync_as(caller, Some(node)).await;
-        }
-    }
-
     /// Waits until the inode's changes are safe or lost, but not for its callers' others.
     pub(crate) async fn settle(&self, node: Handle) -> Result<()> {
         self.sync_as(&Caller::root(), Some(node)).await
-    }
-
-    pub fn holdups(&self) -> BTreeSet<Holdup> {
-        self.0.driver.read(|shell, _| shell.machine.holdups())
-    }
-
-    /// See [`ClientMachine::end_holdup`](crate::machine::ClientMachine::end_holdup).
-    pub fn end_holdups(&self, holdups: Vec<Holdup>) {
-        self.0.driver.with(|shell, _, _| holdups.into_iter().for_each(|it| shell.machine.end_holdup(it)));
     }
 
     /// From now on a change of names, attributes or length returns only once it is safe.

@@ -13,7 +13,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Errno, Ino,
-    access::Job,
     content::{CHUNK_BYTES, Extent},
     mark,
     ops::{Change, Seen, SetTime, Write, WriteKind},
@@ -44,19 +43,13 @@ impl Contents {
         self.wake_waiters(ino);
     }
 
-    /// Until the matching end, each commit of this open file counts as a step of these jobs too.
-    pub fn begin_shared_write_back(&mut self, ino: Ino, jobs: impl Iterator<Item = Job>) {
-        let file = self.woken(ino);
-        file.shared_write_backs += 1;
-        file.storers.extend(jobs);
+    /// Until the matching end, each commit of this open file counts as a step of every job.
+    pub fn begin_shared_write_back(&mut self, ino: Ino) {
+        self.woken(ino).shared_write_backs += 1;
     }
 
     pub fn end_shared_write_back(&mut self, ino: Ino) {
-        let file = self.woken(ino);
-        file.shared_write_backs -= 1;
-        if file.shared_write_backs == 0 {
-            file.storers.clear();
-        }
+        self.woken(ino).shared_write_backs -= 1;
     }
 
     /// Sends the file's next commit, if it is time.
@@ -113,11 +106,8 @@ impl Contents {
             room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()
         };
-        let mut jobs = file.storers.clone();
-        jobs.extend(file.backlog.committers().filter_map(|writer| writer.job));
-        client.note_writers(ino, jobs);
-        // No task may take it for a neighbour's step, and go on.
-        file.writer.lineage.take_if(|_| file.shared_write_backs > 0);
+        let jobs = file.backlog.committers().filter_map(|writer| writer.job).collect();
+        client.note_writers(ino, jobs, file.shared_write_backs > 0);
         let change = Change::Write { file: file.handle, write };
         self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
         file.committer = Committer::Sent(commit, file.seen());

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use rankfs_proto::{
     Attr, Caller, Core, Errno, Handle, Instant, Timestamp,
-    access::Job,
     ops::{Seen, Times},
 };
 
@@ -29,9 +28,8 @@ pub struct File {
     /// For whom the backlog is committed, and who pays for it.
     pub writer: Caller,
     pub share: Share,
-    /// How many write-backs of unknown authors are under way, and the jobs that may have stored their bytes.
+    /// How many write-backs of unknown authors are under way.
     pub shared_write_backs: usize,
-    pub storers: BTreeSet<Job>,
     /// When the last write was acknowledged.
     pub written: Timestamp,
     /// When the backlog is committed if nobody asks sooner.
@@ -89,7 +87,6 @@ impl File {
             handle,
             openings: BTreeSet::new(),
             shared_write_backs: 0,
-            storers: BTreeSet::new(),
             backlog,
             hold: None,
             share: Share { rank: handle.rank, uid: caller.uid },

@@ -254,7 +254,7 @@ impl Contents {
                     Purpose::Release(held) => self.reservations.on_used(client, held),
                 }
             }
-            Notice::Settled { .. } => {}
+            Notice::Settled { .. } | Notice::Deposited { .. } => {}
             Notice::SessionEnded(_) => {
                 // Their blocks may have been that session's.
                 let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());

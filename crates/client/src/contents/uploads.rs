@@ -30,13 +30,10 @@ impl Contents {
     ) {
         let (share, settings, now) = (self.share_for(ino, caller), self.settings, self.now);
         let file = self.woken(ino);
-        // A commit with the writes of several processes is of no one's alone.
-        let is_alone = file.backlog.is_empty() || file.writer.lineage == caller.lineage;
         // Root's write keeps set-id bits, and must not keep them for somebody else's.
         if file.backlog.is_empty() || file.writer.is_root() {
             file.writer = Caller { process: None, ..caller.clone() };
         }
-        file.writer.lineage.take_if(|_| !is_alone);
         (file.share, file.written) = (share, now.wall);
         if file.due.is_none() {
             let due = *file.due.insert(now.instant + settings.commit_after);

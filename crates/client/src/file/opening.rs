@@ -3,7 +3,7 @@
 use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use rankfs_proto::{Caller, Core, Errno, Handle, access::Job, content::CHUNK_BYTES, ops::Seen};
+use rankfs_proto::{Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops::Seen};
 
 use super::{Result, holes::Survey, inode::Inode, locks::Locker};
 use crate::{
@@ -69,9 +69,9 @@ impl File {
         &self.caller
     }
 
-    /// For bytes that any of these jobs may have stored. While the result is kept, the file's commits count for them all.
-    pub fn write_back_for(&self, jobs: impl Iterator<Item = Job>) -> SharedWriteBack<'_> {
-        self.client().begin_shared_write_back(self.handle().ino, jobs);
+    /// For a mapping's pages, to which anybody may have stored. While the result is kept, the file's commits are steps of every job.
+    pub fn write_back_for_every_job(&self) -> SharedWriteBack<'_> {
+        self.client().begin_shared_write_back(self.handle().ino);
         SharedWriteBack(self)
     }
 

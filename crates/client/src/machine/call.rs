@@ -199,6 +199,10 @@ pub enum Notice {
         ticket: Ticket,
         result: Result<Outcome, Lost>,
     },
+    /// A change that was answered early is not safe yet, but no eviction can lose it any more. `Settled` still follows.
+    Deposited {
+        ticket: Ticket,
+    },
     /// It follows the notices about the changes that it lists.
     SessionEnded(SessionEnd),
     /// The client has [lost](super::ClientMachine::loss) something. No read or sync succeeds after this, and no change but

@@ -45,11 +45,7 @@ impl ClientMachine {
         if self.rests_on_another_session(&order.change, rank) {
             return self.rest(order, TICK);
         }
-        if let Some(other) = self.rank_of_unsafe_step(&order, rank) {
-            self.flush(other);
-            self.env.waits.sent(order.ticket, other);
-            return self.rest(order, TICK);
-        }
+        let Some(mut order) = self.hold_for_earlier_steps(order, rank) else { return };
         let through = self.session(rank).0.id;
         order.grounds = self.locks.grounds(&order.change, through);
         let (session, env) = self.session(rank);
@@ -107,7 +103,7 @@ impl ClientMachine {
                 }
                 session.window.answered_early(
                     id,
-                    Early { outcome, receipt, serial: env.next_serial(), at: env.now },
+                    Early { outcome, receipt, serial: env.next_serial(), at: env.now, is_deposited: false },
                     hurried,
                 );
             }
@@ -159,6 +155,7 @@ impl ClientMachine {
     /// Tells the caller the change's final fate at one rank, or sends it on to another.
     pub(super) fn settle(&mut self, session: SessionId, sent: Sent, fate: Result<Outcome, Lost>) {
         let ticket = sent.order.ticket;
+        self.steps_have_settled |= sent.early.is_some();
         if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate.clone()) {
             self.locks.granted(file.ino, lock, session, &sent.order.caller);
         }

@@ -12,7 +12,7 @@
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `stop` | fails every call, once an eviction has robbed the client of something |
-//! | `sequences` | keeps a job from destroying an original whose copy may yet be lost |
+//! | `sequences`, `deposits` | keep a job's steps in their order across ranks, even past a dead one |
 //! | `versions` | keeps a change from naming a version of a file that an eviction may yet take back |
 //! | `censuses` | tells the ranks what is open |
 //! | `programs` | tells the ranks which programs run here |
@@ -27,6 +27,7 @@ mod call;
 mod censuses;
 mod changes;
 mod deferrals;
+mod deposits;
 mod endings;
 mod env;
 mod goodbyes;
@@ -54,7 +55,7 @@ mod waits;
 mod window;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map},
+    collections::{BTreeMap, btree_map},
     ops::Bound,
     sync::Arc,
     time::Duration,
@@ -64,7 +65,6 @@ pub use call::*;
 pub use locks::{Inquiry, LockNews};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
-    access::Job,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
     session::ToClient,
@@ -92,7 +92,7 @@ use self::{
     usage::Tallies,
     window::Order,
 };
-pub use self::{censuses::Question, sequences::Holdup, stop::Loss};
+pub use self::{censuses::Question, stop::Loss};
 use crate::Error;
 
 pub type Out = Vec<Effect<()>>;
@@ -115,9 +115,11 @@ pub struct ClientMachine {
     tallies: Tallies,
     /// Changes that rest until this time: they were sent on once too often, or wait for another rank's replies.
     resting: Vec<(Instant, Order)>,
+    /// Since the held changes were last placed, an early reply has become safe or been deposited.
+    steps_have_settled: bool,
     syncs: Vec<Sync>,
     /// For a file whose commit is about to be asked for, the jobs that wrote it.
-    writers: BTreeMap<Ino, BTreeSet<Job>>,
+    writers: BTreeMap<Ino, syncs::Authors>,
     locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
@@ -148,6 +150,7 @@ impl ClientMachine {
             reads: FxHashMap::default(),
             tallies: Tallies::default(),
             resting: Vec::new(),
+            steps_have_settled: false,
             syncs: Vec::new(),
             writers: BTreeMap::new(),
             locks: Locks::default(),
@@ -192,13 +195,14 @@ impl ClientMachine {
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
-                let other_jobs = self.take_other_writers(&caller, &change);
+                let others = self.take_other_writers(&caller, &change);
                 self.place(Order {
                     ticket,
                     serial,
                     named,
-                    other_jobs,
-                    beside: Vec::new(),
+                    other_jobs: others.jobs.into_iter().collect(),
+                    is_of_every_job: others.is_every_job,
+                    is_held: false,
                     caller,
                     grounds: Box::default(),
                     change,
@@ -401,6 +405,7 @@ impl ClientMachine {
             }
             ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),
             ToClient::Busy(request) => session.deferrals.add(request, env),
+            ToClient::Deposited { rank, number } => self.on_deposited(rank, number),
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: Some(lease) } => {
                 session.link.on_lease();
@@ -525,6 +530,7 @@ impl Machine for ClientMachine {
         if self.env.now >= self.env.wake {
             self.tick();
         }
+        self.place_held_changes();
         self.finish_syncs();
         self.leave_if_stopped();
         self.go_on_closing();

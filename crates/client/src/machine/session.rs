@@ -4,7 +4,7 @@ use std::{mem, time::Duration};
 
 use rand::Rng;
 use rankfs_proto::{
-    Caller, Ino, Instant, RankId, Resource,
+    Caller, Epoch, Ino, Instant, RankId, Resource,
     control::RankMap,
     mark,
     ops::{Answer, Query},
@@ -71,6 +71,9 @@ pub(super) struct Session {
     /// For the census that follows them.
     pub candidates: Candidates,
     pub window: Window,
+    /// The epoch of the holder that last welcomed it, which is the one that gave all the early replies in the window.
+    pub welcomed_in: Epoch,
+    pub next_deposit_at: Instant,
     /// Queries that have been sent, and when. The stamp is also the query's id.
     asked: FxHashMap<Stamp, (Instant, Asked)>,
     unasked: Shares<Asked>,
@@ -98,6 +101,8 @@ impl Session {
             cache: Table::new(rank, env.config.cache_entries),
             candidates: Candidates::default(),
             window: Window::default(),
+            welcomed_in: 0,
+            next_deposit_at: env.now,
             asked: FxHashMap::default(),
             unasked: Shares::new(WINDOW as usize),
             deferrals: Deferrals::default(),
@@ -207,7 +212,7 @@ impl Session {
 
     pub fn on_welcome(&mut self, env: &mut Env) {
         self.link.on_welcome();
-        self.new = false;
+        (self.new, self.welcomed_in) = (false, self.link.epoch());
         self.served_at = env.now;
         let acked = self.window.acked();
         for (id, sent) in self.window.unanswered() {
@@ -320,7 +325,7 @@ impl Session {
             self.link.send(
                 ToRank::Replay {
                     request: sent.request(id, self.window.acked()),
-                    outcome: early.outcome.into(),
+                    outcome: early.outcome.clone().into(),
                     receipt: early.receipt,
                 },
                 env,

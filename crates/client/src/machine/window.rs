@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
     Caller, Ino, Instant,
-    access::{Job, Lineage},
+    access::Job,
     lock::FileLock,
-    ops::{Change, Outcome, SetAttr, Write, WriteKind},
+    ops::{Change, Outcome, Write, WriteKind},
     session::{Acked, Proviso, Request, RequestId, WINDOW},
     token::Receipt,
 };
@@ -29,8 +29,10 @@ pub(super) struct Order {
     pub caller: Caller,
     /// A commit has one caller, and may also carry the writes of these.
     pub other_jobs: Vec<Job>,
-    /// The processes of its job whose steps it need not wait for.
-    pub beside: Vec<Lineage>,
+    /// It writes back a mapping's pages, and nothing says who has stored to those.
+    pub is_of_every_job: bool,
+    /// It rests until an earlier step at another rank can no longer be lost.
+    pub is_held: bool,
     pub change: Change,
     /// What the name that it removes or moves led to, and the name that it replaces, as far as is known.
     pub named: [Option<Ino>; 2],
@@ -76,33 +78,21 @@ impl Order {
         )
     }
 
-    /// Whether it may take away a name, bytes or an extended attribute, which nobody could then get back.
-    pub fn destroys(&self) -> bool {
-        use Change::{Rename, Rmdir, SetXattr, Unlink};
-        match &self.change {
-            Unlink { .. } | Rmdir { .. } | Rename { .. } | SetXattr { .. } => true,
-            Change::SetAttr { set: SetAttr { size, .. }, .. } => size.is_some(),
-            Change::Write { write, .. } => write.overwrites(),
-            _ => false,
-        }
-    }
-
-    /// Which inode would lose those, if that is known.
-    pub fn destroyed(&self) -> Option<Ino> {
-        match self.change {
-            Change::Unlink { .. } | Change::Rmdir { .. } => self.named[0],
-            Change::Rename { .. } => self.named[1],
-            _ => self.destroys().then(|| self.change.home().ino),
-        }
-    }
-
     /// Those whose change it is.
     pub fn jobs(&self) -> impl Iterator<Item = Job> {
         self.caller.job().into_iter().chain(self.other_jobs.iter().copied())
     }
 
-    pub fn is_by_any(&self, processes: &[Lineage]) -> bool {
-        self.caller.lineage.as_ref().is_some_and(|own| processes.contains(own))
+    pub fn has_job(&self) -> bool {
+        self.is_of_every_job || self.jobs().next().is_some()
+    }
+
+    pub fn is_step_of(&self, job: Job) -> bool {
+        self.is_of_every_job || self.jobs().any(|its| its == job)
+    }
+
+    pub fn shares_a_job(&self, other: &Order) -> bool {
+        if other.is_of_every_job { self.has_job() } else { other.jobs().any(|job| self.is_step_of(job)) }
     }
 
     /// Whether it is this call's, and may be left undone. Locks and blocks have state here that rests on the answer.
@@ -140,6 +130,8 @@ pub(super) struct Early {
     /// Orders it among all of the client's early replies, for syncs.
     pub serial: u64,
     pub at: Instant,
+    /// If it is, so are all before it.
+    pub is_deposited: bool,
 }
 
 impl Sent {
@@ -244,6 +236,16 @@ impl Window {
         }
     }
 
+    /// For the early replies up to this serial. Returns those that are news, each with its ticket if its caller has been told.
+    pub fn note_deposited(&mut self, serial: u64) -> Vec<Option<Ticket>> {
+        let news = self.sent.values_mut().filter_map(|sent| {
+            sent.early.as_mut().filter(|early| early.serial <= serial && !early.is_deposited)?.is_deposited =
+                true;
+            Some(sent.told().map(|_| sent.order.ticket))
+        });
+        news.collect()
+    }
+
     /// Whether the rank should now be asked to hurry.
     pub fn take_unflushed(&mut self) -> bool {
         std::mem::take(&mut self.unflushed) && !self.early.is_empty()
@@ -272,10 +274,10 @@ impl Window {
     }
 
     /// In the order of their arrival.
-    pub fn early(&self) -> impl DoubleEndedIterator<Item = (RequestId, &Sent, Early)> {
+    pub fn early(&self) -> impl DoubleEndedIterator<Item = (RequestId, &Sent, &Early)> {
         self.early.iter().filter_map(|&id| {
             let sent = self.sent.get(&id)?;
-            Some((id, sent, sent.early.clone()?))
+            Some((id, sent, sent.early.as_ref()?))
         })
     }
 

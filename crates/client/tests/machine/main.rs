@@ -6,6 +6,7 @@ mod connections;
 mod contents;
 mod endings;
 mod locks;
+mod order;
 mod reads;
 mod stage;
 mod stops;

@@ -172,9 +172,6 @@ impl Call {
         }
         let is_direct = self.goes_round_cache(Some(id), flags).await;
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        if access.read && !access.execute {
-            self.mount.tasks.note_reading(file.handle().ino, &self.caller);
-        }
         let mut open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags, is_direct);
         if access.execute {
             let program = self.as_program(&open.file, &core).await?;

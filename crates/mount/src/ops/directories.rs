@@ -34,11 +34,6 @@ impl ListingShares {
 
 impl Call {
     pub async fn opendir(self, id: INodeNo, flags: i32) -> Result<OpenDirectory> {
-        // The kernel keeps a directory locked through its `fsync`, so a wait for another rank would hold up other jobs
-        // there. It is not locked now, and a program that opens it like a file is most likely about to sync it.
-        if flags & libc::O_DIRECTORY == 0 {
-            self.mount.client.prepare_to_sync(&self.caller, self.handle(id)?).await;
-        }
         let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await;
         let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
         self.mount.kernel.note_directory_opening(id);

@@ -9,14 +9,14 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rankfs_client::file::CAPABILITIES;
-use rankfs_client::file::{File, SharedWriteBack};
+use rankfs_client::file::File;
 use rankfs_proto::{
     Caller, Core, Errno,
     ops::{SetAttr, SetTime},
 };
 use rustc_hash::FxHashMap;
 
-use super::{OpenFile, open_files::Group};
+use super::OpenFile;
 use crate::{
     kernel::{PrivilegedProgram, Privileges},
     process::{self, Mapping, Reading, Transfer},
@@ -97,7 +97,7 @@ impl Call {
     /// Commits what was stored to these pages, whatever the file was opened for, and whoever sends them.
     pub(super) async fn write_back(&self, open: &OpenFile, offset: u64, pages: Bytes) -> Result<()> {
         let kernel = &self.mount.kernel;
-        let _shared = self.share_write_back(open);
+        let _shared = open.file.write_back_for_every_job();
         let stored = kernel.stored_parts(open.id, offset, &pages);
         kernel.note_zeroing_from(open.id, offset + pages.len() as u64);
         if stored.is_empty() {
@@ -126,14 +126,6 @@ impl Call {
         kernel.note_pages_written(open.id, offset, &pages);
         kernel.write_the_rest_back(open.id, offset..offset + pages.len() as u64).await;
         Ok(())
-    }
-
-    /// The kernel sends a page through whichever opening was mapped last, and nothing says who has stored to it.
-    fn share_write_back<'a>(&self, open: &'a OpenFile) -> Option<SharedWriteBack<'a>> {
-        let (mappers, own) = (self.mount.open_files.all_in(Group::Mappers(open.id.0)), open.file.opener());
-        let openers = mappers.iter().map(|it| it.file.opener());
-        let is_shared = openers.clone().any(|it| it.job() != own.job() || it.lineage != own.lineage);
-        is_shared.then(|| open.file.write_back_for(openers.filter_map(Caller::job)))
     }
 
     /// False if other clients keep changing the bytes between the parts.
@@ -231,7 +223,7 @@ impl Call {
             self.core_with_own_writes(open.file.handle()).await?.size.saturating_sub(offset) as usize
         );
         let range = offset..offset + bytes.len() as u64;
-        let _shared = self.share_write_back(&open);
+        let _shared = open.file.write_back_for_every_job();
         // Earlier stores must come first.
         kernel.drop_overwritten_pages(id, range.clone()).await?;
         let turn = kernel.turn_to_write(id).await;

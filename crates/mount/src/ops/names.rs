@@ -272,8 +272,6 @@ impl Call {
     }
 
     pub async fn readlink(self, id: INodeNo) -> Result<Bytes> {
-        let link = self.handle(id)?;
-        self.mount.tasks.note_reading_by_anyone(link.ino);
-        Ok(self.mount.client.readlink(&self.caller, link).await?)
+        Ok(self.mount.client.readlink(&self.caller, self.handle(id)?).await?)
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::ErrorKind,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     sync::{Arc, LazyLock},
 };
 
@@ -95,19 +95,6 @@ impl Look {
 pub fn flock_in(line: &str, name: &str) -> Option<LockMode> {
     let has = |wanted| line.split_whitespace().any(|word| word == wanted);
     (has("FLOCK") && has(name)).then(|| if has("WRITE") { LockMode::Exclusive } else { LockMode::Shared })
-}
-
-/// Whether the writer's standard output is a pipe, whose other end the reader has under any number.
-pub fn reads_the_output_of(reader: u32, writer: u32) -> bool {
-    let Ok(output) = fs::read_link(format!("/proc/{writer}/fd/1")) else { return false };
-    let is_its_other_end = |Descriptor { pid, number }| {
-        let link = format!("/proc/{pid}/fd/{number}");
-        // The link's own mode says what it was opened for.
-        fs::read_link(&link).is_ok_and(|it| it == output)
-            && fs::symlink_metadata(&link).is_ok_and(|it| it.mode() & libc::S_IRUSR != 0)
-    };
-    output.to_string_lossy().starts_with("pipe:")
-        && descriptors(reader).into_iter().flatten().any(is_its_other_end)
 }
 
 /// None if we may not see them.

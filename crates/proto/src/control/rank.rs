@@ -88,6 +88,8 @@ pub struct RankCounters {
     pub transactions_total: u64,
     pub revokes_total: u64,
     pub evictions_total: u64,
+    /// Those that clients have handed in here for other ranks, which were late.
+    pub deposits_total: u64,
     pub throttled_total: u64,
     pub directories_exported_total: u64,
     pub inodes: u64,

@@ -26,6 +26,7 @@ pub use self::lease::Lease;
 use self::lines::{Lines, Needs};
 use crate::{
     collector::Collected,
+    deposits,
     ledger::{Edit, Ledger},
     quarantine::Incidents,
     tasks::BackgroundTask,
@@ -35,6 +36,7 @@ pub enum RankDone {
     Database(Done<Ledger>),
     Blocks(Collected),
     Incidents(Incidents),
+    Deposits(deposits::Done),
 }
 
 /// Who is at the far end of a connection.

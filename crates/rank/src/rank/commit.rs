@@ -18,7 +18,7 @@ use crate::{
     ledger::{Edit, Edits},
     outbox::Held,
     sessions::tokens,
-    tasks::{ChangeTask, Goal, Task},
+    tasks::{ChangeTask, Goal, Task, Wait},
 };
 
 impl Rank {
@@ -116,6 +116,7 @@ impl Rank {
             self.cx.outbox.withhold((no, id), conn);
         }
         let Some(conn) = conn else {
+            self.cx.tasks.wake(Wait::Deposits(no));
             self.sessions.replay_next(&mut self.cx, &mut self.coherence, no);
             return seq;
         };

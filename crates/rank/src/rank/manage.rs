@@ -147,6 +147,7 @@ impl Rank {
                 self.cx.name_of(no)
             ),
             Wait::Session(no) => format!("{} to empty its cache", self.cx.name_of(no)),
+            Wait::Deposits(no) => format!("the deposits of {} to be replayed", self.cx.name_of(no)),
             Wait::Vacated(_) => "clients to empty their caches".into(),
             Wait::Shadows(_) => "another rank to learn the long path to a directory".into(),
             Wait::Peer(rank) => format!("rank {rank}"),

@@ -128,7 +128,7 @@ impl Rank {
         let Rank { cx, coherence, sessions, background, takeover, .. } = self;
         sessions.hear(no, cx.now.instant);
         match message {
-            ToRank::Query { .. } | ToRank::Change(_) if !welcomed => {
+            ToRank::Query { .. } | ToRank::Change(_) | ToRank::Deposit(_) if !welcomed => {
                 return Err(Violation("a request before the welcome"));
             }
             ToRank::Query { id, caller, query, snapshot } => {
@@ -153,6 +153,7 @@ impl Rank {
             ToRank::Replay { request, outcome, receipt } => {
                 sessions.queue_replay(cx, no, request, *outcome, receipt, bytes)?
             }
+            ToRank::Deposit(deposit) => sessions.accept_deposit(cx, (no, conn), deposit, bytes)?,
             ToRank::Rejoin(resources) => sessions.reclaim_capabilities(cx, coherence, no, &resources)?,
             ToRank::Ready => sessions.start_replays(cx, coherence, no)?,
             ToRank::Renew { sent, acked } => {

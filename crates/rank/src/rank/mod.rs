@@ -38,6 +38,7 @@ use crate::{
     background::Background,
     coherence::Coherence,
     context::Context,
+    deposits::Deposits,
     ledger::{Edit, Ledger},
     lock_holders::LockHolders,
     lock_waiters::LockWaiters,
@@ -87,6 +88,7 @@ pub struct Setup {
     pub key: ClusterKey,
     pub limits: Limits,
     pub quarantine: Quarantine,
+    pub deposits: Deposits,
     pub replay_took: Duration,
     /// The rank numbers the connections that it dials from here up.
     pub first_dial: u64,
@@ -135,6 +137,7 @@ impl Rank {
             key,
             limits,
             quarantine,
+            deposits,
             replay_took,
             first_dial,
             witnesses,
@@ -152,6 +155,7 @@ impl Rank {
             budget: Budget::new(limits.work),
             accounts: Accounts::new(limits.memory),
             quarantine,
+            deposits,
             counters: RankCounters::default(),
             is_paused: false,
             catalog_change: (0, 0),
@@ -347,6 +351,8 @@ impl Rank {
         self.evict_for_snapshot();
         self.run_tasks();
         self.coherence.flush_revokes(&mut self.cx);
+        let Context { deposits, outbox, db, now, .. } = &mut self.cx;
+        deposits.poll(now.instant, db.durable(), |job| outbox.run(job.map(RankDone::Deposits)));
         let phase_ends = self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
         let active = self.takeover.phase() == Phase::Active;
         let snapshot_due = self.snapshots.poll(&mut self.cx, &mut self.txns, active);
@@ -379,6 +385,11 @@ impl Machine for Rank {
             _ if self.has_stopped() => {}
             Event::Done(RankDone::Blocks(collected)) => {
                 self.background.collected(now.instant, &mut self.cx.db, collected)
+            }
+            Event::Done(RankDone::Deposits(done)) => {
+                // The store has them, whoever holds this rank now, so the answers need no lease and no place in line.
+                let answers = self.cx.deposits.finish(now.instant, &self.cx.db, done);
+                answers.into_iter().for_each(|(conn, answer)| self.cx.outbox.send_at_once(conn, answer));
             }
             Event::Done(RankDone::Incidents(incidents)) => {
                 self.cx.quarantine.learn(now.instant, incidents);

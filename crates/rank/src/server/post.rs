@@ -20,6 +20,7 @@ use rankfs_witness::{Streams, Witness};
 use super::{Done, Out, ServerDone, monitors::DIALS_PER_TERM};
 use crate::{
     Ledger, Limits, Rank, RankDone, Setup,
+    deposits::Deposits,
     quarantine::{Activity, Quarantine},
     takeover::Adoption,
 };
@@ -319,6 +320,8 @@ impl Post {
             key: self.key,
             limits: self.limits,
             quarantine: Quarantine::new(self.metadata.clone(), seat, self.activity.clone()),
+            // Room for the append that hangs, and for all that may wait behind it.
+            deposits: Deposits::new(now.instant, self.metadata.clone(), seat, 2 * self.tuning.unsent_bytes),
             replay_took: now.instant - since,
             first_dial,
             witnesses,

@@ -1,6 +1,7 @@
 //! A client's session with this rank: joining, staying alive and leaving.
 //! `rankfs_proto::session` describes the conversation.
 
+mod deposited;
 mod expulsion;
 mod join;
 mod leave;
@@ -76,6 +77,8 @@ struct Session {
     /// Its client may not come back to it, and only its eviction is left.
     is_cut_off: bool,
     eviction_queued: bool,
+    /// The deposited request that was last begun for it.
+    last_deposited: Option<RequestId>,
 }
 
 pub enum Stage {
@@ -114,6 +117,7 @@ impl Session {
             last_early: 0,
             is_cut_off: false,
             eviction_queued: false,
+            last_deposited: None,
         }
     }
 

@@ -223,9 +223,10 @@ impl Sessions {
         no: SessionNo,
     ) -> Progress<bool> {
         cx.admit()?;
-        self.sessions.entry(no).and_modify(|session| session.eviction_queued = false);
         let overdue = self.may_evict(cx, coherence, no);
+        self.sessions.entry(no).and_modify(|session| session.eviction_queued = overdue);
         if overdue {
+            self.run_deposits(cx, no)?;
             self.evict(cx, coherence, no);
         }
         Ok(overdue)

@@ -14,6 +14,8 @@ pub enum Wait {
     Revoked(Resource),
     /// For a session to come back, to empty its cache, or to end.
     Session(SessionNo),
+    /// For what has been deposited for a session to be read, or for one of those requests to be replayed.
+    Deposits(SessionNo),
     /// For every client to lose its grant in a directory that is to leave.
     Vacated(Ino),
     /// For some of a file's locks of ended sessions to be dropped.

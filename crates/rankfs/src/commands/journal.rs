@@ -12,7 +12,7 @@ use rankfs_database::{
 use rankfs_namespace::rows::Key;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::RankId;
-use rankfs_rank::{Edit, Ledger};
+use rankfs_rank::{Edit, Ledger, discard_deposits};
 use rankfs_store::SharedStore;
 
 #[derive(clap::Subcommand)]
@@ -63,9 +63,13 @@ async fn open(store: SharedStore, rank: RankId) -> Result<Inspector> {
 }
 
 async fn abandon_tail(store: SharedStore, rank: RankId, consent: Consent) -> Result<()> {
-    let abandoned = open(store, rank).await?.abandon_tail::<Edit>(consent).await;
+    let inspector = open(store.clone(), rank).await?;
+    let abandoned = inspector.abandon_tail::<Edit>(consent).await;
     let bytes =
         abandoned.context("nothing was abandoned")?.context("that journal has no damaged tail left")?;
+    discard_deposits(store, rank, inspector.summary().epoch)
+        .await
+        .context("its deposits were not discarded")?;
     say(format_args!(
         "The next holder will cut {bytes} bytes, and evict every client. Run `rankfs rank fail {rank}`, then `rankfs check`, and mount again."
     ))

@@ -28,6 +28,8 @@ pub struct Record {
     pub reply: Option<(Moment, Result<Value, Error>)>,
     /// What became of an early reply.
     pub settled: Option<(Moment, Result<Outcome, Lost>)>,
+    /// Its client has been told that it is deposited.
+    pub is_deposited: bool,
 }
 
 #[derive(Default)]
@@ -40,6 +42,8 @@ pub struct History {
     pub(super) ticks: u64,
     /// The calls that have no reply yet, or only an early one.
     unfinished: Vec<CallId>,
+    /// The early replies that were lost.
+    pub(super) taken_back: Vec<CallId>,
     pub(super) possessions: BTreeMap<ClientId, Possessions>,
     /// The clients that have stopped since the last call began.
     pub(super) fresh_stops: Vec<ClientId>,
@@ -92,7 +96,7 @@ impl History {
         self.check_stops();
         let began = self.moment(time);
         self.unfinished.push(self.records.len());
-        self.records.push(Record { client, call, began, reply: None, settled: None });
+        self.records.push(Record { client, call, began, reply: None, settled: None, is_deposited: false });
         self.records.len() - 1
     }
 
@@ -102,6 +106,10 @@ impl History {
         let id = match notice {
             Notice::Done { ticket, result } => self.answer(ticket as CallId, moment, result),
             Notice::Settled { ticket, result } => self.settle(ticket as CallId, moment, result),
+            Notice::Deposited { ticket } => {
+                self.records[ticket as CallId].is_deposited = true;
+                return None;
+            }
             Notice::SessionEnded(end) => {
                 self.end_session(client, &end);
                 return None;
@@ -112,6 +120,7 @@ impl History {
             }
         };
         if self.records[id].is_finished() {
+            self.check_prefix(id);
             self.unfinished.retain(|&open| open != id);
         }
         Some(id)

@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod history;
+mod order;
 mod packs;
 mod search;
 mod steps;

@@ -1,9 +1,9 @@
 //! A sync that succeeds vouches for all that it covers: each such change is safe.
 
-use rankfs_client::{Value, machine::Call};
+use rankfs_client::machine::Call;
 use rankfs_proto::{
-    Caller, Handle, Ino, RankId,
-    ops::{Change, Expected, Outcome, SetAttr, Write, WriteKind},
+    Caller, Handle, Ino,
+    ops::{Change, Expected, Outcome, Write, WriteKind},
 };
 
 use super::history::{CallId, History, Record};
@@ -25,49 +25,16 @@ impl History {
         for &id in self.unfinished().iter().filter(came_before) {
             let record = &self.records[id];
             promise!(
-                !touches(record) && !is_of_its_job(record),
+                !touches(record) && (record.is_deposited || !is_of_its_job(record)),
                 "a sync returned before a change was safe:\n{}",
                 story(id)
-            );
-        }
-    }
-
-    /// A job's change that has destroyed something must not outlive one that it made before at another rank.
-    pub(super) fn check_step(&self, step: CallId) {
-        let record @ Record { client, began, .. } = &self.records[step];
-        let Some(job) = record.caller().job().filter(|_| record.has_destroyed()) else { return };
-        for &id in self.unfinished().iter().filter(|&&id| id != step) {
-            let earlier = &self.records[id];
-            let is_its_own = earlier.client == *client
-                && earlier.reply.as_ref().is_some_and(|reply| reply.0.tick < began.tick)
-                && earlier.caller().job() == Some(job);
-            promise!(
-                !(is_its_own && earlier.alters_files() && earlier.rank() != record.rank()),
-                "a job destroyed something before its earlier step was safe:\n{}\n{}",
-                self.describe(step),
-                self.describe(id)
             );
         }
     }
 }
 
 impl Record {
-    fn rank(&self) -> Option<RankId> {
-        if let Some(Ok(Value::Changed { session, .. })) = self.result() { Some(session.rank) } else { None }
-    }
-
-    fn has_destroyed(&self) -> bool {
-        let Call::Change { change, .. } = &self.call else { return false };
-        self.alters_files()
-            && match change {
-                Change::Unlink { .. } | Change::Rename { .. } => true,
-                Change::SetAttr { set: SetAttr { size, .. }, .. } => size.is_some(),
-                Change::Write { write, .. } => write.overwrites(),
-                _ => false,
-            }
-    }
-
-    fn caller(&self) -> &Caller {
+    pub(super) fn caller(&self) -> &Caller {
         let Call::Change { caller, .. } = &self.call else { unreachable!("only a change is answered early") };
         caller
     }

@@ -52,6 +52,8 @@ pub enum Jobs {
     Intents,
     /// Any call, mostly by ordinary users, while access control lists are set, inherited and removed
     Acls,
+    /// Each worker is a job that uses several ranks, while holders lose their tails and clients die before they replay
+    Order,
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +109,7 @@ impl Plan {
             Jobs::Intents => plan.intents(dice),
             Jobs::Acls if dice.chance(0.5) => plan.intents(dice).acls(),
             Jobs::Acls => plan.acls(),
+            Jobs::Order => plan.order(dice),
         };
         // No outage here lasts ten minutes, so with the default only a client that somebody waits for would be evicted.
         if plan.episodes % 2 == 0 {
@@ -172,6 +175,27 @@ impl Plan {
         let others: u32 = self.calls.iter().map(|(_, weight)| weight).sum();
         self.calls.push((Kind::SetAcl, others / 6));
         Plan { unprivileged: 0.6, ..self }
+    }
+
+    /// Most calls are answered early, so that a job often leaves a rank with a step that can still be lost.
+    fn order(mut self, dice: &mut Dice) -> Plan {
+        self.blows.extend(Blow::FOR_ORDER);
+        self.blows.extend(swarm(dice, Blow::IN_OUTAGES));
+        self.shape.ranks = self.shape.ranks.clamp(2, 3);
+        self.shape.witnesses = dice.one_of(&[0, 0, 0, 1]);
+        self.calls.extend([Kind::Create, Kind::SetAttr, Kind::Write].map(|kind| (kind, 100)));
+        self.calls.push((Kind::Sync, 10));
+        Plan {
+            jobs: Jobs::Order,
+            spared: None,
+            import: None,
+            burst: 50,
+            think: dice.one_of(&[millis(2), millis(30)]),
+            names: 24,
+            private: dice.one_of(&[0.5, 0.9]),
+            initials: true,
+            ..self
+        }
     }
 
     fn zombies(mut self) -> Plan {

@@ -113,6 +113,9 @@ impl Workload {
             let dir = cluster.by(0).mkdir_on(parent, &char::from(b'a' + rank as u8).to_string(), rank);
             let file = cluster.by(0).make(dir, "hot", NodeKind::File);
             workload.shared.keep(dir, Some(file));
+            if plan.jobs == Jobs::Order {
+                workload.workers.iter_mut().for_each(|worker| worker.own.keep(dir, None));
+            }
             parent = workload.dice.one_of(&[Handle::ROOT, parent, dir]);
         }
         if plan.jobs == Jobs::Large {
@@ -185,7 +188,8 @@ impl Workload {
         }
         let (id, client) = (worker.client, clients.entry(worker.client).or_default());
         let uid = if dice.chance(plan.unprivileged) { dice.within(1..=2) as u32 } else { 0 };
-        let caller = Caller { uid, gid: uid, ..Caller::root() };
+        let process_group = (plan.jobs == Jobs::Order).then_some(index as u32);
+        let caller = Caller { uid, gid: uid, process_group, ..Caller::root() };
         let wants_private = dice.chance(plan.private);
         let private = wants_private && !worker.own.is_empty();
         let (known, history) = (if private { &worker.own } else { &*shared }, &cluster.history);
@@ -202,6 +206,7 @@ impl Workload {
                 let file = choices.file();
                 return client.open_or_close(cluster, id, file);
             }
+            (Kind::Sync, _) if caller.job().is_some() => Call::Sync { caller, of: Some(choices.file()) },
             (Kind::Sync | Kind::Open, _) => Call::Sync { caller: Caller::root(), of: None },
             (Kind::WriteBlock, None) => change(Change::ReserveBlocks { rank: choices.file().rank, count: 2 }),
             (Kind::WriteBlock, Some((block, session))) => {

@@ -11,7 +11,7 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, evictions, exactly_once, fencing, garbage,
-    shared_directories, snapshots, stops, store_limits, witnesses,
+    order, shared_directories, snapshots, stops, store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -59,7 +59,18 @@ fn one_rank_sync() {
 
 #[test]
 fn unordered_steps() {
-    is_noticed_by_chance(Breach::UnorderedSteps, Jobs::Contents, "before its earlier step was safe");
+    is_noticed_by_chance(Breach::UnorderedSteps, Jobs::Contents, "while its earlier step could be lost");
+}
+
+#[test]
+fn unread_deposits() {
+    is_noticed_by_script(Breach::UnreadDeposits, order::die_after_passing_a_dead_rank);
+    is_noticed_by_chance(Breach::UnreadDeposits, Jobs::Order, "broken promise");
+}
+
+#[test]
+fn unclosed_deposits() {
+    is_noticed_by_script(Breach::UnclosedDeposits, order::deposit_after_the_eviction);
 }
 
 #[test]

@@ -68,6 +68,29 @@ fn accepts(tell: impl FnOnce(&mut Story)) -> bool {
 }
 
 #[test]
+fn what_survives_of_a_job_must_be_a_prefix_of_its_steps() {
+    let is_accepted = |second_job, are_kept: [bool; 2]| {
+        let verdict = catch(|| {
+            let mut story = Story::default();
+            let steps = [1, second_job].map(|job| {
+                let caller = Caller { process_group: Some(job), ..Caller::root() };
+                let call = Call::Change { caller, change: chmod(ROOT, 0o700), session: None };
+                let ticket = story.0.begin(Instant(0), 0, call) as u64;
+                story.reply(ticket, Outcome::Done, true);
+                ticket
+            });
+            for (ticket, is_kept) in steps.into_iter().zip(are_kept) {
+                let result = if is_kept { Ok(Outcome::Done) } else { Err(Lost::Discarded) };
+                story.0.notice(Instant(0), 0, Notice::Settled { ticket, result });
+            }
+        });
+        verdict.inspect_err(|failure| assert!(failure.contains("outlived"), "{failure}")).is_ok()
+    };
+    assert!(is_accepted(1, [true, false]) && is_accepted(1, [false, false]) && is_accepted(2, [false, true]));
+    assert!(!is_accepted(1, [false, true]));
+}
+
+#[test]
 fn a_rename_in_flight_happens_at_one_instant() {
     let during_rename = |reads: [(&str, bool); 2]| {
         accepts(|story| {

@@ -24,6 +24,7 @@ mod handles;
 mod health;
 mod lost_history;
 mod monitors;
+mod order;
 mod outages;
 mod overtaken;
 mod packs;

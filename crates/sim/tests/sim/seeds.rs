@@ -50,6 +50,12 @@ fn sixty_seeds_with_access_lists_pass() {
 }
 
 #[test]
+fn sixty_seeds_of_jobs_that_pass_dead_ranks_pass() {
+    let total = all_pass(0..60, Jobs::Order);
+    assert!(total.takeovers > 60 && total.evictions > 15 && total.lost_changes > 0, "too tame: {total:?}");
+}
+
+#[test]
 fn thirty_seeds_of_long_outages_pass() {
     // Any change to the protocol deals these seeds anew, and they average little more evictions than it asks for.
     // So if they fall short, thirty more must pass too.

@@ -188,6 +188,12 @@ impl Blow {
     pub const FOR_INTENTS: (Blow, u32) = (Blow::Client(ToClient::ReplaysInAnyOrder), 1000);
 
     /// Besides the first.
+    pub const FOR_ORDER: &[(Blow, u32)] = &[
+        (Blow::Client(ToClient::DiesWithEarlyReplies), 1000),
+        (Blow::Client(ToClient::ReplaysInAnyOrder), 300),
+    ];
+
+    /// Besides the first.
     pub const FOR_LEASES: (Blow, u32) = (Blow::Client(ToClient::MissesRevokes), 400);
 
     /// Besides the first.

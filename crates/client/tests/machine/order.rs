@@ -1,0 +1,124 @@
+//! A job's steps keep their order across ranks, and deposits let it pass a rank that is late.
+
+use rankfs_client::{Ticket, Value, machine::Call};
+use rankfs_proto::{
+    Caller, Ino, RankId,
+    ops::{Change, Write, WriteKind},
+    session::{Deposit, ToClient, ToRank},
+};
+
+use crate::stage::*;
+
+fn output(name: &str) -> Change {
+    create(handle(5, 1), name)
+}
+
+impl Stage {
+    fn begin_as(&mut self, caller: &Caller, change: Change) -> Ticket {
+        self.call(Call::Change { caller: caller.clone(), change, session: None })
+    }
+
+    /// The deposits that have been sent to the rank, which must have been sent no change.
+    fn deposits(&mut self, rank: RankId) -> Vec<Deposit> {
+        let deposit = |message| match message {
+            ToRank::Change(request) => panic!("{request:?} was not held back"),
+            ToRank::Deposit(deposit) => Some(deposit),
+            _ => None,
+        };
+        self.sent(rank).into_iter().filter_map(deposit).collect()
+    }
+
+    fn confirm(&mut self, deposit: &Deposit) {
+        self.tell(0, ToClient::Deposited { rank: deposit.rank, number: deposit.number });
+    }
+}
+
+fn ids(deposit: &Deposit) -> Vec<u64> {
+    deposit.replies.iter().map(|(request, ..)| request.id).collect()
+}
+
+#[test]
+fn a_removal_or_a_marker_leaves_only_once_its_jobs_step_at_another_rank_is_safe() {
+    for (change, is_lost) in
+        [unlink("original"), create(ROOT, "done")].iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut stage, own) = (Stage::new(2).joined(&[0, 1]), job(1, 1));
+        stage.answered_early(1, &own, output("copy"));
+        stage.answered_early(0, &job(1, 2), unlink("a stranger's"));
+        let next = stage.begin_as(&own, change.clone());
+        // A later step must not keep it waiting for ever.
+        stage.answered_early(1, &own, output("later"));
+        stage.pass(10_000);
+        assert!(!stage.has_sent_a_change(0));
+
+        if is_lost {
+            stage.tell(1, ToClient::Evicted { committed: Some(Vec::new()) });
+        } else {
+            stage.tell(1, ToClient::Safe { through: 0 });
+        }
+        assert_eq!(stage.result(next).is_some_and(|result| result.is_err()), is_lost);
+        assert!(is_lost && stage.connection(0).is_none() || stage.has_sent_a_change(0) != is_lost);
+    }
+}
+
+#[test]
+fn a_late_ranks_requests_are_all_deposited_and_the_job_goes_on_when_they_are_stored() {
+    let (mut stage, own) = (Stage::new(2).joined(&[0, 1]), job(1, 1));
+    stage.answered_early(1, &job(2, 2), output("a stranger's"));
+    stage.answered_early(1, &own, output("out"));
+    stage.begin_as(&own, create(ROOT, "done"));
+    stage.pass(99);
+    assert!(stage.deposits(0).is_empty());
+    stage.pass(10);
+    let first = stage.deposits(0).remove(0);
+    assert_eq!((first.rank, first.epoch, ids(&first)), (1, 1, vec![0, 1]));
+
+    // With no answer it is sent again, and still names the holder that gave the replies.
+    stage.answered_early(1, &own, output("more"));
+    stage.take_over(1);
+    stage.pass(510);
+    let again = stage.deposits(0).remove(0);
+    assert_eq!((again.epoch, ids(&again)), (1, vec![0, 1, 2]));
+    stage.confirm(&first);
+    assert!(stage.has_sent_a_change(0));
+
+    // The rank is late already, so the next step waits only for its own deposit.
+    stage.begin_as(&own, unlink("in"));
+    assert_eq!(ids(&stage.deposits(0)[0]), [2]);
+}
+
+#[test]
+fn a_deposit_is_enough_for_a_sync_of_another_file_and_not_for_the_files_own() {
+    let (mut stage, own) = (Stage::new(2).joined(&[0, 1]), job(1, 1));
+    stage.answered_early(1, &own, output("out"));
+    let [other, its_own, after_a_move, all] = [Some(ROOT), Some(handle(5, 1)), Some(handle(5, 0)), None]
+        .map(|of| stage.call(Call::Sync { caller: own.clone(), of }));
+    stage.pass(110);
+    let deposit = stage.deposits(0).remove(0);
+    assert_eq!(stage.result(other), None);
+    stage.confirm(&deposit);
+    assert_eq!(stage.result(other), Some(Ok(Value::Done)));
+    assert_eq!([its_own, after_a_move, all].map(|sync| stage.result(sync)), [None, None, None]);
+}
+
+#[test]
+fn a_write_back_is_a_step_of_every_job() {
+    let write_back = |stage: &mut Stage, rank| {
+        stage.machine.note_writers(Ino(5), [].into(), true);
+        Change::Write { file: handle(5, rank), write: Write { kind: WriteKind::Place, ..Write::default() } }
+    };
+    let (mapper, storer) = (job(1, 1), job(2, 2));
+
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let change = write_back(&mut stage, 1);
+    stage.answered_early(1, &mapper, change);
+    stage.begin_as(&storer, unlink("in"));
+    let sync = stage.call(Call::Sync { caller: storer.clone(), of: Some(ROOT) });
+    assert!(!stage.has_sent_a_change(0) && stage.result(sync).is_none());
+
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    stage.answered_early(1, &storer, create(handle(6, 1), "copy"));
+    let change = write_back(&mut stage, 0);
+    stage.begin_as(&mapper, change);
+    assert!(!stage.has_sent_a_change(0));
+}

@@ -1,0 +1,64 @@
+# 168. A job's order, and deposits through a living rank
+
+## The problem
+Two ranks know nothing of each other's early replies. If a job copies a file to rank 1 and removes the original at rank 0, a fault can keep the removal and lose the copy
+([A7](bug-A7-second-half-of-a-lost-sequence.md)). Waiting for the first step mends that, but then a job that has once used a dead rank waits for it, and with it every task of its process group
+([A60](bug-A60-tasks-wait-for-each-others-rank.md)) and every neighbour of a directory that the kernel has locked for it ([A36](bug-A36-waiting-sync-holds-its-directory.md)).
+
+So the client had exceptions. A marker passed a rank that was 100 ms late. A task passed its neighbour's steps if their ancestors, their pipes and the files that they had read suggested that the two were unrelated.
+A write-back counted for the jobs that had the file open. Each guess had a case that lost data ([A104](bug-A104-tasks-that-signal-are-not-ordered.md), [A114](bug-A114-stores-count-for-a-strangers-job.md)).
+Early replies, order and no wait for a dead rank can all hold only if the first step is kept in some other place.
+
+## The options
+Only the last was built. The others were compared on paper.
+
+| | The fence | Costs |
+|---|---|---|
+| Wait, with no exceptions | None needed | A60 and A36 in full. It remains what happens when no deposit can be stored |
+| The client writes create-only objects `(session, n)` to the data pool | The rank makes the next name itself. That object must stay for as long as a frozen client may wake | Clients can read the data pool, so a key from the rank. A full or silent data pool stops jobs that write no data. A client that has only made names would first have to connect to Ceph. Nobody checks a deposit until it is run, and a late one leaks |
+| The next rank journals the requests with the job's next step | The evicting rank asks every other rank | An eviction then needs all ranks alive. Deposits become part of the ledger, of drains and of backups. A sync has no record to put them in |
+| **The next rank checks them, and adds them to one document of the late rank's in the metadata pool** | A number in that document | One more object for each rank, and a read of it every 10 s |
+
+The last needs no key, since only daemons reach that pool, and no store in the client. The rank in the middle keeps no state. Receipts are signed under the cluster's key, so it can refuse a false deposit at once.
+
+## What had to be settled
+| | |
+|---|---|
+| The fence | An early reply is lost only by the eviction of a session that owes replays. Before the first such eviction, a holder swaps the document for one that takes nothing from earlier epochs, and keeps what it read. The store orders that swap against every deposit |
+| Why by epoch, and not by session | A fence for each session would have to be kept for ever. The price: a client that cannot reach a successor which has begun to evict can deposit no more, and its job waits |
+| Why only at the eviction | A takeover then reads nothing more than it did, and a client that is only slow to come back can still deposit |
+| Who deletes | The rank's holder, every 10 s. It takes out what no session owes, once its journal is durable through the moment at which it looked. A retired rank's document stays, with at most its last 10 s |
+| `client evict`, revocation, drains | Each ends in the same task, which runs the deposits before it frees anything. A revoked credential's are run too: they were allowed when they were answered |
+| A full store | The data pool is not used. Daemons may write into the metadata pool's reserve, and a document has 8 MiB at most |
+| Hostile deposits | Each receipt is checked, and the request is replayed with its credential's limits. A limited credential gets an eighth of the document, and none beyond half. An epoch that the map does not have yet is refused, since no sweep would take it |
+| A document that cannot be read | The eviction waits, and `status` says why. A sync may have returned on the strength of it |
+| `journal abandon-tail` | It discards the rank's deposits, which may build on the records that it gives up |
+
+The model (`models/src/deposits.rs`) came first: one session, two changes, three holders that all go on for ever. Each of ten rules is shown to be needed.
+Its first run failed, with a client that had told a successor that it had nothing to replay and still took an early reply from the old holder. The real client closes that connection first, so the model was wrong, and that is now the tenth rule.
+
+## What it gains and costs
+One process makes 300 files of 100 bytes through a mount, on the local store, with two ranks and a witness each. Debug builds at level 2, the old and the new in turn, on three cores of a machine whose load was about 60 on 32.
+Medians of five rounds with their ranges, in microseconds for each file. At that load only the large differences mean anything.
+
+| The job | `44879182` | This change | The mount's processor time, old and new |
+|---|---|---|---|
+| Keeps to one rank | 3,300 (2,910 to 4,680) | 2,700 (1,510 to 4,380) | 1,640 and 1,560 |
+| Changes ranks after every 30 files | 2,530 (2,290 to 2,760) | 2,880 (1,920 to 3,340) | 1,230 and 1,320 |
+| Changes ranks after every file | 11,900 (10,400 to 12,600) | 7,900 (5,140 to 10,400) | 2,480 and 2,130 |
+| Makes a file at one rank and removes one at the other | 21,900 (20,500 to 26,200) | 17,400 (10,500 to 18,100) | 4,170 and 3,500 |
+
+So the strict rule costs such a job nothing that the old one did not. It is quicker, because a held change now leaves when the step before it is safe, where it waited for a timer of 5 ms. That part was not measured by itself.
+Two calls of the C library, the second behind a stalled journal, took 114 ms in one run.
+
+## What is not covered
+- A job is still one user's process group. `timeout cp a b; rm a` is two jobs, as are two commands of an interactive shell. With deposits, one order for each user would no longer wait for a dead rank. But a user's jobs on different ranks would then slow each other as one job's tasks do. It was not tried.
+- Tasks of one process group that use different ranks now always wait for each other's appends. Before, they did for up to 20 ms.
+- A replay that needs a damaged row costs its session, deposits and all, as it did before.
+- Nothing notices if the store goes back to an older copy of the document alone.
+- A deposit holds a request as the wire encodes it, so that encoding is now a stored format. `stored_formats` guards it.
+
+## Tests
+`--jobs order` makes each worker of the simulator a job, and kills holders and clients together. Its judge holds each step to the order as it is answered, and again by the fates: no step survives a lost one before it, and no deposited change is lost.
+`UnorderedSteps` and `UnreadDeposits` are noticed by seed 0. `UnclosedDeposits` is noticed by a script, and was by one seed in 300. The runs of file contents alone did not notice `UnreadDeposits` in 600 seeds, which is why that workload was added.
+The 18 cases in `cases/order.py` that end with a loss of power all fail on `44879182`, and all fail with `UnreadDeposits` planted.
