@@ -5,11 +5,15 @@ import fcntl
 import mmap
 import multiprocessing
 import os
+import random
 import sqlite3
 import subprocess
 import time
 
-from rig import case, create
+from rig import case, create, on
+
+# What SQLite says of a lock that it cannot get.
+REFUSALS = {"locking protocol", "database is locked"}
 
 # Debian installs the module for its own interpreter. Each line of input is a key to commit.
 LMDB_JOB = """
@@ -205,7 +209,7 @@ def race_sqlite(mounts, mode, seconds, refusals=frozenset()):
 @case("B250")
 def sqlite_wal_on_two_mounts(cluster, a, b):
     """SQLite takes a refusal for a busy lock, and gives up in the end."""
-    return race_sqlite([a, b], "wal", 15, refusals={"locking protocol", "database is locked"})
+    return race_sqlite([a, b], "wal", 15, REFUSALS)
 
 
 @case("B250")
@@ -264,6 +268,54 @@ def a_dead_nodes_databases_open_whole_on_another(cluster, a, b):
         second = Lmdb(b / "lmdb")
     counts = [second.commit(0), rows_in(b / "db")]
     return is_refused and counts == [10, 10], f"{counts} of 10 commits each were kept"
+
+
+def connect_again_and_again(path, writes, committed, troubles):
+    """Checks at each look that the database is sound, and has every row whose commit has returned."""
+    draw, end = random.Random(f"{path.parent.name} {writes}"), time.monotonic() + 30
+    while time.monotonic() < end:
+        try:
+            with contextlib.closing(sqlite3.connect(path, timeout=2, isolation_level=None)) as database:
+                database.executescript("pragma synchronous=normal; pragma wal_autocheckpoint=10")
+                for _ in range(draw.randrange(1, 8)):
+                    if writes and draw.random() < 0.7:
+                        database.execute("insert into reads values (?)", (os.urandom(900),))
+                        with committed.get_lock():
+                            committed.value += 1
+                    elif committed.value > database.execute("select count(*) from reads").fetchone()[0]:
+                        troubles.put("a stale count")
+                    elif database.execute("pragma quick_check").fetchall() != [("ok",)]:
+                        troubles.put("quick_check fails")
+                    elif draw.random() < 0.1:
+                        database.execute(f"pragma wal_checkpoint({draw.choice(['passive', 'truncate'])})").fetchall()
+        except sqlite3.Error as error:
+            if str(error) not in REFUSALS:
+                troubles.put(str(error))
+        time.sleep(random.random() * (1.5 if writes else 0.5))
+
+
+def store_in_memory(cluster):
+    """The more commits there are, the more surely they race."""
+    (folder := cluster.folder / "cluster").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "store", folder], check=True)
+    cluster.undo.append(["umount", "--lazy", folder])
+    return []
+
+
+@case("B250")
+@on(store_in_memory)
+def sqlite_wal_jobs_come_and_go(cluster, a, b):
+    make_sqlite(a / "db", "wal")
+    committed, troubles = multiprocessing.Value("l"), multiprocessing.SimpleQueue()
+    orders = [(mount / "db", writes, committed, troubles) for mount in (a, b) for writes in (True, False, False)]
+    jobs = [multiprocessing.Process(target=connect_again_and_again, args=order) for order in orders]
+    for step in multiprocessing.Process.start, multiprocessing.Process.join:
+        for job in jobs:
+            step(job)
+    troubles.put(None)
+    seen, kept = sorted(iter(troubles.get, None)), rows_in(b / "db")
+    well = not seen and not any(job.exitcode for job in jobs) and kept == committed.value > 0
+    return well, f"troubles: {seen}; {committed.value} committed, and {kept} kept"
 
 
 @case("B250")

@@ -23,8 +23,14 @@ The figures are single runs at a load of about 80 on 32 cores.
 - **But on one node the last user often leaves just as the next joins,** and that must work. So a lock that its own node has given up since the probe is enough.
 - **SQLite's readers take the write lock too,** to recover the log after initialising. They do so outside a transaction, which tells them from writers. The first process counts as a changer until its first read, or a node that joined before the recovery would block it.
 - **Two nodes that have both joined as readers block each other's writes** until one leaves. Jobs that start together would meet that at once, so a node waits half a second before it joins another.
+- **A refusal waits that half second too.** At first it came at once, and SQLite gave up after its hundred tries, in 10 s. Now those take a minute, and jobs that write for less simply take turns.
 - **LMDB's readers cannot be spared,** since each takes a slot in the memory. `MDB_NOLOCK` is its own answer for readers on several nodes.
 
+## Result
+Six processes on two nodes kept opening one WAL database for 45 s, two of them to write. At `44879182` they had 9 errors that speak of damage, 2 failed checks and 2 stale counts, in 409 connections that ended well.
+With the chosen rules they had 2 of "database is locked" and nothing else, in 277. With the wait before a refusal they had 3, in 140, at a load of 140.
+The script that first showed the defect then passed its five rounds with no error at all.
+
 ## Cost
-A process that opens such a database makes up to two more lock requests and three queries. No other file pays anything. A program that merely uses the same name, byte and handshake is refused like a database.
+A process that opens such a database makes up to two more lock requests and four queries. No other file pays anything. A program that merely uses the same name, byte and handshake is refused like a database.
 Other users of shared memory in files, such as Berkeley DB's environments, are not recognised.

@@ -8,7 +8,7 @@ State: mended
 
 **Mend.** While one node changes that memory, another is refused the lock by which it would join or write (`mount/src/ops/shared_memory.rs`, [journal 178](178-shared-memory-across-nodes.md)).
 
-**Test.** `cases/shared_memory.py`. Before the mend, five of its first ten cases failed, one of them by hanging. The race of SQLite's writers passed in that run, and the other four guard what must go on working.
+**Test.** `cases/shared_memory.py`. Before the mend, five of its first ten cases failed, one of them by hanging. The race of SQLite's writers passed in that run, and the other four guard what must go on working. `sqlite_wal_jobs_come_and_go` failed 3 of 3 runs, and none of 3 while its store was on a busy disk.
 The scripts that first showed this counted any error as a fault. These cases allow the refusal, and demand that every commit which succeeded is kept.
 
 **Cost.** LMDB cannot be open on two nodes even to read, unless with `MDB_NOLOCK`. A WAL database cannot be written while another node has it open.

@@ -51,10 +51,11 @@ const SQLITE_CHANGE_LOCKS: RangeInclusive<u64> = 120..=122;
 const SQLITE_READ_LOCKS: RangeInclusive<u64> = 123..=127;
 
 /// Jobs often start together. If each joined as a reader before the first had written, none could write until the
-/// others had left. So a node waits this long before it joins another.
-const FIRST_NODES_START: Duration = Duration::from_millis(500);
+/// others had left. So a node waits this long before it joins another, or is refused. SQLite tries a hundred times, so it
+/// waits about a minute for another node's writer to leave.
+const WAIT_FOR_OTHER_NODES: Duration = Duration::from_millis(500);
 
-/// SQLite tries a hundred times, and the log needs to say so only once.
+/// The log needs only the first of those tries.
 static LAST_REFUSED: AtomicU64 = AtomicU64::new(0);
 
 /// What an opening has done, if it is of such a file.
@@ -127,12 +128,12 @@ impl<J: Job> Request<'_, J> {
             return if changers == presence { Ok(()) } else { self.set(changers, LockMode::Shared).await };
         }
         // Looking first spares the first node a lock of ours that it might see, and give way to.
-        self.refuse_if(self.is_on_another_node(changers).await?)?;
-        if self.open.file.was_locked_here_since(self.on(presence..=presence), self.probed_at) {
+        if !self.is_on_another_node(changers).await?
+            && self.open.file.was_locked_here_since(self.on(presence..=presence), self.probed_at)
+        {
             return Ok(());
         }
-        self.refuse_if(!self.is_on_another_node(presence).await?)?;
-        sleep(FIRST_NODES_START).await;
+        sleep(WAIT_FOR_OTHER_NODES).await;
         // In this order, or a changer could be evicted between the two looks.
         self.refuse_if(self.is_on_another_node(changers).await?)?;
         let is_anybody_present = self.open.file.test_lock(self.on(presence..=presence)).await?.is_some();
