@@ -222,6 +222,39 @@ def mount_with_no_server_is_not_taken_for_a_stopped_one(cluster, a, b):
     return (waits, said) == ("waits", [(0, "serving"), (1, ""), (1, "")]), f"a mkdir {waits}, and the states are {said}"
 
 
+@case("A210")
+def mount_whose_credential_is_revoked_does_not_say_that_it_serves(cluster, a, b):
+    issue(cluster, "lab")
+    node = mount_with(cluster, "theirs", "credential=lab")
+    cluster.run("credential", "revoke", "lab").check_returncode()
+    await_stop(cluster, node)
+    said = state(cluster, node)[1]
+    return "revoked" in said, f"it says {said!r}"
+
+
+@case("A210")
+def stopped_mount_rests(cluster, a, b):
+    """It had uncommitted writes, a sealed tree in use, and a job that waited for a lock, which must be let go."""
+    (a / "tree").mkdir()
+    (a / "tree/tool").write_text("tool")
+    cluster.run("seal", a / "tree").check_returncode()
+    fcntl.flock(create(b / "wanted"), fcntl.LOCK_EX)
+    script = "exec 3< tree/tool 4> out; head -c 9M /dev/zero >&4; echo; flock wanted true"
+    job = subprocess.Popen(["sh", "-c", script], cwd=a, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    job.stdout.readline()
+    lose_a_lock(cluster, a)
+    status = job.wait(60)
+
+    def seconds_used():
+        with open(f"/proc/{cluster.mounts[a].pid}/stat") as stat:
+            return sum(map(int, stat.read().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+    before = seconds_used()
+    time.sleep(5)
+    used = seconds_used() - before
+    return status != 0 and used < 0.5, f"the job ended with {status}, and the mount used {used:.2f} s of the next 5"
+
+
 def start_mapper(path, store):
     """It maps the file and touches it, waits for a word, and sends the first bytes and the result of an `msync`."""
     here, there = multiprocessing.Pipe()

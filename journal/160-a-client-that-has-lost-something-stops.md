@@ -40,3 +40,16 @@ The doubt of locks is now the whole client's, and lives only in `place`. The mou
 The simulator works out each loss from the notices, and holds the client to both halves: nothing succeeds afterwards, and nothing else stops one. `GoesOnAfterLoss` is caught by two scripts and by chance.
 Its workers make a few more calls on a stopped client, and then connect again. The judge of contents lost its excuses for refusals, and is stricter by that.
 In `rankfs chaos` each process looks ten times a second, makes one more turn of calls that must all fail, and is replaced.
+
+## What was found on the way
+- 1,500 new seeds of `outages` failed twice. In 1610201 a stopped client dropped a session that had never been welcomed, as a closing one does, though the rank had its hello and kept it.
+  A stopped client has time, and now waits for the welcome. In 1611127 a write named a lock that its own client had given up meanwhile, and failed as if a session had ended. It is now placed again.
+- `a_file_that_has_moved_is_not_changed_under_a_lock_that_its_old_rank_has_ended` stopped reaching the rank's check, since the doubt now holds back callers with no job too. Only a shared lock, which is never in doubt, still needs that check.
+- Two wrong guesses about tools: `getfattr` cannot read the state, since it calls `stat` first, and `fuser -m` does work on a stopped mount.
+- A mount that a restore or a revocation had shut out failed every call, and said that it served. It now says that it has stopped.
+
+## What it costs
+- A node loses all its jobs, where it lost one and might corrupt it.
+- A commit that a rank refuses, as for a damaged row, no longer refuses its job's next changes when its error went only to an exit. It is an error of that file alone, so `program > out; rm in` can then lose both.
+  That guard rested on process groups and a timer, and its usual cause, the full store, now loses nothing ([journal 164](164-a-full-store-drops-no-byte.md)).
+- Each request of a mount reads one more atomic, twice. Each change, write, `stat` and failed look-up is spared a search of the records. Neither was measured.

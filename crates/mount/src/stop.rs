@@ -21,7 +21,7 @@ const MAX_STATE_BYTES: usize = 256;
 
 /// What a mount says of itself.
 pub enum State {
-    /// Its calls may be slow, but none fails for a loss.
+    /// Its calls may be slow, but it is of use.
     Serving,
     /// With its own words.
     Stopped(String),
@@ -42,8 +42,11 @@ pub fn state(mount_point: &Path) -> io::Result<State> {
 }
 
 impl Shared {
+    /// A mount that a restore or a revocation has shut out is of no more use either.
     pub fn state(&self) -> State {
-        self.client.loss().map_or(State::Serving, |loss| State::Stopped(format!("stopped: it lost {loss}")))
+        let lost = self.client.loss().map(|loss| format!("it lost {loss}"));
+        let why = lost.or_else(|| Some(self.client.why_shut_out()?.to_string()));
+        why.map_or(State::Serving, |why| State::Stopped(format!("stopped: {why}")))
     }
 
     /// Says what was lost, and drops the pages of open files, which programs could otherwise read with no request.

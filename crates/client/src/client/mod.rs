@@ -305,6 +305,11 @@ impl Client {
         self.machine(|machine| machine.loss().cloned())
     }
 
+    /// See [`ClientMachine::why_shut_out`].
+    pub fn why_shut_out(&self) -> Option<Error> {
+        self.machine(|machine| machine.why_shut_out().cloned())
+    }
+
     /// Fails once the client has stopped. It takes no lock.
     pub fn check_not_stopped(&self) -> Result<()> {
         if self.0.stopped.initialized() { Err(Error::Stopped) } else { Ok(()) }

@@ -307,6 +307,11 @@ impl ClientMachine {
         self.sessions.get(&self.rank_of(node)).is_some_and(|session| session.is_store_full)
     }
 
+    /// Why no rank will serve the client again, if that is so.
+    pub fn why_shut_out(&self) -> Option<&Error> {
+        self.shut_out.as_ref()
+    }
+
     pub fn is_revoked(&self) -> bool {
         matches!(self.shut_out, Some(Error::Refused(_)))
     }
