@@ -87,3 +87,17 @@ def a_mount_ends_and_frees_its_loop_device_however_it_is_stopped(cluster, a, b):
             os.lseek(backing, 0, os.SEEK_SET), time.sleep(0.1)
         seen.append((name, ended, "kept" if is_kept else "freed"))
     return all(it[1:] == ("ok", "freed") for it in seen), seen
+
+
+@case("A17")
+def a_mount_that_falls_back_says_so_and_status_lists_it(cluster, a, b):
+    (path := cluster.folder / "plain").mkdir()
+    subprocess.run(["mount", "--bind", "/dev/null", "/dev/loop-control"], check=True)
+    said = cluster.run("mount", path).stderr
+    deadline = time.monotonic() + 60
+    while not (listed := (cluster.status() or {}).get("fallen_back")) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    shown = cluster.run("status").stdout
+    subprocess.run(["umount", path], check=True)
+    is_well = len(listed or []) == 1 and all("loop device" in text for text in (said, listed[0]["effect"], shown))
+    return is_well, f"it said {said!r}, and status lists {listed}"

@@ -142,6 +142,7 @@ impl Monitor {
             trouble: self.map_store.trouble(now),
             waiting: self.waits.summary(),
             stopped: self.waits.stopped(),
+            fallen_back: self.waits.fallen_back(),
             sightings: self.watch.sightings(now),
         }
     }

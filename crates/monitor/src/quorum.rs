@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant, Role,
-    control::{ClientWaits, Control, StoppedClient},
+    control::{ClientWaits, Control, Fallback, StoppedClient},
     machine::{Conn, Effect},
     mark,
 };
@@ -38,6 +38,7 @@ pub struct View {
     pub trouble: Option<String>,
     pub waiting: Option<ClientWaits>,
     pub stopped: Vec<StoppedClient>,
+    pub fallen_back: Vec<Fallback>,
     pub sightings: Vec<Sighting>,
 }
 

@@ -27,8 +27,15 @@ impl Monitor {
             self.quorum.views(now, &view).flat_map(|view| view.stopped.clone()).collect();
         stopped.sort_by(|one, other| one.client.cmp(&other.client));
         stopped.dedup_by(|one, other| one.client == other.client);
-        let status =
-            ClusterStatus { monitors: monitors.collect(), waiting, stopped, ..ClusterStatus::default() };
+        let fallen_back = self.quorum.views(now, &view).flat_map(|view| view.fallen_back.clone());
+        let fallen_back = std::collections::BTreeSet::from_iter(fallen_back).into_iter().collect();
+        let status = ClusterStatus {
+            monitors: monitors.collect(),
+            waiting,
+            stopped,
+            fallen_back,
+            ..ClusterStatus::default()
+        };
         let Some(record) = self.map_store.record() else { return status };
         let idle = survey.all_living().filter(|beacon| record.map.held_by(&beacon.server).is_none());
         ClusterStatus {

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
     Instant,
-    control::{ClientWait, ClientWaits, MAX_STOPPED_NAMED, StoppedClient},
+    control::{ClientWait, ClientWaits, Fallback, MAX_STOPPED_NAMED, StoppedClient},
     machine::Conn,
 };
 
@@ -18,19 +18,32 @@ type Source = (Conn, Option<String>);
 #[derive(Default)]
 pub struct Waits {
     reports: BTreeMap<Source, (Instant, ClientWait)>,
+    fallbacks: BTreeMap<Conn, Fallback>,
 }
 
 impl Waits {
     /// None takes the connection's own report back.
     pub fn hear(&mut self, now: Instant, conn: Conn, relayed: bool, wait: Option<ClientWait>) {
-        let Some(wait) = wait.map(ClientWait::printable) else { return self.forget(conn) };
+        let Some(wait) = wait.map(ClientWait::printable) else {
+            self.reports.remove(&(conn, None));
+            return;
+        };
         let source = (conn, relayed.then(|| wait.client.clone()));
         if self.reports.len() < MAX_REPORTS || self.reports.contains_key(&source) {
             self.reports.insert(source, (now, wait));
         }
     }
 
+    pub fn hear_of_fallback(&mut self, conn: Conn, fallback: Fallback) {
+        self.fallbacks.insert(conn, fallback.printable());
+    }
+
+    pub fn fallen_back(&self) -> Vec<Fallback> {
+        self.fallbacks.values().take(MAX_STOPPED_NAMED).cloned().collect()
+    }
+
     pub fn forget(&mut self, conn: Conn) {
+        self.fallbacks.remove(&conn);
         self.reports.remove(&(conn, None));
     }
 

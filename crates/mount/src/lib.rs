@@ -79,6 +79,8 @@ pub struct Mount {
     tripwire: Option<Tripwire>,
     shared: Arc<Shared>,
     entry: Mounted,
+    /// What it does, and why, if the kernel tells it of neither `syncfs` nor `umount`.
+    pub fallback: Option<String>,
 }
 
 impl Mount {
@@ -119,15 +121,17 @@ impl Mount {
         let config = options.config(is_read_only);
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
+        let mut fallback = None;
         let if_not_told = |why| {
-            if options.accepts_unsaved_syncs() {
-                tracing::warn!("syncfs and umount may save nothing on this mount, as {why}");
+            let effect = if options.accepts_unsaved_syncs() {
+                format!("syncfs and umount may save nothing, as {why}")
             } else {
-                tracing::warn!(
-                    "each change will wait until it is safe, which is slow, as {why}. With -o async none does, but syncfs and umount may then save nothing"
-                );
                 shared.client.make_synchronous();
-            }
+                format!("each change waits until it is safe, which is slow, as {why}")
+            };
+            tracing::warn!("{effect}");
+            shared.client.report_fallback(effect.clone());
+            fallback = Some(effect);
         };
         let Attached { session, tripwire } =
             attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
@@ -139,7 +143,7 @@ impl Mount {
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);
-        Ok(Mount { session, tripwire, shared, entry })
+        Ok(Mount { session, tripwire, shared, entry, fallback })
     }
 
     /// Its line in the machine's table of mounts.
@@ -150,7 +154,7 @@ impl Mount {
     /// Serves until it is unmounted, then makes all changes safe, however long that takes, and closes the client. Where the kernel
     /// [tells](attach) of the unmount, that ends only afterwards, unless it is killed.
     pub async fn serve(self) -> Result<(), Error> {
-        let Mount { session, tripwire, shared, entry } = self;
+        let Mount { session, tripwire, shared, entry, .. } = self;
         let (readers, path) = (shared.readers.get().cloned(), entry.path.clone());
         readers::spawn_blocking(move || {
             _ = entry.until_detached();

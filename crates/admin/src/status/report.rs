@@ -26,6 +26,7 @@ impl Display for Report<'_> {
             monitors(status),
             builds(status),
             takeovers(status),
+            fallbacks(status),
         ];
         sections.push(health(status));
         sections.retain(|section| !section.is_empty());
@@ -95,6 +96,12 @@ fn packs(status: &ClusterStatus) -> String {
             format!("small files: {} live and {} dead, in {packs} packs", HumanBytes(live), HumanBytes(dead))
         }
     }
+}
+
+/// An ordinary user's mount always falls back, so this is no warning.
+fn fallbacks(status: &ClusterStatus) -> String {
+    let rows = status.fallen_back.iter().map(|mount| [mount.client.clone(), mount.effect.clone()]);
+    if status.fallen_back.is_empty() { String::new() } else { table(["MOUNT", "HAS FALLEN BACK"], rows) }
 }
 
 pub fn state(rank: &RankInfo) -> String {

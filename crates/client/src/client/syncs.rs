@@ -28,6 +28,11 @@ impl Client {
         self.0.is_synchronous.store(true, Relaxed);
     }
 
+    /// See [`ClientMachine::report_fallback`](crate::machine::ClientMachine::report_fallback).
+    pub fn report_fallback(&self, effect: String) {
+        self.0.driver.with(|shell, _, out| shell.machine.report_fallback(effect, out));
+    }
+
     pub fn is_synchronous(&self) -> bool {
         self.0.is_synchronous.load(Relaxed)
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use rankfs_proto::{
     Instant,
-    control::{ClientWait, Control, MonitorList, RankMap},
+    control::{ClientWait, Control, Fallback, MonitorList, RankMap},
     machine::Conn,
     mark,
 };
@@ -81,6 +81,7 @@ pub(super) struct Monitors {
     relay_turn: usize,
     /// What the monitors were last told.
     waiting: Option<ClientWait>,
+    fallback: Option<Fallback>,
 }
 
 impl Monitors {
@@ -97,6 +98,7 @@ impl Monitors {
             relay: None,
             relay_turn: env.rng.random::<u16>().into(),
             waiting: None,
+            fallback: None,
         }
     }
 
@@ -106,6 +108,9 @@ impl Monitors {
             // A monitor that has just started must not say healthy until the next report.
             if subscription.version.is_none() && self.waiting.is_some() {
                 env.send(conn, Control::Waiting(self.waiting.clone()));
+            }
+            if let Some(fallback) = self.fallback.as_ref().filter(|_| subscription.version.is_none()) {
+                env.send(conn, Control::FallenBack(fallback.clone()));
             }
             (subscription.at, subscription.version) = (env.now, Some(version));
             (subscription.failures, subscription.silences) = (0, 0);
@@ -145,6 +150,12 @@ impl Monitors {
             self.tell(&Control::Waiting(wait.clone()), env);
         }
         self.waiting = wait;
+    }
+
+    pub fn report_fallback(&mut self, effect: String, env: &mut Env) {
+        let fallback = Fallback { client: env.config.label.clone(), effect }.printable();
+        self.tell(&Control::FallenBack(fallback.clone()), env);
+        self.fallback = Some(fallback);
     }
 
     /// Each monitor that has answered.

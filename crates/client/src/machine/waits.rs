@@ -67,6 +67,12 @@ impl ClientMachine {
         self.env.waits.outside = wait;
     }
 
+    /// Has `rankfs status` show that this client's mount has had to fall back.
+    pub fn report_fallback(&mut self, effect: String, out: &mut super::Out) {
+        self.monitors.report_fallback(effect, &mut self.env);
+        out.append(&mut self.env.out);
+    }
+
     /// Timers fire at least as often as a session is renewed, so a new call needs none of its own.
     pub(super) fn review_waits(&mut self) {
         let now = self.env.now;

@@ -76,6 +76,8 @@ pub enum Control {
         asked_at: Instant,
     },
     Lull(Lull),
+    /// From a mount to each monitor that it subscribes to. It stands for as long as that connection does.
+    FallenBack(Fallback),
 }
 
 /// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.

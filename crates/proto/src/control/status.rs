@@ -22,6 +22,8 @@ pub struct ClusterStatus {
     pub waiting: Option<ClientWaits>,
     /// Those that stopped first. Each monitor names [`MAX_STOPPED_NAMED`] at most.
     pub stopped: Vec<StoppedClient>,
+    /// Likewise.
+    pub fallen_back: Vec<Fallback>,
 }
 
 pub const MAX_STOPPED_NAMED: usize = 32;
@@ -32,6 +34,14 @@ pub struct StoppedClient {
     pub client: String,
     pub seconds: u64,
     pub lost: String,
+}
+
+/// A mount that its kernel tells of neither `syncfs` nor `umount`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fallback {
+    pub client: String,
+    /// What it does about that, and why it has to.
+    pub effect: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,14 +61,21 @@ pub struct ClientWait {
 }
 
 impl ClientWait {
-    /// Short, and with nothing that a terminal would obey.
-    pub fn printable(mut self) -> ClientWait {
-        for text in [&mut self.client, &mut self.cause] {
-            shorten(text);
-            *text = text.replace(char::is_control, "?");
-        }
-        self
+    pub fn printable(self) -> ClientWait {
+        ClientWait { client: printable(self.client), cause: printable(self.cause), ..self }
     }
+}
+
+impl Fallback {
+    pub fn printable(self) -> Fallback {
+        Fallback { client: printable(self.client), effect: printable(self.effect) }
+    }
+}
+
+/// Short, and with nothing that a terminal would obey.
+fn printable(mut text: String) -> String {
+    shorten(&mut text);
+    text.replace(char::is_control, "?")
 }
 
 impl ClusterStatus {

@@ -18,7 +18,7 @@ use tokio::runtime::Builder;
 
 use super::daemon::DaemonArgs;
 
-/// What the background process tells the one that started it. Anything else is an error.
+/// What the background process tells the one that started it. Anything else is a warning before that, or an error.
 const MOUNTED: &str = "mounted";
 /// A caller may need a thread that waits in the kernel for its own file. They must not run out for the others.
 const MAX_WAITING_THREADS: usize = 1 << 16;
@@ -151,6 +151,7 @@ fn start_in_background(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let mut complaint = Vec::new();
     for line in lines {
         if line == MOUNTED {
+            complaint.iter().for_each(|line| eprintln!("rankfs: {line}"));
             return Ok(());
         }
         complaint.push(line);
@@ -217,6 +218,9 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
             // scheduling group of its own, and Linux would then not let a caller take the core from its follower at once.
             // Until it has mounted it must stay in its caller's, since an automounter holds up every other at the mount point.
             _ = rustix::process::setpgid(None, None);
+            if let Some(effect) = &mount.fallback {
+                _ = writeln!(io::stdout(), "mounted, but {effect}. See `async` in `rankfs mount --help`");
+            }
             _ = writeln!(io::stdout(), "{MOUNTED}");
         }
         Ok(mount.serve().await?)
