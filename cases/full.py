@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from locks import evict
-from rig import MIB, case, create, epochs, fails, on, sync
+from rig import MIB, by_hand, case, create, epochs, fails, on, sync
 
 # Less than a block, so that nothing is uploaded before the writer closes or syncs.
 OUTPUT = 3 * MIB
@@ -349,8 +349,9 @@ def disconnect_succeeds_once_the_refused_file_is_removed(cluster, a, b):
 
 
 @case("G220")
+@by_hand
 def holder_that_alone_finds_no_room_loses_its_rank(cluster, a, b):
-    """Its writes give ENOSPC, as under a quota of its own, while the disk has room and the standbys can write."""
+    """Its writes give ENOSPC, as under a quota of its own, while the disk has room and the standbys can write. Needs strace."""
     before, holder, calls = epochs(cluster), cluster.status()["ranks"][0]["pid"], "pwrite64,pwritev"
     inject = ["strace", "-fqqo/dev/null", f"-p{holder}", f"-etrace={calls}", f"-einject={calls}:error=ENOSPC"]
     with subprocess.Popen(inject) as tracer:
