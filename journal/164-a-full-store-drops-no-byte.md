@@ -30,6 +30,9 @@ without its bytes meanwhile ([B40](bug-B40-a-refused-write-vanishes-before-its-e
 ## How it was checked
 The simulator's judge no longer lets a refusal excuse a lost byte, and catches the breach `FullStoreDropsBytes`. `cases/full.py` stages the rest on mounts, with a pool that has room above the margin but not for the write.
 
+A run of `rankfs chaos` on RADOS, with four full pools and 42 killed holders, then failed its judge of names twice: a small file's new contents showed after their `close` had given ENOSPC. That is now the rule, so the load
+records such a close apart, and the judge lets it land later. A second run broke only the limit on bystanders' waits, as the first had too, on a machine with a load of 116.
+
 ## What is left
 Stores through a mapping cannot be refused up front. Those beyond the buffers, 96 MiB for one user on one rank, are lost with an error. Waiting there would stop the kernel's write-back, and `msync` could not be killed.
 An exit that waits cannot be killed either: make room, or remove the file.

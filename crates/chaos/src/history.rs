@@ -71,6 +71,8 @@ pub enum Answer {
     Exists,
     Missing,
     NoSpace,
+    /// Its bytes were accepted, and their close found no room. They land later, or go beneath a later write.
+    Held,
     /// Its session ended, and the client says that it did not take effect.
     Discarded,
     /// It may or may not have taken effect.

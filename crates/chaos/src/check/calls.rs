@@ -40,7 +40,7 @@ impl Call<'_> {
         (self.fate, self.settled) = match answer {
             Answer::Done { early: false, .. } => (Some(Fate::Safe), time),
             Answer::Discarded => (Some(Fate::Discarded), time),
-            Answer::Done { .. } | Answer::Failed(_) => return,
+            Answer::Done { .. } | Answer::Failed(_) | Answer::Held => return,
             Answer::Found(_)
             | Answer::Counted { .. }
             | Answer::Exists
@@ -121,11 +121,26 @@ fn apply_syncs(log: &Log, calls: &mut [Call<'_>]) {
 /// A client sees its own changes before they are safe, and goes on seeing them until it learns of their loss.
 fn mark_tainted(calls: &mut [Call<'_>]) {
     let mut doubts: FxHashMap<Cell, Vec<(Time, Time)>> = FxHashMap::default();
-    for call in calls.iter().filter(|call| call.fate.is_some_and(|fate| fate != Fate::Safe)) {
+    let unsafe_changes = calls.iter().filter(|call| call.fate.is_some_and(|fate| fate != Fate::Safe));
+    for call in unsafe_changes.filter(|call| call.answer != Some(&Answer::Held)) {
         doubts.entry(call.cell).or_default().push((call.sent, call.settled));
     }
     for call in calls.iter_mut().filter(|call| call.fate.is_none()) {
         let mut doubts = doubts.get(&call.cell).into_iter().flatten();
         call.tainted = doubts.any(|&(from, to)| call.answered >= from && call.sent <= to);
+    }
+}
+
+/// A client shows the bytes that it holds for a full store to all of its processes, before any other client can see them.
+pub fn mark_sights_of_held_bytes(calls: &mut [Call<'_>]) {
+    let held = calls.iter().filter_map(|call| match (call.op, call.answer) {
+        (Op::Set(_, value), Some(Answer::Held)) => Some((call.log.seat(), call.cell, value)),
+        _ => None,
+    });
+    let held: Vec<_> = held.collect();
+    for call in calls {
+        if let Some(&Answer::Found(Some(value))) = call.answer {
+            call.tainted |= held.contains(&(call.log.seat(), call.cell, value));
+        }
     }
 }

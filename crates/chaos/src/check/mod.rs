@@ -72,6 +72,7 @@ pub struct Evidence<'a> {
 impl Evidence<'_> {
     pub fn of(history: &History) -> Evidence<'_> {
         let mut calls: Vec<_> = history.logs.iter().flat_map(calls::of).collect();
+        calls::mark_sights_of_held_bytes(&mut calls);
         calls.sort_by_key(|call| call.sent);
         Evidence { history, clock: history.clock(), calls, timeline: Timeline::of(history) }
     }

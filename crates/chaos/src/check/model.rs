@@ -58,7 +58,9 @@ impl<'a> Step<'a> {
     pub fn of(call: &'a Call<'a>) -> Option<Step<'a>> {
         let (claim, deadline) = match call.answer {
             _ if call.tainted || call.fate == Some(Fate::Discarded) => return None,
-            None | Some(Answer::Failed(_)) if call.op.is_change() => (Claim::Changed(call.op, None), NEVER),
+            None | Some(Answer::Failed(_) | Answer::Held) if call.op.is_change() => {
+                (Claim::Changed(call.op, None), NEVER)
+            }
             None | Some(Answer::Failed(_) | Answer::NoSpace) => return None,
             Some(answer) => (Claim::of(call.op, answer), call.answered),
         };
@@ -74,7 +76,7 @@ impl<'a> Step<'a> {
 
     /// Its client never learnt whether it happened.
     pub fn is_unanswered(&self) -> bool {
-        matches!(self.call.answer, None | Some(Answer::Failed(_)))
+        matches!(self.call.answer, None | Some(Answer::Failed(_) | Answer::Held))
     }
 
     pub fn is_change(&self) -> bool {

@@ -107,7 +107,7 @@ fn unexcused(timeline: &Timeline<'_>, call: &Call<'_>) -> Option<(Promise, &'sta
         _ if lost && !evicted(call.settled) => {
             Some((Promise::EarlyReplies, "a change was lost, though its client had not been silent for long"))
         }
-        Answer::NoSpace if !full() => Some((Promise::NoErrors, "the store was not full")),
+        Answer::NoSpace | Answer::Held if !full() => Some((Promise::NoErrors, "the store was not full")),
         Answer::Failed(_) if !evicted(call.answered) => {
             Some((Promise::NoErrors, "a call failed, and no fault explains that"))
         }

@@ -236,6 +236,16 @@ fn a_link_count_changes_with_the_name_and_shows_only_a_real_change() {
 }
 
 #[test]
+fn held_bytes_show_on_their_own_client_first_and_refused_ones_never() {
+    let fault = || Fault { kind: Kind::FillStore, what: String::new(), servers: vec![], silenced: vec![] };
+    let story =
+        |answer| Story::new().event(2, 9, Event::Began(0, fault())).call(0, 10..11, Set(0, 8), answer);
+    story(Held).read(0, 12, 0, Some(8)).read(1, 14, 0, Some(7)).read(1, 16, 0, Some(8)).breaks(&[]);
+    story(Held).read(1, 14, 0, Some(8)).read(1, 16, 0, Some(7)).breaks(&[Linearizable]);
+    story(NoSpace).read(0, 12, 0, Some(8)).breaks(&[Linearizable]);
+}
+
+#[test]
 fn a_lock_has_one_holder() {
     let locked = |since| Event::Locked { slot: 0, since: since * SECOND };
     Story::new().event(0, 20, locked(10)).event(1, 30, locked(21)).breaks(&[]);

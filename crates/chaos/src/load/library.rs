@@ -108,8 +108,10 @@ impl Library {
             (Op::Set(slot, value), _) => {
                 let file = self.open(&path(slot), Access { write: true, ..Access::default() }).await?;
                 file.write(0, &contents::encode(slot, value)).await?;
-                file.flush().await?;
-                (Answer::Done { inode: None, early: true }, None)
+                match file.flush().await {
+                    Err(Errno::NoSpace) => (Answer::Held, None),
+                    flushed => flushed.map(|()| (Answer::Done { inode: None, early: true }, None))?,
+                }
             }
             (Op::Link(..), _) => unreachable!("a link needs a handle"),
         })

@@ -112,7 +112,10 @@ impl Posix {
                 let mut file = File::options().write(true).open(path(slot))?;
                 file.write_all(&contents::encode(slot, value))?;
                 // Dropping the file would hide the result.
-                nix::unistd::close(file.into_raw_fd())?;
+                match nix::unistd::close(file.into_raw_fd()) {
+                    Err(nix::errno::Errno::ENOSPC) => return Ok(Answer::Held),
+                    closed => closed?,
+                }
             }
             (Op::Link(..), _) => unreachable!("a link needs a handle"),
         }

@@ -160,7 +160,7 @@ impl Session {
     ) -> Option<JoinHandle<()>> {
         let id = self.recorder.begin(|id| Event::Call(id, cell, op));
         let (answer, early) = work.await;
-        let failed = matches!(answer, Answer::Failed(_) | Answer::NoSpace);
+        let failed = matches!(answer, Answer::Failed(_) | Answer::NoSpace | Answer::Held);
         self.recorder.record(Event::Reply(id, answer));
         if failed {
             sleep(PAUSE_AFTER_FAILURE).await;
