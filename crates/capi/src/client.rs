@@ -108,6 +108,7 @@ extern "C" fn rankfs_disconnect(fs: Option<Box<Rankfs>>) -> i32 {
             return Err(failure);
         }
         let flushed = fs.descriptors.close_all().await;
+        fs.files.send_last_reads().await;
         // Closing the client waits only for a while.
         let synced = fs.files.sync().await;
         // On a client that has stopped, the first fails at once. This still waits for what can be saved.

@@ -4,7 +4,7 @@ use rankfs_client::file::Directory;
 use rankfs_proto::name::MAX_NAME;
 
 use crate::{
-    client::{Fs, check_process, paths},
+    client::{Fs, check_process, connected, paths},
     count,
     pointers::{Out, Text, given},
     status,
@@ -31,6 +31,7 @@ extern "C" fn rankfs_opendir(fs: Fs, path: Text, dir: Out<Box<Dir>>) -> i32 {
         let paths = paths(fs)?;
         let handle = paths.resolve(path.bytes()?, true).await?.handle;
         let directory = Directory::open(paths.client(), paths.caller(), handle).await?;
+        connected(fs)?.files.note_read(handle);
         Ok(given(dir)?.write(Box::new(Dir { directory, offset: 0, process: std::process::id() })))
     })
 }

@@ -154,6 +154,9 @@ extern "C" fn rankfs_close(fs: Fs, fd: i32) -> i32 {
 extern "C" fn rankfs_read(fs: Fs, fd: i32, buffer: Output, size: usize, offset: i64) -> i64 {
     count(async {
         let open = opened_for(fs, fd, |access| access.read)?;
+        if open.flags & libc::O_NOATIME == 0 {
+            connected(fs)?.files.note_read(open.file.handle());
+        }
         open.transfer(offset, async |start| {
             let mut done = 0;
             loop {

@@ -54,7 +54,8 @@ impl Cluster {
                 if kernel_checks_permissions(number) { "suid" } else { "suid,nodefault_permissions" };
             let path = scratch.join(format!("mount{number}"));
             fs::create_dir(&path)?;
-            cluster.rankfs(&["mount", "-o", options, &path.to_string_lossy()])?;
+            // A local disk moves a time of access at a read, and a mount at the `open`.
+            cluster.rankfs(&["mount", "-o", options, "-o", "noatime", &path.to_string_lossy()])?;
             cluster.mounts.push(path);
         }
         Ok(cluster)

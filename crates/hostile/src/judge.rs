@@ -56,7 +56,10 @@ impl Judge {
             | Query::TestOtherClients { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),
             Query::Writers { seal, .. } => self.is_not_inside(seal.top.ino),
-            Query::Layouts { .. } | Query::Usage | Query::Snapshots(SnapshotRequest::List) => false,
+            Query::Layouts { .. }
+            | Query::NoteReads(_)
+            | Query::Usage
+            | Query::Snapshots(SnapshotRequest::List) => false,
             Query::Rows { .. } | Query::Manage(_) | Query::Import(_) | Query::Snapshots(_) => true,
         }
     }

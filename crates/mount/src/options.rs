@@ -4,9 +4,15 @@ use fuser::{MountOption, SessionACL};
 
 use crate::Readers;
 
-/// These are for mount(8), or about access times, which reads never change.
-const IGNORED: &str =
-    "defaults auto noauto nofail _netdev user users nouser atime noatime relatime nodiratime";
+/// These are for mount(8).
+const IGNORED: &str = "defaults auto noauto nofail _netdev user users nouser";
+
+/// Whose times of access a mount's reads move.
+#[derive(Clone, Copy)]
+pub struct Atimes {
+    pub files: bool,
+    pub directories: bool,
+}
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -44,6 +50,8 @@ pub struct Options {
     /// Whether a kernel that checks permissions is told of access control lists. The mount and the ranks go by them anyway.
     acl: bool,
     flags: Vec<MountOption>,
+    /// The mount table does not show it, since the library that mounts has no such flag.
+    nodiratime: bool,
 }
 
 impl Options {
@@ -58,6 +66,7 @@ impl Options {
             default_permissions: None,
             acl: true,
             flags: Vec::new(),
+            nodiratime: false,
         }
     }
 
@@ -70,6 +79,7 @@ impl Options {
                 self.default_permissions = Some(option == "default_permissions")
             }
             ("acl" | "noacl", "") => self.acl = option == "acl",
+            ("diratime" | "nodiratime", "") => self.nodiratime = option == "nodiratime",
             ("sealed", "") => self.sealed = true,
             ("snapshot", name) => self.snapshot = Some(name.to_owned()),
             ("root", root) => self.root = root.to_owned(),
@@ -117,6 +127,14 @@ impl Options {
         self.flags.contains(&MountOption::Async)
     }
 
+    // `noatime` is off by default. It saves a journal record for each file that is read, about once a day. It is off because
+    // a purge by time of access then removes files that are in use. Turn it on for a mount that only backs files up or
+    // scans them. See journal 192.
+    pub(crate) fn atimes(&self) -> Atimes {
+        let files = !self.flags.contains(&MountOption::NoAtime);
+        Atimes { files, directories: files && !self.nodiratime }
+    }
+
     pub(crate) fn is_read_only(&self) -> bool {
         self.sealed || self.snapshot.is_some() || self.flags.contains(&MountOption::RO)
     }
@@ -156,6 +174,8 @@ fn flag(name: &str) -> Option<(MountOption, MountOption)> {
         "nosuid" => (NoSuid, Suid),
         "exec" => (Exec, NoExec),
         "noexec" => (NoExec, Exec),
+        "atime" | "relatime" => (Atime, NoAtime),
+        "noatime" => (NoAtime, Atime),
         "sync" => (Sync, Async),
         "async" => (Async, Sync),
         _ => return None,

@@ -32,6 +32,7 @@ use crate::{
     kills::Kills,
     mount_points::MountPoints,
     ops::{Closings, DirectoryLocks, ListingShares, LockWaits, NonMappers, OpenDirectory, OpenFiles},
+    options::Atimes,
     process::{self, Readings},
     readers::Readers,
     sealed::Sealed,
@@ -75,6 +76,7 @@ pub struct Shared {
     pub readings: Readings,
     pub other_mounts: OtherMounts,
     pub sealed: Sealed,
+    pub atimes: Atimes,
     pub readers: OnceLock<Arc<Readers>>,
     /// How many requests the kernel has made.
     pub trips: AtomicU64,
@@ -134,6 +136,7 @@ impl Shared {
             readings: Readings::default(),
             other_mounts: OtherMounts::default(),
             sealed,
+            atimes: options.atimes(),
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),
             recent_groups: RecentGroups::new(),
@@ -151,7 +154,7 @@ impl Shared {
     }
 
     pub async fn close(&self) -> Result<()> {
-        self.files.commit_all().await;
+        tokio::join!(self.files.commit_all(), self.files.send_last_reads());
         let synced = self.files.sync().await;
         // On a mount that has stopped, the first fails at once. This still waits for what can be saved.
         _ = self.client.sync().await;

@@ -17,6 +17,7 @@
 //! | [`audit`] | the rules that stored rows must keep |
 
 pub mod access;
+pub mod atime;
 pub mod audit;
 mod budget;
 pub mod changes;

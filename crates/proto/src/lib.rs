@@ -3,6 +3,7 @@
 
 pub mod access;
 pub mod acl;
+pub mod atime;
 pub mod attr;
 pub mod block;
 pub mod content;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attr, BlockId, Core, Counts, Entry, Errno, Handle, Ino, Kind, Name, RankId, Timestamp,
+    atime::ReadNote,
     block::Place,
     content::{Extent, Room},
     lock::{FileLock, WaitMark},
@@ -133,6 +134,8 @@ pub enum Query {
         file: Ino,
         lock: FileLock,
     },
+    /// Moves times of access, where that is due and allowed. The answer is `NotNoted`.
+    NoteReads(Vec<ReadNote>),
 }
 
 /// A value, and whether a capability comes with it.
@@ -236,6 +239,8 @@ pub enum Answer {
     Snapshots(Box<SnapshotList>),
     IsSealed(bool),
     IsRunning(bool),
+    /// Those that must be sent again, each with the rank to send it to.
+    NotNoted(Vec<Handle>),
 }
 
 /// A change goes to the rank of [`Change::home`], which involves other ranks as needed.
@@ -350,6 +355,7 @@ impl Query {
             | TestLock { file, .. }
             | TestOtherClients { file, .. }
             | IsRunning { file } => Some(file),
+            NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),
             _ => None,
         }

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Caller, Epoch, Ino, Instant, RankId, Resource,
+    Caller, Epoch, Ino, Instant, RankId, Resource, Timestamp,
     lock::{FileLock, WaitMark},
     ops::{Answer, Change, Outcome, Query},
     snapshot::SnapshotId,
@@ -331,6 +331,8 @@ pub enum ToClient {
         rank: RankId,
         number: u64,
     },
+    /// New times of access, for inodes whose counts the client may have cached. It is not answered.
+    Accessed(Vec<(Ino, Timestamp)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@
 
 use crate::{
     Caller, Errno, Handle, Name,
+    atime::MAX_NOTES,
     content::{Extent, MAX_SUPERSEDED, Room, inline_bytes},
     ids::MAX_RANKS,
     lock::MAX_LOCKS_NAMED,
@@ -115,6 +116,7 @@ impl Query {
             | Query::Sealed { span: Span::After(it) | Span::Only(it), .. }
             | Query::List { after: it, .. } => name(it),
             Query::GetXattr { name, .. } => xattr_name(name),
+            Query::NoteReads(notes) => at_most(notes, MAX_NOTES, Errno::TooBig),
             Query::Layouts { files } => at_most(files, MAX_LAYOUTS, Errno::TooBig),
             // Only an administrator's are run, and anyone's are charged for.
             Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),

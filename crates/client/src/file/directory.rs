@@ -91,6 +91,10 @@ impl Listing {
 }
 
 impl Directory {
+    pub fn handle(&self) -> Handle {
+        self.handle
+    }
+
     pub async fn open(client: &Client, caller: &Caller, handle: Handle) -> Result<Directory> {
         let _held = client.hold(handle.ino);
         let core = client.core(caller, handle).await?;

@@ -1,6 +1,6 @@
 //! What all the openings of one file share, apart from its contents.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use rankfs_proto::Handle;
 
@@ -11,13 +11,15 @@ pub struct Inode {
     pub shared: Arc<Shared>,
     pub handle: Handle,
     pub locks: Locks,
+    /// One of its openings has been for reading, and moves its time of access.
+    pub is_being_read: AtomicBool,
     _held: Held,
 }
 
 impl Inode {
     pub fn new(shared: Arc<Shared>, handle: Handle) -> Inode {
         let _held = shared.client.hold(handle.ino);
-        Inode { shared, handle, locks: Locks::default(), _held }
+        Inode { shared, handle, locks: Locks::default(), is_being_read: false.into(), _held }
     }
 
     pub fn files(&self) -> Files {

@@ -3,6 +3,7 @@
 //! This is a thin shell around the [`contents`](crate::contents) machine. Dropping the future of a call abandons
 //! it, which is what to do when its caller has been killed.
 
+mod atimes;
 mod directory;
 mod holes;
 mod inode;
@@ -24,7 +25,7 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 
-use self::inode::Inode;
+use self::{atimes::Atimes, inode::Inode};
 pub use self::{
     directory::{Directory, Listing, ListingShare},
     holes::Region,
@@ -76,11 +77,17 @@ struct Shared {
     open: Mutex<FxHashMap<Ino, Weak<Inode>>>,
     /// From its first lock on.
     follows_drains: Once,
+    atimes: Atimes,
 }
 
 impl Files {
     pub fn new(client: Client) -> Files {
-        Files(Arc::new(Shared { client, open: Mutex::default(), follows_drains: Once::new() }))
+        Files(Arc::new(Shared {
+            client,
+            open: Mutex::default(),
+            follows_drains: Once::new(),
+            atimes: Atimes::default(),
+        }))
     }
 
     /// Rises whenever writes may have been lost. Bytes that were cached before may then be ones that no
@@ -201,7 +208,7 @@ impl Files {
 
     /// The attributes as they will be once this client's writes are committed.
     pub async fn getattr(&self, caller: &Caller, handle: Handle) -> Result<Attr> {
-        self.getattr_for(caller, handle, SizeFor::Showing).await
+        Ok(self.with_own_read(self.getattr_for(caller, handle, SizeFor::Showing).await?, None))
     }
 
     /// The same. A size for reading counts no append that has yet to find its place, so it never ends within a record.
@@ -231,7 +238,7 @@ impl Files {
             let has_writes = self.0.client.contents(|contents| contents.has_any_backlog());
             let attr = if follow { paths.stat(path).await } else { paths.lstat(path).await }?;
             if !has_writes || attr.core.kind != Kind::File {
-                return Ok(attr);
+                return Ok(self.with_own_read(attr, None));
             }
             // Until now we did not know which file to keep, so its writes may be neither here nor in that answer.
             match self.getattr(paths.caller(), attr.handle).await {
@@ -269,6 +276,9 @@ impl Files {
 
     /// Changes attributes after any buffered writes, which would otherwise undo a new size or time.
     pub async fn setattr(&self, caller: &Caller, handle: Handle, set: SetAttr) -> Result<Attr> {
+        if set.atime.is_some() {
+            self.forget_read(handle.ino);
+        }
         let client = &self.0.client;
         if set.size.is_some() && !set.opened {
             let core = client.core(caller, handle).await?;

@@ -423,6 +423,9 @@ impl ClientMachine {
             }
             ToClient::Renewed { lease: None, .. } | ToClient::Farewell => {}
             ToClient::Revoke { serial, resources } => session.on_revoke(serial, &resources, env),
+            ToClient::Accessed(times) => {
+                times.into_iter().for_each(|(ino, at)| session.cache.set_atime(ino, at))
+            }
             ToClient::Candidates(candidates) => session.candidates = candidates,
             ToClient::Census(census) => self.on_census(rank, conn, census),
             ToClient::WriterCensus(census) => self.on_writer_census(conn, census, Bound::Unbounded),

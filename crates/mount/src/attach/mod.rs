@@ -94,6 +94,7 @@ fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, Optio
             MountOption::Dev => flags &= !libc::MS_NODEV,
             MountOption::Suid => flags &= !libc::MS_NOSUID,
             MountOption::NoExec => flags |= libc::MS_NOEXEC,
+            MountOption::NoAtime => flags |= libc::MS_NOATIME,
             MountOption::Sync => flags |= libc::MS_SYNCHRONOUS,
             _ => {}
         }

@@ -40,7 +40,8 @@ impl Call {
         let (kernel, asked_at) = (&self.mount.kernel, Instant::now());
         let purpose = if kernel.has_readers(id) { SizeFor::Reading } else { SizeFor::Showing };
         let found = self.mount.files.getattr_for(&self.caller, self.handle(id)?, purpose).await;
-        let found = found.map(|attr| self.with_mapped_stores(id, attr));
+        let found = found
+            .map(|attr| self.with_mapped_stores(id, self.mount.files.with_own_read(attr, Some(self.pid))));
         if let Ok(attr) = &found
             && attr.core.kind == Kind::File
         {

@@ -172,6 +172,10 @@ impl Call {
         }
         let is_direct = self.goes_round_cache(Some(id), flags).await;
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
+        // Its reads may all come from the kernel's pages.
+        if access.read && flags & libc::O_NOATIME == 0 && self.mount.atimes.files {
+            file.note_opened_to_read(self.pid);
+        }
         let mut open = OpenFile::new(&self, file, Version { losses, file: core.version }, flags, is_direct);
         if access.execute {
             let program = self.as_program(&open.file, &core).await?;

@@ -16,6 +16,7 @@ use crate::{
 pub struct OpenDirectory {
     directory: tokio::sync::Mutex<Directory>,
     watched: Mutex<Option<Arc<Watched>>>,
+    moves_atime: bool,
 }
 
 /// Each user's share of the memory for open directories.
@@ -38,7 +39,12 @@ impl Call {
         let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
         self.mount.kernel.note_directory_opening(id);
         let directory = directory.sharing(self.mount.listing_shares.of(self.caller.uid)).into();
-        Ok(OpenDirectory { directory, watched: self.watch_directory(self.handle(id)?, flags).into() })
+        let moves_atime = self.mount.atimes.directories && flags & libc::O_NOATIME == 0;
+        Ok(OpenDirectory {
+            directory,
+            moves_atime,
+            watched: self.watch_directory(self.handle(id)?, flags).into(),
+        })
     }
 
     pub async fn releasedir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
@@ -51,7 +57,12 @@ impl Call {
     pub async fn readdir(self, dir: FileHandle, offset: u64, attrs: bool) -> Result<Listing> {
         let open = self.mount.open_directories.get(dir)?;
         open.watched.lock().take_if(|watched| !watched.was_locked());
-        open.directory.lock().await.read(offset, attrs).await
+        let mut directory = open.directory.lock().await;
+        let listing = directory.read(offset, attrs).await?;
+        if offset == 0 && open.moves_atime {
+            self.mount.files.note_read(directory.handle());
+        }
+        Ok(listing)
     }
 
     pub async fn fsyncdir(self, id: INodeNo, dir: FileHandle) -> Result<()> {

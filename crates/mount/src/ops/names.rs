@@ -272,6 +272,10 @@ impl Call {
     }
 
     pub async fn readlink(self, id: INodeNo) -> Result<Bytes> {
-        Ok(self.mount.client.readlink(&self.caller, self.handle(id)?).await?)
+        let link = self.handle(id)?;
+        if self.mount.atimes.files && self.mount.kernel.sealed(id).is_none() {
+            self.mount.files.note_read(link);
+        }
+        Ok(self.mount.client.readlink(&self.caller, link).await?)
     }
 }

@@ -74,7 +74,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         }
         Query::Writers { seal, .. } => require_inside(view, identity, seal.top),
         // Each of its files is judged like the `Extents` of that one.
-        Query::Layouts { .. } | Query::Usage | Query::Snapshots(_) => Ok(()),
+        Query::Layouts { .. } | Query::NoteReads(_) | Query::Usage | Query::Snapshots(_) => Ok(()),
         Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
     }
 }

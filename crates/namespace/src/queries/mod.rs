@@ -53,6 +53,7 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         // Only the rank knows who runs it, and this finds out whether it is the right one to ask.
         Query::IsRunning { file } => view.home(*file).map(|_| Answer::IsRunning(false)),
         Query::Writers { .. }
+        | Query::NoteReads(_)
         | Query::Usage
         | Query::Rows { .. }
         | Query::Import(_)

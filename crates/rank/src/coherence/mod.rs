@@ -6,6 +6,7 @@
 
 mod absent;
 mod absent_readers;
+mod atimes;
 mod cache_lease;
 mod caches;
 mod capabilities;
@@ -33,6 +34,7 @@ use self::{
     vacating::Vacating,
 };
 pub use self::{
+    atimes::AtimeNews,
     intents::Late,
     lessor::{Lessor, Offer},
     unclaimed::Unclaimed,

@@ -153,7 +153,7 @@ impl Coherence {
         Err(wait.into())
     }
 
-    fn revoke(&mut self, cx: &mut Context, no: SessionNo, resource: Resource, spare: bool) {
+    pub(super) fn revoke(&mut self, cx: &mut Context, no: SessionNo, resource: Resource, spare: bool) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         if spare {
             self.capabilities.add(session.cache, &[resource]);

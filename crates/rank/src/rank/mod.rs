@@ -1,5 +1,6 @@
 //! One holder's tenure of one rank. It owns the parts, and routes events between them.
 
+mod atimes;
 mod changes;
 mod commit;
 mod evictions;

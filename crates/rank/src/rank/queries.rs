@@ -135,6 +135,7 @@ impl Rank {
         let is_confined = identity.path.is_some();
         let writers = match *query {
             Query::Manage(request) => return after(0, Ok(self.answer_administrator(session, request))),
+            Query::NoteReads(ref notes) => return after(0, self.note_reads(task, notes, remote)),
             Query::Usage => return after(self.cx.db.submitted(), self.usage()),
             Query::Snapshots(ref request) => {
                 let (list, depends_on) = self.snapshots.request(&mut self.cx, request);

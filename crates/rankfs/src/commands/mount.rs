@@ -45,7 +45,7 @@ pub struct Args {
     /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
     #[arg(long)]
     foreground: bool,
-    /// As for mount(8): ro, noexec, suid, sync, allow_other and default_permissions (which are root's defaults),
+    /// As for mount(8): ro, noatime, noexec, suid, sync, allow_other and default_permissions (which are root's defaults),
     /// noallow_other, nodefault_permissions (faster, for a node with one user), dev (which needs default_permissions),
     /// noacl (a little faster, if nobody uses access control lists),
     /// async (stay fast even where syncfs and umount would then save nothing, as on an ordinary user's mount),

@@ -1,6 +1,7 @@
 //! What one rank has leased to us. Each session has a table of its own, so a revoke, a lease, a rejoin
 //! or a release concerns exactly one rank, even if two have leased the same resource.
 
+mod atimes;
 mod clearance;
 mod directories;
 mod invalidations;

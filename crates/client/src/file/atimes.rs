@@ -1,0 +1,232 @@
+//! Telling the ranks what has been read, in the background. See `rankfs_proto::atime`.
+//!
+//! The notes go as queries. So they are in no job's order, no sync waits for them, and an eviction that takes one is no loss.
+
+use std::{
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use futures::future::join_all;
+use itertools::Itertools;
+use parking_lot::{Mutex, Once};
+use rankfs_proto::{
+    Attr, Caller, Handle, Ino, RankId, Timestamp,
+    atime::{MAX_NOTES, ReadNote},
+    ops::{Answer, Query},
+};
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+
+use super::{File, Files, Shared};
+use crate::{Read, Value};
+
+/// Long enough for many notes to share a message.
+const GATHER_FOR: Duration = Duration::from_millis(100);
+/// A note that finds its inode busy, or its rank behind, is sent again this much later.
+const SEND_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// How long a note waits for its opener's first look.
+const OPENER_LOOKS_WITHIN: Duration = Duration::from_secs(1);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(600);
+/// The times of a file with several names are never cached, so only its rank knows whether a read is due. It is asked again
+/// after a second, and then twice as late each time, up to this.
+const LONGEST_QUIET: Duration = Duration::from_secs(512);
+/// An opening may be read through the kernel's pages for months, so it counts as a read this often.
+const RENEW_EVERY: Duration = Duration::from_secs(3600);
+const LAST_PATIENCE: Duration = Duration::from_secs(1);
+/// Beyond so many unanswered notes, as while a rank is down, further reads go unnoted.
+const MAX_KEPT: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Atimes {
+    notes: Mutex<Notes>,
+    has_news: Arc<Notify>,
+    sender: Once,
+}
+
+#[derive(Default)]
+struct Notes {
+    unanswered: FxHashMap<Ino, Noted>,
+    /// Some may have been taken back since.
+    to_send: Vec<Handle>,
+    /// They may have changed nothing, or nothing that the cache shows.
+    answered: FxHashMap<Ino, Noted>,
+}
+
+#[derive(Clone, Copy)]
+struct Noted {
+    note: ReadNote,
+    /// The inode's ctime, if that was cached.
+    ctime: Option<Timestamp>,
+    since: Instant,
+    /// This thread has only opened the file, and has yet to look at it.
+    opener: Option<u32>,
+    /// For so long another note would tell the rank nothing new, unless the inode has changed.
+    quiet: Duration,
+}
+
+impl File {
+    /// For an opening whose reads may not be seen. It counts as a read now, and for as long as the file stays open.
+    ///
+    /// `tar` and `cp` look at a file between opening and reading it, and keep the time of access that they find, to restore it
+    /// or to give it to their copy. So the first look of the thread that has opened it still shows the old time.
+    pub fn note_opened_to_read(&self, thread: u32) {
+        self.inode.is_being_read.store(true, Relaxed);
+        self.inode.files().note(self.handle(), Some(thread));
+    }
+}
+
+impl Files {
+    /// It never waits, and sends nothing if the cache shows that the time of access is fresh.
+    pub fn note_read(&self, node: Handle) {
+        self.note(node, None);
+    }
+
+    fn note(&self, node: Handle, opener: Option<u32>) {
+        let Shared { client, atimes, .. } = &*self.0;
+        let counts = match client.cached(&Caller::root(), &Read::GetAttr { node }) {
+            Some(Ok(Value::Attr(attr))) => Some(attr.counts),
+            _ => None,
+        };
+        let (at, replaces) = (rankfs_net::clock::now().wall, counts.map(|counts| counts.atime));
+        let note = ReadNote { node: node.ino, at, replaces };
+        if client.snapshot().is_none()
+            && counts.is_none_or(|counts| note.is_due(&counts))
+            && atimes.notes.lock().add(node, note, counts.map(|counts| counts.ctime), opener)
+        {
+            let sender = || send_in_turns(Arc::downgrade(&self.0), atimes.has_news.clone());
+            atimes.sender.call_once(|| _ = tokio::spawn(sender()));
+            atimes.has_news.notify_one();
+        }
+    }
+
+    /// Shows this client's own read before the rank has heard of it.
+    pub fn with_own_read(&self, mut attr: Attr, thread: Option<u32>) -> Attr {
+        if let Some(Noted { note, opener, .. }) =
+            self.0.atimes.notes.lock().unanswered.get_mut(&attr.handle.ino)
+            && opener.take_if(|opener| Some(*opener) == thread).is_none()
+            && note.is_due(&attr.counts)
+            && !attr.core.seal.has_marks()
+        {
+            attr.counts.atime = note.at;
+        }
+        attr
+    }
+
+    /// Before the time of access is set by hand, which an earlier read must not undo.
+    pub(super) fn forget_read(&self, node: Ino) {
+        let mut notes = self.0.atimes.notes.lock();
+        notes.unanswered.remove(&node);
+        notes.answered.remove(&node);
+    }
+
+    /// For just before the client is closed. It waits only for a moment.
+    pub async fn send_last_reads(&self) {
+        self.0.atimes.notes.lock().unanswered.values_mut().for_each(|it| it.opener = None);
+        let all_answered = async {
+            while !self.0.atimes.notes.lock().unanswered.is_empty() {
+                self.send_reads().await;
+                sleep(GATHER_FOR / 100).await;
+            }
+        };
+        _ = timeout(LAST_PATIENCE, all_answered).await;
+    }
+
+    async fn send_reads(&self) {
+        let map = self.0.client.map();
+        let (ready, are_any_left) = self.0.atimes.notes.lock().take_ready();
+        if are_any_left {
+            self.0.atimes.has_news.notify_one();
+        }
+        let by_rank = ready.into_iter().map(|(rank, note)| (map.resolve(rank), note)).into_group_map();
+        let batches =
+            by_rank.iter().flat_map(|(&rank, notes)| notes.chunks(MAX_NOTES).map(move |it| (rank, it)));
+        join_all(batches.map(|(rank, batch)| self.send_batch(rank, batch))).await;
+    }
+
+    async fn send_batch(&self, rank: RankId, batch: &[ReadNote]) {
+        let Shared { client, atimes, .. } = &*self.0;
+        let left = match client.query(rank, Query::NoteReads(batch.to_vec())).await {
+            Ok(Answer::NotNoted(left)) => left,
+            _ => Vec::new(),
+        };
+        atimes.notes.lock().on_answer(batch, &left);
+        if left.iter().any(|node| node.rank == rank) {
+            sleep(SEND_AGAIN_AFTER).await;
+        }
+        if !left.is_empty() {
+            atimes.notes.lock().to_send.extend(left);
+            atimes.has_news.notify_one();
+        }
+    }
+
+    fn note_open_files(&self) {
+        let open: Vec<_> = self.0.open.lock().values().cloned().collect();
+        let being_read =
+            open.iter().filter_map(Weak::upgrade).filter(|inode| inode.is_being_read.load(Relaxed));
+        being_read.for_each(|inode| self.note_read(inode.handle));
+    }
+}
+
+async fn send_in_turns(shared: Weak<Shared>, has_news: Arc<Notify>) {
+    let mut renewals = tokio::time::interval_at((Instant::now() + RENEW_EVERY).into(), RENEW_EVERY);
+    loop {
+        let is_time_to_renew = tokio::select! {
+            () = has_news.notified() => false,
+            _ = renewals.tick() => true,
+        };
+        sleep(GATHER_FOR).await;
+        let Some(files) = shared.upgrade().map(Files) else { return };
+        if is_time_to_renew {
+            files.note_open_files();
+        }
+        // By itself, since one of its ranks may be down.
+        tokio::spawn(async move { files.send_reads().await });
+    }
+}
+
+impl Notes {
+    /// Says whether it is to be sent.
+    fn add(&mut self, node: Handle, note: ReadNote, ctime: Option<Timestamp>, opener: Option<u32>) -> bool {
+        let is_alike = |it: &&Noted| it.ctime == ctime;
+        let last = self.answered.get(&node.ino).filter(is_alike);
+        if self.unanswered.get(&node.ino).filter(is_alike).is_some()
+            || self.unanswered.len() >= MAX_KEPT
+            || last.is_some_and(|last| last.since.elapsed() < last.quiet)
+        {
+            return false;
+        }
+        let quiet = last.map_or(Duration::from_secs(1), |last| LONGEST_QUIET.min(2 * last.quiet));
+        self.unanswered.insert(node.ino, Noted { note, ctime, since: Instant::now(), opener, quiet });
+        self.to_send.push(node);
+        true
+    }
+
+    /// Says too whether any must wait.
+    fn take_ready(&mut self) -> (Vec<(RankId, ReadNote)>, bool) {
+        let mut ready = Vec::new();
+        self.to_send.retain(|node| {
+            let Some(noted) = self.unanswered.get(&node.ino) else { return false };
+            let waits = noted.opener.is_some() && noted.since.elapsed() < OPENER_LOOKS_WITHIN;
+            ready.extend((!waits).then_some((node.rank, noted.note)));
+            waits
+        });
+        (ready, !self.to_send.is_empty())
+    }
+
+    fn on_answer(&mut self, batch: &[ReadNote], left: &[Handle]) {
+        if self.answered.len() >= MAX_KEPT {
+            self.answered.clear();
+        }
+        for note in batch {
+            let Some(&sent) = self.unanswered.get(&note.node).filter(|it| it.note == *note) else { continue };
+            if sent.since.elapsed() > GIVE_UP_AFTER || left.iter().all(|node| node.ino != note.node) {
+                self.unanswered.remove(&note.node);
+                self.answered.insert(note.node, sent);
+            }
+        }
+    }
+}

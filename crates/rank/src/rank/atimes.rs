@@ -1,0 +1,55 @@
+//! Journaling the times of reads. See `rankfs_proto::atime`.
+
+use rankfs_database::ChangesRoom;
+use rankfs_namespace::{Obstacle, RemoteRows, Step, Stop, atime};
+use rankfs_proto::{Handle, atime::ReadNote, ops::Answer};
+
+use super::Rank;
+use crate::{coherence::AtimeNews, host::Actor, tasks::QueryTask};
+
+impl Rank {
+    /// It may be run again from the start, since a read that has been noted is no longer due.
+    pub(super) fn note_reads(
+        &mut self,
+        task: &QueryTask,
+        notes: &[ReadNote],
+        remote: &mut RemoteRows,
+    ) -> Step<Answer> {
+        // A full store has no room for what nobody has asked for.
+        if self.cx.db.room_for_changes() != ChangesRoom::Any {
+            return Ok(Answer::NotNoted(Vec::new()));
+        }
+        self.operate(Actor::Rank, remote, |view| atime::prefetch(view, notes));
+        let (mut news, mut left) = (AtimeNews::default(), Vec::new());
+        let noted = notes.iter().enumerate().try_for_each(|(nth, note)| {
+            let has_room = (nth == 0 || self.cx.budget.has_room()) && self.cx.admit_change().is_ok();
+            let rank = match has_room.then(|| self.note_read(task, note, remote, &mut news)) {
+                Some(Ok(()) | Err(Stop::Fail(_) | Stop::Damaged | Stop::OverBudget)) => return Ok(()),
+                Some(Err(stop @ (Stop::Wait(Obstacle::Block(_)) | Stop::Fetch(_)))) => return Err(stop),
+                Some(Err(Stop::Moved(rank))) => rank,
+                Some(Err(_)) | None => self.cx.id,
+            };
+            left.push(Handle { ino: note.node, rank });
+            Ok(())
+        });
+        news.send(&mut self.cx);
+        noted.map(|()| Answer::NotNoted(left))
+    }
+
+    fn note_read(
+        &mut self,
+        task: &QueryTask,
+        note: &ReadNote,
+        remote: &mut RemoteRows,
+        news: &mut AtimeNews,
+    ) -> Step<()> {
+        let (new, _) = self.operate(Actor::Session(task.session), remote, |view| {
+            atime::note_read(view, &task.identity, &task.caller, note)
+        });
+        if let Some(new) = new? {
+            self.coherence.spread_atime(&mut self.cx, note.node, &new, news)?;
+            self.cx.db.commit_unhurried([new.row], []);
+        }
+        Ok(())
+    }
+}
