@@ -147,6 +147,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
 - 178 [Databases that share memory through a file](178-shared-memory-across-nodes.md)
 - 179 [Knowing who runs a program, with no record for each start](179-who-runs-a-program.md)
+- 190 [Importing whole files](190-importing-whole-files.md)
+- 191 [Counting holes](191-counting-holes.md)
+- 192 [Times of access](192-times-of-access.md)
 - 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
 - 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
 - 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
@@ -264,6 +267,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A220 | [`fallocate` grants ten times the size of the store](bug-A220-fallocate-promises-missing-room.md) | mended |
 | A221 | [`rankfs_disconnect` gives EIO for an ENOSPC that was already reported](bug-A221-disconnect-gives-eio-for-a-full-store.md) | mended |
 | A222 | [An eviction with no server fault loses the writes that were uploaded and not committed](bug-A222-eviction-loses-uploaded-bytes.md) | mended |
+| A290 | [An import, and then `rsync --remove-source-files`, destroys the only copy](bug-A290-an-import-loses-the-only-copy.md) | mended |
+| A291 | [A purge by time of access deletes files that are in use](bug-A291-a-purge-deletes-files-in-use.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -432,6 +437,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C201 | [A write leaves an mtime that lies in the future](bug-C201-a-write-keeps-a-future-mtime.md) | mended |
 | C202 | [Three errors of the C library differ from Linux's](bug-C202-three-errors-of-the-library.md) | mended |
 | C282 | [Inode numbers collide in programs that keep them as doubles](bug-C282-inode-numbers-collide-as-doubles.md) | mended |
+| C290 | [Copies fill a file's holes, and the store](bug-C290-copies-fill-holes.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |

@@ -1,0 +1,32 @@
+# 190. Importing whole files
+
+**The problem.** `import --tree` brought names and attributes, and advised an `rsync` for the contents. That took as long as copying everything in through a mount, and a plain one
+with `--remove-source-files` destroyed the only copy ([A290](bug-A290-an-import-loses-the-only-copy.md)).
+
+## Options
+| | For | Against |
+|---|---|---|
+| Put contents into the bulk layer | No request for each file | The importer would write packs and blocks outside any session's reservations. A layer is all or nothing and dies with its holder, so nothing could be resumed, and a second run needs another path anyway |
+| Bulk-load the names, then fill the files | The tree shows at once | For days it would be full of files that look whole |
+| **An ordinary client, with 512 names under way** | Exactly once through takeovers for nothing. One path for the first run, a resumed one and an update | Four changes and two queries a file |
+
+Only the last was built. The first two were ruled out by what they cannot promise, not by a measurement.
+
+## Choices within it
+- **A stage, and a rename.** Setting the mtime last would be enough for `rsync`, and save a change. But `cp -u` takes a half-written file for newer than its source, and any reader takes it for short.
+  One stage at the top, closed to all but root, also means that a file is out of reach until it has its owner and list, inherits nothing, and that what a killed run left is in one place.
+- **No lock, and no notes.** A dead importer's lock would hold up its successor for 45 s. Each run has a stage of its own and removes the others, so of two at once the first fails and harms nothing.
+  A mark on the top, to refuse a directory that no import made, would have shown as a difference to `rsync -X`.
+- **Files written in rankfs are spared.** A second run after users have begun must not undo their work. An imported file's mtime is never its ctime, and is no later than its source's ctime.
+  The rule misses a file that was edited, then renamed or chmodded, and then edited at the source too. The later edit wins there, as with `rsync -u`.
+- **A file is never handed to another owner on the strength of its size and time.** Otherwise a user could move somebody's file to the name of one of their own, and have the next run chown it. The contents are compared first.
+- **Verifying** reads the copy back from the cluster and compares a hash of each run of bytes, so the source is read once.
+- **Files without contents** show 1970. Failing their `stat` would stop every tool, but also `rm` and `ls`. A wrong size would stop `--size-only` too, and spoil the trials of scale that they are for.
+
+## What went wrong
+- The first version copied no extended attribute and said nothing: `rustix`'s `listxattr` gives 0 for an empty buffer, and not the size. Comparing with `rsync -aHAXSc` found it at once. The importer's own second run agreed with itself.
+- The rule for 1970 went by a size with no version, which a new file with buffered bytes has too. The differential test found that.
+- The first run over 257,723 names made 398,556 revokes, all of the importer's own capabilities: a rename to another directory changes a file's row, and the client gave that back only for directories. It now does for files too.
+
+## Figures
+In a build at level 1, on three cores of an overloaded machine, 8,877 names took 4.7 s, and `rsync -aHAXS` through a mount 77.6 s.

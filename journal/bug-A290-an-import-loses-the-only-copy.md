@@ -1,0 +1,15 @@
+# A290. An import, and then `rsync --remove-source-files`, destroys the only copy
+
+State: mended
+
+**How it showed.** Imported files had their source's size and time, and no contents. `rsync -a --remove-source-files` skipped them, removed the originals and exited with 0. `rankfs check` found nothing. The import also dropped access lists without a word.
+
+**Found by.** A review of the defaults, on real processes.
+
+**Cause.** `import --tree` copied only names and attributes.
+
+**Mend.** It copies everything, and a file gets its name only when it is whole. A file that has no contents, from a listing or an older import, shows 1970 as its mtime, and `check` counts it. See [journal 190](190-importing-whole-files.md).
+
+**Test.** The cases of A290, in `cases/moving_in.py`.
+
+**Left.** `rsync --size-only --remove-source-files` still takes a file without contents for whole.
