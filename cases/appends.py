@@ -52,7 +52,6 @@ def a_program_with_a_ring_reads_its_append_in_the_wrong_place(cluster, a, b):
 
 
 @case("B87")
-@expected_to_fail
 def a_program_with_a_ring_reads_a_short_append_in_the_wrong_place(cluster, a, b):
     """The same within one page, which the mount can drop only after its answer."""
     ring()

@@ -321,7 +321,6 @@ def by_io_uring(operation, file, buffer, offset, flags=0, count=None):
 
 
 @case("B21")
-@expected_to_fail
 def a_read_into_a_mapping_by_a_later_io_uring_is_lost(cluster, a, b):
     """The same by io_uring, whose transfers no other process can see."""
     return read_into_output(b, a / "output", lambda: os.open(a / "input", os.O_RDONLY), lambda *call: by_io_uring(READ, *call))
@@ -478,7 +477,6 @@ def dense_stores_undo_a_write_between_them(cluster, a, b):
 
 
 @case("B24")
-@expected_to_fail
 def a_store_of_a_stale_pages_own_value_is_lost(cluster, a, b):
     """One node has a flag mapped. Another sets it and syncs. With no lock or open, the first clears it and syncs. It should be clear."""
     (a / "f").write_bytes(b"0")
@@ -492,7 +490,7 @@ def a_store_of_a_stale_pages_own_value_is_lost(cluster, a, b):
 
 
 @case("B8")
-@expected_to_fail
+@by_hand
 def sendfile_beside_a_truncation_shows_zeros(cluster, a, b):
     """A file of x's is written to 200,000 bytes and cut back, again and again. Copies of it by sendfile, which goes through the page cache, should have no zeros."""
     def copier(mount):
@@ -1225,7 +1223,7 @@ def sendfile_beside_the_lengthening_of_a_dirty_page_shows_zeros(cluster, a, b):
 
 
 @case("B6")
-@expected_to_fail
+@by_hand
 def sendfile_shows_zeros_for_what_was_added_during_a_lengthening(cluster, a, b):
     """The same if the other node's bytes land while the truncation is on its way. They came first if that node then saw no larger size."""
     def follow():
@@ -1432,7 +1430,6 @@ def sendfile_of_a_refused_write_shows_zeros_if_the_helper_is_late(cluster, a, b)
 
 
 @case("B8")
-@expected_to_fail
 def sendfile_after_a_truncation_shows_zeros_if_the_helper_is_late(cluster, a, b):
     """Another node cuts a file back."""
     return send_what_has_shrunk(cluster, a, lambda file: (os.write(file, b"x" * 100_000), os.fsync(file), os.truncate(b / "f", 70_000)))
@@ -1461,7 +1458,6 @@ def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_late(cluster, a, 
 
 
 @case("B25")
-@expected_to_fail
 def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_held(cluster, a, b):
     """For longer than the mount waits."""
     return clear_after_a_truncation(cluster, mount_under(cluster, *OWN_PROCESSES), b, 40)

@@ -40,6 +40,6 @@ race("B25", "truncations")
 race("B2", "anything")
 # What is left of B6 is a rare race inside the kernel, so this passes only most of the time.
 by_hand(race("B6", "log-pages"))
-expected_to_fail(race("B24", "flag"))
+race("B24", "flag")
 expected_to_fail(race("B12", "long-appends"))
-expected_to_fail(race("B82", "emptying"))
+race("B82", "emptying")

@@ -115,7 +115,6 @@ def mapping_a_filled_file_again_commits_each_page_by_itself(cluster, a, b):
 
 
 @case("B35")
-@expected_to_fail
 def mapping_a_leased_file_again_commits_each_page_by_itself(cluster, a, b):
     """The same for a file that has a lease."""
     return writes_back_in_bulk(a, b, lambda file: (fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK), mmap.mmap(file, 0).close()))
@@ -170,7 +169,6 @@ def storing_the_same_bytes_leaves_the_time(cluster, a, b):
 
 
 @case("B44")
-@expected_to_fail
 def a_direct_read_from_a_local_disk_into_a_mapping_is_lost(cluster, a, b):
     """A job reads its scratch file with O_DIRECT, straight into its mapped output, while another process maps that too."""
     def keep_mapping():
@@ -212,7 +210,6 @@ def memory_that_cannot_be_pinned_is_refused(cluster, a, b):
 
 
 @case("B45")
-@expected_to_fail
 def later_memory_that_cannot_be_pinned_is_refused(cluster, a, b):
     """The same in a program that opens the files before it has such memory."""
     (a / "key").write_bytes(b"key")

@@ -150,6 +150,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 190 [Importing whole files](190-importing-whole-files.md)
 - 191 [Counting holes](191-counting-holes.md)
 - 192 [Times of access](192-times-of-access.md)
+- 172 [A lease on a file's pages](172-a-lease-on-pages.md)
 - 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
 - 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
 - 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
@@ -296,8 +297,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B21 | [A `read` into a shared mapping is lost if its pages are dropped meanwhile](bug-B21-a-read-into-a-mapping-is-lost.md) | **partly mended** |
 | B22 | [An asynchronous reader stops at the old end of a file](bug-B22-asynchronous-followers-stop.md) | mended |
 | B23 | [A mount that cannot see its callers refuses their truncations](bug-B23-unseen-truncations-are-refused.md) | mended |
-| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **open** |
-| B25 | [A mapped page's write-back turns another node's append into zeros](bug-B25-the-kernel-zeroes-a-pages-tail.md) | **partly mended** |
+| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **partly mended** |
+| B25 | [A mapped page's write-back turns another node's append into zeros](bug-B25-the-kernel-zeroes-a-pages-tail.md) | mended |
 | B26 | [A seek to the end finds an old size](bug-B26-a-seek-finds-an-old-size.md) | mended |
 | B27 | [`tail` cuts a shared log's last line](bug-B27-tail-cuts-a-shared-log.md) | mended |
 | B28 | [A stopped helper hangs opens](bug-B28-a-stopped-helper.md) | mended |
@@ -313,7 +314,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B41 | [An append that ends early is held back, and outlives a truncation](bug-B41-a-short-append-is-held-back.md) | mended |
 | B42 | [Stores through a mapping land after a later `rename`, `link` or `chmod`](bug-B42-mapped-stores-come-after-a-rename.md) | mended |
 | B43 | [Storing the bytes that a file already has leaves its mtime](bug-B43-same-bytes-leave-the-time.md) | mended |
-| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **open** |
+| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **partly mended** |
 | B45 | [`read` and `write` give EFAULT for memory that cannot be pinned](bug-B45-memory-that-cannot-be-pinned.md) | **partly mended** |
 | B46 | [Appends by io_uring are not in their file after `fsync`](bug-B46-appends-by-io-uring-are-held-back.md) | mended |
 | B47 | [Zeros that are stored over a write beyond an earlier end are lost](bug-B47-stored-zeros-are-lost.md) | mended |
@@ -341,7 +342,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B81 | [Each lengthening of a mapped file waits a second, with no other writer](bug-B81-a-lengthening-waits-a-second.md) | mended |
 | B82 | [An `open` with `O_TRUNC` cuts off what a neighbour has mapped since the truncation](bug-B82-the-kernel-empties-a-file-late.md) | mended |
 | B86 | [A program's own look for capabilities lets a failed write truncate the file](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md) | mended |
-| B87 | [A program that merely has a ring tears its plain appends](bug-B87-a-program-with-a-ring-tears-its-appends.md) | **partly mended** |
+| B87 | [A program that merely has a ring tears its plain appends](bug-B87-a-program-with-a-ring-tears-its-appends.md) | mended |
 | B88 | [The position after an append is not the end of the caller's record](bug-B88-the-position-after-an-append.md) | **partly mended** |
 | B89 | [An append through the cache is also written over another node's](bug-B89-a-cached-append-is-written-twice.md) | mended |
 | B90 | [`close` moves the mtime of a fragmented file](bug-B90-close-moves-the-mtime-of-a-fragmented-file.md) | mended |

@@ -37,3 +37,5 @@ A second reviewer lost bytes in three more ways. Two are B32, and the third is [
 A third checked the proof against `fuse_file_mmap`, and found no way round. With only the output's openings sent through the cache, the case with io_uring still lost 68 KiB.
 
 A fourth read `fuse_direct_io` and `fuse_file_mmap` again, and agrees. A write-back's error does not keep its page either, since `fuse_launder_folio` does not return it.
+
+**With the lease on pages.** Readers now go through the cache, and an `mmap` of a cached descriptor drops nothing ([172](172-a-lease-on-pages.md)). So the look at readers' memory and the mount's own storing of their bytes are gone, and the case with io_uring passes. What is left is what is left of B44, for a descriptor that goes round the cache.

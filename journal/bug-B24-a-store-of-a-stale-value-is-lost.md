@@ -1,6 +1,6 @@
 # B24. A store of the value that a stale page already has is lost
 
-State: open
+State: partly mended
 
 **How it showed.** It came with the mend of [B2](bug-B2-write-back-commits-whole-pages.md). One node had a flag mapped, and another set it and synced. With no lock or
 `open` between, the first cleared it and synced. It stayed set.
@@ -34,3 +34,5 @@ the usual use of a flag, and made nodes that write different bytes of one file, 
 
 A third found that this is no proof. The attempt failed for two reasons of its own, and the kernel forces neither: the page's next read could wait until the change has landed, and the rank could let the write-back that a revoke asks for
 go before the change. A mount that was stopped or cut off could then fail the write-back of a page that has gone stale, so that the loss is reported. That would be a change of the protocol, and slow for nodes that share a page. Nobody has tried it.
+
+**With the lease on pages.** A commit now recalls other nodes' pages first ([172](172-a-lease-on-pages.md)), as the third reviewer proposed. The case and the race `flag` pass. What is left is forced by FUSE: the kernel serves a mapped page without its mount, so a store can still meet a stale page on a node that has not answered a recall for a second.

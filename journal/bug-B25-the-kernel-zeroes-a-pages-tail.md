@@ -1,6 +1,6 @@
 # B25. A mapped page's write-back turns another node's append into zeros
 
-State: partly mended
+State: mended
 
 **How it showed.** A job had a header of 100 bytes mapped, and another node appended 50 and synced them. The job stored a byte, called `msync`, stored another and called `fstat`.
 All 50 bytes became zeros. So they did if the job stored once and then lengthened the file. A job that kept storing at the end of a growing log turned 6,982 of its 114,231 bytes into zeros.
@@ -38,3 +38,5 @@ SQLite with `mmap` and three kinds of journal. They then wrote the rules that ne
 
 A third attacked those, and found [B64](bug-B64-a-busy-job-seems-to-be-truncating.md). They saw the unseen case pass before that mend, so what is left of it is new. They kept the trade: the old guess could spoil another node's synced bytes
 whenever the truncating thread was slow, and the new one also needs zeros that are stored over such bytes, and a second's delay. They only read the rules for `O_CREAT` and for a late look-up, which still have no test.
+
+**With the lease on pages.** No page has a byte beyond the kernel's size any more, and a truncation is answered after a notice has raised that ([172](172-a-lease-on-pages.md)). So the kernel has nothing to zero, and the rules above are gone. The case with a helper that is held for 40 s passes.

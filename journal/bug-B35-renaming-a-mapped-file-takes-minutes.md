@@ -19,3 +19,5 @@ not wait for it. A file with a lease is left to the drop too, since the helper's
 **Cost.** A trip to the helper for every 16 such write-backs, also where a program syncs one page after another. The helper reads `/proc/locks` each time, and to inotify it is an `open` for reading. Not measured.
 
 **Review.** Someone who did not write the first mend, which had the helper go before each of the mount's own drops, replaced it with this one. A third read that for waits between the held answer and an `fsync`, found none of over a second, and broke a lease with it ([B63](bug-B63-the-helper-overlooks-a-lease.md)).
+
+**With the lease on pages.** An `open` or an `mmap` no longer drops a file's pages ([172](172-a-lease-on-pages.md)), so those cases take no commit at all. A rename or an unlock of a leased file is as it was.

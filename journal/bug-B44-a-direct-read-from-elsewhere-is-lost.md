@@ -1,6 +1,6 @@
 # B44. An `O_DIRECT` read from another file system into a shared mapping can be lost
 
-State: open
+State: partly mended
 
 **How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md). A job read a local scratch file with `O_DIRECT`, straight into its mapped
 output, while another process kept mapping that. From 128 to 320 KiB of 32 MiB stayed zeros.
@@ -26,3 +26,5 @@ Keeping the pages at an `open`, where only this mount has changed the file, was 
 
 **Review.** Someone who did not write this found that it is no proof, by reading alone. In the case no other node changes the file, so the last point does not apply to it, and the one before is a price and no bar. A mount that sent every
 opening of a mapped file through the cache, and kept its pages at an `open`, has not been built.
+
+**With the lease on pages.** A file that is open for reading and writing is now cached, so neither an `open` nor an `mmap` drops its pages ([172](172-a-lease-on-pages.md)), and the case passes. What is left is forced by FUSE, which cannot tell that a page is pinned: its bytes are lost if it must be dropped just then, for another node's change, an unlock, or the bound on originals.

@@ -20,3 +20,5 @@ opening's first answer. So nothing can mend the first but to send every opening 
 Openings that only read or only write would have had to go the same way, which is B6 again.
 
 **Review.** Someone who did not write it saw its case fail without it, and found that as strict as before. They tried nothing else.
+
+**With the lease on pages.** `O_RDWR` descriptors, and `O_RDONLY` ones of a file that is not changing, now go through the cache whatever memory their opener has ([172](172-a-lease-on-pages.md)), and the open case passes. The others still give EFAULT. For `O_RDONLY` of a changing file and `O_WRONLY` before Linux 6.6, that is new.

@@ -36,3 +36,5 @@ anything else has touched the inode meanwhile, and then only an error is not zer
 right. They narrowed the mend for B21's sake.
 
 **Review of the later mend.** The two cases of a lengthening truncation fail without its rule and pass with it. Together with the mend of B77, at `8f45713`, that rule made one node's own lengthenings wait a second each.
+
+**With the lease on pages.** Reads go through the cache again, under the rules of [172](172-a-lease-on-pages.md). The mount now sweeps a padded page before it raises the size, with new reads held back. What is left is inside the kernel: `filemap_read` takes its page and then the size, under no lock.

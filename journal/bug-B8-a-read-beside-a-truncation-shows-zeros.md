@@ -15,3 +15,5 @@ State: partly mended
 two are on the writer's mount. 38 of 121,919 copies then had zeros, and none of 90,457 on a local disk. That is a race, which a run can miss. `sendfile_after_a_truncation_shows_zeros_if_the_helper_is_late` holds the helper up instead, and is expected to fail too.
 
 **Cost.** That of B6, and some trips to the helper for a short read into the cache once the file has shrunk. Not measured.
+
+**With the lease on pages.** Under the rules of [172](172-a-lease-on-pages.md) a short read waits until the kernel has the smaller size, for a late helper too. Both open cases pass: 0 of 94,502 copies by `sendfile` had zeros. What is left is B6's race in the kernel, a helper that is held up for 30 s, and a holder of the file's lock that waits a second for the very page.

@@ -150,8 +150,10 @@ impl Answer<OpenFile> for ReplyOpen {
 }
 
 impl Answer<(Found, OpenFile)> for ReplyCreate {
-    fn answer(self, mount: &Shared, (found, file): (Found, OpenFile)) {
-        let (attr, flags) = (remember(mount, found), file.flags(mount));
+    fn answer(self, mount: &Shared, (found, mut file): (Found, OpenFile)) {
+        let attr = remember(mount, found);
+        file.join_pages(mount);
+        let flags = file.flags(mount);
         self.created(&NO_CACHING, &attr, GENERATION, mount.open_files.insert(file), flags);
     }
 }

@@ -24,7 +24,8 @@ use crate::{
     stop::STATE,
 };
 
-const MAX_WRITE_BYTES: u32 = 1 << 20;
+/// The longest read or write that the kernel sends.
+pub const MAX_TRANSFER_BYTES: u32 = 1 << 20;
 /// The kernel has one queue for the requests that no caller waits for, and lets only this many of them out at once,
 /// whoever's they are. So none may wait for a rank if we can help it: reads are [kept out](BACKGROUND_READS), and
 /// releases are answered at once. That leaves the writing back of mapped pages.
@@ -34,7 +35,7 @@ const BACKGROUND_READS: InitFlags = InitFlags::FUSE_ASYNC_READ.union(InitFlags::
 /// Each is asked for if the kernel has it. The kernel's write-back cache is not among them, because
 /// with it the kernel keeps its own idea of each file's size and time. Nor is `FUSE_ATOMIC_O_TRUNC`: the kernel would cut
 /// its pages some time after the answer to the `open`, with nothing to keep stores and write-backs away meanwhile.
-const CAPABILITIES: [InitFlags; 10] = [
+const CAPABILITIES: [InitFlags; 11] = [
     // The rank applies the umask, since a default list overrides it.
     InitFlags::FUSE_DONT_MASK,
     InitFlags::FUSE_POSIX_LOCKS,
@@ -43,7 +44,9 @@ const CAPABILITIES: [InitFlags; 10] = [
     InitFlags::FUSE_READDIRPLUS_AUTO,
     InitFlags::FUSE_PARALLEL_DIROPS,
     InitFlags::FUSE_CACHE_SYMLINKS,
-    // Openings go round the page cache, and may still map their file.
+    // A new size drops no pages. The mount does that, when they are wrong.
+    InitFlags::FUSE_EXPLICIT_INVAL_DATA,
+    // An opening that goes round the page cache may still map its file.
     InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
     InitFlags::FUSE_HAS_SYNCFS,
     // The rank clears set-id bits. With the second form of this the kernel would not look for capabilities, and only
@@ -96,7 +99,7 @@ impl fuser::Filesystem for Filesystem {
         } else if self.0.sealed.kernel_decides {
             config.remove_capabilities(InitFlags::FUSE_POSIX_LOCKS);
         }
-        _ = config.set_max_write(MAX_WRITE_BYTES);
+        _ = config.set_max_write(MAX_TRANSFER_BYTES);
         _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         Ok(())
     }
@@ -237,6 +240,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, flags) = (name_of(name), XattrFlags::XATTR_REPLACE);
+        if self.0.kernel.is_fence(&name) { return self.0.serve(req, reply, |call| call.fence(id)) }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.setxattr(id, name.clone(), None, flags));
     }
 
@@ -263,8 +267,8 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn write(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
-             flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
-        let (source, data) = (Source::of(how, flags), Bytes::copy_from_slice(data));
+             flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite) {
+        let (source, data) = (Source::of(how, flags, owner), Bytes::copy_from_slice(data));
         let if_killed = if source == Source::Mapping { IfKilled::Finish } else { IfKilled::Abandon };
         self.0.serve_on(self.0.runtime_for(0), if_killed, req, reply, |call| call.write(file, offset, source, data));
     }

@@ -6,7 +6,6 @@
 
 mod family;
 mod paths;
-mod reading;
 mod transfers;
 
 use std::{
@@ -24,8 +23,7 @@ use tokio::{sync::Semaphore, time::sleep};
 pub use self::{
     family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, uses_of},
     paths::{may_be_renaming_to, names_a_directory, unmounts},
-    reading::{Reading, Readings, memory_sizes},
-    transfers::{Mapping, Transfer, read_shared_mappings, shared_mappings},
+    transfers::{Mapping, Transfer, read_shared_mappings},
 };
 use crate::readers::spawn_blocking;
 
@@ -226,13 +224,6 @@ fn rights_wanted_by(call: &str) -> Option<u16> {
 pub async fn syncs_the_machine(pid: u32) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
     call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
-}
-
-/// Whether it waits in a call that sets a file's size.
-pub async fn truncates(pid: u32) -> bool {
-    let call = waiting_call(pid).await.unwrap_or_default();
-    let number = call.split_whitespace().next().and_then(|number| number.parse().ok());
-    matches!(number, Some(libc::SYS_truncate | libc::SYS_ftruncate))
 }
 
 /// Whether it waits in a call that writes. io_uring truncates only in its workers, and only their stacks tell what those do.

@@ -28,15 +28,14 @@ use crate::{
     groups::{Groups, RecentGroups},
     handles::Handles,
     jobs::Jobs,
-    kernel::Kernel,
+    kernel::{Kernel, PageCache, Pages},
     kills::Kills,
     mount_points::MountPoints,
-    ops::{Closings, DirectoryLocks, ListingShares, LockWaits, NonMappers, OpenDirectory, OpenFiles},
+    ops::{Closings, DirectoryLocks, ListingShares, LockWaits, OpenDirectory, OpenFiles},
     options::Atimes,
-    process::{self, Readings},
+    process,
     readers::Readers,
     sealed::Sealed,
-    table::OtherMounts,
 };
 
 pub type Result<T> = std::result::Result<T, Errno>;
@@ -60,6 +59,7 @@ pub struct Shared {
     pub client: Client,
     pub files: Files,
     pub kernel: Arc<Kernel>,
+    pub page_cache: Arc<PageCache>,
     /// The mount has `default_permissions`.
     pub kernel_checks_permissions: bool,
     /// And those checks go by access control lists.
@@ -72,9 +72,6 @@ pub struct Shared {
     pub closings: Closings,
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
-    pub non_mappers: NonMappers,
-    pub readings: Readings,
-    pub other_mounts: OtherMounts,
     pub sealed: Sealed,
     pub atimes: Atimes,
     pub readers: OnceLock<Arc<Readers>>,
@@ -102,6 +99,10 @@ impl Call {
         self.mount.kernel.handle(id)
     }
 
+    pub fn pages(&self, id: INodeNo) -> Pages {
+        self.mount.page_cache.of(id)
+    }
+
     /// Whether an answer that is given now will reach the program.
     pub async fn is_listening(&self) -> bool {
         !self.mount.kills.is_dying(self.pid).await
@@ -118,10 +119,12 @@ impl Shared {
     ) -> Shared {
         // Threads that a reader started later could inherit its scheduling class and its core.
         Client::start_transfer_threads();
+        let (files, kernel) = (Files::new(client.clone()), Arc::new(Kernel::new(root, mount_point)));
         Shared {
-            files: Files::new(client.clone()),
+            page_cache: PageCache::new(kernel.clone(), client.clone(), files.clone()),
+            files,
             client,
-            kernel: Arc::new(Kernel::new(root, mount_point)),
+            kernel,
             kernel_checks_permissions: options.kernel_checks_permissions(),
             kernel_checks_acls: options.kernel_checks_acls(),
             open_files: OpenFiles::new(),
@@ -132,9 +135,6 @@ impl Shared {
             closings: Closings::default(),
             directory_locks: DirectoryLocks::default(),
             mount_points: MountPoints::default(),
-            non_mappers: NonMappers::default(),
-            readings: Readings::default(),
-            other_mounts: OtherMounts::default(),
             sealed,
             atimes: options.atimes(),
             readers: OnceLock::new(),

@@ -6,12 +6,10 @@ use std::{
     os::unix::{ffi::OsStringExt, fs::MetadataExt},
     path::{Path, PathBuf},
     process::Command,
-    sync::Arc,
 };
 
-use parking_lot::Mutex;
 use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
+    event::{PollFd, PollFlags, poll},
     fs::{major, minor},
 };
 
@@ -46,27 +44,6 @@ impl Mounted {
         } else {
             Ok(())
         }
-    }
-}
-
-/// The machine's other mounts of rankfs, for whoever must know them at every call.
-#[derive(Default)]
-pub(crate) struct OtherMounts(Mutex<Option<(fs::File, Arc<[String]>)>>);
-
-impl OtherMounts {
-    /// The table is read again only once it has changed.
-    pub fn devices(&self, own: &str) -> Arc<[String]> {
-        let mut known = self.0.lock();
-        let is_unchanged =
-            |table| poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(0);
-        if let Some((_, devices)) = known.as_ref().filter(|(table, _)| is_unchanged(table)) {
-            return devices.clone();
-        }
-        let table = fs::File::open(TABLE);
-        let devices = mounted().unwrap_or_default().into_iter().map(|mount| mount.device());
-        let devices: Arc<[String]> = devices.filter(|device| device != own).collect();
-        *known = table.ok().map(|table| (table, devices.clone()));
-        devices
     }
 }
 

@@ -136,6 +136,10 @@ pub enum Query {
     },
     /// Moves times of access, where that is due and allowed. The answer is `NotNoted`.
     NoteReads(Vec<ReadNote>),
+    /// Takes a lease on the file's pages. It is answered as `GetAttr` is, without the counts.
+    Pages {
+        file: Ino,
+    },
 }
 
 /// A value, and whether a capability comes with it.

@@ -90,6 +90,10 @@ pub enum Breach {
     NoRevoke,
     /// A client reads its cache after its lease has ended.
     EndlessCacheLease,
+    /// A change of a file does not wait for other nodes to drop its pages.
+    NoRecall,
+    /// A client trusts its leases on pages after it has lost the connection on which they would have been recalled.
+    UndoubtedPages,
     /// A change goes past a silent client's cache, and no successor is told.
     UnrecordedLapse,
     /// A successor does not wait for the cache leases that its predecessor granted.
@@ -146,7 +150,7 @@ pub enum Breach {
     FullStoreDropsBytes,
     /// Writes whose blocks went with an evicted session are given up, and not uploaded again.
     StrandedBlocksAreLost,
-    /// A mount's readers go through the kernel's cache.
+    /// A mount's readers always go through the kernel's cache, and a file grows over the zeros in its last page.
     CachedReads,
     /// A mount lets the kernel find one inode at both names of a rename, which then succeeds by itself.
     KernelAnswersRenames,

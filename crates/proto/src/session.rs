@@ -244,6 +244,10 @@ pub enum ToRank {
     RunsNoMore(Ino),
     /// It gets no answer unless it has been stored.
     Deposit(Deposit),
+    /// Claims leases on these files' pages: the client has their cores cached, or had the leases on its last connection.
+    HoldPages(Vec<Ino>),
+    /// Ends a lease on a file's pages, which also answers its recall.
+    ReleasePages(Ino),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -333,6 +337,10 @@ pub enum ToClient {
     },
     /// New times of access, for inodes whose counts the client may have cached. It is not answered.
     Accessed(Vec<(Ino, Timestamp)>),
+    /// A change of this file waits for `ReleasePages`.
+    RecallPages(Ino),
+    /// There is no room for the lease on this file's pages that the client has claimed, or is asking for.
+    PagesRefused(Ino),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

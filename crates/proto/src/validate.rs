@@ -63,6 +63,8 @@ impl ToRank {
             ToRank::Rejoin(resources) | ToRank::Release(resources) => {
                 at_most(resources, MAX_RESOURCES, Errno::TooBig)
             }
+            ToRank::HoldPages(files) => at_most(files, MAX_RESOURCES, Errno::TooBig),
+            ToRank::ReleasePages(_) => Ok(0),
             ToRank::Holding { open, .. } => at_most(open, MAX_CANDIDATES, Errno::TooBig),
             ToRank::HoldingByTokens { open, tokens, .. } => Ok(at_most(open, MAX_CANDIDATES, Errno::TooBig)?
                 + at_most(tokens, MAX_CANDIDATES, Errno::TooBig)?),
@@ -129,6 +131,7 @@ impl Query {
             | Query::Outermost { .. }
             | Query::Directory { .. }
             | Query::ReadLink { .. }
+            | Query::Pages { .. }
             | Query::ListXattrs { .. }
             | Query::IsSealed { .. }
             | Query::IsRunning { .. }

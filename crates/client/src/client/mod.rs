@@ -3,6 +3,7 @@
 mod changes;
 mod contents;
 mod data_pool;
+mod pages;
 pub(crate) mod programs;
 mod reads;
 mod reply;

@@ -15,7 +15,7 @@ use super::{contents::ContentsShell, reply::Fate};
 use crate::{
     Ending, Lost, Result, SessionEnd, Ticket, Value,
     contents::FIRST_TICKET,
-    machine::{Call, ClientMachine, LockNews, Notice, Out, Question},
+    machine::{Call, ClientMachine, LockNews, Notice, Out, PageNews, Question},
 };
 
 /// How many ended sessions a slow listener may fall behind by.
@@ -55,6 +55,7 @@ pub(super) struct Shell {
     /// A rank asks one at a time.
     questions: Option<mpsc::UnboundedSender<Question>>,
     lock_news: Option<mpsc::Sender<LockNews>>,
+    page_news: Option<mpsc::UnboundedSender<PageNews>>,
 }
 
 impl Shell {
@@ -78,6 +79,7 @@ impl Shell {
             session_ends: None,
             questions: None,
             lock_news: None,
+            page_news: None,
         }
     }
 
@@ -103,6 +105,12 @@ impl Shell {
         let (sender, receiver) = mpsc::channel(LOCK_NEWS_KEPT);
         self.lock_news = Some(sender);
         self.machine.refer_lock_news();
+        receiver
+    }
+
+    pub fn refer_page_news(&mut self) -> mpsc::UnboundedReceiver<PageNews> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.page_news = Some(sender);
         receiver
     }
 
@@ -201,6 +209,9 @@ impl Machine for Shell {
             && let Some(news) = self.machine.next_lock_news()
         {
             _ = listener.try_send(news);
+        }
+        while let Some(news) = self.machine.next_page_news() {
+            self.page_news.iter().for_each(|listener| _ = listener.send(news));
         }
         if let Some(mapped) = self.mapped.take_if(|_| !self.machine.map().ranks.is_empty()) {
             _ = mapped.send(());

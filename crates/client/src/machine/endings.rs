@@ -37,6 +37,7 @@ impl ClientMachine {
     pub(super) fn end_session(&mut self, rank: RankId, why: Ending, committed: Committed) {
         let Some(mut session) = self.sessions.remove(&rank) else { return };
         self.lenders.retain(|lender| *lender != rank);
+        self.env.pages.doubt(rank);
         self.hang_up(&mut session, &why);
         let queries = session.take_queries();
         let unsent = session.window.take_unsent();

@@ -8,7 +8,7 @@ use rankfs_proto::{
     machine::{Conn, Effect},
 };
 
-use super::{Config, Notice, Out, Stats, Ticket, Value, programs::Programs, waits::Waits};
+use super::{Config, Notice, Out, Stats, Ticket, Value, pages::PageLeases, programs::Programs, waits::Waits};
 use crate::Result;
 
 /// Who is at the far end of a connection. It is kept in the low bits of the connection's number.
@@ -45,6 +45,7 @@ pub(super) struct Env {
     pub stats: Stats,
     pub waits: Waits,
     pub programs: Programs,
+    pub pages: PageLeases,
     serial: u64,
 }
 
@@ -62,6 +63,7 @@ impl Env {
             stats: Stats::default(),
             waits: Waits::default(),
             programs: Programs::default(),
+            pages: PageLeases::default(),
             serial: 0,
         }
     }

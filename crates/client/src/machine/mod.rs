@@ -6,6 +6,7 @@
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
 //! | `session`, `window`, `shares`, `deferrals` | one rank's requests: joining, sending in turns by user, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
+//! | `pages` | leases on the file contents that a mount's kernel keeps |
 //! | `sealed` | what we have read of sealed directories, which needs no lease |
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
@@ -36,6 +37,7 @@ mod link;
 mod locks;
 mod lulls;
 mod monitors;
+mod pages;
 mod programs;
 mod reads;
 mod recent;
@@ -92,7 +94,7 @@ use self::{
     usage::Tallies,
     window::Order,
 };
-pub use self::{censuses::Question, stop::Loss};
+pub use self::{censuses::Question, pages::PageNews, stop::Loss};
 use crate::Error;
 
 pub type Out = Vec<Effect<()>>;
@@ -426,6 +428,8 @@ impl ClientMachine {
             ToClient::Accessed(times) => {
                 times.into_iter().for_each(|(ino, at)| session.cache.set_atime(ino, at))
             }
+            ToClient::RecallPages(file) => self.on_recall(rank, file),
+            ToClient::PagesRefused(file) => self.on_pages_refused(file),
             ToClient::Candidates(candidates) => session.candidates = candidates,
             ToClient::Census(census) => self.on_census(rank, conn, census),
             ToClient::WriterCensus(census) => self.on_writer_census(conn, census, Bound::Unbounded),

@@ -57,6 +57,7 @@ impl OpenRead {
                 (dir, Query::Lookup { dir: dir.ino, name, counts })
             }
             Read::GetAttr { node } | Read::Core { node } => (node, Query::GetAttr { node: node.ino, counts }),
+            Read::Pages { file } => (file, Query::Pages { file: file.ino }),
             Read::Parent { dir } => (dir, Query::Parent { dir: dir.ino }),
             Read::List { dir, after, limit, attrs } => {
                 (dir, Query::List { dir: dir.ino, after, limit, attrs })
@@ -80,7 +81,7 @@ impl OpenRead {
         let core = node.core.value.clone();
         Ok(match self.read {
             Read::Step { .. } => Value::Step(Step { entry: Entry { handle, kind: core.kind }, core }),
-            Read::Core { .. } => Value::Core(core),
+            Read::Core { .. } | Read::Pages { .. } => Value::Core(core),
             _ => Value::Attr(attr(handle, node).ok_or(Errno::Io)?),
         })
     }
@@ -95,6 +96,10 @@ impl ClientMachine {
         let (found, ahead) = match &read {
             _ if sealed.is_some() => (None, None),
             Read::Usage => return self.start_tally(ticket, caller),
+            &Read::Pages { file } => match self.claim_pages(file) {
+                Some(core) => return self.env.finish(ticket, Ok(Value::Core(core))),
+                None => (None, None),
+            },
             // At the directory's own rank, one look-up gets both the name and the inode.
             Read::Step { dir, name } | Read::Lookup { dir, name } => {
                 let entry = self.cached_entry(&caller, *dir, name).and_then(Result::ok);
@@ -278,7 +283,10 @@ impl ClientMachine {
             Answer::Lock(lock) => Ok(Value::Lock(lock)),
             _ => Err(Errno::Io.into()),
         };
-        self.env.finish(ticket, result);
+        match open.read {
+            Read::Pages { file } => self.finish_page_lease(ticket, file.ino, rank, result),
+            _ => self.env.finish(ticket, result),
+        }
     }
 
     /// A look-up asks for one page, and then for its name alone if that page lacks it or cannot be had.

@@ -21,6 +21,7 @@ use super::{
     env::Env,
     link::Link,
     lulls::Silence,
+    pages::PageLeases,
     shadows::Patience,
     shares::{Placed, Shares},
     window::{Order, Sent, Window},
@@ -204,6 +205,7 @@ impl Session {
         for resources in capabilities.chunks(MAX_RESOURCES) {
             self.link.send(ToRank::Rejoin(resources.to_vec()), env);
         }
+        PageLeases::rejoin(env, self.id.rank, &self.link);
         self.link.send(ToRank::Ready, env);
         self.take_back_queries();
         self.deferrals = Deferrals::default();

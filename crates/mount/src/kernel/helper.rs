@@ -9,7 +9,7 @@
 //!
 //! It has the kernel *write back* a file's dirty pages in bulk, through an opening that can neither read nor write.
 //!
-//! It *outwaits* a call that holds a file's lock, by asking to remove an attribute that no file can have.
+//! It *outwaits* a call that holds a file's lock, and so gives the mount a request under that lock, by asking to remove an attribute that no file can have.
 //!
 //! It also *walks* to a path, following no link, for the sake of the look-ups that the kernel makes on the way.
 //!
@@ -146,10 +146,31 @@ impl Kernel {
         set.atime == Some(SetTime::To(Timestamp { seconds: self.helper.secret, nanos: 0 }))
     }
 
+    /// Whether this is the helper's request to remove an attribute, by which it takes the file's lock.
+    pub fn is_fence(&self, name: &[u8]) -> bool {
+        name == NO_ATTRIBUTE.as_bytes()
+    }
+
+    /// Has the kernel take the file's attributes.
+    pub(super) async fn renew_attributes(&self, id: INodeNo) -> io::Result<()> {
+        match self.helper.touch(id).await {
+            // On a read-only mount a touch gets no further than its look-up. But there only one answer can spoil another.
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                self.look_up_anew(id).await.map(drop)
+            }
+            touched => touched,
+        }
+    }
+
+    /// Once the older answers are dropped, the kernel keeps either this look-up's or a later one.
+    pub(super) async fn look_up_anew(&self, id: INodeNo) -> io::Result<u64> {
+        self.drop_pending_answers(id);
+        self.helper.look_up(id, 0).await
+    }
+
     /// The attributes with which to answer a touch.
     pub fn answer_touch(&self, id: INodeNo, core: Core) -> Option<Attr> {
         self.inodes.with(id, |known| {
-            known.size.note_touch(core.size);
             known.links.note_all_counted();
             Some(Attr { core, counts: with_spare_link(known.attr.counts), ..known.attr })
         })
@@ -180,6 +201,14 @@ impl Helper {
     /// of one name wait for each other, so each attempt has a name of its own, with zeros before the number. Only a touch has none.
     pub fn look_up(&self, id: INodeNo, attempt: u32) -> impl Future<Output = io::Result<u64>> + use<> {
         self.send(LOOK_UP, &format!("{}{}", "0".repeat((1 + attempt % MAX_NAMES_OF_A_FILE) as usize), id.0))
+    }
+
+    /// The same, but the kernel takes no attributes from it.
+    pub fn size(&self, id: INodeNo, attempt: u32) -> impl Future<Output = io::Result<u64>> + use<> {
+        self.send(
+            LOOK_UP,
+            &format!("{UNHEEDED}{}{}", "0".repeat((attempt % MAX_NAMES_OF_A_FILE) as usize), id.0),
+        )
     }
 
     /// The same for taking the file's lock and giving it back.

@@ -13,10 +13,9 @@ use super::{
     directories::{Directories, Position},
     helper,
     links::{Links, with_spare_link},
-    pages::Pages,
+    pages,
     permissions::Permissions,
     programs::Programs,
-    sizes::Size,
     truncations::Truncations,
 };
 
@@ -71,8 +70,9 @@ pub(super) struct Known {
     /// Where else a file has been found, or renamed to. The kernel may still have those names.
     /// A directory has here the names in it that renames gave to files which the mount could not identify.
     pub other_places: FxHashSet<(INodeNo, Name)>,
-    pub pages: Pages,
-    pub size: Size,
+    pub pages: pages::State,
+    /// How many open file descriptions it has.
+    pub openings: u32,
     pub truncations: Truncations,
     pub programs: Programs,
     pub links: Links,
@@ -81,7 +81,6 @@ pub(super) struct Known {
     /// The sealed tree that it is known to lie in.
     pub tree: Option<Arc<Tree>>,
     lookups: u64,
-    renewing: Option<Arc<tokio::sync::Mutex<()>>>,
     writing: Option<Arc<tokio::sync::Mutex<()>>>,
 }
 
@@ -118,7 +117,7 @@ impl Kernel {
     /// Counts a lookup that is about to be answered, and returns the node id and the counts to answer it with.
     pub fn remember(&self, found: Found) -> (INodeNo, Counts) {
         let Found { dir, name, handle, core, counts, node } = found;
-        let found_as = (dir, name.clone());
+        let (found_as, size) = ((dir, name.clone()), core.size);
         let mut directories = self.inodes.directories.lock();
         let id = match node {
             Node::Departed(id) => id,
@@ -141,6 +140,7 @@ impl Kernel {
             self.inodes.count(id, found_as, handle, core, counts)
         };
         drop(directories);
+        self.offer_size(id, size);
         self.prune(id);
         (id, self.counts_to_keep(dir, id, counts))
     }
@@ -192,6 +192,7 @@ impl Kernel {
     /// Notes the attributes that the kernel has asked for on behalf of the thread `pid`, which may be shown them.
     pub fn answer_stat(&self, id: INodeNo, pid: u32, attr: Attr) -> Attr {
         self.inodes.with(id, |known| known.offer(attr.clone()));
+        self.offer_size(id, attr.core.size);
         if attr.counts.links == 1 {
             self.note_one_link(id, pid);
         }
@@ -201,6 +202,7 @@ impl Kernel {
     /// Notes attributes that the kernel has asked for only to learn the size, and returns what to tell it.
     pub fn answer_size(&self, id: INodeNo, attr: Attr) -> Attr {
         self.inodes.with(id, |known| known.offer(attr.clone()));
+        self.offer_size(id, attr.core.size);
         Attr { counts: with_spare_link(attr.counts), ..attr }
     }
 
@@ -209,16 +211,28 @@ impl Kernel {
         self.inodes.with(id, |known| {
             known.permissions.set(&attr.core);
             known.attr = attr.clone();
-            known.size.set(attr.core.size);
             known.programs.note_mode(attr.core.mode);
         });
         Attr { counts: with_spare_link(attr.counts), ..attr }
     }
 
-    /// For one request at a time to renew what the kernel has of a file. A second, needless renewal
-    /// would make it drop the size that the first one's reader has asked for.
-    pub async fn turn_to_renew(&self, id: INodeNo) -> impl Drop + use<> {
-        self.inodes.with(id, |known| known.renewing.get_or_insert_default().clone()).lock_owned().await
+    /// Before an answer with this size, unless it is one that the kernel always takes.
+    fn offer_size(&self, id: INodeNo, size: u64) {
+        if self.inodes.with(id, |known| known.pages.offer_size(size)) {
+            self.drop_pending_answers(id);
+        }
+    }
+
+    pub fn note_opening(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.openings += 1);
+    }
+
+    pub fn note_release(&self, id: INodeNo) {
+        self.inodes.with(id, |known| known.openings = known.openings.saturating_sub(1));
+    }
+
+    pub fn note_write(&self, id: INodeNo, pid: u32) {
+        self.inodes.with(id, |known| known.links.note_write(pid));
     }
 
     /// For one request at a time to change a file's bytes, since a write-back may read some and write them again.
@@ -256,10 +270,6 @@ impl Known {
     fn offer(&mut self, attr: Attr) {
         self.permissions.offer(&attr.core);
         self.attr = attr.clone();
-        self.size.offer(attr.core.size);
-        if !self.pages.may_have_any {
-            self.size.settled = attr.core.size.max(self.size.settled);
-        }
         self.programs.note_mode(attr.core.mode);
     }
 }
@@ -329,8 +339,8 @@ impl Inodes {
             free_of_renames_at: None,
             probe_failed_at: None,
             other_places: FxHashSet::default(),
-            pages: Pages::default(),
-            size: Size::new(core.size),
+            pages: pages::State::new(core.size),
+            openings: 0,
             truncations: Truncations::default(),
             programs: Programs::default(),
             links: Links::default(),
@@ -338,7 +348,6 @@ impl Inodes {
             sealed: None,
             tree: None,
             lookups: 0,
-            renewing: None,
             writing: None,
         });
         known.lookups += 1;

@@ -5,11 +5,9 @@
 //!
 //! | The kernel keeps | Which goes wrong as | Remedy |
 //! |---|---|---|
-//! | A file's pages | Old contents after an `open`, a lock or an append | [`pages`] |
-//! | A dirty page's other bytes | A write-back that undoes others' writes | [`originals`] |
+//! | A file's pages and its size | Old contents, zeros, or stores that are lost or undo others' writes | [`pages`] |
 //! | A running program's rights | Another user's code that runs with them | [`programs`] |
 //! | A size from before a failed write | A truncation that nobody asked for | [`truncations`] |
-//! | A file's size | A read that ends too soon or too late | [`sizes`], through the [`helper`] |
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
 //! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`], [`unseen`] and [`stand_ins`] |
 //! | A mode and an owner | A call that is judged by the old ones | [`permissions`] |
@@ -21,7 +19,6 @@
 //!
 //! No workaround grants access, and none makes a caller wait for what another process does in its own time.
 
-mod cached_writes;
 mod departures;
 mod directories;
 mod helper;
@@ -29,12 +26,10 @@ mod inodes;
 mod links;
 mod lookups;
 mod moves;
-mod originals;
 mod pages;
 mod permissions;
 mod programs;
 mod sealed;
-mod sizes;
 mod stale;
 mod stand_ins;
 mod truncations;
@@ -61,7 +56,7 @@ use self::{
     helper::Helper,
     inodes::Inodes,
     lookups::LastLookups,
-    originals::Originals,
+    pages::Originals,
     stale::{Obstacles, ToldStale},
     stand_ins::StandIns,
     unlinked::CannotForget,
@@ -70,10 +65,9 @@ pub use self::{
     directories::Position,
     helper::{DIRECTORY as HELPER_DIRECTORY, HELPER_COMMAND, HelperLookup, run_helper},
     moves::alias_of,
-    pages::Version,
+    pages::{FMODE_EXEC, Opening, PATIENCE_UNDER_A_LOCK, PageCache, Pages, Placement},
     programs::{PrivilegedProgram, Privileges},
     sealed::{Role, SealedNode, Tree},
-    sizes::PATIENCE_UNDER_A_LOCK,
 };
 
 pub struct Kernel {

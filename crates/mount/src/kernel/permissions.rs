@@ -59,12 +59,6 @@ impl Kernel {
         self.inodes.with(id, |known| known.permissions.told_others_at.is_some())
     }
 
-    /// The same, or it has yet to be told these.
-    pub fn may_lack_permissions(&self, id: INodeNo, core: &Core) -> bool {
-        let differ = |it: &Permissions| it.told.is_none_or(|(told, _)| told != rights(core));
-        self.has_new_permissions(id) || self.inodes.with(id, |known| differ(&known.permissions))
-    }
-
     /// Must come before the look-up or the check of an open file is answered. Says whether that took a touch.
     pub async fn renew_permissions(&self, id: INodeNo, core: &Core) -> bool {
         let doubt = self.inodes.with(id, |known| {

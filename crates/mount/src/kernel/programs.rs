@@ -57,7 +57,6 @@ impl Kernel {
     ) -> Result<Option<Arc<PrivilegedProgram>>, Errno> {
         let is_set_id = program.privileges.uid.or(program.privileges.gid).is_some();
         if !is_set_id && self.inodes.with(id, |known| known.programs.was_set_id) {
-            let _turn = self.turn_to_renew(id).await;
             self.renew_attributes(id).await.map_err(|_| Errno::Busy)?;
         }
         let program = (program.privileges != Privileges::default()).then(|| Arc::new(program));

@@ -153,7 +153,7 @@ impl Kernel {
                 return None;
             }
             // An open file is purged only after an eviction, so we did not hear of its last changes.
-            if known.pages.openings > 0 {
+            if known.openings > 0 {
                 return None;
             }
             Some(Attr { counts: Counts { links: 0, entries: 0, ..known.attr.counts }, ..known.attr.clone() })

@@ -5,8 +5,6 @@
 //! it look for capabilities to remove, by asking for the length of `security.capability`. It asks the same before a
 //! few other changes, so each of those uses the *look* up.
 
-use std::sync::Arc;
-
 use fuser::INodeNo;
 
 use super::Kernel;
@@ -22,6 +20,7 @@ pub(super) struct Truncations(Vec<u32>);
 impl Kernel {
     pub fn note_look_for_capabilities(&self, id: INodeNo, pid: u32) {
         self.inodes.with(id, |known| known.truncations.add(pid));
+        self.note_look_before_a_write(id, pid);
     }
 
     /// Whether the thread has looked, for the change that it now asks for.
@@ -35,19 +34,8 @@ impl Kernel {
         if pid != UNSEEN {
             return has_looked;
         }
-        let may_be_kernels = self.inodes.with(id, |known| known.size.since_look.contains(&size));
+        let may_be_kernels = self.may_have_had_since_look(id, size);
         !self.possible_sizes(id).contains(&size) || (has_looked && !may_be_kernels)
-    }
-
-    /// Before the answer to the look of such a thread.
-    pub async fn answer_unseen_look(self: &Arc<Self>, id: INodeNo, size: u64) {
-        self.inodes.with(id, |known| (known.size.since_look, known.size.at_look) = (size..=size, Some(size)));
-        self.show_size(id, size).await;
-    }
-
-    /// A caller's truncation begins with a look, so the file had this size at some time during that call.
-    pub fn size_at_unseen_look(&self, id: INodeNo) -> Option<u64> {
-        self.inodes.with(id, |known| known.size.at_look)
     }
 }
 

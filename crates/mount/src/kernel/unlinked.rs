@@ -59,7 +59,7 @@ impl Kernel {
     }
 
     pub fn may_be_kept_for_a_watch(&self, id: INodeNo) -> bool {
-        self.inodes.with(id, |known| known.links.has_lost_a_name && known.pages.openings == 0)
+        self.inodes.with(id, |known| known.links.has_lost_a_name && known.openings == 0)
     }
 
     /// Has the kernel tell a file's watchers that it is deleted. Any file that nothing keeps is forgotten at its
@@ -109,9 +109,8 @@ impl Kernel {
         }
         let ids: Vec<_> = known.iter().map(|&ino| self.id(ino)).collect();
         let has_stayed = |&&id: &&INodeNo| {
-            self.inodes.with(id, |known| {
-                mem::replace(&mut known.links.is_unlinked, true) && known.pages.openings == 0
-            })
+            self.inodes
+                .with(id, |known| mem::replace(&mut known.links.is_unlinked, true) && known.openings == 0)
         };
         let stayed: Vec<_> = ids.iter().filter(has_stayed).collect();
         stayed

@@ -2,23 +2,22 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use fuser::{INodeNo, XattrFlags};
 use rankfs_client::{StatFs, contents::SizeFor, file::CAPABILITIES};
 use rankfs_proto::{
-    Attr, Core, Errno, Ino, Kind, Name,
+    Attr, Core, Errno, Handle, Ino, Kind, Name,
     access::WRITE,
     acl::Which,
     attr::{SET_GID, SET_UID},
     ops::{SetAttr, XattrMode},
 };
 
-use super::{OpenFile, open_files::Group};
+use super::{OpenFile, checks::CHECK, open_files::Group};
 use crate::{
-    kernel::PATIENCE_UNDER_A_LOCK,
     process::{self, UNSEEN},
     sealed::control,
     serve::{Call, Result, Shared},
@@ -26,6 +25,8 @@ use crate::{
 
 /// An attribute of the mount's top directory, which no listing shows, with counts of the mount's work so far.
 const COUNTERS: &[u8] = b"system.rankfs.counters";
+
+const PATIENCE_WITH_A_CHECK: Duration = Duration::from_millis(20);
 
 /// A value or a list of names, and the room that the caller has for it. No room asks for the size.
 pub struct Xattr {
@@ -45,17 +46,7 @@ impl Call {
         if let Ok(attr) = &found
             && attr.core.kind == Kind::File
         {
-            // A notice makes the kernel discard this answer, and unlike the helper's look-up it brings no owner or mode instead.
-            let needs_more_than_a_notice = || {
-                kernel.has_readers(id)
-                    && kernel.may_end_before(id, attr.core.size)
-                    && kernel.may_lack_permissions(id, &attr.core)
-            };
-            if for_opening || kernel.may_have_pages(id) || needs_more_than_a_notice() {
-                kernel.show_size(id, attr.core.size).await;
-            } else if kernel.has_readers(id) {
-                self.show_reader(id, attr.handle, attr.core.size).await?;
-            }
+            self.show_size(id, &attr.core).await;
         }
         if found.as_ref().is_ok_and(|attr| self.mount.core_to_keep(attr.core.clone()) != attr.core) {
             kernel.drop_pending_answers(id);
@@ -66,6 +57,34 @@ impl Call {
             Err(Errno::Stale) if !for_opening => kernel.last_attributes(id, asked_at).ok_or(Errno::Stale),
             Err(errno) => Err(errno),
         }
+    }
+
+    async fn show_size(&self, id: INodeNo, core: &Core) {
+        let showing = async {
+            // The helper's touch brings the owner and mode that the discarded answer had.
+            if self.pages(id).show(self.pid, core.size).await && self.mount.kernel_checks_permissions {
+                self.mount.kernel.renew_permissions(id, core).await;
+            }
+        };
+        // A check of permissions needs no size, and may hold the lock for which the helper waits.
+        let is_only_a_check = async {
+            tokio::time::sleep(PATIENCE_WITH_A_CHECK).await;
+            process::waits_in(self.pid, CHECK).await
+        };
+        tokio::select! {
+            biased;
+            () = showing => {}
+            true = is_only_a_check => {}
+        }
+    }
+
+    /// For the helper's request under the file's lock, which removes nothing.
+    pub async fn fence(self, id: INodeNo) -> Result<()> {
+        self.pages(id).grow_under_lock().await.and(Err(Errno::Unsupported))
+    }
+
+    pub(super) async fn core_with_own_writes(&self, file: Handle) -> Result<Core> {
+        Ok(self.mount.files.core_with_own_writes(file.ino, self.mount.client.core(&self.caller, file).await?))
     }
 
     pub async fn setattr(mut self, id: INodeNo, set: SetAttr) -> Result<Attr> {
@@ -81,15 +100,8 @@ impl Call {
         }
         let (kernel, handle) = (&self.mount.kernel.clone(), self.handle(id)?);
         if kernel.is_touch(&set) {
-            let has_pages = kernel.may_have_pages(id);
-            let turn =
-                if has_pages || kernel.has_readers(id) { Some(kernel.size_turn(id).await) } else { None };
-            let core = self.core_with_own_writes(handle).await?;
-            if let Some(turn) = turn.as_ref().filter(|_| !has_pages && kernel.is_mappable(id)) {
-                kernel.grow_to(turn, id, core.size).await;
-            }
-            kernel.make_way_for(id, core.size).await?;
-            turn.into_iter().for_each(|turn| kernel.keep_turn_for_touch(turn, self.pid));
+            let mut core = self.core_with_own_writes(handle).await?;
+            core.size = self.pages(id).size_to_set(self.pid, core.size).await;
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         kernel.check_not_misled(self.pid, id).await?;
@@ -99,26 +111,19 @@ impl Call {
         if (set.mtime.is_some() || sets_id) && set.size.is_none() {
             kernel.write_back(id).await?;
         }
-        // The kernel will put zeros from its own size on. Giving it the true one first may need a write-back, which this call holds up.
-        if let Some(size) = set.size.filter(|_| kernel.may_have_pages(id))
-            && let Ok(core) = self.core_with_own_writes(handle).await
-            && core.size < size
-            && kernel.may_end_before(id, core.size)
-        {
-            _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, kernel.grow_before_change(id, core.size)).await;
+        let (pages, is_file) = (self.pages(id), kernel.directory(id).is_none());
+        if set.size.is_some() {
+            kernel.outwait_write_backs(id).await;
         }
+        let truncation = set.size.map(|_| pages.begin_truncation());
         // A truncation orders the writes of an `open` with `O_TRUNC` after all earlier ones, which saves them a request.
         let openings = if set.size.is_some() { self.own_writable_openings(handle.ino) } else { Vec::new() };
         let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
-        if set.size.is_some() {
+        if let Some(truncation) = truncation {
             openings.iter().for_each(|open| open.file.note_begun());
-            kernel.outwait_notices(id).await;
-            return Ok(kernel.answer_truncation(id, self.pid, attr));
-        }
-        if kernel.may_have_pages(id) {
-            attr.core.size = kernel.size_for_change(id, self.pid, attr.core.size).await;
-        } else {
-            kernel.grow_before_change(id, attr.core.size).await;
+            pages.answer_truncation(truncation, self.pid, attr.core.size).await;
+        } else if is_file {
+            attr.core.size = pages.size_to_set(self.pid, attr.core.size).await;
         }
         let attr = kernel.answer_setattr(id, attr);
         Ok(Attr { core: self.mount.core_to_keep(attr.core), ..attr })
@@ -135,7 +140,9 @@ impl Call {
         if attr.core.size == size
             || (self.pid == UNSEEN && self.mount.kernel.size_at_unseen_look(id) == Some(size))
         {
-            Ok(self.mount.kernel.answer_truncation(id, self.pid, attr))
+            let pages = self.pages(id);
+            pages.answer_truncation(pages.begin_truncation(), self.pid, attr.core.size).await;
+            Ok(self.mount.kernel.answer_setattr(id, attr))
         } else {
             Err(Errno::Invalid)
         }
@@ -174,7 +181,7 @@ impl Call {
             return Err(Errno::NoAttribute);
         }
         if (self.pid, &**name, room) == (UNSEEN, CAPABILITIES, 0) && self.mount.files.is_open(handle.ino) {
-            self.mount.kernel.answer_unseen_look(id, self.core_with_own_writes(handle).await?.size).await;
+            self.pages(id).answer_unseen_look().await?;
         }
         match self.mount.files.getxattr(&self.caller, handle, name).await {
             Err(errno) if self.is_purged_without_xattrs(id, errno) => Err(Errno::NoAttribute),

@@ -20,7 +20,7 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_millis(25);
 /// Functions of the kernel.
-const CHECK: &str = "fuse_permission";
+pub(super) const CHECK: &str = "fuse_permission";
 const WALK: &str = "link_path_walk";
 
 impl Call {

@@ -220,7 +220,7 @@ impl Call {
         let is_used = |it: &Renewal| used.as_ref().is_none_or(|used| it.open.is_among(used));
         renewals.extract_if(.., |it| !is_used(it)).for_each(Renewal::set_aside);
         untried.retain(is_used);
-        join_all(renewals.into_iter().chain(untried).map(|it| self.finish_renewal(it))).await;
+        join_all(renewals.into_iter().chain(untried).map(|it| self.finish_renewal(it, holders))).await;
     }
 
     /// The users whose openings the caller's job may have.
@@ -235,22 +235,27 @@ impl Call {
     fn renewal(&self, renewed: Arc<OpenFile>) -> Renewal {
         let (call, open) = (self.clone(), renewed.clone());
         let work = async move {
-            if call.refresh(&open).await.is_err() {
+            if call.pages(open.id).renew(call.pid).await.is_err() {
                 _ = call.mount.kernel.drop_all_pages(open.id).await;
             }
         };
         Renewal { open: renewed, work: maybe_done(work.boxed()) }
     }
 
-    /// A job that merely has the file open need not wait for a rank that is down, since each of its reads would.
-    async fn finish_renewal(&self, mut renewal: Renewal) {
+    /// A job that merely has the file open need not wait for a rank that is down: once the pages are gone, each of its reads would.
+    /// But a mapping ends at the size that the kernel has, and asks nothing beyond that.
+    async fn finish_renewal(&self, mut renewal: Renewal, holders: &[Process]) {
         let (mount, open) = (&self.mount, renewal.open.clone());
-        let reads_unasked = mount.kernel.may_have_pages(open.id)
-            || self.readers_of(open.id).iter().any(|open| !open.is_direct || open.following.is_needed());
-        while reads_unasked || mount.client.is_connected_for(open.file.handle()) {
+        while mount.client.is_connected_for(open.file.handle()) {
             if timeout(RENEWAL_PATIENCE, &mut renewal.work).await.is_ok() {
                 return;
             }
+        }
+        if mount.kernel.may_have_pages(open.id) {
+            if mount.inodes_mapped_by(holders).await.is_none_or(|mapped| open.is_among(&mapped)) {
+                return renewal.work.await;
+            }
+            self.pages(open.id).sweep_all().await;
         }
         renewal.set_aside();
     }
@@ -347,6 +352,12 @@ impl Shared {
         }
     }
 
+    /// The numbers of this mount's files that the holders' job has a shared mapping of. None if that cannot be seen.
+    async fn inodes_mapped_by(&self, holders: &[Process]) -> Option<FxHashSet<u64>> {
+        let mappings = look_at_job(holders, LONG_PROC_PATIENCE, process::mappings_of_program).await?;
+        Some(mappings.iter().filter(|it| it.device == self.kernel.device()).map(|it| it.ino).collect())
+    }
+
     /// The files that these holders' job may have stored to: those that it opened, and those that any of its processes is
     /// seen to have mapped.
     async fn mapped_by(&self, holders: &[Process]) -> FxHashSet<INodeNo> {
@@ -359,12 +370,8 @@ impl Shared {
         if files.is_empty() {
             return found;
         }
-        match look_at_job(holders, LONG_PROC_PATIENCE, process::mappings_of_program).await {
-            Some(mappings) => {
-                let here = mappings.iter().filter(|mapping| mapping.device == self.kernel.device());
-                let mapped = here.map(|mapping| mapping.ino).collect();
-                files.retain(|open| open.is_among(&mapped));
-            }
+        match self.inodes_mapped_by(holders).await {
+            Some(mapped) => files.retain(|open| open.is_among(&mapped)),
             None => {
                 files.retain(|open| holders.iter().any(|it| [0, it.uid].contains(&open.locking.opener_uid)))
             }

@@ -185,7 +185,7 @@ impl Call {
         }
         // A close by another thread may have ended the tenure meanwhile.
         self.note_locking(file, &open, lock);
-        let own = async { if open.is_sealed { Ok(()) } else { self.refresh(&open).await } };
+        let own = async { if open.is_sealed { Ok(()) } else { self.pages(open.id).renew(self.pid).await } };
         let takers = self.takers(&open, lock);
         futures::join!(own, self.refresh_others(open.id, &takers)).0.map(|()| Locked::Yes)
     }

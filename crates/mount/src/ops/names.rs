@@ -77,11 +77,8 @@ impl Call {
             Kind::File => {
                 core = self.mount.files.core_with_own_writes(handle.ino, core);
                 let id = kernel.id(handle.ino);
-                if kernel.may_have_pages(id) {
-                    kernel.show_size(id, core.size).await;
-                } else if kernel.is_mappable(id) {
-                    // The kernel may discard this answer, and we must know its size once the file has a page.
-                    _ = self.show_reader(id, handle, core.size).await;
+                if kernel.has_readers(id) {
+                    self.pages(id).show(self.pid, core.size).await;
                 }
             }
             Kind::Fifo | Kind::Socket if node == Node::Shared => {
@@ -107,7 +104,6 @@ impl Call {
 
     /// The same, if the caller may be told that it is still there.
     async fn departed_from(&self, dir: INodeNo, name: &Name) -> Option<Found> {
-        let kernel = &self.mount.kernel;
         let (found, stack) = self.asks_again_about(dir, name).await?;
         let is_directory = found.core.kind == Kind::Directory;
         // Any other call would be done with the old name before it could be put right.
@@ -122,11 +118,7 @@ impl Call {
         if stack.walks() || process::names_a_directory(self.pid).await {
             return None;
         }
-        // An old size would make the kernel cut the file's pages off.
-        let (id, core) = (kernel.id(found.handle.ino), self.core_with_own_writes(found.handle).await.ok()?);
-        if kernel.may_have_pages(id) {
-            kernel.show_size(id, core.size).await;
-        }
+        let core = self.core_with_own_writes(found.handle).await.ok()?;
         Some(Found { core, counts: None, ..found })
     }
 
@@ -180,7 +172,7 @@ impl Call {
             HelperLookup::File(id) => {
                 let handle = self.handle(id)?;
                 let core = self.core_with_own_writes(handle).await?;
-                let size = self.mount.kernel.size_for_helper(id, &name, core.size).await;
+                let size = self.mount.kernel.size_for_helper(id, &name, core.size);
                 (handle, Core { size, ..core }, Node::Shared)
             }
         };
@@ -252,9 +244,7 @@ impl Call {
         let attr = linked.map_err(|error| self.gone_if_stale(error))?.outcome;
         self.mount.kernel.note_no_rename_into(dir);
         let mut attr = self.mount.files.with_own_writes(attr).await;
-        if self.mount.kernel.may_have_pages(id) {
-            attr.core.size = self.mount.kernel.size_for_change(id, self.pid, attr.core.size).await;
-        }
+        attr.core.size = self.pages(id).size_to_set(self.pid, attr.core.size).await;
         Ok(Found::new(dir, name, attr))
     }
 

@@ -23,9 +23,6 @@ pub(super) enum Group {
     Readers(u32, u64),
     /// Those that can have a mapping that writes, by the file's node id.
     Mappers(u64),
-    /// Those that read round the cache and whose size is not followed, by the thread that opened them.
-    Unfollowed(u32),
-    Followed,
 }
 
 pub struct OpenFiles {
@@ -52,9 +49,7 @@ impl OpenFiles {
     pub fn remove(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
         let open = self.by_handle.remove(handle)?;
         let mut by_group = self.by_group.write();
-        first_groups(&open)
-            .chain([Group::Followed])
-            .for_each(|group| _ = by_group.remove(&key(group, &open)));
+        first_groups(&open).for_each(|group| _ = by_group.remove(&key(group, &open)));
         Ok(open)
     }
 
@@ -77,17 +72,6 @@ impl OpenFiles {
     pub fn unsealed(&self) -> BTreeSet<INodeNo> {
         self.by_group.read().values().filter(|open| !open.is_sealed).map(|open| open.id).collect()
     }
-
-    pub(super) fn mapper_of(&self, id: INodeNo) -> Option<Arc<OpenFile>> {
-        self.one_of_each(Group::Mappers(id.0)..=Group::Mappers(id.0)).pop()
-    }
-
-    pub(super) fn move_to_followed(&self, open: &OpenFile) {
-        let mut by_group = self.by_group.write();
-        if let Some(open) = by_group.remove(&key(Group::Unfollowed(open.locking.opener_thread), open)) {
-            by_group.insert(key(Group::Followed, &open), open);
-        }
-    }
 }
 
 fn key(group: Group, open: &OpenFile) -> (Group, usize) {
@@ -102,7 +86,6 @@ fn first_groups(open: &OpenFile) -> impl Iterator<Item = Group> {
         file.opener().job().filter(|_| locking.is_writable).map(|job| Group::Writers(file.handle().ino, job)),
         (locking.is_readable && !is_sealed).then_some(Group::Readers(locking.opener_uid, id.0)),
         open.may_store().then_some(Group::Mappers(id.0)),
-        open.reads_directly().then_some(Group::Unfollowed(locking.opener_thread)),
     ];
     groups.into_iter().flatten()
 }

@@ -4,17 +4,14 @@
 //! `RWF_APPEND` and `RWF_NOAPPEND`, and the kernel cuts a call at 256 pages or buffers with no sign of that. So where
 //! any of this could matter, the mount looks at the [call itself](Transfer).
 
-use std::{
-    mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rankfs_proto::Errno;
 
-use super::OpenFile;
+use super::{OpenFile, contents::How};
 use crate::{
+    kernel::Placement,
     process::{Transfer, UNSEEN},
     serve::{Call, Result},
 };
@@ -44,55 +41,23 @@ struct Unfinished {
     next: u64,
 }
 
-/// What became of one request's bytes.
-enum Taken {
-    Placed,
-    /// They wait for the rest of their append.
-    Kept,
-    /// With the parts before them.
-    Appended {
-        length: u64,
-    },
-}
-
 impl Call {
-    /// `appends` says whether the descriptor has `O_APPEND`.
     pub(super) async fn write_for_program(
         &self,
         open: &Arc<OpenFile>,
         offset: u64,
-        appends: bool,
+        how: How,
         data: Bytes,
     ) -> Result<()> {
-        let (kernel, end) = (&self.mount.kernel, offset + data.len() as u64);
-        let _under_way = (!open.is_direct).then(|| kernel.begin_cached_write(open.id, offset, data.clone()));
-        let earlier_reads = (!open.is_direct).then(|| kernel.take_recent_reads(open.id));
         // A write round the cache makes no look, so it must not use up that of another thread with the same number.
-        if !open.is_direct || self.pid != UNSEEN {
-            kernel.use_look_for_capabilities(open.id, self.pid);
+        if !open.pages.is_direct || self.pid != UNSEEN {
+            self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
         }
-        let taken = self.take_part(open, offset, appends, data.clone()).await?;
-        if let Some(earlier_reads) = earlier_reads {
-            kernel.finish_cached_write(open.id, offset, &data, earlier_reads).await?;
-        }
-        match taken {
-            Taken::Appended { .. } if open.is_direct => self.after_append(open, end).await,
-            Taken::Appended { length } => kernel.drop_appended_pages(open.id, end - length..end).await,
-            Taken::Placed if open.is_direct => {
-                kernel.make_way_for_write(open.id, end).await?;
-                kernel.drop_overwritten_pages(open.id, offset..end).await
-            }
-            Taken::Placed | Taken::Kept => Ok(()),
-        }
+        let taking = self.take_part(open, offset, how, data.clone());
+        self.pages(open.id).write(self.pid, (offset, &data), how.is_cached, taking).await
     }
 
-    async fn take_part(
-        &self,
-        open: &Arc<OpenFile>,
-        offset: u64,
-        appends: bool,
-        data: Bytes,
-    ) -> Result<Taken> {
+    async fn take_part(&self, open: &Arc<OpenFile>, offset: u64, how: How, data: Bytes) -> Result<Placement> {
         let (length, end) = (data.len() as u64, offset + data.len() as u64);
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &mut writes.unfinished
@@ -102,13 +67,13 @@ impl Call {
             unfinished.next = end;
             let length = unfinished.bytes.len();
             if unfinished.call.goes_on(self.pid, length, end).await {
-                return Ok(Taken::Kept);
+                return Ok(Placement::Kept);
             }
             self.finish_append(open, &mut writes).await?;
-            return Ok(Taken::Appended { length: length as u64 });
+            return Ok(Placement::Appended { length: length as u64 });
         }
         self.finish_append(open, &mut writes).await?;
-        let (appends, call) = self.is_append(open, &mut writes, offset, appends, &data).await;
+        let (appends, call) = self.is_append(open, &mut writes, offset, how, &data).await;
         if let Some(call) = call.filter(|call| appends && call.length() <= LONGEST_WHOLE_APPEND)
             && call.goes_on(self.pid, data.len(), end).await
         {
@@ -116,11 +81,11 @@ impl Call {
             self.buffer(open, None, Bytes::new()).await?;
             writes.unfinished = Some(Unfinished { pid: self.pid, call, bytes: data.to_vec(), next: end });
             tokio::spawn(self.clone().watch_unfinished(open.clone()));
-            return Ok(Taken::Kept);
+            return Ok(Placement::Kept);
         }
         drop(writes);
         self.buffer(open, (!appends).then_some(offset), data).await?;
-        Ok(if appends { Taken::Appended { length } } else { Taken::Placed })
+        Ok(if appends { Placement::Appended { length } } else { Placement::AtOffset })
     }
 
     /// Also returns the call, if it had to be looked at.
@@ -129,7 +94,7 @@ impl Call {
         open: &OpenFile,
         writes: &mut Writes,
         offset: u64,
-        has_flag: bool,
+        How { appends: has_flag, is_cached, .. }: How,
         data: &Bytes,
     ) -> (bool, Option<Transfer>) {
         let possible_ends = self.mount.kernel.possible_sizes(open.id);
@@ -140,7 +105,7 @@ impl Call {
         // follows bytes which have an offset and are not committed: those would cover another client's append anyway.
         let file = open.file.handle();
         let ends_a_page = (offset + data.len() as u64).is_multiple_of(rustix::param::page_size() as u64);
-        let may_be_cut = data.len() >= SHORTEST_CUT_PART || (!open.is_direct && ends_a_page);
+        let may_be_cut = data.len() >= SHORTEST_CUT_PART || (is_cached && ends_a_page);
         let matters = if has_flag { may_be_cut } else { writes.has_used_flags };
         if !matters
             && let Ok(core) = self.mount.client.core(&self.caller, file).await
@@ -162,14 +127,6 @@ impl Call {
     async fn buffer(&self, open: &OpenFile, offset: Option<u64>, data: Bytes) -> Result<()> {
         let _turn = self.mount.kernel.turn_to_write(open.id).await;
         open.file.write_as(Some(&self.caller), offset, data).await
-    }
-
-    /// `end` is where the kernel believes that it ended.
-    async fn after_append(&self, open: &OpenFile, end: u64) -> Result<()> {
-        open.has_appended.store(true, Relaxed);
-        self.mount.kernel.make_way_for_write(open.id, end).await?;
-        self.follow_appends(open, Some(end)).await;
-        Ok(())
     }
 
     async fn finish_append(&self, open: &OpenFile, writes: &mut Writes) -> Result<()> {

@@ -6,12 +6,9 @@
 
 use std::{
     fs::File,
-    io::{self, ErrorKind, IoSliceMut},
+    io::{ErrorKind, IoSliceMut},
     ops::Range,
-    os::{
-        fd::AsRawFd,
-        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
-    },
+    os::unix::fs::FileExt,
     thread,
     time::Duration,
 };
@@ -23,7 +20,6 @@ use nix::{
     unistd::Pid,
 };
 use rustc_hash::FxHashMap;
-use rustix::fs::{major, minor};
 
 use super::{LOOKS_FOR_SLEEP, field, read};
 use crate::readers::spawn_blocking;
@@ -64,11 +60,6 @@ impl Transfer {
         spawn_blocking(move || transfers(pid)).await.unwrap_or_default()
     }
 
-    /// Those that read the file which shows this inode number.
-    pub async fn reads_of(pid: u32, ino: u64) -> Vec<Transfer> {
-        spawn_blocking(move || transfers_of_file(pid, ino, false)).await.unwrap_or_default()
-    }
-
     /// The one that a request to write these bytes to that file is a part of. `appends` says whether a transfer with
     /// these flags takes its offset from the kernel's size.
     pub async fn write_of(
@@ -78,7 +69,7 @@ impl Transfer {
         appends: impl Fn(Option<i32>) -> bool + Send + 'static,
     ) -> Option<Transfer> {
         let find = move || {
-            let mut calls = transfers_of_file(pid, ino, true);
+            let mut calls = writes_of_file(pid, ino);
             if calls.len() > 1 {
                 let reaches = |call: &Transfer| {
                     call.offset
@@ -122,46 +113,9 @@ impl Transfer {
         };
         spawn_blocking(goes_on).await.unwrap_or(false)
     }
-
-    /// Where in its file it begins. A descriptor's position moves only when the call ends.
-    pub async fn start(&self, pid: u32) -> Option<u64> {
-        let name = format!("fdinfo/{}", self.descriptor);
-        match self.offset {
-            None => spawn_blocking(move || field(&read(pid, &name), "pos:").parse().ok()).await.ok()?,
-            offset => offset,
-        }
-    }
-}
-
-impl Mapping {
-    /// Writes bytes to its file, which is on another mount, as a store through it would: the file gets no longer.
-    /// It takes `CAP_SYS_ADMIN` to reach the file.
-    pub async fn store(&self, pid: u32, offset: u64, bytes: Bytes) -> io::Result<()> {
-        let Mapping { addresses, device, ino, .. } = self.clone();
-        let store = move || {
-            // The process may have put another file there by now, which must not even be opened.
-            let place = format!("/proc/{pid}/map_files/{:x}-{:x}", addresses.start, addresses.end);
-            let found = File::options().read(true).custom_flags(libc::O_PATH).open(place)?;
-            let attr = found.metadata()?;
-            if (format!("{}:{}", major(attr.dev()), minor(attr.dev())), attr.ino()) != (device, ino) {
-                return Err(ErrorKind::NotFound.into());
-            }
-            let file = File::options().write(true).open(format!("/proc/self/fd/{}", found.as_raw_fd()))?;
-            let length = attr.len().saturating_sub(offset).min(bytes.len() as u64);
-            file.write_all_at(&bytes[..length as usize], offset)?;
-            // Unlike dropping it, this tells whether the bytes were committed.
-            Ok(nix::unistd::close(file)?)
-        };
-        spawn_blocking(store).await?
-    }
 }
 
 /// Those on any file system. None if we may not see them.
-pub async fn shared_mappings(pid: Option<u32>) -> Option<Vec<Mapping>> {
-    spawn_blocking(move || read_shared_mappings(pid?)).await.ok()?
-}
-
-/// The same on this thread.
 pub fn read_shared_mappings(pid: u32) -> Option<Vec<Mapping>> {
     let maps = match std::fs::read(format!("/proc/{pid}/maps")) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => return None,
@@ -194,15 +148,14 @@ fn transfers(pid: u32) -> Vec<Transfer> {
     }
 }
 
-fn transfers_of_file(pid: u32, ino: u64, writes: bool) -> Vec<Transfer> {
+fn writes_of_file(pid: u32, ino: u64) -> Vec<Transfer> {
     let mut calls = transfers(pid);
     if calls.len() > 1 {
         let mut known = FxHashMap::default();
         let is_of_file =
             |descriptor| field(&read(pid, &format!("fdinfo/{descriptor}")), "ino:").parse() == Ok(ino);
         calls.retain(|call| {
-            call.writes == writes
-                && *known.entry(call.descriptor).or_insert_with(|| is_of_file(call.descriptor))
+            call.writes && *known.entry(call.descriptor).or_insert_with(|| is_of_file(call.descriptor))
         });
     }
     calls

@@ -34,7 +34,7 @@ use self::{
     balance::Balancer, census::Overdue, drain::Drain, purge::Purger, row_scan::RowScan, writers::WriterCensus,
 };
 use crate::{
-    coherence::{Coherence, Unclaimed},
+    coherence::{Cause, Coherence, Unclaimed},
     collector::{Collected, Collector},
     context::{Context, Proposal},
     host::{Actor, operate},
@@ -396,7 +396,8 @@ impl Background {
         {
             return Ok(None);
         }
-        coherence.clear_caches(cx, &plan, None, false, &[])?;
+        let revoked = coherence.clear_caches(cx, &plan, None, false, &[]);
+        coherence.recall_pages(cx, &plan, Cause::Upkeep, revoked)?;
         Ok(Some(Proposal { plan, edits: Edits::new(), tombstones, outcome: Outcome::Done }))
     }
 }

@@ -60,6 +60,7 @@ impl Coherence {
         if let Some(session) = self.sessions.remove(&no) {
             self.capabilities.close_cache(session.cache);
             self.drop_revokes(cx, no, session.revokes);
+            self.pages.end_session(cx, no);
         }
         let seq = cx.db.submitted() + 1;
         if is_evicted || self.absent.contains(no) {
@@ -116,7 +117,9 @@ impl Coherence {
     }
 
     pub fn capabilities_of(&self, no: SessionNo) -> usize {
-        self.sessions.get(&no).map_or(0, |session| self.capabilities.held_by(session.cache))
+        self.sessions
+            .get(&no)
+            .map_or(0, |session| self.capabilities.held_by(session.cache) + self.pages.held_by(no))
     }
 
     pub fn total_capabilities(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! Why nobody reads old state after a reply, or sees a change that a crash could undo.
 //!
 //! - A *capability* lets a client cache one resource. It is revoked before a conflicting change is applied.
+//! - A lease on a file's [`pages`] lets a node's kernel keep its contents. It is recalled before another node changes those.
 //! - A *read grant* is a journaled note that a session may hold capabilities in a directory, and an *intent* that it
 //!   may have early replies there. A successor may know nothing finer until the session is back.
 
@@ -12,6 +13,7 @@ mod caches;
 mod capabilities;
 mod intents;
 mod lessor;
+mod pages;
 mod reclaimed;
 mod revokes;
 mod unclaimed;
@@ -30,6 +32,7 @@ use self::{
     caches::SessionCache,
     capabilities::Capabilities,
     intents::Intents,
+    pages::PageLeases,
     undurable::{Grant, Undurable},
     vacating::Vacating,
 };
@@ -37,6 +40,7 @@ pub use self::{
     atimes::AtimeNews,
     intents::Late,
     lessor::{Lessor, Offer},
+    pages::Cause,
     unclaimed::Unclaimed,
 };
 use crate::context::Context;
@@ -44,6 +48,7 @@ use crate::context::Context;
 pub struct Coherence {
     sessions: HashMap<SessionNo, SessionCache>,
     capabilities: Capabilities,
+    pages: PageLeases,
     revokes_queued: BTreeSet<SessionNo>,
     revokes_unanswered: BTreeSet<SessionNo>,
     absent_readers: AbsentReaders,
@@ -63,6 +68,7 @@ impl Coherence {
         Coherence {
             sessions: HashMap::default(),
             capabilities: Capabilities::new(cx.key.hash_seed()),
+            pages: PageLeases::default(),
             revokes_queued: BTreeSet::new(),
             revokes_unanswered: BTreeSet::new(),
             absent_readers: AbsentReaders::new(cx.db.ledger().sessions.keys().copied()),

@@ -67,6 +67,11 @@ impl Revokes {
         self.lapsed.front().is_some_and(|revoke| revoke.resources.is_empty())
     }
 
+    /// Whether a change has gone past a revoke that is still unanswered.
+    pub fn has_lapsed(&self) -> bool {
+        !self.lapsed.is_empty()
+    }
+
     pub fn owes(&self, resource: Resource) -> bool {
         self.awaited.iter().any(|revoke| revoke.resources.contains(&resource))
     }

@@ -21,6 +21,7 @@ use rankfs_proto::{
 
 use super::Rank;
 use crate::{
+    coherence::Cause,
     context::Proposal,
     host::Actor,
     ledger::{Edit, Edits},
@@ -163,7 +164,8 @@ impl Rank {
         }
         // A change that meets a seal, or is out of the ordinary in another way, may touch more than its author foresaw.
         let kept = if plan.safe_only || !plan.remote.is_empty() { &[][..] } else { &task.request.kept };
-        self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some(), kept)?;
+        let revoked = self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some(), kept);
+        self.coherence.recall_pages(&mut self.cx, &plan, Cause::Change(no, &request.change), revoked)?;
         if !plan.blocks_used.is_empty() {
             edits.push(Edit::UseBlocks { session: no, ids: std::mem::take(&mut plan.blocks_used) });
         }

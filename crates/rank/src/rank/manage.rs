@@ -148,6 +148,7 @@ impl Rank {
             ),
             Wait::Session(no) => format!("{} to empty its cache", self.cx.name_of(no)),
             Wait::Deposits(no) => format!("the deposits of {} to be replayed", self.cx.name_of(no)),
+            Wait::Recalled(_) => "other nodes to drop a file's pages".into(),
             Wait::Vacated(_) => "clients to empty their caches".into(),
             Wait::Shadows(_) => "another rank to learn the long path to a directory".into(),
             Wait::Peer(rank) => format!("rank {rank}"),

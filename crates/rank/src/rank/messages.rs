@@ -161,6 +161,13 @@ impl Rank {
             }
             ToRank::Revoked { serial } => coherence.revokes_answered(cx, no, serial),
             ToRank::Release(resources) => coherence.release_in_bulk(no, &resources),
+            ToRank::HoldPages(_) if sessions.identity(no).is_some_and(|it| it.path.is_some()) => {
+                return Err(Violation("a confined client's claim to pages"));
+            }
+            ToRank::HoldPages(files) => {
+                files.into_iter().for_each(|file| coherence.claim_pages(cx, no, file))
+            }
+            ToRank::ReleasePages(file) => coherence.release_pages(cx, no, file),
             ToRank::Holding { census, open } => background.count_open(
                 cx,
                 &mut coherence.unclaimed,

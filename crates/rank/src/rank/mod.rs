@@ -309,6 +309,7 @@ impl Rank {
         self.next_tick = self.cx.now.instant + TICK;
         self.ticks += 1;
         self.coherence.lapse_revokes(&mut self.cx);
+        self.coherence.lapse_recalls(&mut self.cx);
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
         self.txns.tick(&mut self.cx);
         self.coherence.sweep(self.cx.now.instant);

@@ -35,6 +35,11 @@ impl Rank {
         if !self.sessions.is_welcomed_on(task.session, task.conn) {
             return Ok(());
         }
+        let pages_of = match task.query {
+            Query::Pages { file } if task.snapshot.is_none() => Some(file),
+            _ => None,
+        };
+        pages_of.map_or(Ok(()), |file| self.coherence.await_turn_for_pages(task.session, file))?;
         let mut lessor = self.coherence.lessor(&self.cx, task.session);
         let (result, plan) = match authority::check_query(&task.identity, &task.query) {
             Ok(()) => self.run_query(task, &mut lessor, remote),
@@ -95,6 +100,9 @@ impl Rank {
             self.sessions.waiters.note(task.session, cx.now.instant);
             let charge = cx.accounts.charge_answer(&task.charge, bytes_in(&answer)).ok_or(Stop::Retry)?;
             cx.accounts.keep_until_durable(cx.db.submitted(), charge);
+        }
+        if let (Some(file), Answer::Node(_)) = (pages_of, &answer) {
+            self.coherence.lease_pages(cx, task.session, file);
         }
         tokens::send(
             cx,

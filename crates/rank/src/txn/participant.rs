@@ -12,7 +12,7 @@ use rankfs_proto::{Counts, Instant, Resource, Timestamp, TxnId, control::Service
 use super::{PeerMessage, Transactions};
 use crate::{
     accounts::Tenant,
-    coherence::Coherence,
+    coherence::{Cause, Coherence},
     context::Context,
     host::{Actor, operate},
     ledger::{Edit, Prepared, Share},
@@ -126,7 +126,8 @@ impl Transactions {
             return Err(Wait::Unlock(resource).into());
         }
         self.give_way(cx, &plan, Some(incoming.born))?;
-        coherence.clear_caches(cx, &plan, None, false, &[])?;
+        let revoked = coherence.clear_caches(cx, &plan, None, false, &[]);
+        coherence.recall_pages(cx, &plan, Cause::Transaction, revoked)?;
         for key in part.reads.keys() {
             if self.priorities.won(key.resource(), incoming.born) {
                 cx.tasks.wake(Wait::Unlock(key.resource()));

@@ -11,7 +11,7 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, evictions, exactly_once, fencing, garbage,
-    order, shared_directories, snapshots, stops, store_limits, witnesses,
+    order, page_leases, shared_directories, snapshots, stops, store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -125,6 +125,16 @@ fn stale_census() {
 #[test]
 fn no_revoke() {
     is_noticed(Breach::NoRevoke, absent_clients::write_past_a_cut_off_cache);
+}
+
+#[test]
+fn no_recall() {
+    is_noticed_by_script(Breach::NoRecall, page_leases::races);
+}
+
+#[test]
+fn undoubted_pages() {
+    is_noticed_by_script(Breach::UndoubtedPages, page_leases::races);
 }
 
 #[test]

@@ -28,6 +28,7 @@ mod order;
 mod outages;
 mod overtaken;
 mod packs;
+mod page_leases;
 mod regressions;
 mod scene;
 mod sealing;

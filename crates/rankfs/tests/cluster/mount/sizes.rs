@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-use rustix::fs::{FlockOperation, flock, inotify};
+use rustix::fs::{AtFlags, FlockOperation, StatxFlags, flock, inotify, statx};
 
 use super::{Mounts, eventually};
 
@@ -117,25 +117,31 @@ fn after_a_lock_while_a_change_waits_in_the_top_directory() {
     assert!(mkdir.wait().unwrap().success());
 }
 
-/// The kernel may have kept the other size and dropped the later answer, so the next lock must renew it, once.
+/// The kernel may have kept the other size and dropped the later answer. It must have the last, with no touch left for a lock to make.
 #[test]
 fn a_size_is_renewed_if_another_was_told_since_the_kernel_surely_had_it() {
     let mounts = Mounts::start();
     let (path, there) = (mounts.a.join("one/file"), File::create(mounts.b.join("one/file")).unwrap());
     let here = File::open(&path).unwrap();
+    let kernels_size = || {
+        statx(&here, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
+    };
     there.set_len(5).unwrap();
-    assert_eq!([(); 2].map(|()| lock_renews_the_size(&path, &here)), [true, false]);
+    assert_eq!((lock_touches_the_file(&path, &here), kernels_size()), (false, 5));
     for length in [7, 5] {
         there.set_len(length).unwrap();
-        assert_eq!(here.metadata().unwrap().len(), length);
+        assert_eq!((here.metadata().unwrap().len(), kernels_size()), (length, length));
     }
+    assert!(!lock_touches_the_file(&path, &here));
+    there.set_len(3).unwrap();
     let before = there.metadata().unwrap();
-    assert_eq!([(); 2].map(|()| lock_renews_the_size(&path, &here)), [true, false]);
+    assert_eq!(under_lock(&here, |_| kernels_size()), 3);
+    assert!(!lock_touches_the_file(&path, &here));
     assert_eq!(there.metadata().unwrap().accessed().unwrap(), before.accessed().unwrap());
 }
 
-/// A renewal looks like an access, and nobody else reads the file.
-fn lock_renews_the_size(path: &Path, file: &File) -> bool {
+/// A touch looks like an access, and nobody else reads the file.
+fn lock_touches_the_file(path: &Path, file: &File) -> bool {
     let accesses = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
     inotify::add_watch(&accesses, path, inotify::WatchFlags::ACCESS).unwrap();
     under_lock(file, |_| 0);

@@ -12,12 +12,11 @@ use std::{
     sync::{Arc, LazyLock, Weak},
 };
 
-use bytes::Bytes;
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Kernel, PATIENCE_UNDER_A_LOCK, pages};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, notices};
 
 const MAX_BYTES: usize = 256 << 20;
 const DROPPED_AT_ONCE: usize = 8 << 20;
@@ -33,7 +32,7 @@ static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| {
     numbers.take(2).ge([6, 16])
 });
 
-pub(super) struct Originals {
+pub struct Originals {
     page_bytes: u64,
     files: FxHashMap<INodeNo, Mappable>,
     /// By serial number, each page's file and offset. Those that the kernel has been asked to drop are left out.
@@ -43,7 +42,7 @@ pub(super) struct Originals {
     bytes: usize,
     /// How many there are in all the files.
     count: usize,
-    /// Those of the files of which the kernel may have pages, with originals or without.
+    /// The files that have any.
     with_pages: BTreeSet<INodeNo>,
 }
 
@@ -58,110 +57,54 @@ struct Mappable {
     written_to: u64,
     /// It is alive while the helper has the file's pages written back.
     errand: Weak<()>,
-    writing: Weak<CachedWrite>,
-}
-
-/// A write whose bytes are in the kernel's pages, and not yet in their originals.
-pub struct CachedWrite {
-    offset: u64,
-    bytes: Bytes,
 }
 
 struct Original {
     serial: u64,
     /// Without the zeros at its end.
     bytes: Box<[u8]>,
-    /// The bytes that lay beyond the end of a write-back, and that the kernel may then have put zeros over. Mostly empty.
-    may_be_zeroed: Vec<bool>,
 }
 
 impl Kernel {
-    /// For an opening that reads and writes. The kernel must then drop the file's pages, which have no originals.
-    pub fn begin_keeping_originals(&self, id: INodeNo) {
-        self.originals.lock().files.entry(id).or_default().openings += 1;
-        if self.may_have_pages(id) {
-            self.note_pages_if_mappable(id);
-        }
-    }
-
-    pub fn is_mappable(&self, id: INodeNo) -> bool {
-        self.originals.lock().files.contains_key(&id)
-    }
-
-    pub(super) fn note_pages_if_mappable(&self, id: INodeNo) {
+    /// For an opening that reads and writes. Says whether it is the first, and so whether the file's pages lack originals.
+    pub(super) fn begin_keeping_originals(&self, id: INodeNo) -> bool {
         let mut originals = self.originals.lock();
-        if originals.files.contains_key(&id) {
-            originals.with_pages.insert(id);
-        }
+        let file = originals.files.entry(id).or_default();
+        file.openings += 1;
+        file.openings == 1
     }
 
-    /// Those that are open for reading and writing, and of which the kernel [may have pages](Kernel::may_have_pages).
+    /// Those that are open for reading and writing, and have had a page since.
     pub fn mappable_files_with_pages(&self) -> Vec<INodeNo> {
         self.originals.lock().with_pages.iter().copied().collect()
     }
 
     /// For its release, which comes after its mappings have ended and have been written back.
-    pub fn end_keeping_originals(&self, id: INodeNo) {
+    pub(super) fn end_keeping_originals(&self, id: INodeNo) {
         self.originals.lock().release(id);
     }
 
-    /// None if no program has a page that it could store to. Otherwise a number that changes whenever there is a new one.
-    pub fn era_of_mappings(&self) -> Option<u64> {
-        let originals = self.originals.lock();
-        (originals.bytes > 0).then_some(originals.last_serial)
-    }
-
     /// For the answer to a read of whole pages into the cache.
-    pub async fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+    pub(super) async fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
         let had_many = self.may_have_many_stores(id);
         self.change_originals(|originals| originals.serve(id, range, bytes));
         if !had_many && self.may_have_many_stores(id) {
             self.helper.prepare();
         }
-        // The helper is to give such a file its new sizes, and by then a call that waits for another rank may have locked the top.
+        // The helper is to be such a file's fence, and by then a call that waits for another rank may have locked the top.
         if self.may_have_stores(id) {
             self.helper.prepare_once().await;
         }
     }
 
-    /// The kernel may put zeros over the rest of this page, as it does beyond its size when it writes back or takes a larger one.
-    pub fn note_zeroing_from(&self, id: INodeNo, end: u64) {
-        let mut originals = self.originals.lock();
-        let cut_at = end % originals.page_bytes;
-        if cut_at > 0 {
-            let original = originals.files.get_mut(&id).and_then(|file| file.pages.get_mut(&(end - cut_at)));
-            original.into_iter().for_each(|original| original.note_cut(cut_at as usize));
-            drop(originals);
-            self.inodes.with(id, |known| known.pages.note_padding(end));
-        }
-    }
-
-    /// Whether the page in which this offset lies had anything but zeros from there on.
-    pub(super) fn was_served_bytes_beyond(&self, id: INodeNo, offset: u64) -> bool {
-        let originals = self.originals.lock();
-        let skip = offset % originals.page_bytes;
-        let original = originals.files.get(&id).and_then(|file| file.pages.get(&(offset - skip)));
-        skip > 0 && original.is_some_and(|original| original.bytes.len() as u64 > skip)
-    }
-
-    /// While the result is kept, a write-back's copy of these bytes counts as no store. If they are an append's, that
-    /// would also write them at the kernel's guess of the end, over another client's.
-    pub fn begin_cached_write(&self, id: INodeNo, offset: u64, bytes: Bytes) -> Arc<CachedWrite> {
-        let write = Arc::new(CachedWrite { offset, bytes });
-        self.originals.lock().files.entry(id).and_modify(|file| file.writing = Arc::downgrade(&write));
-        write
-    }
-
     /// For bytes of the kernel's own pages that have been written to the file.
-    pub fn note_pages_written(&self, id: INodeNo, offset: u64, bytes: &[u8]) {
-        self.end_lengthening_within(id, offset..offset + bytes.len() as u64);
+    pub(super) fn note_pages_written(&self, id: INodeNo, offset: u64, bytes: &[u8]) {
         self.change_originals(|originals| originals.amend(id, offset, bytes));
     }
 
     /// The parts of a write-back that were stored to, counted from its start.
-    pub fn stored_parts(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
-        let zeroed_from = self.may_be_zeroed_from(id).unwrap_or(u64::MAX);
-        self.originals.lock().differences(id, offset, bytes, zeroed_from)
+    pub(super) fn stored_parts(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
+        self.originals.lock().differences(id, offset, bytes)
     }
 
     pub fn may_have_any_stores(&self) -> bool {
@@ -185,12 +128,13 @@ impl Kernel {
                 // Writes that are lost go on record, for the sync to report.
                 _ = self.write_back(id).await;
             }
+            self.outwait_write_backs(id).await;
         }
     }
 
-    /// Before the answer to a write-back. To drop pages, as it does at an `open` or an `mmap`, the kernel sends the dirty ones
+    /// Before the answer to a write-back. To drop pages, the kernel sends the dirty ones
     /// in order, and waits for each one's commit. Once it seems to be doing that, the helper has it send the rest in bulk.
-    pub async fn write_the_rest_back(&self, id: INodeNo, written: Range<u64>) {
+    pub(super) async fn write_the_rest_back(&self, id: INodeNo, written: Range<u64>) {
         let errand = self.originals.lock().note_write_back(id, &written);
         if let Some(errand) = errand.filter(|_| *DROPS_WAIT_FOR_WRITE_BACKS) {
             let writing = self.helper.write_back(id, written.end);
@@ -226,7 +170,7 @@ fn drop_and_forget(
     pages: &[(u64, u64)],
 ) {
     for run in pages.chunk_by(|one, next| one.0 + page_bytes == next.0) {
-        _ = pages::drop_pages(notifier, id, run[0].0..run[run.len() - 1].0 + page_bytes);
+        notices::drop_pages(notifier, id, run[0].0..run[run.len() - 1].0 + page_bytes);
         originals.lock().forget(id, run);
     }
 }
@@ -280,8 +224,8 @@ impl Originals {
     fn keep(&mut self, id: INodeNo, offset: u64, page: &[u8]) {
         let Some(file) = self.files.get_mut(&id) else { return };
         self.last_serial += 1;
-        let original =
-            Original { serial: self.last_serial, bytes: without_last_zeros(page), may_be_zeroed: Vec::new() };
+        self.with_pages.insert(id);
+        let original = Original { serial: self.last_serial, bytes: without_last_zeros(page) };
         self.by_age.insert(original.serial, (id, offset));
         self.bytes += original.cost();
         match file.pages.insert(offset, original) {
@@ -304,27 +248,20 @@ impl Originals {
             page.resize(self.page_bytes as usize, 0);
             page[skip..skip + part.len()].copy_from_slice(part);
             original.bytes = without_last_zeros(&page);
-            original.may_be_zeroed.iter_mut().skip(skip).take(part.len()).for_each(|doubt| *doubt = false);
             if self.by_age.contains_key(&original.serial) {
                 self.bytes = self.bytes - cost + original.cost();
             }
         }
     }
 
-    /// A page with no original differs all over. No zero does, from that offset to the end of its page.
-    fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8], zeroed_from: u64) -> Vec<Range<usize>> {
+    /// A page with no original differs all over.
+    fn differences(&self, id: INodeNo, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
         let (mut runs, mut at) = (Vec::<Range<usize>>::new(), 0);
-        let writing = self.files.get(&id).and_then(|file| file.writing.upgrade());
         for (start, skip, part) in by_page(self.page_bytes, offset, bytes) {
             let file = self.files.get(&id);
             let original = file.and_then(|file| file.pages.get(&start));
             for (index, byte) in (skip..).zip(part) {
-                let is_kernels = *byte == 0 && (start..=start + index as u64).contains(&zeroed_from);
-                let is_written = writing.as_ref().is_some_and(|write| write.has(start + index as u64, *byte));
-                if !is_kernels
-                    && !is_written
-                    && original.is_none_or(|original| original.differs(index, *byte))
-                {
+                if original.is_none_or(|original| original.differs(index, *byte)) {
                     match runs.last_mut() {
                         Some(run) if run.end == at => run.end += 1,
                         _ => runs.push(at..at + 1),
@@ -368,23 +305,9 @@ impl Originals {
     }
 }
 
-impl CachedWrite {
-    fn has(&self, offset: u64, byte: u8) -> bool {
-        offset.checked_sub(self.offset).and_then(|index| self.bytes.get(index as usize)) == Some(&byte)
-    }
-}
-
 impl Original {
     fn differs(&self, index: usize, byte: u8) -> bool {
         byte != self.bytes.get(index).copied().unwrap_or(0)
-            && (byte != 0 || self.may_be_zeroed.get(index) != Some(&true))
-    }
-
-    fn note_cut(&mut self, at: usize) {
-        if at < self.bytes.len() {
-            self.may_be_zeroed.resize(at, false);
-            self.may_be_zeroed.resize(self.bytes.len(), true);
-        }
     }
 
     fn cost(&self) -> usize {
@@ -421,19 +344,11 @@ mod tests {
     #[test]
     fn only_what_was_stored_since_the_last_write_back_differs() {
         let mut originals = with_pages(b"abcde");
-        assert_eq!(originals.differences(FILE, 0, b"AbcDE\0\0h", u64::MAX), [0..1, 3..5, 7..8]);
+        assert_eq!(originals.differences(FILE, 0, b"AbcDE\0\0h"), [0..1, 3..5, 7..8]);
         originals.amend(FILE, 0, b"AbcDE\0\0h");
-        assert_eq!(originals.differences(FILE, 0, b"abcDE\0\0\0", u64::MAX), [0..1, 7..8]);
+        assert_eq!(originals.differences(FILE, 0, b"abcDE\0\0\0"), [0..1, 7..8]);
         originals.release(FILE);
         assert_eq!((originals.bytes, originals.by_age.len(), originals.count), (0, 0, 0));
-    }
-
-    #[test]
-    fn the_bytes_of_a_write_that_is_under_way_are_no_stores() {
-        let mut originals = with_pages(b"abc");
-        let write = Arc::new(CachedWrite { offset: 3, bytes: "def".into() });
-        originals.files.get_mut(&FILE).unwrap().writing = Arc::downgrade(&write);
-        assert_eq!(originals.differences(FILE, 0, b"AbcdeF", u64::MAX), [0..1, 5..6]);
     }
 
     #[test]
@@ -441,10 +356,10 @@ mod tests {
         let mut originals = with_pages(b"abcdefgh");
         assert!(originals.excess(2 * (4 + OVERHEAD)).is_empty());
         let dropped = originals.excess(4 + OVERHEAD).remove(&FILE).unwrap();
-        assert_eq!(originals.differences(FILE, 0, b"aBcdeFgh", u64::MAX), [1..2, 5..6]);
+        assert_eq!(originals.differences(FILE, 0, b"aBcdeFgh"), [1..2, 5..6]);
         originals.serve(FILE, 4..8, b"ijkl");
         originals.forget(FILE, &dropped);
-        assert_eq!(originals.differences(FILE, 0, b"abcdijKl", u64::MAX), [0..4, 6..7]);
+        assert_eq!(originals.differences(FILE, 0, b"abcdijKl"), [0..4, 6..7]);
         assert_eq!((originals.bytes, originals.count), (4 + OVERHEAD, 1));
     }
 }

@@ -1,0 +1,34 @@
+//! Leases on files' pages. See [`PageNews`] and the machine's methods of the same names.
+
+use rankfs_proto::{Caller, Core, Errno, Handle, Ino};
+use tokio::sync::mpsc;
+
+use super::Client;
+use crate::{Read, Result, Value, machine::PageNews};
+
+impl Client {
+    /// There is at most one piece of news for each lease.
+    pub fn page_news(&self) -> mpsc::UnboundedReceiver<PageNews> {
+        self.0.driver.read(|shell, _| shell.refer_page_news())
+    }
+
+    /// Returns the file's core as of the grant. It must run to its end, since recalls are put off until then.
+    pub async fn lease_pages(&self, caller: &Caller, file: Handle) -> Result<Core> {
+        match self.read(caller, Read::Pages { file }).await? {
+            Value::Core(core) => Ok(core),
+            _ => Err(Errno::Io.into()),
+        }
+    }
+
+    pub fn has_page_lease(&self, file: Ino) -> bool {
+        self.0.driver.read(|shell, _| shell.machine.has_page_lease(file))
+    }
+
+    pub fn are_pages_recalled(&self, file: Ino) -> bool {
+        self.0.driver.read(|shell, _| shell.machine.are_pages_recalled(file))
+    }
+
+    pub fn release_pages(&self, file: Ino) {
+        self.0.driver.with(|shell, _, out| shell.machine.release_pages(file, out));
+    }
+}

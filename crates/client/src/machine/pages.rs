@@ -1,0 +1,160 @@
+//! Leases on files' pages, for an owner that keeps file contents where they are read with no call of ours.
+//!
+//! The owner takes a lease by [`Read::Pages`](super::Read::Pages), one call at a time for each file. While
+//! [`has_page_lease`](ClientMachine::has_page_lease), no other client's change has reached the file, unless this client was out of
+//! touch for [`RECALL_PATIENCE`](rankfs_proto::time::RECALL_PATIENCE). Even then the lease has ended before any read shows that change.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rankfs_proto::{
+    Core, Handle, Ino, RankId, mark,
+    probe::Breach,
+    session::{MAX_RESOURCES, ToRank},
+};
+
+use super::{ClientMachine, Out, Ticket, Value, env::Env, link::Link};
+use crate::Result;
+
+/// What the owner must do about a file's pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageNews {
+    /// A change is waiting. Drop them, and [release](ClientMachine::release_pages) the lease.
+    Recalled(Ino),
+    /// A recall may have been missed. Take the lease again, and keep them only if the file's version is the same.
+    Doubted(Ino),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Held,
+    Doubted,
+    Recalled,
+}
+
+/// What ranks have said of a lease while it was being asked for. An answer can be held back until a record is durable, so
+/// these may have overtaken it. They count as if they had come after it.
+#[derive(Default)]
+struct Meanwhile {
+    recalled_by: Vec<RankId>,
+    is_refused: bool,
+}
+
+#[derive(Default)]
+pub(super) struct PageLeases {
+    leases: BTreeMap<Ino, (RankId, State)>,
+    asked_for: BTreeMap<Ino, Meanwhile>,
+    news: VecDeque<PageNews>,
+}
+
+impl PageLeases {
+    /// For a new connection. A successor knows of no lease, so it is told of them before it serves.
+    pub fn rejoin(env: &mut Env, rank: RankId, link: &Link) {
+        let files = env.pages.doubt(rank);
+        if !env.config.confined {
+            files.chunks(MAX_RESOURCES).for_each(|files| link.send(ToRank::HoldPages(files.to_vec()), env));
+        }
+    }
+
+    /// Returns the files that this rank has leased.
+    pub fn doubt(&mut self, rank: RankId) -> Vec<Ino> {
+        let mut files = Vec::new();
+        for (&file, (_, state)) in self.leases.iter_mut().filter(|(_, (lessor, _))| *lessor == rank) {
+            if *state == State::Held && !Breach::UndoubtedPages.planted() {
+                mark!("client: doubts a lease on pages");
+                *state = State::Doubted;
+                self.news.push_back(PageNews::Doubted(file));
+            }
+            files.push(file);
+        }
+        files
+    }
+}
+
+impl ClientMachine {
+    pub fn has_page_lease(&self, file: Ino) -> bool {
+        self.env.config.snapshot.is_some()
+            || matches!(self.env.pages.leases.get(&file), Some((_, State::Held)))
+    }
+
+    pub fn are_pages_recalled(&self, file: Ino) -> bool {
+        matches!(self.env.pages.leases.get(&file), Some((_, State::Recalled)))
+    }
+
+    pub fn next_page_news(&mut self) -> Option<PageNews> {
+        self.env.pages.news.pop_front()
+    }
+
+    /// Once nothing can read the file's pages any more.
+    pub fn release_pages(&mut self, file: Ino, out: &mut Out) {
+        if let Some((rank, _)) = self.env.pages.leases.remove(&file) {
+            self.send_release(rank, file);
+            out.append(&mut self.env.out);
+        }
+    }
+
+    /// Returns the file's core if the lease needs no query. That is so if the core is cached: a change must revoke that, and
+    /// our answer to the revoke travels behind our claim. A rank cannot check a claim, so it takes none from a confined client.
+    pub(super) fn claim_pages(&mut self, file: Handle) -> Option<Core> {
+        let (rank, is_new) = (self.routes.rank_of(file), !self.env.pages.leases.contains_key(&file.ino));
+        let may_claim = is_new && !self.env.config.confined && self.env.config.snapshot.is_none();
+        let core = self.table_of(file).filter(|_| may_claim).and_then(|table| table.core(file.ino));
+        match self.sessions.get(&rank).filter(|_| core.is_some()) {
+            Some(session) => {
+                mark!("client: claims a lease on pages");
+                session.link.send(ToRank::HoldPages(vec![file.ino]), &mut self.env);
+                self.env.pages.leases.insert(file.ino, (rank, State::Held));
+            }
+            None => _ = self.env.pages.asked_for.insert(file.ino, Meanwhile::default()),
+        }
+        core
+    }
+
+    /// For the end of a query, whose last answer came from `rank`.
+    pub(super) fn finish_page_lease(
+        &mut self,
+        ticket: Ticket,
+        file: Ino,
+        rank: RankId,
+        result: Result<Value>,
+    ) {
+        let Meanwhile { recalled_by, is_refused } =
+            self.env.pages.asked_for.remove(&file).unwrap_or_default();
+        if result.is_ok() && !is_refused && self.env.config.snapshot.is_none() {
+            let older = self.env.pages.leases.insert(file, (rank, State::Held));
+            older
+                .into_iter()
+                .filter(|&(other, _)| other != rank)
+                .for_each(|(other, _)| self.send_release(other, file));
+        }
+        recalled_by.into_iter().for_each(|rank| self.on_recall(rank, file));
+        self.env.finish(ticket, result);
+    }
+
+    pub(super) fn on_recall(&mut self, rank: RankId, file: Ino) {
+        let PageLeases { leases, asked_for, news } = &mut self.env.pages;
+        if let Some(meanwhile) = asked_for.get_mut(&file) {
+            mark!("client: a recall of pages comes while their lease is asked for");
+            meanwhile.recalled_by.push(rank);
+        } else if let Some((_, state)) = leases.get_mut(&file).filter(|(lessor, _)| *lessor == rank) {
+            if std::mem::replace(state, State::Recalled) != State::Recalled {
+                news.push_back(PageNews::Recalled(file));
+            }
+        } else {
+            self.send_release(rank, file);
+        }
+    }
+
+    /// The rank has no room to track it. The owner does without, and so compares versions whenever it would have relied on it.
+    pub(super) fn on_pages_refused(&mut self, file: Ino) {
+        self.env.pages.asked_for.entry(file).and_modify(|meanwhile| meanwhile.is_refused = true);
+        if !self.are_pages_recalled(file) {
+            self.env.pages.leases.remove(&file);
+        }
+    }
+
+    fn send_release(&mut self, rank: RankId, file: Ino) {
+        if let Some(session) = self.sessions.get(&rank) {
+            session.link.send(ToRank::ReleasePages(file), &mut self.env);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Answering the kernel's reads into its cache.
+//!
+//! A fill *waits* until it may read the file, and sweeps go round it meanwhile. Once it is *reading*, a sweep waits for it, but only
+//! briefly: it may need the store, or a commit that is waiting for another node's sweep. It is then sent back to read again.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use rankfs_proto::Errno;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{
+    PATIENCE_UNDER_A_LOCK, Pages, Result, State,
+    sweeps::{overlap, whole_pages},
+};
+use crate::filesystem::MAX_TRANSFER_BYTES;
+
+/// How long a fill waits for the size to be raised. The fence may be waiting for a write that needs this very page.
+const PATIENCE_WITH_GROWTH: Duration = Duration::from_millis(50);
+/// For an errand that needs no lock of the file's.
+const PATIENCE_WITH_A_LATE_HELPER: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Fills {
+    open: Vec<Fill>,
+    last_serial: u64,
+    /// While there are any, no fill begins to read.
+    pub holds: u32,
+    /// How many have been answered.
+    pub served: u64,
+}
+
+struct Fill {
+    serial: u64,
+    range: Range<u64>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    AwaitsLease,
+    /// For the kernel's size, or to be done with a reading that a sweep has overtaken.
+    AwaitsOther,
+    Reading,
+    Answering,
+}
+
+/// What a fill that has read the file must do next.
+#[derive(Default)]
+enum Next {
+    #[default]
+    Answer,
+    ReadAgain,
+    /// The file goes on beyond the kernel's size.
+    Grow,
+    /// The kernel would show the zeros that follow the file's end.
+    Shrink,
+}
+
+impl Pages {
+    /// `read` gives the file's bytes in the range. The kernel fills a short answer up with zeros.
+    pub async fn fill<F>(&self, range: Range<u64>, read: impl Fn() -> F) -> Result<Bytes>
+    where
+        F: Future<Output = Result<Bytes>>,
+    {
+        let serial = self.with(|state| state.fills.add(whole_pages(range.clone())));
+        let _open =
+            self.guard(move |pages| pages.with(|state| state.fills.open.retain(|it| it.serial != serial)));
+        let (mut may_grow, mut may_shrink, mut deadline) = (true, true, None);
+        loop {
+            self.await_permission(serial, &range).await?;
+            let mut bytes = read().await?;
+            match self.with(|state| state.judge_fill(serial, &range, &mut bytes, (may_grow, may_shrink))) {
+                Next::Answer => {
+                    self.raise_to(range.start + bytes.len() as u64, !bytes.is_empty()).await;
+                    self.kernel().note_pages_served(self.id, range, &bytes).await;
+                    return Ok(bytes);
+                }
+                Next::ReadAgain => {}
+                Next::Grow => {
+                    may_grow = false;
+                    _ = timeout(PATIENCE_WITH_GROWTH, tokio::spawn(self.clone().catch_up())).await;
+                }
+                Next::Shrink => {
+                    let shrunk = self.shrink_below(range.start + bytes.len() as u64);
+                    if deadline.is_none() {
+                        _ = timeout(PATIENCE_WITH_A_LATE_HELPER, self.kernel().helper.find_directory()).await;
+                    }
+                    // The helper needs the file's lock, whose holder may be waiting for this very page.
+                    let deadline = *deadline.get_or_insert(Instant::now() + PATIENCE_UNDER_A_LOCK);
+                    may_shrink = timeout_at(deadline, shrunk).await == Ok(true) && Instant::now() < deadline;
+                }
+            }
+        }
+    }
+
+    async fn await_permission(&self, serial: u64, range: &Range<u64>) -> Result<()> {
+        self.with(|state| state.set_stage(serial, Stage::AwaitsLease));
+        let permitted = async {
+            loop {
+                let releases = self.lease().await?;
+                let attempt = |state: &mut State| match state.fills.stage(serial) {
+                    Some(Stage::Reading) | None => Some(true),
+                    _ if state.lease.releases != releases => Some(false),
+                    _ => (state.fills.holds == 0)
+                        .then(|| state.set_stage(serial, Stage::Reading))
+                        .map(|()| true),
+                };
+                if self.until(attempt).await {
+                    return Ok(());
+                }
+            }
+        };
+        // A read-ahead that is longer than one request has locked pages of which we have not heard, and which no sweep could go
+        // round. It loses nothing by an error: each page that is needed is then read by itself.
+        let may_go_on = range.end - range.start >= u64::from(MAX_TRANSFER_BYTES);
+        let decided = self.until(|state| match state.fills.stage(serial) {
+            Some(Stage::Reading) => Some(false),
+            _ => (may_go_on && state.fills.holds > 0).then_some(true),
+        });
+        tokio::select! {
+            biased;
+            permitted = permitted => permitted,
+            is_refused = decided => if is_refused { Err(Errno::Again) } else { Ok(()) },
+        }
+    }
+}
+
+impl State {
+    /// For a lease that has just been granted.
+    pub(super) fn let_waiting_fills_go(&mut self) {
+        let waiting =
+            self.fills.open.iter().filter(|it| it.stage == Stage::AwaitsLease && self.fills.holds == 0);
+        for serial in waiting.map(|it| it.serial).collect::<Vec<_>>() {
+            self.set_stage(serial, Stage::Reading);
+        }
+    }
+
+    fn set_stage(&mut self, serial: u64, stage: Stage) {
+        let Some(fill) = self.fills.open.iter_mut().find(|it| it.serial == serial) else { return };
+        fill.stage = stage;
+        if stage == Stage::Reading {
+            self.may_have_pages = true;
+            self.writes.note_fill(fill.range.clone());
+        }
+    }
+
+    /// If they are to be the answer, it cuts the bytes to where pages must end.
+    fn judge_fill(
+        &mut self,
+        serial: u64,
+        range: &Range<u64>,
+        bytes: &mut Bytes,
+        (may_grow, may_shrink): (bool, bool),
+    ) -> Next {
+        if self.fills.stage(serial) != Some(Stage::Reading) {
+            return Next::ReadAgain;
+        }
+        let (read_to, room) = (range.start + bytes.len() as u64, self.size.end.saturating_sub(range.start));
+        let hides_bytes = room < bytes.len() as u64;
+        let ends_at = if hides_bytes { range.start + room } else { read_to };
+        let shows_zeros = ends_at < range.end && self.size.most > ends_at;
+        let next = match (hides_bytes && may_grow, shows_zeros && may_shrink) {
+            (true, _) => Next::Grow,
+            (_, true) => Next::Shrink,
+            _ => Next::Answer,
+        };
+        if !matches!(next, Next::Answer) {
+            self.set_stage(serial, Stage::AwaitsOther);
+            return next;
+        }
+        bytes.truncate((ends_at - range.start) as usize);
+        if ends_at < range.end {
+            self.size.note_short_read(ends_at);
+            self.note_padding(ends_at.min(self.size.end));
+            self.is_padding_stale |= hides_bytes;
+        }
+        self.fills.served += 1;
+        self.set_stage(serial, Stage::Answering);
+        Next::Answer
+    }
+}
+
+impl Fills {
+    /// The pages of those that have yet to read.
+    pub fn waiting(&self) -> impl Iterator<Item = Range<u64>> {
+        self.open
+            .iter()
+            .filter(|it| matches!(it.stage, Stage::AwaitsLease | Stage::AwaitsOther))
+            .map(|it| it.range.clone())
+    }
+
+    pub fn overtake_readers_of(&mut self, range: &Range<u64>) {
+        let reading = self
+            .open
+            .iter_mut()
+            .filter(|it| it.stage == Stage::Reading && overlap(&it.range, range).is_some());
+        reading.for_each(|it| it.stage = Stage::AwaitsOther);
+    }
+
+    fn add(&mut self, range: Range<u64>) -> u64 {
+        self.last_serial += 1;
+        self.open.push(Fill { serial: self.last_serial, range, stage: Stage::AwaitsOther });
+        self.last_serial
+    }
+
+    fn stage(&self, serial: u64) -> Option<Stage> {
+        self.open.iter().find(|it| it.serial == serial).map(|it| it.stage)
+    }
+}

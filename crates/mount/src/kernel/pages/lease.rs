@@ -1,0 +1,160 @@
+//! Taking the rank's lease on a file's pages, and giving it back. The client's machine decides when there is one.
+
+use std::{
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+use rankfs_client::machine::PageNews;
+use rankfs_proto::{Caller, Ino};
+use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
+
+use super::{PageCache, Pages, Result, sweeps::ALL, to_the_end};
+
+/// A closed file's lease is kept this long, for the next job of a pipeline. It costs a writer a recall, and the rank memory.
+const KEPT_IDLE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Lease {
+    /// The file's version when the lease was last granted.
+    version: Option<u64>,
+    /// The client's count of losses when the pages were last checked. They may have bytes that were written and then lost.
+    pub losses: u64,
+    /// The pages must go before anybody opens the file, whatever its version.
+    pub is_spoilt: bool,
+    /// How often it has been given back.
+    pub releases: u64,
+    /// When the recall began that is under way.
+    pub recalling_since: Option<Instant>,
+    /// When the file last lost it while it had readers.
+    pub recalled_at: Option<Instant>,
+    is_release_planned: bool,
+    /// For one task at a time to take it or give it back.
+    turns: Option<Arc<Mutex<()>>>,
+}
+
+pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::UnboundedReceiver<PageNews>) {
+    while let Some(news) = news.recv().await
+        && let Some(cache) = cache.upgrade()
+    {
+        let (PageNews::Recalled(file) | PageNews::Doubted(file)) = news;
+        let pages = cache.of(cache.kernel.id(file));
+        tokio::spawn(async move {
+            let turn = pages.turn().await;
+            if pages.with(|state| state.readers == 0) {
+                pages.release(&turn, file);
+            } else if matches!(news, PageNews::Recalled(_)) {
+                pages.answer_recall(&turn, file).await;
+            } else if pages.take(&turn).await.is_err() {
+                pages.sweep_all().await;
+                pages.release(&turn, file);
+            }
+        });
+    }
+}
+
+impl Pages {
+    /// Returns the count of [releases](Lease::releases) for which new pages are allowed. That is so even if the rank has had no
+    /// room for the lease: each `open` and lock then compares versions.
+    pub(super) async fn lease(&self) -> Result<u64> {
+        let releases = self.with(|state| state.lease.releases);
+        if self.cache.client.has_page_lease(self.handle()?.ino) {
+            return Ok(releases);
+        }
+        let pages = self.clone();
+        to_the_end(async move { pages.take(&pages.turn().await).await }).await
+    }
+
+    /// Drops the pages unless they are of the file as it is now.
+    pub(super) async fn check_pages(&self) -> Result<()> {
+        let pages = self.clone();
+        to_the_end(async move {
+            let turn = pages.turn().await;
+            let losses = pages.cache.files.losses();
+            let is_spoilt = pages.with(|state| {
+                let has_lost = std::mem::replace(&mut state.lease.losses, losses) != losses;
+                (std::mem::take(&mut state.lease.is_spoilt) || has_lost) && state.may_have_pages
+            });
+            if is_spoilt {
+                pages.sweep_all().await;
+            }
+            pages.answer_recall(&turn, pages.handle()?.ino).await;
+            if pages.with(|state| state.may_have_pages) {
+                pages.take(&turn).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn take(&self, turn: &Turn) -> Result<u64> {
+        let file = self.handle()?;
+        self.answer_recall(turn, file.ino).await;
+        if !self.cache.client.has_page_lease(file.ino) {
+            let version = Some(self.cache.client.lease_pages(&Caller::root(), file).await?.version);
+            if self.with(|state| state.may_have_pages && state.lease.version != version) {
+                self.sweep_all().await;
+            }
+            self.with(|state| state.lease.version = version);
+        }
+        // The next recall may be here already, and those who have waited for the lease must get something for it.
+        Ok(self.change(|state| {
+            state.let_waiting_fills_go();
+            state.lease.releases
+        }))
+    }
+
+    async fn answer_recall(&self, turn: &Turn, file: Ino) {
+        if self.cache.client.are_pages_recalled(file) {
+            let _held = self.hold_fills();
+            self.change(|state| state.lease.recalling_since = Some(Instant::now()));
+            self.sweep_all().await;
+            self.with(|state| {
+                (state.lease.recalling_since, state.lease.recalled_at) = (None, Some(Instant::now()))
+            });
+            self.release(turn, file);
+        }
+    }
+
+    fn release(&self, _: &Turn, file: Ino) {
+        self.cache.client.release_pages(file);
+        self.with(|state| state.lease.releases += 1);
+    }
+
+    pub(super) fn release_lease_when_idle(&self) {
+        let is_to_plan = self.with(|state| {
+            let may_have_lease = state.may_have_pages || state.lease.version.is_some();
+            state.readers == 0
+                && may_have_lease
+                && !std::mem::replace(&mut state.lease.is_release_planned, true)
+        });
+        let (Ok(file), true) = (self.handle(), is_to_plan) else { return };
+        let (cache, id) = (Arc::downgrade(&self.cache), self.id);
+        self.cache.runtime.spawn(async move {
+            tokio::time::sleep(KEPT_IDLE).await;
+            let Some(pages) = cache.upgrade().map(|cache| cache.of(id)) else { return };
+            let turn = pages.turn().await;
+            pages.with(|state| state.lease.is_release_planned = false);
+            if pages.with(|state| state.readers == 0) {
+                pages.release(&turn, file.ino);
+            }
+        });
+    }
+
+    /// Leaves the file with no page. It needs no rank, unless pages are dirty.
+    pub async fn sweep_all(&self) {
+        let _held = self.hold_fills();
+        self.sweep(ALL).await;
+        self.with(|state| {
+            // A write through the cache may have put its bytes there since.
+            state.may_have_pages = state.writes.is_in_cache();
+            (state.padding, state.is_padding_stale) = (None, false);
+        });
+    }
+
+    async fn turn(&self) -> Turn {
+        self.with(|state| state.lease.turns.get_or_insert_default().clone()).lock_owned().await
+    }
+}
+
+type Turn = OwnedMutexGuard<()>;

@@ -1,0 +1,526 @@
+//! The size that the kernel has for a file. A mapping, `sendfile` and a read through the cache end there.
+//!
+//! The kernel takes a size from most answers only if nothing has touched the inode since it asked, and does not say whether it has.
+//! So while nobody reads a file, the mount knows only bounds. While somebody does, it lets no such answer change the size:
+//!
+//! - It is **raised** by a [notice](Notice::raise_size), or by the kernel itself after a write.
+//! - It is **lowered** by the answer to a `setattr`, which the kernel always takes, under the file's lock. If another node has
+//!   shortened the file, the [helper](super::super::helper) touches it for that.
+
+use std::{
+    io::ErrorKind,
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
+
+use fuser::INodeNo;
+use rankfs_proto::{Errno, probe::Breach};
+use tokio::time::timeout;
+
+use super::{Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, notices::Notice};
+use crate::{kernel::helper::UNHEEDED, process::UNSEEN};
+
+const FOLLOW_EVERY: Duration = Duration::from_secs(1);
+const LOOK_AT_SHRINKING_EVERY: Duration = Duration::from_millis(1);
+/// How long a truncation waits for a page to be dropped. If that is dirty, it can go only after the answer.
+const PATIENCE_IN_A_TRUNCATION: Duration = Duration::from_millis(50);
+
+pub(super) struct Size {
+    /// Bounds on the kernel's size.
+    least: u64,
+    pub most: u64,
+    /// The lower bound for when the file's lock was last taken. A write picks its offset then, and a notice may come after.
+    least_at_lock: u64,
+    /// While the file has readers: the size that the kernel has or is about to have, beyond which no page has a byte.
+    pub end: u64,
+    /// The last call that changes the kernel's size once it has its answer, until that is known to have ended.
+    unfinished: Option<Unfinished>,
+    /// Rises when a `setattr` is answered. A size that was read before must not be given to the kernel after.
+    epoch: u64,
+    /// Requests that may be about to lower the size. At most one, since they hold the file's lock.
+    truncations: u32,
+    /// Notices that have yet to raise it.
+    raises: u32,
+    /// The helper cannot touch the file, so there is no other way than to let an answer lower the size.
+    is_lowered_by_look_ups: bool,
+    /// The sizes that the kernel may have had since a caller that the mount cannot see last [looked](super::super::truncations).
+    since_look: RangeInclusive<u64>,
+    at_look: Option<u64>,
+}
+
+struct Unfinished {
+    thread: u32,
+    answered_at: Instant,
+    effect: Effect,
+}
+
+enum Effect {
+    Reaches(u64),
+    /// With the other sizes that the kernel has been offered since.
+    Sets(RangeInclusive<u64>),
+}
+
+/// The file's size at some moment.
+#[derive(Clone, Copy)]
+pub struct Seen {
+    size: u64,
+    epoch: u64,
+}
+
+/// A truncation that has the file's lock, from before it is sent to the rank.
+pub struct Truncation {
+    _counted: [Guard; 2],
+    unanswered: Guard,
+}
+
+impl Pages {
+    /// Must come before an answer that shows the file to be as long as `size`, or no longer, unless that answers a `setattr`.
+    /// Its caller may go by that at once. Says whether the kernel may have been made to discard the answer.
+    pub async fn show(&self, thread: u32, size: u64) -> bool {
+        if self.with(|state| state.readers == 0 || state.size.is_for(thread, size)) {
+            return false;
+        }
+        // `size` may be from before one of this mount's own truncations.
+        if let Ok(seen) = self.look_at_size().await {
+            self.show_seen(thread, seen).await;
+        }
+        true
+    }
+
+    /// The same for bytes that a read round the cache has found.
+    pub async fn show_bytes_before(&self, thread: u32, end: u64) {
+        if self.with(|state| state.size.least < end) {
+            self.show(thread, end).await;
+        }
+    }
+
+    pub(super) async fn look_at_size(&self) -> Result<Seen> {
+        let epoch = self.until(|state| (state.size.truncations == 0).then_some(state.size.epoch)).await;
+        Ok(Seen { size: self.true_size().await?, epoch })
+    }
+
+    pub(super) async fn show_seen(&self, thread: u32, mut seen: Seen) {
+        if self.with(|state| state.size.is_for(thread, seen.size)) {
+            return;
+        }
+        if self.with(|state| state.size.end < seen.size && state.needs_fence()) {
+            // The helper's request does it, with the file's lock held.
+            if let Ok(Ok(())) = timeout(PATIENCE_UNDER_A_LOCK, self.kernel().helper.outwait(self.id)).await {
+                return;
+            }
+            self.until(|state| (!state.writes.is_in_cache()).then_some(())).await;
+        }
+        while !self.extend(seen).await {
+            let Ok(again) = self.look_at_size().await else { return };
+            seen = again;
+        }
+        self.raise_to(seen.size, true).await;
+        if self.with(|state| state.size.most > seen.size && state.size.epoch == seen.epoch)
+            && self.true_size().await.is_ok_and(|size| self.with(|state| state.size.most > size))
+        {
+            _ = timeout(PATIENCE_UNDER_A_LOCK, self.touch()).await;
+        }
+    }
+
+    /// For a request that has the file's lock, and is no write. Brings the kernel up to the file's size.
+    pub async fn grow_under_lock(&self) -> Result<()> {
+        self.with(|state| state.size.finish());
+        if self.with(|state| state.readers > 0) {
+            let size = self.true_size().await?;
+            self.extend_under_lock(size).await;
+            self.raise_to(size, true).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn extend_under_lock(&self, size: u64) {
+        self.extend(Seen { size, epoch: self.with(|state| state.size.epoch) }).await;
+    }
+
+    /// Lets pages reach that size, unless it may be out of date.
+    async fn extend(&self, Seen { size, epoch }: Seen) -> bool {
+        let mut held = None;
+        loop {
+            let outcome = self.with(|state| {
+                let it = &mut state.size;
+                if it.epoch != epoch || it.truncations > 0 {
+                    return Some(Some(false));
+                }
+                Some((state.padding.is_none_or(|at| at >= size) || Breach::CachedReads.planted()).then(
+                    || {
+                        it.end = it.end.max(size);
+                        true
+                    },
+                ))
+            });
+            if let Some(is_extended) = outcome.unwrap_or(Some(true)) {
+                return is_extended;
+            }
+            held.get_or_insert_with(|| self.hold_fills());
+            self.sweep_padding_before(size).await;
+        }
+    }
+
+    /// If `is_wanted`, gives the kernel at least this size, as far as pages may reach.
+    pub(super) async fn raise_to(&self, size: u64, is_wanted: bool) {
+        let raised = self.with(|state| {
+            let it = &mut state.size;
+            (is_wanted && it.least < size.min(it.end)).then(|| {
+                it.raises += 1;
+                it.allow(it.end);
+                it.end
+            })
+        });
+        let Some(size) = raised else { return };
+        let (pages, counted) = (self.clone(), self.uncount(|state| &mut state.size.raises));
+        // In a task, since the notice goes on if the caller is killed.
+        let raising = tokio::spawn(async move {
+            Notice::raise_size(pages.kernel(), pages.id, size).done_or_blocked(|| false).await;
+            pages.with(|state| state.size.least = state.size.least.max(size.min(state.size.end)));
+            drop(counted);
+        });
+        _ = raising.await;
+    }
+
+    /// For a fill that has found the file longer than the kernel's size.
+    pub(super) async fn catch_up(self) {
+        if let Ok(seen) = self.look_at_size().await {
+            self.show_seen(UNSEEN, seen).await;
+        }
+    }
+
+    /// An asynchronous read round the cache ends at the kernel's size, with no request.
+    pub(super) async fn follow_size(self) {
+        loop {
+            tokio::time::sleep(FOLLOW_EVERY).await;
+            self.clone().catch_up().await;
+        }
+    }
+
+    /// For a fill that ends here. Returns once the kernel's size is no larger, or the file is. False if that cannot be brought about.
+    /// The call that lowers the size then waits for the fill's pages, so its end is not waited for.
+    pub(super) async fn shrink_below(&self, end: u64) -> bool {
+        let mut touching = None;
+        for attempt in 0.. {
+            let Ok(Seen { size, epoch }) = self.look_at_size().await else { return false };
+            let (kept_end, most) = self.with(|state| (state.size.end, state.size.most));
+            if most <= end || size.min(kept_end) > end {
+                return true;
+            }
+            if kept_end > end || self.with(|state| !state.size.is_being_set()) {
+                let pages = self.clone();
+                let touch = touching.get_or_insert_with(|| tokio::spawn(async move { pages.touch().await }));
+                if let Ok(touched) = timeout(LOOK_AT_SHRINKING_EVERY, touch).await {
+                    return touched.unwrap_or(false);
+                }
+            }
+            if kept_end <= end {
+                let Ok(kernels) = self.kernel().helper.size(self.id, attempt).await else { return false };
+                if kernels <= end {
+                    self.with(|state| state.size.note_taken(epoch));
+                } else {
+                    tokio::time::sleep(LOOK_AT_SHRINKING_EVERY).await;
+                }
+            }
+        }
+        unreachable!("its caller's patience ends first")
+    }
+
+    /// Has the helper make a `setattr`, and says whether the kernel has then taken a size.
+    async fn touch(&self) -> bool {
+        let epoch = self.with(|state| state.size.epoch);
+        match self.kernel().helper.touch(self.id).await {
+            Ok(()) => {
+                self.with(|state| {
+                    // Otherwise the unfinished call may be a later one.
+                    let was_the_only_one = state.size.epoch == epoch + 1;
+                    state.size.finish_if(|it| was_the_only_one && matches!(it.effect, Effect::Sets(_)));
+                    state.size.is_lowered_by_look_ups = false;
+                });
+                true
+            }
+            // A read-only mount has no stores that a late cut could lose.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => {
+                self.lower_by_look_up().await.is_ok()
+            }
+            Err(error) => {
+                tracing::warn!("the kernel may keep a file's old size. Has the mount been detached? {error}");
+                self.with(|state| state.size.is_lowered_by_look_ups = true);
+                false
+            }
+        }
+    }
+
+    /// Where a touch cannot be had. The kernel may discard the answer, and cuts its pages under no lock.
+    async fn lower_by_look_up(&self) -> Result<()> {
+        let size = self.true_size().await?;
+        let epoch = self.lower_to(size).await;
+        let was_allowed = self.with(|state| std::mem::replace(&mut state.size.is_lowered_by_look_ups, true));
+        let found = self.kernel().look_up_anew(self.id).await;
+        self.with(|state| {
+            state.size.is_lowered_by_look_ups = was_allowed;
+            if found.as_ref().is_ok_and(|&found| found <= size) {
+                state.size.note_taken(epoch);
+            }
+        });
+        found.map(drop).map_err(|_| Errno::Io)
+    }
+
+    /// Returns the new epoch.
+    async fn lower_to(&self, size: u64) -> u64 {
+        self.until(|state| {
+            (state.size.raises == 0).then(|| {
+                if size < state.size.most && state.may_have_pages {
+                    state.note_padding(size);
+                }
+                let it = &mut state.size;
+                it.allow(size);
+                (it.end, it.epoch) = (it.end.min(size), it.epoch + 1);
+                it.epoch
+            })
+        })
+        .await
+    }
+
+    /// Until the result is answered or dropped, no fill begins and nobody is shown a size: another node may lengthen the file again
+    /// at once, and the kernel is yet to cut its pages.
+    pub fn begin_truncation(&self) -> Truncation {
+        self.with(|state| state.size.finish());
+        let _counted = [self.hold_fills(), self.count(|state| &mut state.size.truncations)];
+        Truncation { _counted, unanswered: self.spoil_unless_defused() }
+    }
+
+    /// A truncation that lengthens would have the kernel put zeros beyond its old size, some time after the answer, when its pages
+    /// may have another node's bytes there. So it is given the new size first, and finds nothing to do.
+    pub async fn answer_truncation(&self, truncation: Truncation, thread: u32, size: u64) {
+        // A recall cannot get past a dirty page during a truncation, so it may have lapsed.
+        let has_lease = self.handle().is_ok_and(|file| self.cache.client.has_page_lease(file.ino));
+        if self.with(|state| {
+            state.readers > 0 && state.padding.is_some() && (state.is_padding_stale || !has_lease)
+        }) {
+            let pages = self.clone();
+            let sweeping = tokio::spawn(async move {
+                let _held = pages.hold_fills();
+                pages.sweep_padding_before(size).await;
+            });
+            _ = timeout(PATIENCE_IN_A_TRUNCATION, sweeping).await;
+        }
+        self.lower_to(size).await;
+        let has_readers = self.with(|state| {
+            state.size.end = size;
+            state.lease.is_spoilt |= state.readers == 0;
+            state.readers > 0
+        });
+        self.raise_to(size, has_readers).await;
+        self.with(|state| state.size.note_set(thread, size));
+        truncation.unanswered.defuse();
+    }
+
+    /// For any other answer that the kernel always takes: that to a `setattr`, a `link` or a `create`. `size` is the file's, and
+    /// the result is what to answer with.
+    pub async fn size_to_set(&self, thread: u32, size: u64) -> u64 {
+        let is_unread = self.with(|state| {
+            state.size.finish();
+            (state.readers == 0).then(|| state.size.note_set(thread, size)).is_some()
+        });
+        if is_unread {
+            return size;
+        }
+        self.extend_under_lock(size).await;
+        self.raise_to(size, true).await;
+        let (_counted, mut size) = (self.count(|state| &mut state.size.truncations), size);
+        // Somebody may have been shown a later size meanwhile.
+        if self.with(|state| state.size.most > size) {
+            size = self.true_size().await.unwrap_or(size);
+        }
+        self.lower_to(size).await;
+        self.with(|state| {
+            state.size.note_set(thread, state.size.end);
+            state.size.end
+        })
+    }
+
+    /// For a change by this mount whose caller may be killed. It may then still happen, and no recall will tell of it.
+    pub(super) fn spoil_unless_defused(&self) -> Guard {
+        self.guard(|pages| {
+            pages.with(|state| state.lease.is_spoilt = true);
+            if pages.with(|state| state.readers > 0 && state.may_have_pages) {
+                let own = pages.clone();
+                pages.cache.runtime.spawn(async move { own.sweep_all().await });
+            }
+        })
+    }
+
+    /// For the look of a thread that the mount cannot see. It gives the kernel the file's size with no fence, since that thread
+    /// may hold the file's lock.
+    pub async fn answer_unseen_look(&self) -> Result<()> {
+        let seen = self.look_at_size().await?;
+        self.with(|state| {
+            if state.readers == 0 {
+                state.size.begin_watching();
+            }
+            (state.size.since_look, state.size.at_look) = (seen.size..=seen.size, Some(seen.size));
+        });
+        self.extend(seen).await;
+        self.raise_to(seen.size, !self.with(|state| state.size.reaching() == seen.size)).await;
+        if self.with(|state| state.size.most > seen.size) {
+            _ = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
+        }
+        Ok(())
+    }
+}
+
+impl Kernel {
+    /// The sizes that the kernel may have, for a request that has the file's lock. It gives an append one of them as its offset.
+    pub fn possible_sizes(&self, id: INodeNo) -> RangeInclusive<u64> {
+        let (least, most) = self.inodes.with(id, |known| {
+            let it = &mut known.pages.size;
+            it.finish_if(|it| matches!(it.effect, Effect::Sets(_)));
+            (it.least_at_lock, it.most)
+        });
+        least..=most
+    }
+
+    /// Whether the kernel may have had this size since the last look of a thread that the mount cannot see.
+    pub(in crate::kernel) fn may_have_had_since_look(&self, id: INodeNo, size: u64) -> bool {
+        self.inodes.with(id, |known| known.pages.size.since_look.contains(&size))
+    }
+
+    /// A caller's truncation begins with a look, so the file had this size at some time during that call.
+    pub fn size_at_unseen_look(&self, id: INodeNo) -> Option<u64> {
+        self.inodes.with(id, |known| known.pages.size.at_look)
+    }
+
+    /// The size for the helper's own look-up, which must wait for nothing.
+    pub fn size_for_helper(&self, id: INodeNo, name: &[u8], size: u64) -> u64 {
+        if name.starts_with(UNHEEDED.as_bytes()) {
+            self.drop_pending_answers(id);
+        }
+        self.inodes
+            .with(id, |known| (known.pages.readers > 0).then_some(known.pages.size.end))
+            .unwrap_or(size)
+    }
+}
+
+impl State {
+    /// For an answer that the kernel may take or discard. Says whether it must be made to discard it.
+    pub fn offer_size(&mut self, size: u64) -> bool {
+        let it = &mut self.size;
+        if self.readers == 0 {
+            it.allow(size);
+            return false;
+        }
+        if it.is_lowered_by_look_ups && size <= it.least && self.padding.is_none_or(|at| at >= size) {
+            it.allow(size);
+            it.end = it.end.min(size);
+            return false;
+        }
+        (it.least, it.most) != (size, size)
+    }
+
+    fn needs_fence(&mut self) -> bool {
+        self.size.finish_if(|it| it.answered_at.elapsed() > PATIENCE_UNDER_A_LOCK);
+        self.cached_writers > 0 || self.size.is_being_set()
+    }
+}
+
+impl Size {
+    pub fn new(size: u64) -> Size {
+        Size {
+            least: size,
+            most: size,
+            least_at_lock: size,
+            end: size,
+            unfinished: None,
+            epoch: 0,
+            truncations: 0,
+            raises: 0,
+            is_lowered_by_look_ups: false,
+            since_look: size..=size,
+            at_look: None,
+        }
+    }
+
+    /// For the file's first reader.
+    pub fn begin_watching(&mut self) {
+        self.finish_if(|it| it.answered_at.elapsed() > PATIENCE_UNDER_A_LOCK);
+        self.end = self.least;
+    }
+
+    /// Whether the kernel surely has this size. A request by `thread` shows that its last call has ended.
+    fn is_for(&mut self, thread: u32, size: u64) -> bool {
+        self.note_request(thread);
+        (self.least, self.most, self.end, self.truncations) == (size, size, size, 0)
+    }
+
+    pub fn note_request(&mut self, thread: u32) {
+        self.finish_if(|it| it.thread == thread && thread != UNSEEN);
+    }
+
+    /// For the answer to a write that the kernel believes to end here. It takes that size when the whole call has ended.
+    pub fn note_write(&mut self, thread: u32, end: u64, is_append: bool) {
+        self.finish_if(|it| matches!(it.effect, Effect::Sets(_)) || (it.thread != thread));
+        // An append's later parts follow on from this one, whatever size the kernel has been given meanwhile.
+        self.least_at_lock = self.least_at_lock.max(end).max(if is_append { 0 } else { self.least });
+        (self.most, self.since_look) = (self.most.max(end), widened(&self.since_look, end.max(self.least)));
+        let effect = Effect::Reaches(end.max(self.reaching()));
+        self.unfinished = Some(Unfinished { thread, answered_at: Instant::now(), effect });
+    }
+
+    /// The kernel may take the end of a short read for the end of the file.
+    pub fn note_short_read(&mut self, end: u64) {
+        (self.least, self.end) = (self.least.min(end), self.end.min(end));
+        self.least_at_lock = self.least_at_lock.min(end);
+    }
+
+    fn note_set(&mut self, thread: u32, size: u64) {
+        self.allow(size);
+        self.least_at_lock = size;
+        self.unfinished =
+            Some(Unfinished { thread, answered_at: Instant::now(), effect: Effect::Sets(size..=size) });
+    }
+
+    /// The kernel has been seen to have no more than it was last told, unless it has been told more since that epoch.
+    fn note_taken(&mut self, epoch: u64) {
+        if self.epoch == epoch {
+            self.most = self.end.max(self.reaching());
+        }
+    }
+
+    fn is_being_set(&self) -> bool {
+        matches!(self.unfinished, Some(Unfinished { effect: Effect::Sets(_), .. }))
+    }
+
+    fn reaching(&self) -> u64 {
+        match self.unfinished {
+            Some(Unfinished { effect: Effect::Reaches(end), .. }) => end,
+            _ => 0,
+        }
+    }
+
+    /// For a request that has the file's lock, which the last call has therefore given up.
+    fn finish(&mut self) {
+        self.finish_if(|_| true);
+    }
+
+    fn finish_if(&mut self, has_ended: impl FnOnce(&Unfinished) -> bool) {
+        match self.unfinished.take_if(|it| has_ended(it)).map(|it| it.effect) {
+            Some(Effect::Reaches(end)) => self.least = self.least.max(end),
+            Some(Effect::Sets(sizes)) => (self.least, self.most) = sizes.into_inner(),
+            None => {}
+        }
+    }
+
+    fn allow(&mut self, size: u64) {
+        (self.least, self.most) = (self.least.min(size), self.most.max(size));
+        self.least_at_lock = self.least_at_lock.min(size);
+        self.since_look = widened(&self.since_look, size);
+        if let Some(Unfinished { effect: Effect::Sets(sizes), .. }) = &mut self.unfinished {
+            *sizes = widened(sizes, size);
+        }
+    }
+}
+
+fn widened(sizes: &RangeInclusive<u64>, size: u64) -> RangeInclusive<u64> {
+    size.min(*sizes.start())..=size.max(*sizes.end())
+}

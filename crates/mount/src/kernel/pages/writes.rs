@@ -1,0 +1,251 @@
+//! Keeping the pages true beside this mount's own changes, of which no recall tells.
+//!
+//! A write **round the cache** makes the pages that it covers wrong. Not every kernel drops them, or those that were read meanwhile.
+//!
+//! For a write **through the cache**, the kernel copies the bytes into its pages, unlocks those, and only then sends the request.
+//! If a page is dropped and read again before we have the bytes, it lacks them. An append's bytes are at the kernel's guess of
+//! the end, which nobody can see, since the fence keeps the size from passing over them until they are swept.
+//!
+//! A **write-back** is answered once it is committed. But that commit recalls other nodes' pages, and one of those nodes may be
+//! in just the same place. So during a recall a slow write-back is answered early. Its pages cannot be read again until it is
+//! committed, and `fsync`, `close` and an unlock wait for that.
+
+use std::{
+    ops::Range,
+    pin::pin,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use rankfs_proto::{Errno, time::RECALL_PATIENCE};
+
+use super::{
+    Guard, Kernel, Pages, Result,
+    sweeps::{overlap, page_bytes, whole_pages},
+};
+use crate::process::UNSEEN;
+
+/// Far longer than a commit takes that recalls nothing.
+const SLOW_WRITE_BACK: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct Writes {
+    /// Whether a write through the cache is waiting for its answer, and its last page, if that may be locked.
+    is_in_cache: bool,
+    pub last_page: Option<Range<u64>>,
+    /// Covers the fills since the last such write.
+    filled: Option<Range<u64>>,
+    /// The kernel looks for capabilities just before it copies a write's bytes. This is the thread of the last look, and covers
+    /// the fills since.
+    filled_since_look: Option<(u32, Option<Range<u64>>)>,
+    /// When the file was last changed here, unless it has been flushed since.
+    pub unflushed_at: Option<Instant>,
+    pub awaited_write_backs: u32,
+    /// Those that have been answered and are not committed, and the error of one that then failed.
+    early_write_backs: u32,
+    failure: Option<Errno>,
+}
+
+/// What became of the bytes of one request to write.
+pub enum Placement {
+    AtOffset,
+    /// They wait for the rest of their append.
+    Kept,
+    /// With the parts before them, which make up this length.
+    Appended {
+        length: u64,
+    },
+}
+
+impl Pages {
+    /// For a program's write, which `write` puts in the file.
+    pub async fn write(
+        &self,
+        thread: u32,
+        (offset, bytes): (u64, &[u8]),
+        is_cached: bool,
+        write: impl Future<Output = Result<Placement>>,
+    ) -> Result<()> {
+        let range = offset..offset + bytes.len() as u64;
+        let _in_cache = is_cached.then(|| self.begin_cached_write(&range));
+        if is_cached {
+            self.kernel().helper.prepare_once().await;
+            self.lease().await?;
+            self.with(|state| state.may_have_pages = true);
+        } else if !self.kernel().maps_direct_files() && self.kernel().may_have_stores(self.id) {
+            // Earlier stores must come first. Later kernels see to that themselves.
+            self.sweep(range.clone()).await;
+        }
+        let unanswered = self.spoil_unless_defused();
+        let placement = write.await?;
+        let (has_readers, has_pages, end) = self.with(|state| {
+            state.size.note_write(thread, range.end, !matches!(placement, Placement::AtOffset));
+            state.writes.unflushed_at = Some(Instant::now());
+            state.lease.is_spoilt |= state.readers == 0;
+            (state.readers > 0, state.may_have_pages, state.size.end)
+        });
+        match placement {
+            _ if !has_readers => {}
+            Placement::Kept => {}
+            Placement::Appended { length } => {
+                let size = self.true_size().await?;
+                let _held = self.hold_fills();
+                if is_cached {
+                    self.sweep(range.end - length..range.end).await;
+                }
+                self.extend_under_lock(size).await;
+                self.raise_to(size, size > range.end).await;
+            }
+            Placement::AtOffset if is_cached => {
+                let _held = self.hold_fills();
+                if let Some(reread) = self.with(|state| overlap(&state.writes.take_fills(thread)?, &range)) {
+                    self.sweep(reread).await;
+                }
+                self.extend_under_lock(range.end).await;
+                // Until the call ends, a write-back of this page would put zeros beyond the old size.
+                self.raise_to(range.end, whole_pages(end..end + 1).start >= offset && end % page_bytes() > 0)
+                    .await;
+                self.kernel().note_pages_written(self.id, offset, bytes);
+            }
+            Placement::AtOffset => {
+                if has_pages {
+                    self.sweep(offset..range.end.min(end)).await;
+                }
+                self.extend_under_lock(range.end).await;
+            }
+        }
+        unanswered.defuse();
+        Ok(())
+    }
+
+    fn begin_cached_write(&self, range: &Range<u64>) -> Guard {
+        let last_page = whole_pages(range.end.saturating_sub(1)..range.end);
+        let may_be_locked = range.start > last_page.start || range.end < last_page.end;
+        self.with(|state| {
+            (state.writes.is_in_cache, state.writes.last_page) = (true, may_be_locked.then_some(last_page))
+        });
+        self.guard(|pages| {
+            pages.change(|state| (state.writes.is_in_cache, state.writes.last_page) = (false, None))
+        })
+    }
+
+    /// For `fallocate`, which `allocate` carries out. After the answer the kernel puts zeros in the pages that it has in `zeroed`,
+    /// where they would look like stores, and in those between its size and `min_size`, which may have another node's bytes.
+    pub async fn allocate(
+        &self,
+        thread: u32,
+        min_size: u64,
+        zeroed: Range<u64>,
+        allocate: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let unanswered = self.spoil_unless_defused();
+        allocate.await?;
+        self.grow_under_lock().await?;
+        let has_pages = self.with(|state| {
+            state.size.note_write(thread, min_size, false);
+            state.lease.is_spoilt |= state.readers == 0;
+            state.readers > 0 && state.may_have_pages
+        });
+        if has_pages {
+            self.sweep(zeroed).await;
+        }
+        unanswered.defuse();
+        Ok(())
+    }
+
+    /// `commit` gets the parts of the pages that were stored to, counted from their start. It must keep the order of its calls.
+    pub async fn write_back<F>(
+        &self,
+        offset: u64,
+        pages: &Bytes,
+        commit: impl FnOnce(Vec<Range<usize>>) -> F,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let _awaited = self.count(|state| &mut state.writes.awaited_write_backs);
+        let mut committing = Box::pin(commit(self.kernel().stored_parts(self.id, offset, pages)));
+        let is_committed = tokio::select! {
+            biased;
+            committed = &mut committing => committed.map(|()| true)?,
+            () = self.until_recall_cannot_wait() => false,
+        };
+        self.kernel().note_pages_written(self.id, offset, pages);
+        if is_committed {
+            self.kernel().write_the_rest_back(self.id, offset..offset + pages.len() as u64).await;
+        } else {
+            let (own, held) =
+                (self.clone(), [self.hold_fills(), self.count(|state| &mut state.writes.early_write_backs)]);
+            tokio::spawn(async move {
+                let failure = committing.await.err();
+                own.with(|state| state.writes.failure = state.writes.failure.or(failure));
+                drop(held);
+            });
+        }
+        Ok(())
+    }
+
+    /// How far a write-back may reach: a store never makes a file longer, though another node may have shortened it.
+    pub async fn limit_of_stores(&self) -> Result<u64> {
+        if self.cache.client.has_page_lease(self.handle()?.ino) {
+            Ok(u64::MAX)
+        } else {
+            self.true_size().await
+        }
+    }
+
+    async fn until_recall_cannot_wait(&self) {
+        let mut slow = pin!(tokio::time::sleep(SLOW_WRITE_BACK));
+        let (since, has_begun) = self
+            .until(|state| Some((Some(state.lease.recalling_since?), state.writes.early_write_backs > 0)))
+            .await;
+        if !has_begun && since.is_some_and(|since| since.elapsed() < RECALL_PATIENCE / 2) {
+            slow.as_mut().await;
+        }
+    }
+
+    /// For a writer's `close` and `fsync`. Returns once every write-back that has been answered is committed.
+    pub async fn flush(&self, thread: u32) -> Result<()> {
+        self.kernel().outwait_write_backs(self.id).await;
+        let failure = self.with(|state| {
+            state.size.note_request(thread);
+            state.writes.unflushed_at = None;
+            state.writes.failure.take()
+        });
+        failure.map_or(Ok(()), Err)
+    }
+}
+
+impl Kernel {
+    pub fn note_look_before_a_write(&self, id: INodeNo, thread: u32) {
+        self.inodes.with(id, |known| known.pages.writes.filled_since_look = Some((thread, None)));
+    }
+
+    /// Returns once no write-back has been answered that is not committed.
+    pub async fn outwait_write_backs(&self, id: INodeNo) {
+        self.until_pages(id, |state| (state.writes.early_write_backs == 0).then_some(())).await;
+    }
+}
+
+impl Writes {
+    pub fn is_in_cache(&self) -> bool {
+        self.is_in_cache
+    }
+
+    pub fn note_fill(&mut self, range: Range<u64>) {
+        for filled in [&mut self.filled].into_iter().chain(self.filled_since_look.as_mut().map(|(_, it)| it))
+        {
+            let older = filled.take().unwrap_or(range.clone());
+            *filled = Some(older.start.min(range.start)..older.end.max(range.end));
+        }
+    }
+
+    /// Covers the fills that may have come after the kernel copied the bytes of this thread's write.
+    fn take_fills(&mut self, thread: u32) -> Option<Range<u64>> {
+        match (self.filled_since_look.take(), self.filled.take()) {
+            (Some((looker, filled)), _) if looker == thread && thread != UNSEEN => filled,
+            (_, filled) => filled,
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Leases on the pages that a node's kernel keeps of a file.
+//!
+//! A change of a file's contents first *recalls* every other session's lease, and waits until each has been released.
+//! This is apart from the capabilities, since a node may take long to drop its pages, and may have to commit some first.
+//! Its other revokes must not queue behind that.
+//!
+//! A recall that is not answered *lapses*. The client still gets it before it can learn of the change, or else it has a new
+//! connection, and doubts all its leases. So a lapse leaves a node with old pages only until it next opens or locks the file,
+//! and nothing here needs to be journaled.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rankfs_namespace::{
+    Plan,
+    rows::{self, Key, Place, SessionNo},
+};
+use rankfs_proto::{
+    Ino, Instant,
+    hash::HashMap,
+    mark,
+    ops::{Change, SetAttr, WriteKind},
+    probe::Breach,
+    session::ToClient,
+    time::RECALL_PATIENCE,
+};
+
+use super::Coherence;
+use crate::{
+    context::Context,
+    tasks::{Progress, Wait},
+};
+
+/// How long new leases still wait after a recall, for a change that may no longer want its turn.
+const TURN: Duration = Duration::from_millis(50);
+/// A session gets this many even if its credential's memory is used up.
+const ASSURED_LEASES: usize = 64;
+
+#[derive(Default)]
+pub struct PageLeases {
+    files: HashMap<Ino, Leases>,
+    sessions: HashMap<SessionNo, Holder>,
+    /// The files for which no lease is granted, since a change is waiting, each with the time at which that ends.
+    recalls: HashMap<Ino, Instant>,
+}
+
+#[derive(Default)]
+struct Leases {
+    unrecalled: BTreeSet<SessionNo>,
+    recalled: BTreeSet<SessionNo>,
+}
+
+#[derive(Default)]
+struct Holder {
+    files: BTreeSet<Ino>,
+    /// It has let a recall lapse, and has released nothing since.
+    is_deaf: bool,
+}
+
+/// Why a plan is to be carried out.
+#[derive(Clone, Copy)]
+pub enum Cause<'a> {
+    Change(SessionNo, &'a Change),
+    /// Another rank's transaction, which does not say what it does to a file.
+    Transaction,
+    Upkeep,
+}
+
+impl PageLeases {
+    pub fn held_by(&self, no: SessionNo) -> usize {
+        self.sessions.get(&no).map_or(0, |holder| holder.files.len())
+    }
+
+    /// Those of the plan's files that have leases or a recall, and whose leases it must end, each with the session that keeps its own.
+    fn ended_by(&self, plan: &Plan, cause: Cause) -> Vec<(Ino, Option<SessionNo>)> {
+        let ended = plan.local.writes.iter().filter_map(|(key, value)| {
+            let &Key::Inode(file) = key else { return None };
+            if !self.files.contains_key(&file) && !self.recalls.contains_key(&file) {
+                return None;
+            }
+            let stays = matches!(value.as_ref().and_then(|value| rows::decode(value)), Some(Place::Here(_)));
+            match cause {
+                Cause::Change(author, change) if stays => {
+                    alters_contents(change).then_some((file, Some(author)))
+                }
+                Cause::Upkeep if stays => None,
+                _ => Some((file, None)),
+            }
+        });
+        ended.collect()
+    }
+
+    fn end(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        self.sessions.entry(no).and_modify(|holder| _ = holder.files.remove(&file));
+        let Some(leases) = self.files.get_mut(&file) else { return };
+        leases.unrecalled.remove(&no);
+        // The last may be the author of one of the waiting changes, which does not wait for itself.
+        if leases.recalled.remove(&no) && leases.recalled.len() <= 1 {
+            if leases.recalled.is_empty() {
+                self.recalls.insert(file, cx.now.instant + TURN);
+            }
+            cx.tasks.wake(Wait::Recalled(file));
+        }
+        if leases.unrecalled.is_empty() && leases.recalled.is_empty() {
+            self.files.remove(&file);
+        }
+    }
+
+    pub(super) fn end_session(&mut self, cx: &mut Context, no: SessionNo) {
+        let files = self.sessions.remove(&no).unwrap_or_default().files;
+        files.into_iter().for_each(|file| self.end(cx, no, file));
+    }
+}
+
+impl Coherence {
+    /// A waiting change goes before new leases, or readers could hold it up for ever. A session that has the lease already
+    /// does not wait, since it puts a recall off until it has its answer.
+    pub fn await_turn_for_pages(&self, no: SessionNo, file: Ino) -> Progress<()> {
+        let is_holder = self.pages.sessions.get(&no).is_some_and(|holder| holder.files.contains(&file));
+        if self.pages.recalls.contains_key(&file) && !is_holder {
+            mark!("rank: a lease on pages waits for a change");
+            return Err(Wait::Recalled(file).into());
+        }
+        Ok(())
+    }
+
+    /// A claim rests on the client's cache. If a change has gone past a revoke that the client has yet to answer, the claim may
+    /// have been on its way then, and be for older contents.
+    pub fn claim_pages(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        self.lease_pages(cx, no, file);
+        if self.sessions.get(&no).is_some_and(|session| session.revokes.has_lapsed()) {
+            mark!("rank: recalls a claim to pages that may be late");
+            self.tell(cx, no, ToClient::RecallPages(file));
+        }
+    }
+
+    pub fn lease_pages(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        let Some(session) = self.sessions.get(&no) else { return };
+        let holder = self.pages.sessions.entry(no).or_default();
+        if !holder.files.contains(&file) {
+            if holder.files.len() >= ASSURED_LEASES && !session.account.may_cache() {
+                return self.tell(cx, no, ToClient::PagesRefused(file));
+            }
+            holder.files.insert(file);
+            session.account.count_capabilities(1);
+        }
+        let leases = self.pages.files.entry(file).or_default();
+        if leases.recalled.contains(&no) {
+            // The first may have been lost with a connection.
+            self.tell(cx, no, ToClient::RecallPages(file));
+        } else {
+            leases.unrecalled.insert(no);
+        }
+    }
+
+    pub fn release_pages(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = false);
+        self.pages.end(cx, no, file);
+    }
+
+    /// Waits until no other node has pages that the plan would make wrong, and until `revoked`, which runs side by side with that.
+    pub fn recall_pages(
+        &mut self,
+        cx: &mut Context,
+        plan: &Plan,
+        cause: Cause,
+        revoked: Progress<()>,
+    ) -> Progress<()> {
+        let files = self.pages.ended_by(plan, cause);
+        files.iter().for_each(|&(file, spared)| self.recall(cx, file, spared));
+        for &(file, spared) in &files {
+            let mut recalled = self.pages.files.get(&file).into_iter().flat_map(|leases| &leases.recalled);
+            if recalled.any(|&no| Some(no) != spared) && !Breach::NoRecall.planted() {
+                return Err(Wait::Recalled(file).into());
+            }
+        }
+        revoked?;
+        for (file, _) in files {
+            if self.pages.files.get(&file).is_none_or(|leases| leases.recalled.is_empty()) {
+                self.pages.recalls.remove(&file);
+                cx.tasks.wake(Wait::Recalled(file));
+            }
+        }
+        Ok(())
+    }
+
+    fn recall(&mut self, cx: &mut Context, file: Ino, spared: Option<SessionNo>) {
+        let holders = self.pages.files.get(&file).into_iter().flat_map(|leases| &leases.unrecalled);
+        for no in holders.copied().filter(|&no| Some(no) != spared).collect::<Vec<_>>() {
+            mark!("rank: recalls a lease on pages");
+            self.tell(cx, no, ToClient::RecallPages(file));
+            // A dead node costs one wait, and not one for each file that it had read.
+            if self.pages.sessions[&no].is_deaf && self.has_lapsed(no, cx.now.instant) {
+                self.pages.end(cx, no, file);
+            } else if let Some(leases) = self.pages.files.get_mut(&file) {
+                leases.unrecalled.remove(&no);
+                leases.recalled.insert(no);
+                self.pages.recalls.insert(file, cx.now.instant + RECALL_PATIENCE);
+            }
+        }
+    }
+
+    pub fn lapse_recalls(&mut self, cx: &mut Context) {
+        let due = self.pages.recalls.iter().filter(|(_, until)| **until <= cx.now.instant);
+        for file in due.map(|(&file, _)| file).collect::<BTreeSet<_>>() {
+            self.pages.recalls.remove(&file);
+            cx.tasks.wake(Wait::Recalled(file));
+            for no in self.pages.files.get(&file).map(|leases| leases.recalled.clone()).unwrap_or_default() {
+                mark!("rank: a recall of pages lapses unanswered");
+                self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = true);
+                self.pages.end(cx, no, file);
+            }
+        }
+    }
+
+    fn tell(&self, cx: &mut Context, no: SessionNo, message: ToClient) {
+        if let Some(conn) = self.sessions.get(&no).and_then(|session| session.conn) {
+            cx.send_without_lease(conn, message);
+        }
+    }
+}
+
+fn alters_contents(change: &Change) -> bool {
+    match change {
+        Change::Write { write, .. } => !matches!(write.kind, WriteKind::Begin | WriteKind::Compact { .. }),
+        Change::SetAttr { set: SetAttr { size, .. }, .. } => size.is_some(),
+        _ => false,
+    }
+}

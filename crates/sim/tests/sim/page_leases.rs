@@ -1,0 +1,279 @@
+//! Nodes keep a file's pages under its lease, while others change it, and ranks and nodes come and go.
+//!
+//! The promises:
+//! - When a change has been answered, no node that is in touch can still read an older page.
+//! - A node that has opened the file keeps no page that is older than a change which was answered before, whatever has failed.
+
+use std::time::Duration;
+
+use rankfs_client::machine::{ClientMachine, PageNews, Read, Value};
+use rankfs_proto::{
+    Handle, Instant, Kind,
+    ops::{Change, Outcome, SetAttr},
+    time::RECALL_PATIENCE,
+};
+use rankfs_sim::{
+    check::history::{CallId, ClientId},
+    cluster::{Fault, Shape},
+    dice::{Dice, millis, seconds},
+    promise,
+};
+
+use crate::scene::*;
+
+/// A mount and its kernel, as far as one file's pages go.
+struct Node {
+    client: ClientId,
+    file: Handle,
+    /// The version of the pages that programs can read.
+    pages: Option<u64>,
+    taking: Option<CallId>,
+    /// When the pages that have been recalled will be gone.
+    swept_at: Option<Instant>,
+    is_doubted: bool,
+}
+
+impl Node {
+    fn new(client: ClientId, file: Handle) -> Node {
+        Node { client, file, pages: None, taking: None, swept_at: None, is_doubted: false }
+    }
+
+    fn machine<'a>(&self, scene: &'a mut Scene) -> &'a mut ClientMachine {
+        let node = scene.clients[self.client];
+        scene.world.machine_mut(node).expect("it is running")
+    }
+
+    /// Does what a mount does by itself. Dropping the pages takes `sweep`.
+    fn serve(&mut self, scene: &mut Scene, sweep: Duration) {
+        if let Some(call) = self.taking.take_if(|call| scene.is_answered(*call)) {
+            let Some(Ok(Value::Core(core))) = scene.history.records[call].result() else {
+                panic!("no lease")
+            };
+            self.pages = Some(core.version);
+        }
+        while let Some(news) = self.machine(scene).next_page_news() {
+            match news {
+                PageNews::Recalled(_) => self.swept_at = Some(scene.now() + sweep),
+                PageNews::Doubted(_) => self.is_doubted = true,
+            }
+        }
+        if self.swept_at.take_if(|at| *at <= scene.now()).is_some() {
+            self.pages = None;
+            self.release(scene);
+        }
+        if std::mem::take(&mut self.is_doubted) {
+            self.read(scene);
+        }
+    }
+
+    fn read(&mut self, scene: &mut Scene) {
+        if self.is_settled() && !self.machine(scene).has_page_lease(self.file.ino) {
+            self.taking = Some(scene.begin_read(self.client, Read::Pages { file: self.file }));
+        }
+    }
+
+    fn release(&mut self, scene: &mut Scene) {
+        let (node, file) = (scene.clients[self.client], self.file.ino);
+        scene.world.with(node, |machine: &mut ClientMachine, _, out| machine.release_pages(file, out));
+    }
+
+    fn is_settled(&self) -> bool {
+        self.taking.is_none() && self.swept_at.is_none()
+    }
+
+    fn serve_until(&mut self, scene: &mut Scene, sweep: Duration, done: impl Fn(&Scene, &Node) -> bool) {
+        let began = scene.now();
+        loop {
+            self.serve(scene, sweep);
+            if done(scene, self) {
+                return;
+            }
+            promise!(scene.now() - began < seconds(60), "a lease or a change waits for ever");
+            scene.run_for(millis(1));
+        }
+    }
+
+    fn cache(&mut self, scene: &mut Scene) {
+        self.read(scene);
+        self.serve_until(scene, Duration::ZERO, |_, node| node.is_settled());
+    }
+
+    /// An `open` reads the file's core, and keeps the pages if there is still a lease.
+    fn open(&mut self, scene: &mut Scene) {
+        let core = scene.begin_read(self.client, Read::Core { node: self.file });
+        self.serve_until(scene, Duration::ZERO, |scene, node| scene.is_answered(core) && node.is_settled());
+        self.cache(scene);
+    }
+
+    fn check(&self, version: u64) {
+        let Node { client, pages, .. } = self;
+        promise!(
+            pages.is_none_or(|pages| pages >= version),
+            "client {client} has pages of version {pages:?}, after {version}"
+        );
+    }
+}
+
+fn resize(file: Handle, size: u64) -> Change {
+    Change::SetAttr { node: file, set: SetAttr { size: Some(size), ..SetAttr::default() } }
+}
+
+fn version_made_by(scene: &Scene, change: CallId) -> u64 {
+    match scene.history.records[change].outcome() {
+        Some(Outcome::Node(attr)) => attr.core.version,
+        other => panic!("a truncation gave {other:?}"),
+    }
+}
+
+fn cached_file(ranks: u16) -> (Scene, Node) {
+    let mut scene = Scene::new(ranks, 2);
+    let dir = scene.dirs[0];
+    let mut node = Node::new(A, scene.by(B).make(dir, "f", Kind::File));
+    node.cache(&mut scene);
+    (scene, node)
+}
+
+/// Returns how long it took.
+fn change_beside(scene: &mut Scene, node: &mut Node, sweep: Duration) -> Duration {
+    let (began, change) = (scene.now(), scene.begin(B, resize(node.file, 7)));
+    node.serve_until(scene, sweep, |scene, _| scene.is_answered(change));
+    node.check(version_made_by(scene, change));
+    scene.now() - began
+}
+
+#[test]
+fn a_change_waits_for_a_slow_sweep_and_no_longer() {
+    let (mut scene, mut node) = cached_file(1);
+    let took = change_beside(&mut scene, &mut node, millis(600));
+    assert!((millis(600)..millis(700)).contains(&took), "{took:?}");
+    scene.end();
+}
+
+#[test]
+fn only_a_change_of_contents_by_another_client_recalls() {
+    let (mut scene, node) = cached_file(1);
+    let dir = scene.dirs[0];
+    scene.by(B).change(chmod(node.file, 0o600));
+    scene.by(B).change(link(node.file, dir, "g"));
+    scene.by(B).change(rename((dir, "g"), (dir, "h")));
+    scene.by(A).change(resize(node.file, 7));
+    assert!(node.machine(&mut scene).has_page_lease(node.file.ino));
+    scene.end();
+}
+
+#[test]
+fn a_successor_knows_the_leases_before_it_serves() {
+    let (mut scene, mut node) = cached_file(1);
+    scene.kill(0);
+    change_beside(&mut scene, &mut node, millis(300));
+    scene.end();
+}
+
+#[test]
+fn a_file_leaves_no_lease_behind_when_it_moves() {
+    let (mut scene, mut node) = cached_file(2);
+    let renaming = scene.begin(B, rename((scene.dirs[0], "f"), (scene.dirs[1], "f")));
+    node.serve_until(&mut scene, millis(50), |scene, _| scene.is_answered(renaming));
+    node.cache(&mut scene);
+    change_beside(&mut scene, &mut node, millis(50));
+    scene.end();
+}
+
+#[test]
+fn a_dead_node_costs_one_second_for_all_its_files() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let files = ["f", "g", "h", "i"].map(|name| scene.by(B).make(dir, name, Kind::File));
+    files.iter().for_each(|&file| Node::new(A, file).cache(&mut scene));
+    scene.cut_off(A);
+    let began = scene.now();
+    files.iter().for_each(|&file| _ = scene.by(B).change(resize(file, 7)));
+    let took = scene.now() - began;
+    assert!((RECALL_PATIENCE..millis(1400)).contains(&took), "{took:?}");
+    scene.end();
+}
+
+fn break_connections(scene: &mut Scene, client: ClientId) {
+    let (node, with) = (scene.clients[client], scene.servers.clone());
+    let reset = scene.inflict(Fault::Reset { node, with });
+    scene.lift(reset);
+}
+
+#[test]
+fn a_recall_that_is_lost_with_its_connection_is_made_up_for() {
+    let (mut scene, mut node) = cached_file(1);
+    for _ in 0..3 {
+        change_beside(&mut scene, &mut node, Duration::ZERO);
+        node.cache(&mut scene);
+    }
+    let away = scene.cut_off(A);
+    let change = scene.begin(B, resize(node.file, 8));
+    scene.run_for(seconds(3));
+    break_connections(&mut scene, A);
+    scene.lift(away);
+    node.open(&mut scene);
+    node.check(version_made_by(&scene, change));
+    scene.end();
+}
+
+/// Each round is either calm, or has a fault after which only an `open` promises anything.
+fn race(seed: u64) {
+    let mut scene = Scene::with(Shape::new(2, 3), seed);
+    let (mut dice, dirs) = (Dice::new(seed), scene.dirs.clone());
+    let file = scene.by(B).make(dirs[0], "f", Kind::File);
+    let mut nodes = [A, C].map(|client| Node::new(client, file));
+    let mut home = 0;
+    for round in 0..20 {
+        let victim = dice.below(nodes.len());
+        let fault = match dice.below(8) {
+            0 | 2 => Some(scene.cut_off(nodes[victim].client)),
+            1 => Some(scene.kill(home as u16)),
+            _ => None,
+        };
+        let mut calls = Vec::new();
+        if dice.chance(0.2) {
+            calls.push(scene.begin(B, rename((dirs[home], "f"), (dirs[1 - home], "f"))));
+            home = 1 - home;
+        }
+        let (change, began) = (scene.begin(B, resize(file, round)), scene.now());
+        calls.push(change);
+        while !calls.iter().all(|&call| scene.is_answered(call)) {
+            promise!(scene.now() - began < seconds(20), "readers hold a change up for ever");
+            scene.run_for(dice.any_scale(Duration::from_micros(20), millis(5)));
+            for node in &mut nodes {
+                node.serve(&mut scene, dice.any_scale(Duration::from_micros(20), millis(300)));
+                if dice.chance(0.5) {
+                    node.read(&mut scene);
+                }
+                if fault.is_none() && scene.is_answered(change) {
+                    node.check(version_made_by(&scene, change));
+                }
+            }
+        }
+        if let Some(fault) = fault {
+            if dice.chance(0.5) {
+                break_connections(&mut scene, nodes[victim].client);
+            }
+            scene.lift(fault);
+            scene.run_for(seconds(3));
+        }
+        for node in &mut nodes {
+            node.open(&mut scene);
+            node.check(version_made_by(&scene, change));
+            if dice.chance(0.2) {
+                node.pages = None;
+                node.release(&mut scene);
+            }
+        }
+    }
+    scene.end();
+}
+
+pub fn races() {
+    (0..30).for_each(race);
+}
+
+#[test]
+fn no_page_is_older_than_it_may_be() {
+    races();
+}

@@ -1,0 +1,36 @@
+# 172. A lease on a file's pages
+
+**The problem.** The mount sent `read` and `write` round the page cache, because it could not keep the kernel's pages and size true. So reading a file again
+was 5 to 800 times slower than on a local disk, and eight jobs fetched one file eight times. Each `mmap` of such an opening dropped the file's pages, which lost reads into mappings (B21, B44).
+To narrow that, the mount looked at its callers' memory. A page that had gone stale lost stores (B24). About 1,300 lines dealt with such cases one by one, and had been tried only on Linux 7.3.
+
+**The choice.** A lease for readers, which a commit recalls, and no lease for writers. A trial of two mounts in one process had shown that a writer's lease makes SQLite's readers 130 times slower, and still cannot place an append.
+The rules are at the top of `mount/src/kernel/pages/mod.rs`. The rank's side is `rank/src/coherence/pages.rs`, and the client's is `client/src/machine/pages.rs`.
+
+## The protocol
+| Option | Verdict |
+|---|---|
+| Put off the answer to the revoke of the file's core | No. Revokes are answered in order, so one slow file would hold up all names. A busy file's core is not leased at all, and a `chmod` would drop gigabytes |
+| A capability of its own in the same table | No, for the first of those reasons, and since a capability may be withheld |
+| **A table of its own, which is not journaled** | Yes. A client claims its leases again when it connects, and compares versions |
+| Renew the cache lease while a file has pages, so that the rank waits | No: two messages a second from each of 12,000 nodes. A recall simply waits a second. A node that has let one lapse, and whose cache lease is over, is not waited for again |
+| Name the changed range in a recall | Not built. A file that keeps changing has few pages, since the last recall took them |
+| A query for each lease | Only if the core is not cached. Otherwise the client sends a claim and does not wait, so a small file that was fetched with its neighbours still needs no trip |
+
+**What the simulator found.** A claim is safe because a change must first revoke the core, and the answer to that travels behind the claim. But the revoke can lapse while the claim is still on its way.
+The node then kept old pages for good. The first run of `sim/tests/sim/page_leases.rs` showed that. A rank now recalls any claim from a session that has a lapsed revoke.
+The planted breach `UndoubtedPages` then went unnoticed, since that recall hid it. Three scripts missed it too. The random runs catch it since they break a node's connections while it is cut off.
+
+## The mount
+- **A sweep never lets a read go.** The trial answered a read that a notice was stuck behind, and swept it again. Here the notice is left behind, and ends by itself later. That needs no timing.
+- **A page never has a byte beyond the kernel's size.** The old code served such bytes, and then guessed which zeros in a write-back were the kernel's. With this rule all of that guessing went.
+- **A truncation that lengthens is answered after a notice has raised the size,** so the kernel finds nothing to zero. That ends the part of B25 that needed the helper.
+- **The fence is taken only to raise the size,** and only if a write through the cache or a `setattr` may be under way. The trial took it for each recall. A misplaced append lies beyond the size, so it is harmless until that is raised.
+- **A notice is confirmed by its thread's being asleep,** and not by `statx`, so growth needs no helper.
+- **`O_RDWR` openings are cached.** Leaving them direct would have kept B44, and the look at readers' memory. It costs them a copy of each page, up to 256 MiB, and a look for capabilities before each write.
+- **A file that is changing is read directly,** from Linux 6.6 on. `read` takes its page and then the size, under no lock, so a reader that is held up between the two could show zeros.
+
+**Wrong guesses.**
+- A confirmed notice seemed to prove a lower bound for an append's offset. But the kernel picks that when it takes the file's lock, and the notice can come after. 61 of 6,000 records were taken for overwrites, in the case of B11. The bound for offsets now moves only under the lock.
+- A second seemed enough to wait for a smaller size. With the helper held up, `sendfile` then gave 700 zeros. That second now begins when the helper has shown that it runs.
+
