@@ -1001,7 +1001,10 @@ def killed_jobs_records_are_dropped_between_anothers_stores(cluster, a, b):
 @case("A140")
 @expected_to_fail
 def killed_jobs_short_records_are_dropped_between_anothers_stores(cluster, a, b):
-    return kill_beside_a_mapping(cluster, a, b, length=64)
+    try:
+        return kill_beside_a_mapping(cluster, a, b, length=64)
+    except OSError as error:
+        return False, f"the next fsync gave: {error.strerror}"
 
 
 @case("A140")
