@@ -32,9 +32,11 @@ at most 1 MiB of them. Results are charged for theirs only at the next measureme
 | Check | Result |
 |---|---|
 | The differential test, which now sets, reads and removes lists | No difference in their rules, from the first run on. One seed met [C33](bug-C33-new-owner-cannot-fchmod.md) in a new place: `fremovexattr` on a sticky directory |
+| The same with holes and times of access, five seeds of 15,000 steps | 663 holes and 254 moved times agreed. Before that it found a new file with buffered bytes that showed an mtime of 1970. My first rule for `st_blocks` was wrong: a mount that has written a file may count its holes, and a file that is all hole has one block |
 | The simulator, `--jobs acls`, 400 seeds | 198,587 calls, 54,631 early replies and 1,516 takeovers, with no broken promise. Its reference shares `Caller::may`, so it judges coherence and replays, not the rules |
 | xfstests' generic tests of the group `acl` | 026 (told of the limit of 511), 053, 099, 105, 237, 307, 318, 319, 375, 444, 529 and 697 pass. 077 and 449 need a file system of a given size, and 389 `O_TMPFILE`. They were run one by one, with the functions that mount and clear the scratch tree replaced |
 | The same with `nodefault_permissions` | 697 fails. It drops `CAP_FSETID` from uid 0, and without the kernel's checks only the uid counts |
+| Six of the cases on Linux 6.1, emulated | Pass, with the same counts of trips |
 | pjdfstest | All 8,798 pass, on both kinds of mount |
 
 The differential test did not find [H281](bug-H281-a-descriptor-shows-an-old-list.md) in nearly 40,000 steps. Reading the kernel's source did.

@@ -4,6 +4,7 @@ use std::{
     fmt,
     fs::File,
     io::Read,
+    ops::Range,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     path::PathBuf,
 };
@@ -68,6 +69,8 @@ pub enum Call {
     List(Target),
     /// Opens, reads to the end and closes.
     ReadAll(Place),
+    /// The same, as a copier does it that keeps holes: it first asks where the data is.
+    ReadSparse(Place),
 
     Stat(Target),
     Chmod(Target, Bits),
@@ -118,10 +121,22 @@ pub enum Answer {
     Done,
     Number(u64),
     Bytes(Vec<u8>),
+    Sparse(Sparse),
     Names(Vec<String>),
     Attributes(fs::Stat),
     Listing(Vec<Entry>),
     Opened(OwnedFd),
+}
+
+/// A whole file.
+#[derive(Debug)]
+pub struct Sparse {
+    pub ino: u64,
+    pub bytes: Vec<u8>,
+    /// By `SEEK_HOLE` and `SEEK_DATA`.
+    pub holes: Vec<Range<usize>>,
+    /// By `st_blocks`.
+    pub stored_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -164,13 +179,8 @@ impl Side<'_> {
             Call::Access(at, wanted) => done(fs::accessat(self.base(at), &at.path, *wanted, none)),
             Call::List(Open(slot)) => list(io::dup(self.fd(*slot))?),
             Call::List(Follow(at) | NoFollow(at)) => list(self.open(at, OFlags::DIRECTORY, Mode::empty())?),
-            Call::ReadAll(at) => {
-                let (mut file, mut bytes) =
-                    (File::from(self.open(at, OFlags::RDONLY, Mode::empty())?), Vec::new());
-                file.read_to_end(&mut bytes)
-                    .map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))?;
-                Ok(Answer::Bytes(bytes))
-            }
+            Call::ReadAll(at) => read_all(self.open(at, OFlags::RDONLY, Mode::empty())?).map(Answer::Bytes),
+            Call::ReadSparse(at) => read_sparse(self.open(at, OFlags::RDONLY, Mode::empty())?),
 
             Call::Stat(target) => self.stat(target).map(Answer::Attributes),
             Call::Chmod(Open(slot), mode) => done(fs::fchmod(self.fd(*slot), mode.into())),
@@ -284,6 +294,37 @@ impl Side<'_> {
     }
 }
 
+fn read_all(file: OwnedFd) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::from(file)
+        .read_to_end(&mut bytes)
+        .map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))?;
+    Ok(bytes)
+}
+
+fn read_sparse(file: OwnedFd) -> Outcome {
+    let (stat, mut holes, mut at) = (fs::fstat(&file)?, Vec::new(), 0);
+    let size = if FileType::from_raw_mode(stat.st_mode).is_file() { stat.st_size as u64 } else { 0 };
+    while at < size {
+        let start = fs::seek(&file, fs::SeekFrom::Hole(at))?;
+        at = match fs::seek(&file, fs::SeekFrom::Data(start)) {
+            Err(Errno::NXIO) => size,
+            Ok(data) if data <= start => return Err(Errno::PROTO),
+            data => data?,
+        };
+        holes.extend((start < at).then_some(start as usize..at as usize));
+    }
+    if size > 0 {
+        fs::seek(&file, fs::SeekFrom::Start(0))?;
+    }
+    Ok(Answer::Sparse(Sparse {
+        ino: stat.st_ino,
+        bytes: read_all(file)?,
+        holes,
+        stored_bytes: stat.st_blocks as usize * 512,
+    }))
+}
+
 fn list(directory: OwnedFd) -> Outcome {
     let (mut directory, mut entries) = (fs::Dir::new(directory)?, Vec::new());
     directory.rewind();
@@ -306,7 +347,9 @@ impl Call {
                 vec![named(at)]
             }
             Link(old, new) | Rename(old, new, _) => vec![named(old), named(new)],
-            Access(at, _) | ReadAll(at) | Open(_, at, ..) => vec![Target::Follow(at.clone())],
+            Access(at, _) | ReadAll(at) | ReadSparse(at) | Open(_, at, ..) => {
+                vec![Target::Follow(at.clone())]
+            }
             List(target) | Stat(target) | Chmod(target, _) | Chown(target, ..) | SetTimes(target, ..) => {
                 vec![target.clone()]
             }

@@ -109,7 +109,7 @@ impl Chooser {
                 calls.push(Call::List(target));
                 paths.extend(children(&local).iter().map(|(name, _)| format!("{path}/{name}")));
             } else if kind.is_file() {
-                calls.push(Call::ReadAll(place));
+                calls.push(Call::ReadSparse(place));
             } else if kind.is_symlink() {
                 calls.push(Call::Readlink(place));
             }
@@ -145,7 +145,8 @@ impl Chooser {
                 Call::Access(self.place(pair, Anything), wanted)
             }
             85..92 => Call::List(Target::Follow(self.place(pair, Directory))),
-            _ => Call::ReadAll(self.place(pair, File)),
+            92..96 => Call::ReadAll(self.place(pair, File)),
+            _ => Call::ReadSparse(self.place(pair, File)),
         }
     }
 

@@ -52,13 +52,19 @@ impl Cluster {
         for number in 0..MOUNTS {
             let options =
                 if kernel_checks_permissions(number) { "suid" } else { "suid,nodefault_permissions" };
-            let path = scratch.join(format!("mount{number}"));
-            fs::create_dir(&path)?;
-            // A local disk moves a time of access at a read, and a mount at the `open`.
-            cluster.rankfs(&["mount", "-o", options, "-o", "noatime", &path.to_string_lossy()])?;
-            cluster.mounts.push(path);
+            // A local disk moves a time of access at a read, and a mount at the `open`. See `atimes`.
+            cluster.mount(&format!("{options},noatime"))?;
         }
         Ok(cluster)
+    }
+
+    /// Adds a mount.
+    pub fn mount(&mut self, options: &str) -> Result<PathBuf> {
+        let path = self.dir.with_file_name(format!("mount{}", self.mounts.len()));
+        fs::create_dir(&path)?;
+        self.rankfs(&["mount", "-o", options, &path.to_string_lossy()])?;
+        self.mounts.push(path.clone());
+        Ok(path)
     }
 
     pub fn mounts(&self) -> &[PathBuf] {

@@ -1,12 +1,15 @@
 //! Whether two answers are the same. Inode numbers and clocks differ between the sides, so those are compared by
 //! what they mean.
 
-use std::collections::HashMap;
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+};
 
 use anyhow::{Result, bail, ensure};
 use rustix::fs::{FileType, Stat};
 
-use crate::call::{Answer, Outcome};
+use crate::call::{Answer, Outcome, Sparse};
 
 /// Times that a call sets are before this, in seconds, and the clock's are after it.
 pub const LONG_AGO: i64 = 1_000_000_000;
@@ -20,6 +23,11 @@ pub struct Comparer {
     twins_on_mounts: HashMap<u64, u64>,
     /// The last times of change, locally and on a mount.
     changed: HashMap<u64, (Time, Time)>,
+    /// With each mount that has had it open for writing. Such a mount cannot rule out that holes have been filled in the
+    /// kernel's pages, and may count them in `st_blocks`.
+    written_through: HashSet<(u64, usize)>,
+    /// How many local holes it has looked for on a mount.
+    pub holes: u64,
 }
 
 /// What must be equal in two `stat`s.
@@ -41,9 +49,14 @@ impl Comparer {
             self.twins_on_mounts.remove(&twin);
         }
         self.changed.remove(&local);
+        self.written_through.retain(|&(ino, _)| ino != local);
     }
 
-    pub fn compare(&mut self, local: &Outcome, mounted: &Outcome) -> Result<()> {
+    pub fn note_writer(&mut self, local: u64, mount: usize) {
+        self.written_through.insert((local, mount));
+    }
+
+    pub fn compare(&mut self, mount: usize, local: &Outcome, mounted: &Outcome) -> Result<()> {
         use Answer::*;
         match (local, mounted) {
             (Ok(Attributes(local)), Ok(Attributes(mounted))) => self.attributes(local, mounted),
@@ -52,11 +65,11 @@ impl Comparer {
                 let mut entries = ours.iter().zip(theirs).filter(|(entry, _)| entry.name != "..");
                 entries.try_for_each(|(local, mounted)| self.same_inode(local.ino, mounted.ino))
             }
-            (Ok(Bytes(local)), Ok(Bytes(mounted))) if local.len() == mounted.len() => {
-                match local.iter().zip(mounted).position(|(local, mounted)| local != mounted) {
-                    Some(at) => bail!("byte {at} is {} locally and {} on the mount", local[at], mounted[at]),
-                    None => Ok(()),
-                }
+            (Ok(Bytes(local)), Ok(Bytes(mounted))) => same_bytes(local, mounted),
+            (Ok(Sparse(local)), Ok(Sparse(mounted))) => {
+                same_bytes(&local.bytes, &mounted.bytes)?;
+                self.holes += local.holes.len() as u64;
+                same_holes(local, mounted, self.written_through.contains(&(local.ino, mount)))
             }
             _ if describe(local) == describe(mounted) => Ok(()),
             _ => bail!("the answers differ"),
@@ -93,6 +106,34 @@ impl Comparer {
     }
 }
 
+fn same_bytes(local: &[u8], mounted: &[u8]) -> Result<()> {
+    ensure!(local.len() == mounted.len(), "the lengths differ");
+    match local.iter().zip(mounted).position(|(local, mounted)| local != mounted) {
+        Some(at) => bail!("byte {at} is {} locally and {} on the mount", local[at], mounted[at]),
+        None => Ok(()),
+    }
+}
+
+/// A disk has holes only in whole blocks, and a mount to the byte. So the mount may have more, but only over zeros.
+/// It fills holes when it joins the extents of a crowded chunk, but no file here lives to have that many.
+fn same_holes(local: &Sparse, mounted: &Sparse, may_count_holes: bool) -> Result<()> {
+    for hole in &mounted.holes {
+        let is_empty = local.bytes.get(hole.clone()).is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0));
+        ensure!(is_empty, "the mount calls {hole:?} a hole, which has data");
+    }
+    for hole in &local.holes {
+        let is_found = mounted.holes.iter().any(|it| it.start <= hole.start && hole.end <= it.end);
+        ensure!(is_found, "the hole {hole:?} is not among the mount's, {:?}", mounted.holes);
+    }
+    let data = mounted.bytes.len() - mounted.holes.iter().map(Range::len).sum::<usize>();
+    let (stored, most) = (mounted.stored_bytes, if may_count_holes { mounted.bytes.len() } else { data });
+    ensure!(
+        (data..=most.max(1).next_multiple_of(512)).contains(&stored),
+        "`st_blocks` counts {stored} bytes, for {data}"
+    );
+    Ok(())
+}
+
 impl Attributes {
     fn of(stat: &Stat) -> Attributes {
         Attributes {
@@ -112,6 +153,7 @@ pub fn describe(outcome: &Outcome) -> String {
         Ok(Answer::Done | Answer::Opened(_)) => "done".into(),
         Ok(Answer::Number(number)) => number.to_string(),
         Ok(Answer::Bytes(bytes)) => format!("{} bytes", bytes.len()),
+        Ok(Answer::Sparse(file)) => format!("{} bytes, with holes at {:?}", file.bytes.len(), file.holes),
         Ok(Answer::Names(names)) => format!("{names:?}"),
         Ok(Answer::Attributes(stat)) => format!("{:?}", Attributes::of(stat)),
         Ok(Answer::Listing(entries)) => {

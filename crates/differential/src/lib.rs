@@ -4,7 +4,9 @@
 //!
 //! `choose` draws the next step, `call` makes it on one side, and `compare` judges the two answers. `pair` holds both
 //! sides and keeps to close-to-open. Whatever else may differ is in `tolerated`, and in `docs/compatibility.md`.
+//! `atimes` compares times of access at the end.
 
+mod atimes;
 mod call;
 mod choose;
 mod cluster;
@@ -37,7 +39,7 @@ pub struct Options {
     pub seed: u64,
     #[arg(long, default_value_t = 10_000)]
     pub steps: u64,
-    /// Where to keep the local tree. Its file system is the model, and should be ext4
+    /// Where to keep the local tree. Its file system is the model, and should be ext4 with relatime
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     pub disk: PathBuf,
     /// Where to keep the cluster and its store, which is much faster in memory
@@ -48,6 +50,7 @@ pub struct Options {
 pub struct Report {
     pub tally: Tally,
     pub faults: Faults,
+    pub moved_atimes: usize,
 }
 
 /// Fails at the first difference, with that step and its history.
@@ -55,12 +58,12 @@ pub fn run(options: &Options) -> Result<Report> {
     ensure!(rustix::process::geteuid().is_root(), "only root can act as several users");
     let (disk, scratch) = (tempfile::tempdir_in(&options.disk)?, tempfile::tempdir_in(&options.scratch)?);
     let local = disk.path().to_owned();
-    let cluster = Cluster::start(&options.binary, scratch.path())?;
+    let mut cluster = Cluster::start(&options.binary, scratch.path())?;
     for top in [&local, &cluster.mounts()[0]] {
         fs::set_permissions(top, fs::Permissions::from_mode(0o777))?;
     }
     let mut pair = Pair::new(&local, cluster.mounts())?;
-    let mut chooser = Chooser::new(options.seed, local);
+    let mut chooser = Chooser::new(options.seed, local.clone());
 
     // Faults strike while the calls go on, which wait only if the next fault is due before the last has begun.
     let (faults, due) = mpsc::sync_channel(1);
@@ -71,8 +74,10 @@ pub fn run(options: &Options) -> Result<Report> {
         compared.with_context(|| format!("seed {} found a difference", options.seed)).map(|()| faults)
     })?;
     let tally = pair.finish();
+    let mounts = [cluster.mount("relatime")?, cluster.mount("relatime,nodefault_permissions")?];
+    let moved_atimes = atimes::compare(options.seed, &local, &mounts)?;
     cluster.check()?;
-    Ok(Report { tally, faults })
+    Ok(Report { tally, faults, moved_atimes })
 }
 
 fn take_steps(
@@ -103,6 +108,8 @@ impl fmt::Display for Report {
         for (difference, count) in &self.tally.tolerated {
             writeln!(out, "Tolerated {count} times: {difference}")?;
         }
+        let (holes, atimes) = (self.tally.holes, self.moved_atimes);
+        writeln!(out, "Both sides had {holes} holes, and moved {atimes} times of access.")?;
         let calls: u64 = self.tally.outcomes.values().flat_map(|outcomes| outcomes.values()).sum();
         let Faults { moves, takeovers } = self.faults;
         writeln!(out, "{calls} calls agreed, through {moves} moves and {takeovers} takeovers.")

@@ -66,6 +66,8 @@ pub struct Tally {
     /// How often each call had each outcome, which shows whether the steps reach anything.
     pub outcomes: BTreeMap<String, BTreeMap<String, u64>>,
     pub tolerated: BTreeMap<Difference, u64>,
+    /// Those of local files that were also found on a mount.
+    pub holes: u64,
 }
 
 impl Tally {
@@ -102,7 +104,7 @@ impl Pair {
     }
 
     pub fn finish(self) -> Tally {
-        self.tally
+        Tally { holes: self.comparer.holes, ..self.tally }
     }
 
     pub fn take(&mut self, step: Step) -> Result<()> {
@@ -168,7 +170,7 @@ impl Pair {
         let line = format!("{:>8} {step} -> {}", self.history.len(), describe(&local));
         self.history.push(Record { line, inodes });
 
-        if let Err(difference) = self.comparer.compare(&local, &mounted) {
+        if let Err(difference) = self.comparer.compare(step.mount, &local, &mounted) {
             let Some(tolerated) = case.may_differ_from(&local) else {
                 bail!("{}\nbut the mount gave {}: {difference}", self.story(), describe(&mounted));
             };
@@ -205,6 +207,9 @@ impl Pair {
                 let (ino, kind) = (stat.st_ino, FileType::from_raw_mode(stat.st_mode));
                 if flags.contains(OFlags::TRUNC) {
                     self.note_change(ino, step.mount);
+                }
+                if flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
+                    self.comparer.note_writer(ino, step.mount);
                 }
                 // A pipe connects processes on one mount only, so none stays open.
                 if kind.is_file() || kind.is_dir() {

@@ -147,7 +147,10 @@ impl Case<'_> {
     }
 
     fn opens_through_a_pipe(&self) -> bool {
-        let (Call::Open(_, place, ..) | Call::ReadAll(place)) = &self.step.call else { return false };
+        let (Call::Open(_, place, ..) | Call::ReadAll(place) | Call::ReadSparse(place)) = &self.step.call
+        else {
+            return false;
+        };
         leads_through_a_pipe(self.disk.path(place).trim_end_matches('/').as_ref())
     }
 

@@ -33,7 +33,7 @@ fn random_calls_get_the_answers_of_a_local_disk() {
         return eprintln!("skipped: it needs root, and ext4 in {}", disk.display());
     }
     let report = run(&Options { binary: BINARY.into(), seed: 1, steps: 1400, disk, scratch }).unwrap();
-    assert!(report.faults.moves > 0 && report.faults.takeovers > 0, "{report}");
+    assert!(report.faults.moves > 0 && report.faults.takeovers > 0 && report.tally.holes > 0, "{report}");
 }
 
 #[test]
