@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import signal
 import subprocess
+import sys
 import time
 
 from access import issue
@@ -391,3 +392,24 @@ def library_stops_and_works_again_on_a_new_connection(cluster, a, b):
     fs, reader = connect()
     count = library.rankfs_read(fs, reader, room, size(3), offset(0))
     return set(said) == {-errno.EIO} and count == 3, f"the calls gave {said}, and a read on a new connection {count}"
+
+
+@case("A212")
+def script_removes_its_input_after_a_seal_has_cost_its_evicted_mount_the_output(cluster, a, b):
+    """The mount is evicted with a program's bytes uncommitted, and so cannot keep their directory from being sealed.
+    The program leaves its output to be closed by its exit."""
+    (a / "results").mkdir()
+    (a / "input").write_text("input")
+    sync(a / "input")
+    program = "import os; os.write(3, b'result'); os.write(1, b'.'); os.read(0, 1); os._exit(0)"
+    script = f'"$0" -c "{program}" 3> results/output; rm input'
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    job = subprocess.Popen(["bash", "-ec", script, sys.executable], cwd=a, process_group=0, bufsize=0, **pipes)
+    job.stdout.read(1)
+    cluster.mounts[a].send_signal(signal.SIGSTOP)
+    evict(cluster, cluster.mounts[a].pid)
+    cluster.run("seal", "/results").check_returncode()
+    cluster.mounts[a].send_signal(signal.SIGCONT)
+    job.communicate(b"\n", 120)
+    left = read(b / "input"), read(b / "results/output")
+    return left[0] == b"input" or left[1] == b"result", f"the script ended with {job.returncode}, and left {left}"

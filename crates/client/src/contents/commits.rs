@@ -185,6 +185,10 @@ impl Contents {
                 return self.hold_all(ino);
             }
             Err(errno) => {
+                // It was open for writing, so only the eviction can have let it be sealed.
+                if errno == Errno::NotPermitted && file.has_outlasted_an_eviction {
+                    client.stop_for_lost_bytes(ino);
+                }
                 file.backlog.cancel_commit();
                 return self.lose_from(ino, 0, errno);
             }

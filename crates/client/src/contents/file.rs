@@ -40,6 +40,8 @@ pub struct File {
     pub rider: Option<Rider>,
     /// The next commit has had to wait for a compaction.
     pub has_compacted: bool,
+    /// For a while, some rank did not know that it was open.
+    pub has_outlasted_an_eviction: bool,
     /// How many pieces the next commit may take, since more were too much work for the rank.
     pub most_pieces: usize,
     /// The next commit is a late one that may lose bytes, since the rank cannot tell exactly which others have replaced.
@@ -97,6 +99,7 @@ impl File {
             committer: Committer::Idle,
             rider: None,
             has_compacted: false,
+            has_outlasted_an_eviction: false,
             most_pieces: usize::MAX,
             is_inexact: false,
             compactor: Compactor::default(),

@@ -64,7 +64,7 @@ pub use self::{
     settings::Settings,
     transfer::{Transfer, Transferred},
 };
-use crate::machine::{ClientMachine, Notice};
+use crate::machine::{ClientMachine, Ending, Notice};
 
 /// It works beside a client's machine, whose cache it reads directly. After any input, give it all that machine's
 /// notices, call [`poll`](Contents::poll), and then [`next_output`](Contents::next_output) until there is none.
@@ -255,7 +255,10 @@ impl Contents {
                 }
             }
             Notice::Settled { .. } | Notice::Deposited { .. } => {}
-            Notice::SessionEnded(_) => {
+            Notice::SessionEnded(end) => {
+                if end.why == Ending::Evicted {
+                    self.files.values_mut().for_each(|file| file.has_outlasted_an_eviction = true);
+                }
                 // Their blocks may have been that session's.
                 let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());
                 self.woken_files.extend(unfinished.map(|(&ino, _)| ino));
