@@ -39,6 +39,7 @@ def every_kind(top):
         (top / f"a/{size}").write_bytes(random.randbytes(size))
     write_at(top / "sparse", 1 << 30, 0, 4 * MIB - 2, 500 * MIB)
     write_at(top / "hole", 64 * MIB)
+    write_at(top / "sieve", 9 * MIB, *range(0, 9 * MIB, 8192))
     (top / "zeros").write_bytes(bytes(MIB) + b"x")
     for name in (b"line\nbreak", b"\xff\xfe", b"n" * 255, b"-rf", b"program", b"closed"):
         (top / os.fsdecode(name)).write_bytes(name)

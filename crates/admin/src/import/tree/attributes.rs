@@ -52,13 +52,13 @@ pub fn times_of(original: &Original) -> SetAttr {
     SetAttr { atime, mtime, ..SetAttr::default() }
 }
 
-/// `times` go with the last change. Returns whether it changed anything.
+/// `times` go with the last change. Returns the new attributes, if it has changed any.
 pub async fn apply(
     client: &Client,
     (found, found_xattrs): (&Attr, &Xattrs),
     (core, xattrs): (&Core, &Xattrs),
     times: SetAttr,
-) -> Result<bool> {
+) -> Result<Option<Attr>> {
     let (root, node) = (&Caller::root(), found.handle);
     let has_owner = (found.core.uid, found.core.gid) == (core.uid, core.gid);
     let mode = |mode| (core.kind != Kind::Symlink).then_some(mode);
@@ -85,8 +85,7 @@ pub async fn apply(
             set.with_context(|| format!("cannot set {name}"))?;
         }
     } else if has_owner && mode(found.core.mode) == last.mode && times == SetAttr::default() {
-        return Ok(false);
+        return Ok(None);
     }
-    client.setattr(root, node, last).await.context("cannot set its attributes")?;
-    Ok(true)
+    Ok(Some(client.setattr(root, node, last).await.context("cannot set its attributes")?.outcome))
 }

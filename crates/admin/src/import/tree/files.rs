@@ -48,8 +48,10 @@ impl Importer {
             self.client.link(root, handle, place.dir, &place.name).await?;
             return Ok(Done::Linked);
         };
-        self.client.link(root, handle, self.stage.dir, &staged).await?;
-        self.stage.publish(&self.client, staged, (place.dir, place.name.clone()), Some(replaced)).await?;
+        let linked = self.client.link(root, handle, self.stage.dir, &staged).await?.outcome;
+        self.stage
+            .publish(&self.client, (staged, &linked), (place.dir, place.name.clone()), Some(replaced))
+            .await?;
         Ok(Done::Linked)
     }
 
@@ -64,15 +66,15 @@ impl Importer {
             let found_xattrs = self.xattrs.found_at(&self.client, found.handle).await?;
             let applied =
                 attributes::apply(&self.client, (found, &found_xattrs), (&original.core, &xattrs), times);
-            return Ok((found.handle, Done::updated_if(applied.await?)));
+            return Ok((found.handle, Done::updated_if(applied.await?.is_some())));
         }
         let (replaced, staged) = (self.make_way(original, place).await?, self.stage.new_name());
         let copied = async {
-            let handle = self.copy_to_stage(original, &xattrs, &staged).await?;
+            let whole = self.copy_to_stage(original, &xattrs, &staged).await?;
             self.stage
-                .publish(&self.client, staged.clone(), (place.dir, place.name.clone()), replaced)
+                .publish(&self.client, (staged.clone(), &whole), (place.dir, place.name.clone()), replaced)
                 .await?;
-            Ok((handle, Done::Copied))
+            Ok((whole.handle, Done::Copied))
         };
         let copied = copied.await;
         if copied.is_err() {
@@ -82,7 +84,7 @@ impl Importer {
         copied
     }
 
-    async fn copy_to_stage(&self, original: &Arc<Original>, xattrs: &Xattrs, name: &[u8]) -> Result<Handle> {
+    async fn copy_to_stage(&self, original: &Arc<Original>, xattrs: &Xattrs, name: &[u8]) -> Result<Attr> {
         let (root, stage, core) = (&Caller::root(), self.stage.dir, &original.core);
         let made = if core.size > 0 {
             let access = Access { write: true, ..READING };
@@ -93,8 +95,9 @@ impl Importer {
             let node = NewNode { kind: core.kind, mode: 0, rdev: core.rdev, target: original.target.clone() };
             self.client.make(root, stage, name, node).await?.outcome
         };
-        attributes::apply(&self.client, (&made, &Xattrs::new()), (core, xattrs), times_of(original)).await?;
-        Ok(made.handle)
+        let none = Xattrs::new();
+        let applied = attributes::apply(&self.client, (&made, &none), (core, xattrs), times_of(original));
+        Ok(applied.await?.unwrap_or(made))
     }
 
     async fn has_contents_of(&self, original: &Arc<Original>, found: &Attr) -> Result<bool> {

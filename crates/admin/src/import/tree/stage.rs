@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use rankfs_client::Client;
 use rankfs_namespace::import::{STAGE_PREFIX, is_stage};
 use rankfs_proto::{
-    Attr, Caller, Core, Handle, Kind, Name,
+    Attr, Caller, Core, Errno, Handle, Kind, Name,
     ops::{Change, Expected, MAX_PAGE_ENTRIES, RenameMode, SetAttr},
 };
 
@@ -53,15 +53,24 @@ impl Stage {
     pub async fn publish(
         &self,
         client: &Client,
-        staged: Name,
+        (staged, whole): (Name, &Attr),
         (to_dir, to_name): (Handle, Name),
         replaced: Option<&Attr>,
     ) -> Result<()> {
-        let expected = [Expected::Anything, Expected::exactly(replaced.map(|it| (it.handle.ino, &it.core)))];
-        let mode = RenameMode::Replace;
-        let rename =
-            Change::Rename { from_dir: self.dir, from_name: staged, to_dir, to_name, mode, expected };
-        client.change(&Caller::root(), rename).await?.done().context("cannot give its copy its name")?;
+        let as_found = |node: Option<&Attr>| Expected::exactly(node.map(|it| (it.handle.ino, &it.core)));
+        let rename = async |source| {
+            let (from_dir, from_name, to_name) = (self.dir, staged.clone(), to_name.clone());
+            let (mode, expected) = (RenameMode::Replace, [source, as_found(replaced)]);
+            let change = Change::Rename { from_dir, from_name, to_dir, to_name, mode, expected };
+            client.change(&Caller::root(), change).await?.done()
+        };
+        // Naming the file lets the client give back its capabilities, which saves a revoke. But a compaction may have
+        // given it a new version.
+        let renamed = match rename(as_found(Some(whole))).await {
+            Err(error) if error.errno() == Errno::Again => rename(Expected::Anything).await,
+            renamed => renamed,
+        };
+        renamed.context("cannot give its copy its name")?;
         Ok(())
     }
 

@@ -51,8 +51,13 @@ impl Importer {
     pub(super) async fn guard(&self, original: &Original, copy: &Attr) -> Result<bool> {
         let (xattrs, found_xattrs) =
             (self.xattrs.wanted_of(original)?, self.xattrs.found_at(&self.client, copy.handle).await?);
-        attributes::apply(&self.client, (copy, &found_xattrs), (&original.core, &xattrs), SetAttr::default())
-            .await
+        let applied = attributes::apply(
+            &self.client,
+            (copy, &found_xattrs),
+            (&original.core, &xattrs),
+            SetAttr::default(),
+        );
+        Ok(applied.await?.is_some())
     }
 
     /// For a directory that has been filled. Returns whether they were wrong.

@@ -5,7 +5,10 @@
 //! one thing after another there, and would have to ask for each. So what the change can touch is struck out, and the
 //! rest is kept. That is no guess, and is done only where the change cannot reach anything else in it.
 
-use rankfs_proto::{Entry, Ino, Kind, Name, Resource, mark, ops::Change};
+use rankfs_proto::{
+    Entry, Ino, Kind, Name, Resource, mark,
+    ops::{Change, Expected},
+};
 use smallvec::SmallVec;
 
 use super::{Cached, Table, Touched};
@@ -97,13 +100,17 @@ impl Table {
             Change::Unlink { dir, name, .. } | Change::Rmdir { dir, name, .. } => {
                 self.removal(dir.ino, name, &mut resources)
             }
-            Change::Rename { from_dir, from_name, to_dir, to_name, .. } => {
+            Change::Rename { from_dir, from_name, to_dir, to_name, expected: [source, _], .. } => {
                 resources.extend(name_resources(from_dir.ino, from_name));
                 self.removal(to_dir.ino, to_name, &mut resources);
-                if let Some(Entry { handle, .. }) = self.entry(from_dir.ino, from_name).flatten() {
-                    resources.push(Resource::counts(handle.ino));
+                let moved = match *source {
+                    Expected::Node(ino, _) => Some(ino),
+                    _ => self.entry(from_dir.ino, from_name).flatten().map(|entry| entry.handle.ino),
+                };
+                if let Some(moved) = moved {
+                    resources.push(Resource::counts(moved));
                     if from_dir != to_dir {
-                        resources.push(Resource::core(handle.ino));
+                        resources.push(Resource::core(moved));
                     }
                 }
             }
