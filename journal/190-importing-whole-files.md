@@ -15,7 +15,7 @@ Only the last was built. The first two were ruled out by what they cannot promis
 ## Choices within it
 - **A stage, and a rename.** Setting the mtime last would be enough for `rsync`, and save a change. But `cp -u` takes a half-written file for newer than its source, and any reader takes it for short.
   One stage at the top, closed to all but root, also means that a file is out of reach until it has its owner and list, inherits nothing, and that what a killed run left is in one place.
-- **No lock, and no notes.** A dead importer's lock would hold up its successor for 45 s. Each run has a stage of its own and removes the others, so of two at once the first fails and harms nothing.
+- **No lock, and no notes.** A dead importer's lock would hold up its successor for 45 s. Each run has a stage of its own and removes the others, so of two at once either may fail, and neither harms anything.
   A mark on the top, to refuse a directory that no import made, would have shown as a difference to `rsync -X`.
 - **Files written in rankfs are spared.** A second run after users have begun must not undo their work. An imported file's mtime is never its ctime, and is no later than its source's ctime.
   The rule misses a file that was edited, then renamed or chmodded, and then edited at the source too. The later edit wins there, as with `rsync -u`.
@@ -26,7 +26,9 @@ Only the last was built. The first two were ruled out by what they cannot promis
 ## What went wrong
 - The first version copied no extended attribute and said nothing: `rustix`'s `listxattr` gives 0 for an empty buffer, and not the size. Comparing with `rsync -aHAXSc` found it at once. The importer's own second run agreed with itself.
 - The rule for 1970 went by a size with no version, which a new file with buffered bytes has too. The differential test found that.
-- The first run over 257,723 names made 398,556 revokes, all of the importer's own capabilities: a rename to another directory changes a file's row, and the client gave that back only for directories. It now does for files too.
+- The first run over 257,723 names made 398,556 revokes, all of the importer's own capabilities: a rename to another directory changes a file's row, and the client gave that back only for directories. Doing so for files left 273,471, since with hundreds of requests under way the client seldom has the new name cached, and so did not know the file. The rename now names it, and 9,034 names made one revoke. What that gains in time was not measured.
 
 ## Figures
 In a build at level 1, on three cores of an overloaded machine, 8,877 names took 4.7 s, and `rsync -aHAXS` through a mount 77.6 s.
+The run of 262,399 names is in [the guide](../docs/importing.md#speed), and was made before the last of those revokes went. Its second importer used 49 s of processor time for 245,000 names, most of it on one thread, which is what would bound it on a quiet machine.
+On RADOS, 9,034 names took 7.7 s at level 1. A tree 3,000 directories deep took 2.5 s.

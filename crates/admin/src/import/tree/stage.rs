@@ -26,7 +26,7 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// Removes those of earlier runs. One that is still running fails then, and does no harm: no two share a stage.
+    /// Removes those of earlier runs. If one is still running, either may fail, and neither does harm: no two share a stage.
     pub async fn replace_all_in(client: &Client, top: Handle) -> Result<Stage> {
         let root = &Caller::root();
         let page = client.list(root, top, STAGE_PREFIX.as_bytes(), MAX_PAGE_ENTRIES, false).await?;
