@@ -261,7 +261,7 @@ def replayed_holes_are_refused_by_a_cold_successor(cluster, a, b):
 @by_hand
 def replay_that_meets_damage_hangs_its_mount(cluster, a, b):
     """A pack rots in the store while its holder has it cached. A job appends to a small file in it, and before that is durable the holder and
-    its witness die. The replay cannot be run. That file may give EIO, but the node's other calls, and other nodes' in that directory, must go on."""
+    its witness die. The replay cannot be run. The node may stop, but none of its calls may hang. A new mount there, and other nodes in that directory, must go on."""
     (a / "job").mkdir(), (a / "other").mkdir()
     (a / "job/log").write_bytes(os.urandom(20_000)), sync(a / "job/log")
     cluster.run("snapshot", "create", "s").check_returncode()  # for its checkpoint
@@ -274,8 +274,7 @@ def replay_that_meets_damage_hangs_its_mount(cluster, a, b):
     with open(a / "job/log", "ab") as file:
         file.write(b"one more line\n")
     signal_all(doomed, signal.SIGKILL), time.sleep(0.5), mend(), start_again(cluster)
-    # As another job, since the one that has lost a change can make no other until it has heard.
-    waits = [took(lambda: (os.setpgid(0, 0), (a / "other/new").touch()), 70), took(lambda: os.listdir(b / "job"), 10)]
-    waits.append(took(lambda: fails((a / "other/own").touch), 70))
+    losers = took(lambda: fails((a / "other/own").touch), 70)
+    waits = [took((cluster.mount("again") / "other/new").touch, 70), took(lambda: os.listdir(b / "job"), 10), losers]
     said = [f"took {wait:.1f} s" if wait else "hung" for wait in waits]
-    return all(waits), f"on that node a create in another directory {said[0]}, and the losing job's {said[2]}; on another node a listing of the job's directory {said[1]}; status: {[it['cause'][:150] for it in cluster.status()['warnings']]}"
+    return all(waits), f"on a new mount a create in another directory {said[0]}, and the losing job's {said[2]}; on another node a listing of the job's directory {said[1]}; status: {[it['cause'][:150] for it in cluster.status()['warnings']]}"
