@@ -223,36 +223,51 @@ async fn a_full_store_refuses_only_names_that_would_be_new() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_mount_does_not_show_a_write_that_failed_at_close() {
+async fn a_mount_shows_only_writes_that_will_land() {
+    const LENGTH: usize = 3 << 20;
     let scratch = tempfile::tempdir().unwrap();
     let Some((disk, cluster)) = mounted_on_a_small_disk(scratch.path()).await else { return };
-    let path = cluster.scratch().join("mnt/file");
-    fs::write(&path, [1; 100_000]).unwrap();
-    assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
+    cluster.mount(&cluster.scratch().join("other")).await.unwrap();
+    let path = |mount: &str, name: &str| cluster.scratch().join(mount).join(name);
+    let holds = |mount, name, byte, length| fs::read(path(mount, name)).unwrap() == vec![byte; length];
 
-    disk.fill();
-    let file = fs::File::options().write(true).open(&path).unwrap();
-    let written = file.write_all_at(&[2; 100_000], 0).and_then(|()| file.sync_all());
-    assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
-    drop(file);
-    assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
-
+    let sync = |file: &fs::File| file.sync_all().unwrap_err().kind() == io::ErrorKind::StorageFull;
     // The close of a copy meets the failure first, and must not use it up.
-    let file = fs::File::options().write(true).open(&path).unwrap();
-    let written = file
-        .write_all_at(&[3; 100_000], 0)
-        .map(|()| drop(file.try_clone().unwrap()))
-        .and_then(|()| file.sync_all());
-    assert_eq!(written.unwrap_err().kind(), io::ErrorKind::StorageFull);
-    drop(file);
-    assert_eq!(fs::read(&path).unwrap(), [1; 100_000]);
-
+    let close_a_copy = |file: &fs::File| {
+        drop(file.try_clone().unwrap());
+        sync(file)
+    };
     // An unlock is how a job passes its writes on. It must say that it could not, and still let go.
-    let file = fs::File::options().write(true).open(&path).unwrap();
-    flock(&file, FlockOperation::LockExclusive).unwrap();
-    let written = file.write_all_at(&[4; 100_000], 0);
-    assert_eq!(flock(&file, FlockOperation::Unlock), Err(rustix::io::Errno::NOSPC), "{written:?}");
-    flock(fs::File::open(&path).unwrap(), FlockOperation::NonBlockingLockExclusive).unwrap();
+    let unlock = |file: &fs::File| {
+        flock(fs::File::open(path("other", "unlocked")).unwrap(), FlockOperation::NonBlockingLockExclusive)
+            .unwrap_err();
+        sync(file) && flock(file, FlockOperation::Unlock) == Err(rustix::io::Errno::NOSPC)
+    };
+    let endings: [&dyn Fn(&fs::File) -> bool; 3] = [&sync, &close_a_copy, &unlock];
+    for (name, gives_enospc) in ["synced", "copied", "unlocked"].into_iter().zip(endings) {
+        fs::write(path("mnt", name), [1; 100_000]).unwrap();
+        assert!(holds("mnt", name, 1, 100_000));
+        let file = fs::File::options().write(true).open(path("mnt", name)).unwrap();
+        if name == "unlocked" {
+            flock(&file, FlockOperation::LockExclusive).unwrap();
+        }
+
+        // The reserve is 4 MiB and the margin 1. So this much has the write accepted, and its block refused.
+        disk.leave(6 << 20);
+        file.write_all_at(&vec![2; LENGTH], 0).unwrap();
+        assert!(gives_enospc(&file), "{name}");
+        flock(fs::File::open(path("other", name)).unwrap(), FlockOperation::NonBlockingLockExclusive)
+            .unwrap();
+        let refused = file.write_all_at(&[3; 100_000], 0);
+        assert_eq!(refused.unwrap_err().kind(), io::ErrorKind::StorageFull);
+        drop(file);
+        assert!(holds("mnt", name, 2, LENGTH) && holds("other", name, 1, 100_000), "{name}");
+
+        fs::remove_file(disk.0.join("filler")).unwrap();
+        eventually("the accepted write lands", async || holds("other", name, 2, LENGTH)).await;
+        fs::File::open(path("mnt", name)).unwrap().sync_all().unwrap();
+        assert!(holds("mnt", name, 2, LENGTH), "{name}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -313,6 +328,12 @@ impl SmallDisk {
 
     fn fill(&self) {
         io::copy(&mut io::repeat(1), &mut fs::File::create(self.0.join("filler")).unwrap()).unwrap_err();
+    }
+
+    /// Unlike `fill`, it never leaves less on the way.
+    fn leave(&self, bytes: u64) {
+        let disk = rustix::fs::statvfs(&self.0).unwrap();
+        fs::write(self.0.join("filler"), vec![1; (disk.f_bavail * disk.f_frsize - bytes) as usize]).unwrap();
     }
 }
 
