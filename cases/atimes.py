@@ -126,7 +126,9 @@ def noatime_and_restored_times_are_honoured(cluster, a, b):
     subprocess.run(["cp", "-a", a / "control", a / "copy"], check=True)
     has_moved(b / "control")
     time.sleep(A_WHILE)
-    moved = [name for name in [*names, "copy", "tree/sealed"] if LONG_AGO != atime(a / name) or LONG_AGO != atime(b / name)]
+    moved = [
+        name for name in [*names, "copy", "tree/sealed"] if LONG_AGO != atime(a / name) or LONG_AGO != atime(b / name)
+    ]
     table = [subprocess.check_output(["findmnt", "-no", "OPTIONS", mount], text=True) for mount in (a, quiet)]
     well = moved == ["control"] and "relatime" in table[0] and "noatime" in table[1]
     return well, f"the atime of {moved} moved; the mount table says {table}"

@@ -1,10 +1,12 @@
 """Holes, as `st_blocks` and `lseek` show them. None may be shown where there is data."""
 
+import ctypes
 import errno
 import mmap
 import os
 import random
 import subprocess
+from pathlib import Path
 
 from rig import MIB, case, create
 
@@ -94,3 +96,17 @@ def no_hole_hides_bytes_that_are_on_their_way(cluster, a, b):
         is_found = all(any(start <= at and at + MIB <= end for start, end in runs) for at in written)
         hidden += [(name, blocks, runs)] * (not is_found or blocks * 512 < len(written) * MIB)
     return empty == [] and not hidden, f"the empty file had data at {empty}; bytes were hidden after {hidden}"
+
+
+@case("C290")
+def the_library_finds_holes_too(cluster, a, b):
+    library, fs = ctypes.CDLL(str(Path(cluster.binary).with_name("librankfs.so"))), ctypes.c_void_p()
+    library.rankfs_lseek.restype, long = ctypes.c_int64, ctypes.c_int64
+    assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+    file = library.rankfs_open(fs, b"/f", os.O_RDWR | os.O_CREAT, 0o644)
+    assert library.rankfs_ftruncate(fs, file, long(8 * GIB)) == 0
+    assert library.rankfs_write(fs, file, b"data", ctypes.c_size_t(4), long(5 * GIB)) == 4
+    seeks = [(0, os.SEEK_DATA), (5 * GIB, os.SEEK_HOLE), (0, os.SEEK_CUR), (6 * GIB, os.SEEK_DATA), (-1, os.SEEK_HOLE)]
+    found = [library.rankfs_lseek(fs, file, long(offset), whence) for offset, whence in seeks]
+    library.rankfs_disconnect(fs)
+    return found == [5 * GIB, 5 * GIB + 4, 5 * GIB + 4, -errno.ENXIO, -errno.ENXIO], f"the seeks gave {found}"
