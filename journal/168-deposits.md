@@ -19,7 +19,7 @@ Only the last was built. The others were compared on paper.
 | The next rank journals the requests with the job's next step | The evicting rank asks every other rank | An eviction then needs all ranks alive. Deposits become part of the ledger, of drains and of backups. A sync has no record to put them in |
 | **The next rank checks them, and adds them to one document of the late rank's in the metadata pool** | A number in that document | One more object for each rank, and a read of it every 10 s |
 
-The last needs no key, since only daemons reach that pool, and no store in the client. The rank in the middle keeps no state. Receipts are signed under the cluster's key, so it can refuse a false deposit at once.
+The last needs no key, since only daemons reach that pool, and no store in the client. The rank in the middle keeps no state. Receipts are signed under the cluster's key, so it stores no false deposit.
 
 ## What had to be settled
 | | |
@@ -50,6 +50,13 @@ Medians of five rounds with their ranges, in microseconds for each file. At that
 
 So the strict rule costs such a job nothing that the old one did not. It is quicker, because a held change now leaves when the step before it is safe, where it waited for a timer of 5 ms. That part was not measured by itself.
 Two calls of the C library, the second behind a stalled journal, took 114 ms in one run.
+
+On RADOS, eight jobs went to and fro while rank 1's holder was killed or stopped with no standby. In eight rounds the longest wait at rank 0 was 104 to 149 ms, at a load of over 100, and one deposit served all eight jobs.
+The node and the servers were then killed, and none of 2,140 markers lacked its output.
+
+## What went wrong
+At first the rank checked receipts as a deposit arrived, and a client sent it again every 500 ms whatever became of its connection. In seed 1275 of `--jobs order` a client was cut off for 55 s, its deposits all arrived at once, and the rank overran its turn.
+Receipts are now checked by the job that writes, off the rank's thread and only for each session's latest deposit. And a client sends none on a path that has gone silent.
 
 ## What is not covered
 - A job is still one user's process group. `timeout cp a b; rm a` is two jobs, as are two commands of an interactive shell. With deposits, one order for each user would no longer wait for a dead rank. But a user's jobs on different ranks would then slow each other as one job's tasks do. It was not tried.

@@ -30,7 +30,9 @@ impl ClientMachine {
             return;
         }
         let through = self.routes.map.resolve(through);
-        if !self.session(through).0.link.is_welcomed() {
+        // On a path that has gone silent, each sending would only queue behind the last.
+        let (other, env) = self.session(through);
+        if !other.link.is_welcomed() || other.link.is_unanswered(env) {
             return;
         }
         let session = self.sessions.get_mut(&late).expect("it was just there");

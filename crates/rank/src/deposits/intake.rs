@@ -1,27 +1,46 @@
 //! Storing what clients hand in for other ranks. Nothing of it is journaled here: a client that gets no answer asks again.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use rankfs_namespace::access::authority;
 use rankfs_proto::{
-    RankId,
+    Identity, RankId,
     machine::{Conn, Job},
     mark,
-    session::{SessionToken, ToClient},
+    ops::Outcome,
+    session::{Deposit, Request, SessionToken, ToClient},
+    token::{ClusterKey, Receipt},
 };
 use rankfs_store::{SharedStore, StoreError};
 
 use super::{
     Done,
-    document::{self, Entry},
+    document::{self, Deposited, Entry},
 };
 use crate::accounts::Charge;
 
-/// One deposit, whose receipts have been checked.
+/// A deposit, and who has handed it in.
 pub struct Handed {
-    pub entries: Vec<Entry>,
-    /// What to tell whom once they are stored.
-    pub answer: (Conn, ToClient),
+    pub deposit: Deposit,
+    pub conn: Conn,
+    pub identity: Arc<Identity>,
+    pub key: ClusterKey,
     pub _charge: Charge,
+}
+
+impl Handed {
+    /// None if any receipt is false. It hashes every byte, so it is left to the job that writes.
+    fn entries(&self) -> Option<Vec<Entry>> {
+        let Deposit { epoch, session, replies, .. } = &self.deposit;
+        let entry = |(mut request, outcome, receipt): (Request, Outcome, Receipt)| {
+            authority::vet(&self.identity, &self.key, &mut request.caller);
+            let is_true = receipt == self.key.receipt(*session, &request, &outcome, receipt.time);
+            let deposited =
+                Deposited { identity: Identity::clone(&self.identity), request, time: receipt.time };
+            is_true.then(|| Entry::new(*session, *epoch, &deposited))
+        };
+        replies.iter().cloned().map(entry).collect()
+    }
 }
 
 /// For each rank whose document is being written, the deposits that wait for the next write.
@@ -36,8 +55,8 @@ struct Queue {
 }
 
 impl Intake {
-    pub fn push(&mut self, rank: RankId, session: SessionToken, handed: Handed) {
-        self.0.entry(rank).or_default().waiting.insert(session, handed);
+    pub fn push(&mut self, handed: Handed) {
+        self.0.entry(handed.deposit.rank).or_default().waiting.insert(handed.deposit.session, handed);
     }
 
     /// One write takes all that waits for a rank, so thousands of clients cost its document only a few.
@@ -56,7 +75,8 @@ impl Intake {
 }
 
 async fn write(store: SharedStore, rank: RankId, batch: Vec<Handed>, limit: usize) -> Done {
-    let deposits = || batch.iter().map(|handed| &handed.entries[..]);
+    let genuine: Vec<_> = batch.iter().filter_map(|handed| Some((handed, handed.entries()?))).collect();
+    let deposits = || genuine.iter().map(|(_, entries)| &entries[..]);
     let taken = document::update(store, rank, |document| document.add(deposits(), limit)).await;
     let taken = taken.unwrap_or_else(|error: StoreError| {
         tracing::warn!("cannot write {}, so jobs wait for rank {rank}: {error}", document::object_of(rank));
@@ -65,6 +85,50 @@ async fn write(store: SharedStore, rank: RankId, batch: Vec<Handed>, limit: usiz
     if taken.contains(&false) {
         mark!("deposit: finds its document closed or full");
     }
-    let stored = batch.into_iter().zip(taken).filter(|(_, is_taken)| *is_taken);
-    Done::Written(rank, stored.map(|(handed, _)| handed.answer).collect())
+    let stored = genuine.iter().zip(taken).filter(|(_, is_taken)| *is_taken).map(|((handed, _), _)| handed);
+    let answers =
+        stored.map(|handed| (handed.conn, ToClient::Deposited { rank, number: handed.deposit.number }));
+    Done::Written(rank, answers.collect())
+}
+
+#[test]
+fn a_deposit_with_one_false_receipt_is_not_taken() {
+    use rankfs_proto::{Caller, Handle, Name, Role, Timestamp, ops::Change};
+
+    use crate::accounts::{Accounts, Cost};
+
+    let (key, session) = (ClusterKey([7; 32]), SessionToken(1));
+    let reply = |id, uid| {
+        let mut request = Request {
+            id,
+            acked: Default::default(),
+            caller: Caller { uid: 5, ..Caller::root() },
+            change: Change::unlink(Handle::ROOT, Name::new("a")),
+            released: Default::default(),
+            kept: Default::default(),
+            proviso: Default::default(),
+        };
+        let receipt = key.receipt(session, &request, &Outcome::Done, Timestamp::default());
+        request.caller.uid = uid;
+        (request, Outcome::Done, receipt)
+    };
+    let taken = |second_uid| {
+        let mut accounts = Accounts::new(Default::default());
+        let account = accounts.open("site");
+        let handed = Handed {
+            deposit: Deposit {
+                rank: 1,
+                epoch: 1,
+                session,
+                number: 1,
+                replies: vec![reply(0, 5), reply(1, second_uid)],
+            },
+            conn: Conn::Accepted(1),
+            identity: Arc::new(Identity::unrestricted(Role::Client, "site")),
+            key,
+            _charge: accounts.charge_request(&account, Cost::default(), 0).unwrap(),
+        };
+        handed.entries().map(|entries| entries.len())
+    };
+    assert_eq!([taken(5), taken(0)], [Some(2), None]);
 }

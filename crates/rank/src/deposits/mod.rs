@@ -81,8 +81,8 @@ impl Deposits {
         Deposits { store, rank, epoch, limit, intake, closing, sweep, trouble: None }
     }
 
-    pub fn store(&mut self, rank: RankId, session: SessionToken, handed: Handed) {
-        self.intake.push(rank, session, handed);
+    pub fn store(&mut self, handed: Handed) {
+        self.intake.push(handed);
     }
 
     /// All that will ever have been deposited for a session of an earlier holder. None until the document is closed,

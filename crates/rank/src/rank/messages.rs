@@ -153,7 +153,7 @@ impl Rank {
             ToRank::Replay { request, outcome, receipt } => {
                 sessions.queue_replay(cx, no, request, *outcome, receipt, bytes)?
             }
-            ToRank::Deposit(deposit) => sessions.accept_deposit(cx, (no, conn), deposit, bytes)?,
+            ToRank::Deposit(deposit) => sessions.accept_deposit(cx, (no, conn), deposit, bytes),
             ToRank::Rejoin(resources) => sessions.reclaim_capabilities(cx, coherence, no, &resources)?,
             ToRank::Ready => sessions.start_replays(cx, coherence, no)?,
             ToRank::Renew { sent, acked } => {

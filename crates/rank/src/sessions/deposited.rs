@@ -3,16 +3,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rankfs_namespace::{access::authority, rows::SessionNo};
-use rankfs_proto::{
-    Identity,
-    machine::Conn,
-    mark,
-    probe::Breach,
-    session::{Deposit, ToClient},
-};
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{machine::Conn, mark, probe::Breach, session::Deposit};
 
-use super::{Sessions, Violation};
+use super::Sessions;
 use crate::{
     accounts::Cost,
     context::Context,
@@ -34,28 +28,24 @@ impl Sessions {
         &mut self,
         cx: &mut Context,
         (no, conn): (SessionNo, Conn),
-        Deposit { rank, epoch, session: token, number, replies }: Deposit,
+        deposit: Deposit,
         bytes: usize,
-    ) -> Result<(), Violation> {
-        let Some(session) = self.sessions.get(&no) else { return Ok(()) };
+    ) {
+        let Some(session) = self.sessions.get(&no) else { return };
         // No holder would ever sweep away what names an epoch of the far future, or a rank that has retired.
-        let is_known = cx.map.ranks.get(usize::from(rank)).is_some_and(|slot| epoch <= slot.epoch);
+        let is_known =
+            cx.map.ranks.get(usize::from(deposit.rank)).is_some_and(|slot| deposit.epoch <= slot.epoch);
         let charge = cx.accounts.charge_request(&session.account, Cost::of_query(bytes), 0);
-        let Some(charge) = charge.filter(|_| is_known && !cx.has_retired(rank)) else { return Ok(()) };
-        cx.budget.count_request(bytes);
-        let mut entries = Vec::new();
-        for (mut request, outcome, receipt) in replies {
-            authority::vet(&session.identity, &cx.key, &mut request.caller);
-            if receipt != cx.key.receipt(token, &request, &outcome, receipt.time) {
-                return Err(Violation("a deposit with a false receipt"));
-            }
-            let identity = Identity::clone(&session.identity);
-            entries.push(Entry::new(token, epoch, &Deposited { identity, request, time: receipt.time }));
+        if let Some(charge) = charge.filter(|_| is_known && !cx.has_retired(deposit.rank)) {
+            cx.counters.deposits_total += 1;
+            cx.deposits.store(Handed {
+                deposit,
+                conn,
+                identity: session.identity.clone(),
+                key: cx.key,
+                _charge: charge,
+            });
         }
-        cx.counters.deposits_total += 1;
-        let answer = (conn, ToClient::Deposited { rank, number });
-        cx.deposits.store(rank, token, Handed { entries, answer, _charge: charge });
-        Ok(())
     }
 
     /// Waits until all that was deposited for the session has been replayed, one request at a time. Its client may come

@@ -55,6 +55,12 @@ fn sixty_seeds_of_jobs_that_pass_dead_ranks_pass() {
     assert!(total.takeovers > 60 && total.evictions > 15 && total.lost_changes > 0, "too tame: {total:?}");
 }
 
+/// A client that was cut off had sent its deposit a hundred times, and the rank checked them all in one turn.
+#[test]
+fn the_seed_with_a_pile_of_deposits_passes() {
+    run_one(1275, Jobs::Order, Trace::OFF).map(drop).unwrap();
+}
+
 #[test]
 fn thirty_seeds_of_long_outages_pass() {
     // Any change to the protocol deals these seeds anew, and they average little more evictions than it asks for.
