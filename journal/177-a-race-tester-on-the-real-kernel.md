@@ -41,6 +41,20 @@ Linux 7.3, 3 s a shape, at a load of 45 to 90 on 32 cores. The controls on ext4 
 
 On Linux 6.1 under emulation, at 10 s a shape, only `long-appends` failed. `emptying` had time for one round there.
 
+## What it found in the lease on pages
+The first build with the lease ran 15 shapes, all but `long-appends`, for 10 minutes on each kernel, side by side on four cores at a load of 125 to 250.
+
+| Linux | Rounds | Calls | Found |
+|---|---|---|---|
+| 7.3 | 2,004 | 802,000 | In 4 rounds of `writes-and-stores`, a node's last page lacked that node's own finished write |
+| 6.1 | 119 | 17,500 | A fault of the judge's |
+| 6.12 | 125 | 16,200 | The same |
+
+- **The last page.** A sweep passed over a write's last page, while a fill of that page had read the older bytes. With seeds 10005, 10036 and 10038 repeated, six runs at once on two cores, 12 of 641 rounds failed. With that fill sent back to read again, none of 643 did.
+  A shape made for it, with one page and nothing but writes and loads, did not show it in 93 rounds, and was dropped.
+- **The judge's fault.** A store beyond the end stayed in its node's page, and showed there after a lengthening. mmap(2) allows that, so the nodes' last contents may now differ in such a byte.
+- Rounds in which one node truncates beside the other's dirty pages mostly had a call of 1 to 3 s, and no wrong byte. At `44879182` no call of `truncations` took over 56 ms.
+
 ## What it cannot see
 - A seed fixes the calls and not their interleaving, so a finding may need `--repeat` and many rounds.
 - A byte that is stale by exactly 42 changes of one worker, and the place of an append to a file that is also truncated.

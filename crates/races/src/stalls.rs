@@ -18,10 +18,10 @@ pub fn stall_one(mounts: &[i32], seed: u64, length: Duration) -> Result<()> {
     let children: Vec<_> = tasks.flat_map(|task| task.children().unwrap_or_default()).collect();
     let child = children.choose(&mut random).filter(|_| random.random());
     let victim = Pid::from_raw(child.map_or(mount, |&child| child as i32)).context("that is no process")?;
-    // A helper may have ended meanwhile.
+    // A helper may end, or be killed by its mount, at any time.
     if kill_process(victim, Signal::STOP).is_ok() {
         sleep(LONGEST.mul_f64(random.random()));
-        kill_process(victim, Signal::CONT)?;
+        _ = kill_process(victim, Signal::CONT);
     }
     Ok(())
 }

@@ -199,6 +199,17 @@ impl Bytes {
         })
     }
 
+    /// Whether a store may have put this value there while the byte lay beyond the end.
+    pub fn may_be_stray(&mut self, at: u64, value: u8) -> bool {
+        let is_it = |it: &&Change| {
+            let is_store =
+                it.effect == Effect::Store || (it.effect == Effect::Uncertain && it.range.end < u64::MAX);
+            is_store && it.value == value && it.range.contains(&at)
+        };
+        let views = self.changes.iter().filter(is_it).map(|store| store.view).collect_vec();
+        views.into_iter().any(|view| self.may_be_absent(at, view))
+    }
+
     pub fn is_being_cut(&mut self, at: u64, view: View) -> bool {
         let register = self.value(at);
         self.before(&register, view.end)

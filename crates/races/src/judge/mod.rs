@@ -116,7 +116,11 @@ pub fn judge(history: &History, promise: Promise) -> Vec<Finding> {
         }
     }
     let [first, second] = &history.last_contents;
-    if first != second {
+    // A store beyond the end never reaches the file, but may stay in its node's page, as mmap(2) warns.
+    let mut pairs = (0..).zip(first.bytes().into_iter().zip(second.bytes()));
+    let differs =
+        |(at, (one, other))| one != other && !bytes.may_be_stray(at, one) && !bytes.may_be_stray(at, other);
+    if first.length() != second.length() || pairs.any(differs) {
         findings.push(Finding {
             kind: Kind::Disagreement,
             way: None,

@@ -158,6 +158,18 @@ fn appends_are_there_once_whole_and_in_turn() {
 }
 
 #[test]
+fn only_a_store_beyond_the_end_may_show_on_one_node_alone() {
+    let found = |at| {
+        let mut split =
+            history(vec![(0, store(at..at + 1, 1)), (0, Call::Truncate { size: 200 })], &[(0, 200)]);
+        split.last_contents[0] = Runs(vec![(0, at), (1, 1), (0, 199 - at)]);
+        kinds_of(&split, Promise::default())
+    };
+    assert_eq!(found(SIZE), []);
+    assert_eq!(found(SIZE - 1), [Kind::Disagreement]);
+}
+
+#[test]
 fn nodes_agree_in_the_end_and_no_call_fails() {
     let mut split = history(vec![], &[(1, 1)]);
     split.last_contents[1] = Runs(vec![(2, 1)]);
