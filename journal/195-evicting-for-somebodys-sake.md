@@ -35,3 +35,5 @@ that is a fifth of the time. Nothing else waits longer. `status` does not warn o
 ## Tests
 `evictions.rs` in the simulator has the default. Its older scripts stage an eviction by 50 s of silence, and eight of them failed with the default. The bound is therefore one of a rank's `Limits`, and a script's cluster has 45 s, which is
 the old behaviour exactly. Random seeds have each bound half of the time: with the default alone, 60 seeds of long outages had only 7 evictions.
+
+On real processes, a mount that was cut off for five minutes, with a lock, 16 MiB of unsynced writes, a deleted file open and a `mkdir` under way, came back and no call failed.

@@ -154,6 +154,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
 - 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
 - 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
+- 198 [Bringing a stopped node back under Slurm](198-bringing-a-stopped-node-back.md)
 - 160 [A client that has lost something stops](160-a-client-that-has-lost-something-stops.md)
 - 186 [Where an access list lives](186-where-an-access-list-lives.md)
 - 187 [The kernel's third trip for each step of a path](187-the-kernels-third-trip.md)
