@@ -47,6 +47,8 @@ Medians of five rounds with their ranges, in microseconds for each file. At that
 | Changes ranks after every 30 files | 2,530 (2,290 to 2,760) | 2,880 (1,920 to 3,340) | 1,230 and 1,320 |
 | Changes ranks after every file | 11,900 (10,400 to 12,600) | 7,900 (5,140 to 10,400) | 2,480 and 2,130 |
 | Makes a file at one rank and removes one at the other | 21,900 (20,500 to 26,200) | 17,400 (10,500 to 18,100) | 4,170 and 3,500 |
+| Has two tasks, each on a rank of its own (for a file of each; load about 75) | 14,000 (12,900 to 17,000) | 8,950 (7,530 to 10,900) | 3,840 and 3,000 |
+| The same as two jobs | 4,600 (3,980 to 5,560) | 4,490 (3,420 to 4,980) | 2,500 and 2,260 |
 
 So the strict rule costs such a job nothing that the old one did not. It is quicker, because a held change now leaves when the step before it is safe, where it waited for a timer of 5 ms. That part was not measured by itself.
 Two calls of the C library, the second behind a stalled journal, took 114 ms in one run.
@@ -60,7 +62,7 @@ Receipts are now checked by the job that writes, off the rank's thread and only 
 
 ## What is not covered
 - A job is still one user's process group. `timeout cp a b; rm a` is two jobs, as are two commands of an interactive shell. With deposits, one order for each user would no longer wait for a dead rank. But a user's jobs on different ranks would then slow each other as one job's tasks do. It was not tried.
-- Tasks of one process group that use different ranks now always wait for each other's appends. Before, they did for up to 20 ms.
+- Tasks of one process group that use different ranks now always wait for each other's appends. That halves their rate against two jobs, as the table shows. Before, they waited too, for up to 20 ms.
 - A replay that needs a damaged row costs its session, deposits and all, as it did before.
 - Nothing notices if the store goes back to an older copy of the document alone.
 - A deposit holds a request as the wire encodes it, so that encoding is now a stored format. `stored_formats` guards it.
@@ -68,4 +70,5 @@ Receipts are now checked by the job that writes, off the rank's thread and only 
 ## Tests
 `--jobs order` makes each worker of the simulator a job, and kills holders and clients together. Its judge holds each step to the order as it is answered, and again by the fates: no step survives a lost one before it, and no deposited change is lost.
 `UnorderedSteps` and `UnreadDeposits` are noticed by seed 0. `UnclosedDeposits` is noticed by a script, and was by one seed in 300. The runs of file contents alone did not notice `UnreadDeposits` in 600 seeds, which is why that workload was added.
+Seeds 3,000 to 4,499 of it pass. Of 1,000 to 2,999, before the mend above, only 1275 failed.
 The 18 cases in `cases/order.py` that end with a loss of power all fail on `44879182`, and all fail with `UnreadDeposits` planted.
