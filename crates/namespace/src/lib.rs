@@ -12,7 +12,7 @@
 //! | `stop`, `budget` | why an operation stops, and how much work it may do |
 //! | `view` | reading and writing rows, inodes, names and counts, while noting all that is touched |
 //! | [`access`] | what a credential allows |
-//! | [`changes`], [`queries`] | the operations that clients ask for |
+//! | [`changes`], [`queries`], [`atime`] | the operations that clients ask for |
 //! | [`maintenance`], [`import`] | the steps of migration, purging, draining and bulk loading |
 //! | [`audit`] | the rules that stored rows must keep |
 
