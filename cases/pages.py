@@ -591,7 +591,6 @@ def appends_by_io_submit_are_torn(cluster, a, b):
 
 
 @case("B12")
-@expected_to_fail
 def appends_by_io_uring_are_torn(cluster, a, b):
     return torn_appends(a, b, lambda file, buffers: by_io_uring(WRITEV, file, buffers, 0, count=300))
 

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from rig import by_hand, case, expected_to_fail
+from rig import by_hand, case
 
 
 def race(defect, shape):
@@ -41,5 +41,5 @@ race("B2", "anything")
 # What is left of B6 is a rare race inside the kernel, so this passes only most of the time.
 by_hand(race("B6", "log-pages"))
 race("B24", "flag")
-expected_to_fail(race("B12", "long-appends"))
+race("B12", "long-appends")
 race("B82", "emptying")

@@ -33,4 +33,20 @@ The planted breach `UndoubtedPages` then went unnoticed, since that recall hid i
 **Wrong guesses.**
 - A confirmed notice seemed to prove a lower bound for an append's offset. But the kernel picks that when it takes the file's lock, and the notice can come after. 61 of 6,000 records were taken for overwrites, in the case of B11. The bound for offsets now moves only under the lock.
 - A second seemed enough to wait for a smaller size. With the helper held up, `sendfile` then gave 700 zeros. That second now begins when the helper has shown that it runs.
+- A sweep seemed free to wait for a read that had begun. But that read may wait for this node's own append, which waits for the other node's sweep. Shared logs had stalls of a second until sweeps overtook such reads, and the rank woke a change as soon as only its author was left.
+- A lock seemed to have to wait for any file with pages. Now that plain reads leave pages, a dead rank held up jobs that had merely read from it. Their pages are dropped instead, and only a mapping waits.
 
+## Figures
+Debug builds and the local store, on a machine with four times as much work as cores. So trust the counts, and the times only within a row.
+
+| | Before | After |
+|---|---|---|
+| Times that a file of 2 GiB is served to four readers and four mappers | Not measured | 1.00 |
+| Requests to ranks for reading it again at once | Not measured | 0 |
+| Trips out of the kernel for reading 1 GiB five times again | 10,281 | 41 |
+| Reading 1 GiB again, median of five | 0.89 s | 0.28 s |
+| The same from ext4's cache, written a page at a time, in those two runs | 0.16 s | 0.29 s |
+| The same, written a MiB at a time, which gives large folios | 0.06 s | 0.09 s |
+| Trips for 10,000 writes of 1,000 bytes with `O_RDWR` | 10,008 | 22,430 |
+
+So reading again misses 1.5 times a local disk's time where that disk has large folios. Small writes with `O_RDWR` pay for the kernel's look for capabilities, and for being cut where a page ends.

@@ -21,3 +21,6 @@ would have to return before its commit, which is [B46](bug-B46-appends-by-io-uri
 **Tried and failed.** Finding the length of an append by io_uring in the program's ring. The case then had no broken runs in place of 328. But each `writev` of two buffers took 4.1 ms with a ring of 256 entries and 52 ms with 4,096, in place of 0.7 ms, and an old entry could pass for the request's. It was taken out with [B79](bug-B79-a-read-overwrites-a-mapped-file.md).
 
 **Review.** Someone who did not write it read it for ways to lose parts that were acknowledged, and found none. They ran its cases, and staged nothing new.
+
+**With the lease on pages.** That other way is now built ([172](172-a-lease-on-pages.md)). An append of 256 bytes or more whose call cannot be seen takes the lease for its node alone, and a recall of that waits until the helper has had the file's lock.
+The case with io_uring went from 125 broken runs to none, and the race `long-appends` from failing every round to none. What is left is a recall that lapses. Each change of hands costs a recall and an errand of the helper's.

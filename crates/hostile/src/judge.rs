@@ -47,7 +47,7 @@ impl Judge {
             | Query::Directory { dir: ino, .. }
             | Query::Sealed { dir: ino, .. }
             | Query::ReadLink { node: ino }
-            | Query::Pages { file: ino }
+            | Query::Pages { file: ino, .. }
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
             | Query::IsSealed { node: ino }

@@ -70,6 +70,8 @@ pub struct Shared {
     pub lock_waits: LockWaits,
     pub jobs: Jobs,
     pub closings: Closings,
+    /// For the grants of locks that renew many files.
+    pub wide_renewals: tokio::sync::Mutex<()>,
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
     pub sealed: Sealed,
@@ -132,6 +134,7 @@ impl Shared {
             listing_shares: ListingShares::default(),
             lock_waits: LockWaits::default(),
             jobs: Jobs::default(),
+            wide_renewals: tokio::sync::Mutex::default(),
             closings: Closings::default(),
             directory_locks: DirectoryLocks::default(),
             mount_points: MountPoints::default(),

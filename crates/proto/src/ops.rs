@@ -139,6 +139,8 @@ pub enum Query {
     /// Takes a lease on the file's pages. It is answered as `GetAttr` is, without the counts.
     Pages {
         file: Ino,
+        /// Every other session's is recalled first.
+        alone: bool,
     },
 }
 

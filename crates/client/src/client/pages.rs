@@ -13,8 +13,8 @@ impl Client {
     }
 
     /// Returns the file's core as of the grant. It must run to its end, since recalls are put off until then.
-    pub async fn lease_pages(&self, caller: &Caller, file: Handle) -> Result<Core> {
-        match self.read(caller, Read::Pages { file }).await? {
+    pub async fn lease_pages(&self, caller: &Caller, file: Handle, alone: bool) -> Result<Core> {
+        match self.read(caller, Read::Pages { file, alone }).await? {
             Value::Core(core) => Ok(core),
             _ => Err(Errno::Io.into()),
         }

@@ -98,8 +98,9 @@ pub enum Read {
     GetAttr { node: Handle },
     /// `Core`. For a directory above a healthy subtree, it works while the directory's rank is down.
     Core { node: Handle },
-    /// `Core`, with a lease on the file's pages. See [`PageNews`](super::PageNews).
-    Pages { file: Handle },
+    /// `Core`, with a lease on the file's pages. See [`PageNews`](super::PageNews). With `alone`, other clients' leases are recalled first,
+    /// and this one must have none.
+    Pages { file: Handle, alone: bool },
     /// `Entry`.
     Parent { dir: Handle },
     /// `Page`. An empty `after` starts at the beginning.

@@ -94,9 +94,9 @@ impl ClientMachine {
 
     /// Returns the file's core if the lease needs no query. That is so if the core is cached: a change must revoke that, and
     /// our answer to the revoke travels behind our claim. A rank cannot check a claim, so it takes none from a confined client.
-    pub(super) fn claim_pages(&mut self, file: Handle) -> Option<Core> {
+    pub(super) fn claim_pages(&mut self, file: Handle, alone: bool) -> Option<Core> {
         let (rank, is_new) = (self.routes.rank_of(file), !self.env.pages.leases.contains_key(&file.ino));
-        let may_claim = is_new && !self.env.config.confined && self.env.config.snapshot.is_none();
+        let may_claim = is_new && !alone && !self.env.config.confined && self.env.config.snapshot.is_none();
         let core = self.table_of(file).filter(|_| may_claim).and_then(|table| table.core(file.ino));
         match self.sessions.get(&rank).filter(|_| core.is_some()) {
             Some(session) => {

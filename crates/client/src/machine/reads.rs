@@ -57,7 +57,7 @@ impl OpenRead {
                 (dir, Query::Lookup { dir: dir.ino, name, counts })
             }
             Read::GetAttr { node } | Read::Core { node } => (node, Query::GetAttr { node: node.ino, counts }),
-            Read::Pages { file } => (file, Query::Pages { file: file.ino }),
+            Read::Pages { file, alone } => (file, Query::Pages { file: file.ino, alone }),
             Read::Parent { dir } => (dir, Query::Parent { dir: dir.ino }),
             Read::List { dir, after, limit, attrs } => {
                 (dir, Query::List { dir: dir.ino, after, limit, attrs })
@@ -96,7 +96,7 @@ impl ClientMachine {
         let (found, ahead) = match &read {
             _ if sealed.is_some() => (None, None),
             Read::Usage => return self.start_tally(ticket, caller),
-            &Read::Pages { file } => match self.claim_pages(file) {
+            &Read::Pages { file, alone } => match self.claim_pages(file, alone) {
                 Some(core) => return self.env.finish(ticket, Ok(Value::Core(core))),
                 None => (None, None),
             },
@@ -284,7 +284,7 @@ impl ClientMachine {
             _ => Err(Errno::Io.into()),
         };
         match open.read {
-            Read::Pages { file } => self.finish_page_lease(ticket, file.ino, rank, result),
+            Read::Pages { file, .. } => self.finish_page_lease(ticket, file.ino, rank, result),
             _ => self.env.finish(ticket, result),
         }
     }

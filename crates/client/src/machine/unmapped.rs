@@ -69,7 +69,7 @@ fn highest_rank(call: &Call) -> RankId {
             | Read::IsRunning { file: node }
             | Read::ListXattrs { node } => node.rank,
             Read::Extents { file, .. }
-            | Read::Pages { file }
+            | Read::Pages { file, .. }
             | Read::TestLock { file, .. }
             | Read::TestOtherClients { file, .. } => file.rank,
             Read::Raw { rank, .. } => *rank,

@@ -80,7 +80,7 @@ impl Call {
 
     /// For the helper's request under the file's lock, which removes nothing.
     pub async fn fence(self, id: INodeNo) -> Result<()> {
-        self.pages(id).grow_under_lock().await.and(Err(Errno::Unsupported))
+        self.pages(id).fence().await.and(Err(Errno::Unsupported))
     }
 
     pub(super) async fn core_with_own_writes(&self, file: Handle) -> Result<Core> {

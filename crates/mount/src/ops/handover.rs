@@ -29,6 +29,8 @@ use crate::{
 
 /// How long a grant waits for all files, before it finds out which of them its job uses.
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
+/// Grants that renew more take turns. Hundreds of them at once would keep the mount's one thread from all other calls.
+const MANY_FILES: usize = 64;
 /// For where a guess costs only a short wait.
 const PROC_PATIENCE: Duration = Duration::from_millis(100);
 /// For where a guess would hold up a job for strangers' files, or lose their stores.
@@ -200,6 +202,7 @@ impl Call {
         let mut files: Vec<_> = self.lenders().flat_map(read_by).filter(|open| open.id != locked).collect();
         files.sort_unstable_by_key(|open| open.id);
         files.dedup_by_key(|open| open.id);
+        let turn = if files.len() > MANY_FILES { Some(mount.wide_renewals.lock().await) } else { None };
         let mut renewals: Vec<_> = files.into_iter().map(|open| self.renewal(open)).collect();
         // The kernel writes dirty pages back one by one to drop them, for as long as their job goes on storing.
         let has_strangers_stores = |it: &Renewal| {
@@ -212,6 +215,7 @@ impl Call {
         let mut untried: Vec<_> = renewals.extract_if(.., |it| has_strangers_stores(it)).collect();
         _ = timeout(RENEWAL_PATIENCE, join_all(renewals.iter_mut().map(|it| &mut it.work))).await;
         renewals.retain(|it| !it.work.is_terminated());
+        drop(turn);
         if renewals.is_empty() && untried.is_empty() {
             return;
         }

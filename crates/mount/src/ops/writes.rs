@@ -74,6 +74,9 @@ impl Call {
         }
         self.finish_append(open, &mut writes).await?;
         let (appends, call) = self.is_append(open, &mut writes, offset, how, &data).await;
+        if appends && call.is_none() && may_be_cut(offset, how, &data) {
+            self.pages(open.id).guard_append().await?;
+        }
         if let Some(call) = call.filter(|call| appends && call.length() <= LONGEST_WHOLE_APPEND)
             && call.goes_on(self.pid, data.len(), end).await
         {
@@ -94,7 +97,7 @@ impl Call {
         open: &OpenFile,
         writes: &mut Writes,
         offset: u64,
-        How { appends: has_flag, is_cached, .. }: How,
+        how @ How { appends: has_flag, .. }: How,
         data: &Bytes,
     ) -> (bool, Option<Transfer>) {
         let possible_ends = self.mount.kernel.possible_sizes(open.id);
@@ -104,9 +107,7 @@ impl Call {
         // A look at every write at the end would make all output several times slower. So none is made for one that
         // follows bytes which have an offset and are not committed: those would cover another client's append anyway.
         let file = open.file.handle();
-        let ends_a_page = (offset + data.len() as u64).is_multiple_of(rustix::param::page_size() as u64);
-        let may_be_cut = data.len() >= SHORTEST_CUT_PART || (is_cached && ends_a_page);
-        let matters = if has_flag { may_be_cut } else { writes.has_used_flags };
+        let matters = if has_flag { may_be_cut(offset, how, data) } else { writes.has_used_flags };
         if !matters
             && let Ok(core) = self.mount.client.core(&self.caller, file).await
             && self.mount.files.core_with_own_writes(file.ino, core.clone()).size == offset
@@ -161,4 +162,9 @@ impl Call {
             }
         }
     }
+}
+
+fn may_be_cut(offset: u64, how: How, data: &[u8]) -> bool {
+    let ends_a_page = (offset + data.len() as u64).is_multiple_of(rustix::param::page_size() as u64);
+    data.len() >= SHORTEST_CUT_PART || (how.is_cached && ends_a_page)
 }

@@ -63,7 +63,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::IsSealed { node }
         | Query::IsRunning { file: node }
         | Query::Extents { file: node, .. }
-        | Query::Pages { file: node }
+        | Query::Pages { file: node, .. }
         | Query::AwaitLock { file: node, .. }
         | Query::TestOtherClients { file: node, .. }
         | Query::TestLock { file: node, .. } => {

@@ -39,7 +39,7 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::GetAttr { node, counts } => attributes::getattr(view, *node, *counts),
         Query::GetXattr { node, name } => attributes::get_xattr(view, caller, *node, name),
         Query::ListXattrs { node } => attributes::list_xattrs(view, caller, *node),
-        Query::Pages { file } => attributes::getattr(view, *file, false),
+        Query::Pages { file, .. } => attributes::getattr(view, *file, false),
         Query::ReadLink { node } => contents::readlink(view, *node),
         Query::Extents { file, first_chunk } => contents::extents(view, reader, *file, *first_chunk),
         Query::Layouts { files } => contents::layouts(view, reader, files),

@@ -165,16 +165,25 @@ impl Coherence {
         cause: Cause,
         revoked: Progress<()>,
     ) -> Progress<()> {
-        let files = self.pages.ended_by(plan, cause);
+        self.recall_files(cx, &self.pages.ended_by(plan, cause), revoked)
+    }
+
+    /// The same for these files, each with the session that keeps its lease.
+    pub fn recall_files(
+        &mut self,
+        cx: &mut Context,
+        files: &[(Ino, Option<SessionNo>)],
+        revoked: Progress<()>,
+    ) -> Progress<()> {
         files.iter().for_each(|&(file, spared)| self.recall(cx, file, spared));
-        for &(file, spared) in &files {
+        for &(file, spared) in files {
             let mut recalled = self.pages.files.get(&file).into_iter().flat_map(|leases| &leases.recalled);
             if recalled.any(|&no| Some(no) != spared) && !Breach::NoRecall.planted() {
                 return Err(Wait::Recalled(file).into());
             }
         }
         revoked?;
-        for (file, _) in files {
+        for &(file, _) in files {
             if self.pages.files.get(&file).is_none_or(|leases| leases.recalled.is_empty()) {
                 self.pages.recalls.remove(&file);
                 cx.tasks.wake(Wait::Recalled(file));

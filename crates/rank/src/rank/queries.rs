@@ -36,10 +36,12 @@ impl Rank {
             return Ok(());
         }
         let pages_of = match task.query {
-            Query::Pages { file } if task.snapshot.is_none() => Some(file),
+            Query::Pages { file, alone } if task.snapshot.is_none() => Some((file, alone)),
             _ => None,
         };
-        pages_of.map_or(Ok(()), |file| self.coherence.await_turn_for_pages(task.session, file))?;
+        if let Some((file, false)) = pages_of {
+            self.coherence.await_turn_for_pages(task.session, file)?;
+        }
         let mut lessor = self.coherence.lessor(&self.cx, task.session);
         let (result, plan) = match authority::check_query(&task.identity, &task.query) {
             Ok(()) => self.run_query(task, &mut lessor, remote),
@@ -101,7 +103,10 @@ impl Rank {
             let charge = cx.accounts.charge_answer(&task.charge, bytes_in(&answer)).ok_or(Stop::Retry)?;
             cx.accounts.keep_until_durable(cx.db.submitted(), charge);
         }
-        if let (Some(file), Answer::Node(_)) = (pages_of, &answer) {
+        if let (Some((file, alone)), Answer::Node(_)) = (pages_of, &answer) {
+            if alone {
+                self.coherence.recall_files(cx, &[(file, Some(task.session))], Ok(()))?;
+            }
             self.coherence.lease_pages(cx, task.session, file);
         }
         tokens::send(

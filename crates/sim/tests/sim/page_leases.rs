@@ -68,7 +68,7 @@ impl Node {
 
     fn read(&mut self, scene: &mut Scene) {
         if self.is_settled() && !self.machine(scene).has_page_lease(self.file.ino) {
-            self.taking = Some(scene.begin_read(self.client, Read::Pages { file: self.file }));
+            self.taking = Some(scene.begin_read(self.client, Read::Pages { file: self.file, alone: false }));
         }
     }
 
@@ -158,6 +158,15 @@ fn only_a_change_of_contents_by_another_client_recalls() {
     scene.by(B).change(rename((dir, "g"), (dir, "h")));
     scene.by(A).change(resize(node.file, 7));
     assert!(node.machine(&mut scene).has_page_lease(node.file.ino));
+    scene.end();
+}
+
+#[test]
+fn an_appender_gets_its_lease_once_the_others_have_given_theirs_up() {
+    let (mut scene, mut node) = cached_file(1);
+    let taking = scene.begin_read(B, Read::Pages { file: node.file, alone: true });
+    node.serve_until(&mut scene, millis(300), |scene, _| scene.is_answered(taking));
+    assert_eq!(node.pages, None);
     scene.end();
 }
 

@@ -35,7 +35,7 @@ impl Table {
                     intake.node(entry.handle.ino, node);
                 }
             }
-            (Query::GetAttr { node: ino, .. } | Query::Pages { file: ino }, Answer::Node(node)) => {
+            (Query::GetAttr { node: ino, .. } | Query::Pages { file: ino, .. }, Answer::Node(node)) => {
                 intake.node(*ino, node)
             }
             (Query::Extents { file, .. }, Answer::Extents { core, .. }) => intake.leased_core(*file, core),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rankfs_client::machine::PageNews;
-use rankfs_proto::{Caller, Ino};
+use rankfs_proto::{Caller, Ino, time::RECALL_PATIENCE};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 
 use super::{PageCache, Pages, Result, sweeps::ALL, to_the_end};
@@ -28,6 +28,9 @@ pub(super) struct Lease {
     pub recalling_since: Option<Instant>,
     /// When the file last lost it while it had readers.
     pub recalled_at: Option<Instant>,
+    /// It keeps other nodes' changes from coming between the parts of an append, so a recall must wait for the file's lock.
+    guards_appends: bool,
+    is_fence_awaited: bool,
     is_release_planned: bool,
     /// For one task at a time to take it or give it back.
     turns: Option<Arc<Mutex<()>>>,
@@ -41,7 +44,7 @@ pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::Unbounde
         let pages = cache.of(cache.kernel.id(file));
         tokio::spawn(async move {
             let turn = pages.turn().await;
-            if pages.with(|state| state.readers == 0) {
+            if pages.with(|state| state.readers == 0 && !state.lease.guards_appends) {
                 pages.release(&turn, file);
             } else if matches!(news, PageNews::Recalled(_)) {
                 pages.answer_recall(&turn, file).await;
@@ -63,6 +66,38 @@ impl Pages {
         }
         let pages = self.clone();
         to_the_end(async move { pages.take(&pages.turn().await).await }).await
+    }
+
+    /// Before a part of an append that may have more parts, of which nothing tells. Only the end of the call gives the file's lock
+    /// back, so other nodes' changes are made to wait for that. One node at a time has such a lease: two would wait for each other.
+    pub async fn guard_append(&self) -> Result<()> {
+        if self.is_append_guarded() {
+            return Ok(());
+        }
+        let pages = self.clone();
+        to_the_end(async move {
+            let (turn, file) = (pages.turn().await, pages.handle()?);
+            let _held = pages.hold_fills();
+            pages.give_up(&turn, file.ino).await;
+            let version = pages.cache.client.lease_pages(&Caller::root(), file, true).await?.version;
+            pages.with(|state| (state.lease.version, state.lease.guards_appends) = (Some(version), true));
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) fn is_append_guarded(&self) -> bool {
+        let client = &self.cache.client;
+        self.with(|state| state.lease.guards_appends)
+            && self
+                .handle()
+                .is_ok_and(|file| client.has_page_lease(file.ino) || client.are_pages_recalled(file.ino))
+    }
+
+    /// For the helper's request under the file's lock. No append is under way, and the next must ask for the lease again.
+    pub async fn fence(&self) -> Result<()> {
+        self.change(|state| state.lease.guards_appends &= !state.lease.is_fence_awaited);
+        self.grow_under_lock().await
     }
 
     /// Drops the pages unless they are of the file as it is now.
@@ -91,7 +126,8 @@ impl Pages {
         let file = self.handle()?;
         self.answer_recall(turn, file.ino).await;
         if !self.cache.client.has_page_lease(file.ino) {
-            let version = Some(self.cache.client.lease_pages(&Caller::root(), file).await?.version);
+            self.with(|state| state.lease.guards_appends = false);
+            let version = Some(self.cache.client.lease_pages(&Caller::root(), file, false).await?.version);
             if self.with(|state| state.may_have_pages && state.lease.version != version) {
                 self.sweep_all().await;
             }
@@ -106,25 +142,39 @@ impl Pages {
 
     async fn answer_recall(&self, turn: &Turn, file: Ino) {
         if self.cache.client.are_pages_recalled(file) {
-            let _held = self.hold_fills();
             self.change(|state| state.lease.recalling_since = Some(Instant::now()));
-            self.sweep_all().await;
+            if self.with(|state| state.lease.guards_appends) {
+                self.with(|state| state.lease.is_fence_awaited = true);
+                _ = tokio::time::timeout(RECALL_PATIENCE, self.kernel().helper.outwait(self.id)).await;
+                self.with(|state| state.lease.is_fence_awaited = false);
+            }
+            self.give_up(turn, file).await;
             self.with(|state| {
-                (state.lease.recalling_since, state.lease.recalled_at) = (None, Some(Instant::now()))
+                state.lease.recalling_since = None;
+                state.lease.recalled_at = Some(Instant::now()).filter(|_| state.readers > 0);
             });
-            self.release(turn, file);
         }
+    }
+
+    async fn give_up(&self, turn: &Turn, file: Ino) {
+        let _held = self.hold_fills();
+        if self.with(|state| state.may_have_pages || state.writes.is_in_cache()) {
+            self.sweep_all().await;
+        }
+        self.release(turn, file);
     }
 
     fn release(&self, _: &Turn, file: Ino) {
         self.cache.client.release_pages(file);
-        self.with(|state| state.lease.releases += 1);
+        self.with(|state| {
+            (state.lease.releases, state.lease.guards_appends) = (state.lease.releases + 1, false)
+        });
     }
 
     pub(super) fn release_lease_when_idle(&self) {
         let is_to_plan = self.with(|state| {
             let may_have_lease = state.may_have_pages || state.lease.version.is_some();
-            state.readers == 0
+            state.openings == 0
                 && may_have_lease
                 && !std::mem::replace(&mut state.lease.is_release_planned, true)
         });
@@ -135,7 +185,7 @@ impl Pages {
             let Some(pages) = cache.upgrade().map(|cache| cache.of(id)) else { return };
             let turn = pages.turn().await;
             pages.with(|state| state.lease.is_release_planned = false);
-            if pages.with(|state| state.readers == 0) {
+            if pages.with(|state| state.openings == 0) {
                 pages.release(&turn, file.ino);
             }
         });

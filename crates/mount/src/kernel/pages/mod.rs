@@ -14,6 +14,8 @@
 //! 6. **Shrink.** Only the answer to a `setattr` lowers the size. A short fill waits until the kernel has taken that.
 //! 7. **Write-back.** It commits only the bytes that differ from the page's [original](originals). It does not hold up a recall for
 //!    long, since its own commit may be waiting for the other node's pages. See [`writes`].
+//! 8. **Append.** If an append may have more parts and the mount cannot see its call, it takes the lease for itself alone, and
+//!    gives that back only under the file's lock.
 //!
 //! Every wait for the [helper](super::helper) has a bound, after which the mount goes on without it.
 
@@ -71,7 +73,9 @@ pub struct Pages {
 pub(super) struct State {
     /// Tells it from the state of the same file before the kernel last forgot that.
     serial: u64,
-    /// Open file descriptions that can read, and so map. One counts from the start of its `open`.
+    /// Open file descriptions, each from the start of its `open`.
+    openings: u32,
+    /// Those that can read, and so map.
     readers: u32,
     /// Those of them that write through the cache.
     cached_writers: u32,
@@ -81,11 +85,19 @@ pub(super) struct State {
     /// Those zeros are in the place of bytes that the file had already.
     is_padding_stale: bool,
     lease: Lease,
+    renewals: Renewals,
     size: Size,
     fills: Fills,
     writes: Writes,
     /// Wakes whoever waits for any of this to change.
     changed: Option<Arc<Notify>>,
+}
+
+#[derive(Default)]
+struct Renewals {
+    begun: u64,
+    /// For one at a time. It holds the number of the last that has succeeded.
+    turns: Option<Arc<tokio::sync::Mutex<u64>>>,
 }
 
 /// Undoes something in the [`State`] when it is dropped, as it is if a request's caller is killed.
@@ -148,8 +160,9 @@ impl Pages {
                 }
             });
             guards.push(self.uncount(|state| &mut state.readers));
-            guards.push(self.guard(Pages::release_lease_when_idle));
         }
+        guards.push(self.count(|state| &mut state.openings));
+        guards.push(self.guard(Pages::release_lease_when_idle));
         if access.read && access.write {
             let is_first = self.kernel().begin_keeping_originals(self.id);
             self.with(|state| state.lease.is_spoilt |= is_first && state.may_have_pages);
@@ -182,10 +195,22 @@ impl Pages {
 
     /// For an `open` or a lock. Afterwards the pages and the size are no older than the call.
     pub async fn renew(&self, thread: u32) -> Result<()> {
+        // A lock renews all of its job's files, so many may ask at once. One that begins after a call does for that call too.
+        let (begun, turns) =
+            self.with(|state| (state.renewals.begun, state.renewals.turns.get_or_insert_default().clone()));
+        let mut last_done = turns.lock().await;
+        if *last_done > begun {
+            return Ok(());
+        }
+        let number = self.with(|state| {
+            state.renewals.begun += 1;
+            state.renewals.begun
+        });
         // First, since any recall that has lapsed arrives before this answer.
         let size = self.look_at_size().await?;
         self.check_pages().await?;
         self.show_seen(thread, size).await;
+        *last_done = number;
         Ok(())
     }
 
@@ -246,12 +271,14 @@ impl State {
         static LAST_SERIAL: AtomicU64 = AtomicU64::new(0);
         State {
             serial: LAST_SERIAL.fetch_add(1, Relaxed) + 1,
+            openings: 0,
             readers: 0,
             cached_writers: 0,
             may_have_pages: false,
             padding: None,
             is_padding_stale: false,
             lease: Lease::default(),
+            renewals: Renewals::default(),
             size: Size::new(size),
             fills: Fills::default(),
             writes: Writes::default(),

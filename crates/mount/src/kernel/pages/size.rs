@@ -123,7 +123,7 @@ impl Pages {
     }
 
     /// For a request that has the file's lock, and is no write. Brings the kernel up to the file's size.
-    pub async fn grow_under_lock(&self) -> Result<()> {
+    pub(super) async fn grow_under_lock(&self) -> Result<()> {
         self.with(|state| state.size.finish());
         if self.with(|state| state.readers > 0) {
             let size = self.true_size().await?;

@@ -71,7 +71,9 @@ impl Pages {
         let _in_cache = is_cached.then(|| self.begin_cached_write(&range));
         if is_cached {
             self.kernel().helper.prepare_once().await;
-            self.lease().await?;
+            if !self.is_append_guarded() {
+                self.lease().await?;
+            }
             self.with(|state| state.may_have_pages = true);
         } else if !self.kernel().maps_direct_files() && self.kernel().may_have_stores(self.id) {
             // Earlier stores must come first. Later kernels see to that themselves.
