@@ -63,7 +63,11 @@ impl Pages {
     where
         F: Future<Output = Result<Bytes>>,
     {
-        let serial = self.with(|state| state.fills.add(whole_pages(range.clone())));
+        let serial = self.with(|state| {
+            // These pages are locked for this fill, and so not for a write.
+            state.writes.last_page.take_if(|page| overlap(page, &range).is_some());
+            state.fills.add(whole_pages(range.clone()))
+        });
         let _open =
             self.guard(move |pages| pages.with(|state| state.fills.open.retain(|it| it.serial != serial)));
         let (mut may_grow, mut may_shrink, mut deadline) = (true, true, None);
@@ -188,6 +192,10 @@ impl Fills {
             .iter()
             .filter(|it| matches!(it.stage, Stage::AwaitsLease | Stage::AwaitsOther))
             .map(|it| it.range.clone())
+    }
+
+    pub fn has_locked(&self, range: &Range<u64>) -> bool {
+        self.open.iter().any(|it| overlap(&it.range, range).is_some())
     }
 
     pub fn overtake_readers_of(&mut self, range: &Range<u64>) {

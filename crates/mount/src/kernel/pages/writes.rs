@@ -34,6 +34,8 @@ pub(super) struct Writes {
     /// Whether a write through the cache is waiting for its answer, and its last page, if that may be locked.
     is_in_cache: bool,
     pub last_page: Option<Range<u64>>,
+    /// Then it may also be locked for a fill that has been answered, and whose thread has yet to run.
+    pub was_last_page_filled: bool,
     /// Covers the fills since the last such write.
     filled: Option<Range<u64>>,
     /// The kernel looks for capabilities just before it copies a write's bytes. This is the thread of the last look, and covers
@@ -125,7 +127,13 @@ impl Pages {
         let last_page = whole_pages(range.end.saturating_sub(1)..range.end);
         let may_be_locked = range.start > last_page.start || range.end < last_page.end;
         self.with(|state| {
-            (state.writes.is_in_cache, state.writes.last_page) = (true, may_be_locked.then_some(last_page))
+            let it = &mut state.writes;
+            // Any thread's look will do here, or each write of a caller that the mount cannot see could be held up.
+            let fills = it.filled_since_look.as_ref().map_or(&it.filled, |(_, fills)| fills);
+            it.was_last_page_filled =
+                fills.as_ref().is_some_and(|fills| overlap(fills, &last_page).is_some());
+            it.is_in_cache = true;
+            it.last_page = (may_be_locked && !state.fills.has_locked(&last_page)).then_some(last_page);
         });
         self.guard(|pages| {
             pages.change(|state| (state.writes.is_in_cache, state.writes.last_page) = (false, None))
