@@ -145,3 +145,16 @@ def leased_files_that_have_grown_hold_up_no_other_open(cluster, a, b):
     took = time.monotonic() - began
     locker.kill()
     return took < 1, f"another user's open waited {took:.2f} s"
+
+
+@case("B240")
+def a_seek_to_the_end_follows_another_nodes_resizing(cluster, a, b):
+    """The kernel holds the file's lock during that call, so the mount must not wait for it."""
+    ours, theirs, sizes = create(a / "f"), create(b / "f"), [9000, 100, 5000, 0] * 5
+    found, began = [], time.monotonic()
+    for size in sizes:
+        os.pread(ours, 1, 0)
+        os.ftruncate(theirs, size)
+        found.append(os.lseek(ours, 0, os.SEEK_END))
+    took = time.monotonic() - began
+    return found == sizes and took < 15, f"twenty seeks took {took:.1f} s, and began with {found[:4]}"

@@ -226,6 +226,12 @@ pub async fn syncs_the_machine(pid: u32) -> bool {
     call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
 }
 
+/// Whether it waits in `lseek`.
+pub async fn seeks(pid: u32) -> bool {
+    let call = waiting_call(pid).await.unwrap_or_default();
+    call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_lseek))
+}
+
 /// Whether it waits in a call that writes. io_uring truncates only in its workers, and only their stacks tell what those do.
 pub async fn writes(pid: u32) -> bool {
     use libc::{

@@ -18,8 +18,15 @@ use rankfs_proto::{Errno, probe::Breach};
 use tokio::time::timeout;
 
 use super::{Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, notices::Notice};
-use crate::{kernel::helper::UNHEEDED, process::UNSEEN};
+use crate::{
+    kernel::helper::UNHEEDED,
+    process::{self, UNSEEN},
+};
 
+/// In place of a thread, for work that the mount does by itself.
+const NOBODY: u32 = u32::MAX;
+const LOOK_AT_CALLER_AFTER: Duration = Duration::from_millis(2);
+const PATIENCE_FOR_THE_UNSEEN: Duration = Duration::from_millis(100);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AT_SHRINKING_EVERY: Duration = Duration::from_millis(1);
 /// How long a truncation waits for a page to be dropped. If that is dirty, it can go only after the answer.
@@ -105,7 +112,7 @@ impl Pages {
         }
         if self.with(|state| state.size.end < seen.size && state.needs_fence()) {
             // The helper's request does it, with the file's lock held.
-            if let Ok(Ok(())) = timeout(PATIENCE_UNDER_A_LOCK, self.kernel().helper.outwait(self.id)).await {
+            if let Some(Ok(())) = unless_locked_by(thread, self.kernel().helper.outwait(self.id)).await {
                 return;
             }
             self.until(|state| (!state.writes.is_in_cache()).then_some(())).await;
@@ -115,10 +122,11 @@ impl Pages {
             seen = again;
         }
         self.raise_to(seen.size, true).await;
-        if self.with(|state| state.size.most > seen.size && state.size.epoch == seen.epoch)
+        if self.with(|state| state.size.most > seen.size)
             && self.true_size().await.is_ok_and(|size| self.with(|state| state.size.most > size))
+            && unless_locked_by(thread, self.touch()).await.is_none()
         {
-            _ = timeout(PATIENCE_UNDER_A_LOCK, self.touch()).await;
+            _ = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
         }
     }
 
@@ -185,7 +193,7 @@ impl Pages {
     /// For a fill that has found the file longer than the kernel's size.
     pub(super) async fn catch_up(self) {
         if let Ok(seen) = self.look_at_size().await {
-            self.show_seen(UNSEEN, seen).await;
+            self.show_seen(NOBODY, seen).await;
         }
     }
 
@@ -518,6 +526,21 @@ impl Size {
         if let Some(Unfinished { effect: Effect::Sets(sizes), .. }) = &mut self.unfinished {
             *sizes = widened(sizes, size);
         }
+    }
+}
+
+/// Waits for an errand that needs the file's lock. None if it is late, or if the thread that waits for us has that lock, as one
+/// does that seeks to the end.
+async fn unless_locked_by<T>(thread: u32, errand: impl Future<Output = T>) -> Option<T> {
+    let has_lock = async {
+        tokio::time::sleep(LOOK_AT_CALLER_AFTER).await;
+        process::seeks(thread).await
+    };
+    let patience = if thread == UNSEEN { PATIENCE_FOR_THE_UNSEEN } else { PATIENCE_UNDER_A_LOCK };
+    tokio::select! {
+        biased;
+        outcome = timeout(patience, errand) => outcome.ok(),
+        true = has_lock => None,
     }
 }
 
