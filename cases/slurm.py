@@ -18,10 +18,10 @@ cp input output && rm input
 """
 
 
-def start_slurm(cluster, mount):
+def start_slurm(cluster, mount, options="_netdev"):
     (folder := cluster.folder / "slurm").mkdir(), socket.sethostname("localhost")
     (folder / "fstab").write_text(
-        f"{cluster.folder}/cluster {str(mount).replace(' ', chr(92) + '040')} rankfs _netdev 0 0\n"
+        f"{cluster.folder}/cluster {str(mount).replace(' ', chr(92) + '040')} rankfs {options} 0 0\n"
     )
     subprocess.run(["mount", "--bind", folder / "fstab", "/etc/fstab"], check=True)
     # Slurm resolves no address on a machine that has only 127.0.0.1.
@@ -53,9 +53,9 @@ def until(condition, seconds):
     return holds
 
 
-def job_is_run_again(cluster, b, harm, first_try_lasts):
+def job_is_run_again(cluster, b, harm, first_try_lasts, listed_as="node 1", options="_netdev"):
     node = cluster.mount("node 1")
-    folder = start_slurm(cluster, node)
+    folder = start_slurm(cluster, f"{cluster.folder}/{listed_as}", options)
     (b / "input").write_text("reads"), (folder / "job").write_text(JOB)
     slurm("sbatch", "--chdir", folder, folder / "job", node, folder / "begun", str(first_try_lasts))
     assert until((folder / "begun").exists, 60), (folder / "slurmctld.log").read_text()
@@ -90,3 +90,33 @@ def slurm_runs_a_job_again_that_has_failed_before_the_next_check(cluster, a, b):
 @by_hand
 def slurm_runs_a_job_again_whose_mount_has_died(cluster, a, b):
     return job_is_run_again(cluster, b, lambda node: cluster.mounts[node].kill(), 600)
+
+
+@case("A321")
+@by_hand
+def slurm_finds_a_mount_that_fstab_lists_through_a_link(cluster, a, b):
+    (cluster.folder / "link").symlink_to("node 1")
+    return job_is_run_again(cluster, b, evict(cluster), 600, listed_as="link/")
+
+
+@case("A321")
+@by_hand
+def slurm_gets_a_mount_back_that_was_made_by_hand(cluster, a, b):
+    return job_is_run_again(cluster, b, evict(cluster), 600, options="noauto,_netdev")
+
+
+@case("A321")
+@by_hand
+def slurm_keeps_a_node_drained_while_the_old_mount_is_bound_elsewhere(cluster, a, b):
+    node = cluster.mount("node")
+    (bound := cluster.folder / "bound").mkdir()
+    subprocess.run(["mount", "--bind", node, bound], check=True)
+    cluster.undo.append(["umount", "-l", bound])
+    cluster.mounts[node].kill()
+    folder = start_slurm(cluster, node)
+    time.sleep(40)
+    states = [slurm("sinfo", "--noheader", "--format", "%t")]
+    subprocess.run(["umount", "-c", bound], check=True)
+    until(lambda: slurm("sinfo", "--noheader", "--format", "%t") == "idle", 60)
+    states.append(slurm("sinfo", "--noheader", "--format", "%t"))
+    return states == ["drain", "idle"], f"{states}, and the check said {(folder / 'check.log').read_text()[-300:]!r}"

@@ -6,9 +6,12 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from durable import earn_early_replies, jam, outcome
-from rig import case
+from full import OUTPUT, error_of, make_room, refused_file, small_pool
+from rig import case, expected_to_fail, on
+from stops import lose_a_lock
 
 
 def syncfs(path):
@@ -101,3 +104,30 @@ def a_mount_that_falls_back_says_so_and_status_lists_it(cluster, a, b):
     subprocess.run(["umount", path], check=True)
     is_well = len(listed or []) == 1 and all("loop device" in text for text in (said, listed[0]["effect"], shown))
     return is_well, f"it said {said!r}, and status lists {listed}"
+
+
+@case("A322")
+@on(small_pool)
+def no_syncfs_succeeds_while_bytes_wait_for_room(cluster, a, b):
+    """Each may fail or wait. Afterwards no old error may be left for the next one."""
+    refused_file(cluster, a / "output")
+    files, pool = [os.open(a, os.O_RDONLY) for _ in range(6)], ThreadPoolExecutor(6)
+    call, succeeded = ctypes.CDLL(None).syncfs, []
+    callers = [pool.submit(lambda it: [call(it) or succeeded.append(it) for _ in range(20)], it) for it in files]
+    wait(callers, timeout=20)
+    too_soon = len(succeeded)
+    make_room(cluster)
+    pool.shutdown()
+    seen = too_soon, error_of(syncfs, a), (b / "output").stat().st_size
+    return seen == (0, None, OUTPUT), f"successes on a full store, the error afterwards, and the size: {seen}"
+
+
+@case("A323")
+@expected_to_fail
+def no_syncfs_succeeds_on_a_mount_that_has_stopped(cluster, a, b):
+    """It passes from Linux 6.18 on."""
+    files, call = [os.open(a, os.O_RDONLY) for _ in range(6)], ctypes.CDLL(None).syncfs
+    lose_a_lock(cluster, a)
+    with ThreadPoolExecutor(6) as pool:
+        successes = sum(pool.map(lambda file: sum(call(file) == 0 for _ in range(30)), files))
+    return successes == 0, f"{successes} of 180 calls succeeded"

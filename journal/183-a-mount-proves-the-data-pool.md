@@ -16,7 +16,7 @@ A read-only mount proves only the reading. A full pool passes, or nobody could m
 2. *Wait.* One silent OSD would keep nodes from the names and small files, which are well.
 3. **Serve after 10 s, and hold large transfers until the pool has passed,** whatever it says meanwhile. `status` names the client. A case mounts with a wrong key during an outage, puts the right one in place 20 s later, and finds the job's output whole.
 
-A program that uses the library has no such proof, as most never need the pool and connecting takes tens of milliseconds. With a key that cannot connect, its large writes fail with EIO.
+A program that uses the library has no such proof, as most never need the pool and connecting takes tens of milliseconds. Its first write connects, whatever its size, and fails with EIO if the key cannot.
 
 ## Encryption
 Ceph's own default prefers `crc`. rankfs now requires `secure`, unless `ceph.conf` rules that out. Blocks are encrypted already, so clients could have been spared. One rule for all connections is simpler, and it costs little:

@@ -273,6 +273,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A222 | [An eviction with no server fault loses the writes that were uploaded and not committed](bug-A222-eviction-loses-uploaded-bytes.md) | mended |
 | A290 | [An import, and then `rsync --remove-source-files`, destroys the only copy](bug-A290-an-import-loses-the-only-copy.md) | mended |
 | A291 | [A purge by time of access deletes files that are in use](bug-A291-a-purge-deletes-files-in-use.md) | mended |
+| A321 | [The health check for Slurm misses a mount, or resumes a node without it](bug-A321-slurms-check-resumes-a-broken-node.md) | mended |
+| A322 | [Overlapping calls of `syncfs` succeed on a full store](bug-A322-syncfs-succeeds-on-a-full-store.md) | mended |
+| A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open** |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -597,6 +600,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G220 | [A holder that alone gets ENOSPC keeps its rank](bug-G220-a-holder-alone-finds-no-room.md) | mended |
 | G266 | [A moved monitor leaves `status` healthy, and then no takeover comes](bug-G266-a-moved-monitor-stops-takeovers.md) | mended |
 | G268 | [A server's unit cannot take an IPv6 address](bug-G268-the-unit-escapes-an-address.md) | mended |
+| G320 | [A server of a copied site joins the original](bug-G320-a-copys-server-joins-the-original.md) | mended |
 
 ### H. Access
 | | Bug | State |

@@ -31,6 +31,7 @@ use super::{mount_nowhere, open_to_write};
 use crate::serve::Shared;
 
 const PAGE: [u8; 4096] = [0; 4096];
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 /// A tripwire that is not armed yet, and answers each write at once.
 pub struct Wire {
@@ -139,7 +140,16 @@ impl Armed {
     fn trip(&self) -> Result<(), Errno> {
         self.device.write_all_at(&PAGE, 0)?;
         let Some(mount) = self.mount.upgrade() else { return Ok(()) };
-        let saving = self.runtime.spawn(async move { mount.save_all_unheard().await });
+        let saving = self.runtime.spawn(async move {
+            // Of several calls that wait for one write, only the first gets its error, and the rest succeed. So a full store
+            // is waited out.
+            loop {
+                match mount.save_all_unheard().await {
+                    Err(rankfs_proto::Errno::NoSpace) => tokio::time::sleep(LOOK_FOR_ROOM_EVERY).await,
+                    saved => return saved,
+                }
+            }
+        });
         futures::executor::block_on(saving).ok().and_then(Result::ok).ok_or(Errno::EIO)
     }
 }

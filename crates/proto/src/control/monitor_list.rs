@@ -7,17 +7,22 @@ use super::RankMap;
 ///
 /// The configured address stays in use as a second choice. The map may be the one that is behind, as when every monitor
 /// has moved while the cluster was down, and this machine may know a monitor by another name than its peers do.
+///
+/// A list that has no configured address, and was in the map before this process began, is not followed. The store may be
+/// a copy, and the list that of the original, whose monitors would accept the copy's credentials.
 #[derive(Clone, Debug)]
 pub struct MonitorList {
     configured: Vec<String>,
     listed: Vec<String>,
-    /// Of the map that `listed` is from.
+    /// As the latest map has it. Empty until there is one.
+    in_map: Vec<String>,
+    /// Of that map.
     version: u64,
 }
 
 impl MonitorList {
     pub fn new(configured: Vec<String>) -> MonitorList {
-        MonitorList { listed: configured.clone(), configured, version: 0 }
+        MonitorList { listed: configured.clone(), configured, in_map: Vec::new(), version: 0 }
     }
 
     /// In the monitors' own order, once a map has given it.
@@ -31,7 +36,12 @@ impl MonitorList {
             return false;
         }
         self.version = map.version;
-        let has_changed = map.monitors != self.listed;
+        if map.monitors == self.in_map {
+            return false;
+        }
+        let is_first = std::mem::replace(&mut self.in_map, map.monitors.clone()).is_empty();
+        let is_foreign = is_first && !map.monitors.iter().any(|address| self.configured.contains(address));
+        let has_changed = !is_foreign && map.monitors != self.listed;
         if has_changed {
             self.listed = map.monitors.clone();
         }
@@ -63,6 +73,13 @@ mod tests {
         let maps = [map(1, ""), map(3, "a b d"), map(2, "a b c"), map(4, "a b d")];
         assert_eq!(maps.map(|map| list.follow(&map)), [false, true, false, false]);
         assert_eq!(list.addresses(), words("a b d"));
+    }
+
+    #[test]
+    fn a_list_of_strangers_is_followed_only_if_it_is_new() {
+        let mut list = MonitorList::new(words("a b c"));
+        let maps = [map(1, "d e f"), map(2, "d e f"), map(3, "a b c"), map(4, "g h i")];
+        assert_eq!(maps.map(|map| list.follow(&map)), [false, false, false, true]);
     }
 
     #[test]
