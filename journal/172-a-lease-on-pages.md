@@ -34,8 +34,9 @@ The planted breach `UndoubtedPages` then went unnoticed, since that recall hid i
 - A confirmed notice seemed to prove a lower bound for an append's offset. But the kernel picks that when it takes the file's lock, and the notice can come after. 61 of 6,000 records were taken for overwrites, in the case of B11. The bound for offsets now moves only under the lock.
 - A second seemed enough to wait for a smaller size. With the helper held up, `sendfile` then gave 700 zeros. That second now begins when the helper has shown that it runs.
 - A sweep seemed free to wait for a read that had begun. But that read may wait for this node's own append, which waits for the other node's sweep. Shared logs had stalls of a second until sweeps overtook such reads, and the rank woke a change as soon as only its author was left.
-- A write's last page seemed to be unusable if nothing was padded. But a recall could drop it after the kernel's copy, and a fill with the old bytes could be under way. The race `writes-and-stores` found that in 4 of 156 rounds, at a load of 200. A fill of that page now shows that the write does not hold it.
+- A write's last page seemed to be unusable if nothing was padded. But a recall could drop it after the kernel's copy, and a fill with the old bytes could be under way. The race `writes-and-stores` found that in 4 of 156 rounds, at a load of 200. A fill of that page now shows that the write does not hold it. Waiting 500 ms at each sweep for a fill's thread to unlock the page then made 14% of the rounds slow, so that is 50 ms for each write.
 - A request for attributes seemed never to hold the file's lock, apart from checks. But `lseek` to the end does, so the fence and the touch waited a second for it, and a shortened file then showed its old end. Such a caller is now the fence itself, and a look-up lowers the size.
+- A look-up seemed to have to show the size, as a `stat` does. But it shows nothing, and may hold the top directory's lock, which the helper needs to start. Its answer is now just discarded.
 - A lock seemed to have to wait for any file with pages. Now that plain reads leave pages, a dead rank held up jobs that had merely read from it. Their pages are dropped instead, and only a mapping waits.
 
 ## Figures

@@ -76,10 +76,6 @@ impl Call {
         match core.kind {
             Kind::File => {
                 core = self.mount.files.core_with_own_writes(handle.ino, core);
-                let id = kernel.id(handle.ino);
-                if kernel.has_readers(id) {
-                    self.pages(id).show(self.pid, core.size).await;
-                }
             }
             Kind::Fifo | Kind::Socket if node == Node::Shared => {
                 node = self.clone().pipe_or_socket(&core).await?

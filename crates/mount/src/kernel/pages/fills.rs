@@ -18,7 +18,7 @@ use crate::filesystem::MAX_TRANSFER_BYTES;
 /// How long a fill waits for the size to be raised. The fence may be waiting for a write that needs this very page.
 const PATIENCE_WITH_GROWTH: Duration = Duration::from_millis(50);
 /// For an errand that needs no lock of the file's.
-const PATIENCE_WITH_A_LATE_HELPER: Duration = Duration::from_secs(30);
+pub(super) const PATIENCE_WITH_A_LATE_HELPER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Fills {

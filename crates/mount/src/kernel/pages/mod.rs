@@ -209,6 +209,14 @@ impl Pages {
         // First, since any recall that has lapsed arrives before this answer.
         let size = self.look_at_size().await?;
         self.check_pages().await?;
+        if self.with(|state| state.size.most > size.size) {
+            // No other way is sure to lower the size, and this caller holds no lock that the helper needs to start.
+            _ = tokio::time::timeout(
+                fills::PATIENCE_WITH_A_LATE_HELPER,
+                self.kernel().helper.find_directory(),
+            )
+            .await;
+        }
         self.show_seen(thread, size).await;
         *last_done = number;
         Ok(())

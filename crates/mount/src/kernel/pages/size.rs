@@ -70,7 +70,7 @@ enum Effect {
 /// The file's size at some moment.
 #[derive(Clone, Copy)]
 pub struct Seen {
-    size: u64,
+    pub size: u64,
     epoch: u64,
 }
 

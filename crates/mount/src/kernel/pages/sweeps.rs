@@ -7,18 +7,13 @@
 //! A write through the cache keeps its last page locked if it fills only a part of it, and the kernel lacked the rest. That page
 //! stays unusable. Otherwise the page is unlocked and in use. Only an attempt to drop it tells which.
 
-use std::{
-    ops::Range,
-    time::{Duration, Instant},
-};
+use std::{ops::Range, time::Instant};
 
 use super::{Guard, Kernel, Pages, Result, State, notices::Notice};
 
 pub(super) const ALL: Range<u64> = 0..u64::MAX;
 /// At a millisecond each. Most fills are done by then, and so readers get on beside a busy writer.
 const LOOKS_AT_A_READING_FILL: u32 = 10;
-/// For a thread to run and unlock the page that it has been sent.
-const PATIENCE_WITH_A_READER: Duration = Duration::from_millis(500);
 
 /// Pages that a request may be keeping locked.
 struct Obstacle {
@@ -42,10 +37,9 @@ impl Pages {
             {
                 if *may_be_usable {
                     let notice = Notice::drop_pages(self.kernel(), self.id, range.clone());
-                    let began = Instant::now();
                     let is_another_in_the_way = |state: &mut State| {
                         state.writes.awaited_write_backs > 0
-                            || (state.writes.was_last_page_filled && began.elapsed() < PATIENCE_WITH_A_READER)
+                            || state.writes.reader_may_hold_until.is_some_and(|until| Instant::now() < until)
                     };
                     notice.done_or_blocked(|| self.with(is_another_in_the_way)).await;
                 }

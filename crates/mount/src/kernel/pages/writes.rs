@@ -28,14 +28,16 @@ use crate::process::UNSEEN;
 
 /// Far longer than a commit takes that recalls nothing.
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(20);
+/// For a thread to run and unlock the page that it has been sent.
+const PATIENCE_WITH_A_READER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Writes {
     /// Whether a write through the cache is waiting for its answer, and its last page, if that may be locked.
     is_in_cache: bool,
     pub last_page: Option<Range<u64>>,
-    /// Then it may also be locked for a fill that has been answered, and whose thread has yet to run.
-    pub was_last_page_filled: bool,
+    /// Until then that page may instead be locked for a fill that has been answered, and whose thread has yet to run.
+    pub reader_may_hold_until: Option<Instant>,
     /// Covers the fills since the last such write.
     filled: Option<Range<u64>>,
     /// The kernel looks for capabilities just before it copies a write's bytes. This is the thread of the last look, and covers
@@ -130,8 +132,8 @@ impl Pages {
             let it = &mut state.writes;
             // Any thread's look will do here, or each write of a caller that the mount cannot see could be held up.
             let fills = it.filled_since_look.as_ref().map_or(&it.filled, |(_, fills)| fills);
-            it.was_last_page_filled =
-                fills.as_ref().is_some_and(|fills| overlap(fills, &last_page).is_some());
+            let was_filled = fills.as_ref().is_some_and(|fills| overlap(fills, &last_page).is_some());
+            it.reader_may_hold_until = was_filled.then(|| Instant::now() + PATIENCE_WITH_A_READER);
             it.is_in_cache = true;
             it.last_page = (may_be_locked && !state.fills.has_locked(&last_page)).then_some(last_page);
         });
