@@ -25,8 +25,7 @@ from durable import (
     servers,
     shell,
 )
-from rig import MIB, become, by_hand, case, create, expected_to_fail, sync
-from store import checkpoint, cold_holder
+from rig import MIB, become, by_hand, case, create, sync
 
 EIO = os.strerror(errno.EIO)
 STOPPED = 3
@@ -414,23 +413,3 @@ def script_removes_its_input_after_a_seal_has_cost_its_evicted_mount_the_output(
     job.communicate(b"\n", 120)
     left = read(b / "input"), read(b / "results/output")
     return left[0] == b"input" or left[1] == b"result", f"the script ended with {job.returncode}, and left {left}"
-
-
-@case("A213")
-@expected_to_fail
-def script_removes_its_input_after_damage_has_cost_it_the_output(cluster, a, b):
-    """A program writes into a small file whose pack has rotted, and leaves it to be closed by its exit."""
-    (a / "output").write_bytes(os.urandom(20_000))
-    sync(a / "output")
-    checkpoint(cluster)
-    [pack] = [path for path in cluster.folder.glob("cluster/store/data/*/*pack*") if path.is_file()]
-    with open(pack, "r+b") as file:
-        file.seek(10_000)
-        file.write(b"rot")
-    cold_holder(cluster, 0)
-    (a / "input").write_text("input")
-    sync(a / "input")
-    script = '"$0" -c "import os; os.pwrite(3, bytes(9), 10000); os._exit(0)" 3<> output; rm input'
-    job = subprocess.run(["bash", "-ec", script, sys.executable], cwd=a, process_group=0, timeout=120, check=False)
-    left, synced = read(b / "input"), outcome(sync, a / "output")
-    return left == b"input" or synced == "ok", f"the script gave {job.returncode}, its input is {left}, a sync {synced}"

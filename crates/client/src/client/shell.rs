@@ -122,7 +122,9 @@ impl Shell {
             let for_pool = late.map(|it| (it.waited, it.describe("the data pool")));
             let waited = self.contents.waiting_since().map(|began| now - began);
             let for_others = waited.filter(|waited| *waited >= REPORT_CONTENTS_AFTER).map(|waited| {
-                (waited, "a read or write of a file waits behind other transfers and commits".to_owned())
+                let behind =
+                    || "a read or write of a file waits behind other transfers and commits".to_owned();
+                (waited, self.contents.machine.cause_of_hold().unwrap_or_else(behind))
             });
             self.machine.set_outside_wait(for_pool.or(for_others));
         }

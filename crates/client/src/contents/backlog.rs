@@ -65,7 +65,7 @@ pub struct Piece {
     pub extents: Vec<Extent>,
     stage: Stage,
     pub writer: Writer,
-    /// Its writer has been given the error of a full store, and so does not count on it.
+    /// Its writer has been given the error that refuses it, and so does not count on it.
     is_told: bool,
     /// The memory that it is charged for.
     pub cost: usize,
@@ -377,10 +377,14 @@ impl Backlog {
         own.for_each(|piece| _ = piece.late.get_or_insert(seen));
     }
 
-    /// This writer has been given the error of a full store.
+    /// This writer has been given the error that refuses its pieces.
     pub fn note_told(&mut self, writer: Writer) {
         let own = self.pieces.iter_mut().filter(|piece| piece.writer.is_meant_by(Some(writer)));
         own.for_each(|piece| piece.is_told = true);
+    }
+
+    pub fn note_all_told(&mut self) {
+        self.pieces.iter_mut().for_each(|piece| piece.is_told = true);
     }
 
     /// Whether this writer, or any, is still there and has had no error since it wrote one of the pieces.

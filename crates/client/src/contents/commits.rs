@@ -23,6 +23,7 @@ use super::{
     Contents, Done, OpId, Output,
     backlog::{LAST_CHUNK, Piece, Writer},
     failures::Failure,
+    faults::as_loss,
     file::{Committer, Rider, Writers},
     ops::Running,
     outbox::{Purpose, new_attr},
@@ -180,17 +181,16 @@ impl Contents {
                 file.is_inexact = true;
                 return file.backlog.cancel_commit();
             }
-            Err(Errno::NoSpace) => {
-                file.backlog.cancel_commit();
-                return self.hold_all(ino);
-            }
             Err(errno) => {
                 // It was open for writing, so only the eviction can have let it be sealed.
                 if errno == Errno::NotPermitted && file.has_outlasted_an_eviction {
                     client.stop_for_lost_bytes(ino);
                 }
                 file.backlog.cancel_commit();
-                return self.lose_from(ino, 0, errno);
+                if client.has_stopped() {
+                    return self.lose_from(ino, 0, errno);
+                }
+                return self.on_commit_refused(ino, errno);
             }
         };
         let (pieces, is_inexact) = (file.backlog.end_commit(), std::mem::take(&mut file.is_inexact));
@@ -267,17 +267,13 @@ impl Contents {
     }
 
     /// For pieces that have left the backlog, and will never be committed.
-    pub(super) fn lose(&mut self, ino: Ino, pieces: Vec<Piece>, errno: Errno) {
+    fn lose(&mut self, ino: Ino, pieces: Vec<Piece>, errno: Errno) {
         if pieces.is_empty() {
             return;
         }
         let jobs = pieces.iter().filter_map(|piece| piece.writer.job).collect();
         let writers = self.discard(ino, pieces);
-        // The kernel would take ESTALE as a reason to look the name up again.
-        let errno = match errno {
-            Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig => errno,
-            _ => Errno::Io,
-        };
+        let errno = as_loss(errno);
         self.note_failure(ino, jobs, Failure::Lost(errno));
         self.report_loss(ino, &writers, errno);
         self.wake_waiters(ino);

@@ -251,21 +251,13 @@ impl Contents {
     }
 
     fn end_compaction(&mut self, ino: Ino, result: Result<(), Errno>) {
-        let settings = self.settings;
         let file = self.woken(ino);
         let was_needed = file.compactor.running.take().is_some_and(|running| running.needed);
         let rank = file.compactor.line.take().expect("it was running");
         if let (Err(errno), true) = (result, was_needed) {
             file.compactor.needed.clear();
             file.compactor.failure = Some(errno);
-            if errno == Errno::NoSpace {
-                self.hold_all(ino);
-            } else if file.is_between_commits()
-                && file.backlog.begin_commit(file.most_pieces, &settings).is_some()
-            {
-                let pieces = file.backlog.end_commit();
-                self.lose(ino, pieces, errno);
-            }
+            self.on_commit_refused(ino, errno);
         }
         self.compacting.entry(rank).or_default().retain(|&other| other != ino);
         self.wake_waiters(ino);

@@ -31,6 +31,8 @@ pub struct Hold {
     serial: u64,
     stage: Stage,
     rests: u32,
+    /// The error, if the last refusal was for a [fault](super::faults) and not for lack of room.
+    pub fault: Option<Errno>,
     /// The file had no name at the last look.
     is_removed: bool,
     /// The truncations that have gone ahead, by operation. Nothing is tried until their outcome is known.
@@ -95,7 +97,9 @@ impl Contents {
             mark!("contents: a write is refused while the store still has a margin");
             return Err(Errno::NoSpace);
         }
-        if file.hold.is_some() || self.holds_bytes_for(file.handle.rank) {
+        if file.hold.as_ref().is_some_and(|hold| hold.fault.is_none())
+            || self.holds_bytes_for(file.handle.rank)
+        {
             Err(Errno::NoSpace)
         } else {
             Ok(())
@@ -104,17 +108,20 @@ impl Contents {
 
     /// Other ranks' writers go on, since a rank that is down could keep a hold from ending after room is back.
     pub(super) fn holds_bytes_for(&self, rank: RankId) -> bool {
-        self.held.iter().any(|ino| self.files[ino].share.rank == rank)
+        self.held.iter().any(|&ino| self.files[&ino].share.rank == rank && self.fault_of(ino).is_none())
     }
 
     /// The store has refused this piece.
-    pub(super) fn hold(&mut self, ino: Ino, serial: u64) {
+    pub(super) fn hold(&mut self, ino: Ino, serial: u64, fault: Option<Errno>) {
         if Breach::FullStoreDropsBytes.planted() {
             return self.lose_from(ino, serial, Errno::NoSpace);
         }
-        mark!("contents: bytes are held for a full store");
+        if fault.is_none() {
+            mark!("contents: bytes are held for a full store");
+        }
         if self.held.insert(ino) {
-            tracing::warn!(%ino, "the store is full: writes to a file are kept in memory until there is room");
+            let cause = fault.unwrap_or(Errno::NoSpace);
+            tracing::warn!(%ino, "writes to a file were refused, and are kept in memory to be tried again: {cause}");
         }
         self.hurry(ino);
         let stage = Stage::Resting(self.now.instant + REST);
@@ -124,22 +131,15 @@ impl Contents {
             serial,
             stage,
             rests: 0,
+            fault,
             is_removed: false,
             cuts: BTreeMap::new(),
         });
-        hold.serial = hold.serial.min(serial);
+        (hold.serial, hold.fault) = (hold.serial.min(serial), fault);
         if hold.stage == Stage::Trying {
             hold.stage = stage;
         }
         self.wake_waiters(ino);
-    }
-
-    /// The store has refused the file's next commit, or the compaction that it needs.
-    pub(super) fn hold_all(&mut self, ino: Ino) {
-        let file = &self.files[&ino];
-        if let Some(serial) = file.backlog.first_serial().filter(|_| file.is_between_commits()) {
-            self.hold(ino, serial);
-        }
     }
 
     /// Ends the file's hold, if what was refused has left its backlog.
@@ -168,8 +168,11 @@ impl Contents {
             };
             if matches!(hold.stage, Stage::Resting(until) if until <= self.now.instant) {
                 hold.rests += 1;
-                let tries =
-                    !client.is_store_full_at(*handle) || hold.rests.is_multiple_of(RESTS_FOR_A_TRY_WHEN_FULL);
+                let is_hopeful = match hold.fault {
+                    Some(_) => hold.rests.is_power_of_two(),
+                    None => !client.is_store_full_at(*handle),
+                };
+                let tries = is_hopeful || hold.rests.is_multiple_of(RESTS_FOR_A_TRY_WHEN_FULL);
                 self.look_at_held_file(ino, tries);
             }
         }
@@ -202,8 +205,13 @@ impl Contents {
     }
 
     pub(super) fn on_held_file_seen(&mut self, ino: Ino, answer: Result<Value, Error>) {
-        let Some(File { hold: Some(hold), openings, .. }) = self.files.get_mut(&ino) else { return };
+        let Some(File { hold: Some(hold), openings, backlog, .. }) = self.files.get_mut(&ino) else { return };
         let Stage::Looking { tries } = hold.stage else { return };
+        if hold.fault.is_some() && matches!(answer, Err(Error::Refused(_) | Error::Restored | Error::Closed))
+        {
+            // The client is shut out, so the writer's job can take no further step.
+            backlog.note_all_told();
+        }
         hold.is_removed = match answer {
             Ok(Value::Attr(attr)) => attr.counts.links == 0,
             other => other.is_err_and(|error| error.errno() == Errno::Stale),
@@ -222,7 +230,7 @@ impl Contents {
         self.wake_waiters(ino);
     }
 
-    /// The writer has been given `NoSpace`.
+    /// The writer has been given the error.
     pub(super) fn note_told(&mut self, ino: Ino, writer: Writer) {
         if self.has_backlog(ino) {
             self.hurry(ino);
@@ -245,9 +253,10 @@ impl Contents {
         last_piece: Option<u64>,
         size: u64,
     ) -> Result<(), Errno> {
+        let refusal = self.fault_of(ino).unwrap_or(Errno::NoSpace);
         let file = self.woken(ino);
         if !file.backlog.can_truncate(size, file.seen().size) {
-            return Err(Errno::NoSpace);
+            return Err(refusal);
         }
         mark!("contents: a truncation goes ahead of held bytes");
         let cut = Cut { last_piece: last_piece.unwrap_or(file.backlog.last_serial()), size };

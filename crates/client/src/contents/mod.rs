@@ -10,6 +10,7 @@
 //! | `file`, `backlog`, `buffer` | one file's state, and its writes until they are committed |
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
 //! | `full` | which writes a full store refuses, and what becomes of those that had been accepted |
+//! | `faults` | the same for bytes that are refused for any other reason, such as damage |
 //! | `stop` | what becomes of all that when the client stops |
 //! | `failures` | which files lack accepted writes for a reason of their own, and who has yet to hear of that |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
@@ -22,6 +23,7 @@ mod buffer;
 mod commits;
 mod compaction;
 mod failures;
+mod faults;
 mod fetcher;
 mod file;
 mod full;
@@ -88,7 +90,7 @@ pub struct Contents {
     due: BTreeSet<(Instant, Ino)>,
     /// The files that have a backlog.
     written: BTreeSet<Ino>,
-    /// Those of them that a full store has refused.
+    /// Those of them that a full store or a fault has refused.
     held: BTreeSet<Ino>,
 
     /// The memory of all backlogs, the part of it that is not yet sealed, and the writes that wait for some.
@@ -347,6 +349,17 @@ impl Contents {
         !self.written.is_empty()
     }
 
+    /// What refuses the bytes that somebody is waiting for, in words for `rankfs status`.
+    pub fn cause_of_hold(&self) -> Option<String> {
+        let &ino = self.held.iter().find(|ino| !self.files[ino].waiting.is_empty())?;
+        Some(match self.fault_of(ino) {
+            Some(errno) => format!(
+                "writes to inode {ino} are refused ({errno}), and wait until that is mended or the file is removed"
+            ),
+            None => format!("writes to inode {ino} wait for room in the store"),
+        })
+    }
+
     /// How often writes have been lost.
     pub fn losses(&self) -> u64 {
         self.losses
@@ -381,6 +394,7 @@ impl Contents {
             return;
         }
         self.review_hold(ino);
+        self.review_fault(client, ino);
         self.commit(client, ino);
         self.queue_upload(ino);
         self.queue_compaction(ino);

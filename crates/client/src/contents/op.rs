@@ -61,7 +61,7 @@ pub enum Op {
     CommitAll,
 }
 
-/// What a flush does if a full store takes none of the file's writes.
+/// What a flush does if the file's writes are held, for a full store or a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IfHeld {
     /// It fails, and that has no other effect.

@@ -43,13 +43,13 @@ pub type Step<T> = Result<T, Stop>;
 
 pub struct Running {
     pub id: OpId,
-    op: Op,
+    pub op: Op,
     /// None for a sync, and for a commit, which needs no more than the number.
     target: Option<(Handle, Caller)>,
     /// By file, the last pieces that it waits for.
     barriers: Option<Vec<(Ino, u64)>>,
-    /// It has gone past one of those, since its file is held for a full store.
-    met_hold: bool,
+    /// It has gone past one of those, since its file is held for this error.
+    met_hold: Option<Errno>,
     core: Option<Core>,
     /// The answer to its last call, until it has used it.
     answer: Option<Result<Value, Error>>,
@@ -108,7 +108,7 @@ impl Running {
             op,
             target,
             barriers: None,
-            met_hold: false,
+            met_hold: None,
             core: None,
             answer: None,
             parked: false,
@@ -217,8 +217,10 @@ impl Contents {
             Op::HandOver { file } => self.hand_over(run, file).map(nothing),
             Op::Sync { caller } => self.sync(run, caller).map(nothing),
         };
-        if let Err(Stop::Fail(Errno::NoSpace)) = result {
-            self.on_told_of_full_store(&running);
+        match result {
+            Err(Stop::Fail(Errno::NoSpace)) => self.on_told_of_full_store(&running),
+            Err(Stop::Fail(errno)) => self.tell_of_fault(&running, errno),
+            _ => {}
         }
         match result {
             Ok(done) => self.outbox.push(Output::Done { op: id, result: Ok(done) }),
@@ -356,6 +358,11 @@ impl Contents {
             return Err(Errno::FileTooBig.into());
         }
         if matches!(run.op, Op::Write { .. } | Op::Append { .. }) {
+            if self.fault_of(run.file().ino).is_some() {
+                self.committed(run)?;
+                run.barriers = None;
+                self.check_opening(opening)?;
+            }
             self.check_room(client, run.file().ino)?;
         }
         if !data.is_empty() {
@@ -397,6 +404,9 @@ impl Contents {
         }
         if self.holds_bytes_for(share.rank) {
             return Err(Errno::NoSpace.into());
+        }
+        if let Some(errno) = self.fault_of(ino).filter(|_| self.files[&ino].is_refused()) {
+            return Err(errno.into());
         }
         mark!("contents: a write waits for room in the buffers");
         self.writers.push(share, run.id);
@@ -443,11 +453,11 @@ impl Contents {
     }
 
     fn sync(&mut self, run: &mut Running, caller: Caller) -> Step<()> {
-        let is_committed = self.committed_unless_held(run)?;
+        self.committed_unless_held(run)?;
         self.ask(run, Call::Sync { caller: caller.clone(), of: None })?.map_err(Errno::from)?;
         self.failures.check(None, &caller)?;
-        if !is_committed {
-            return Err(Errno::NoSpace.into());
+        if let Some(errno) = run.met_hold {
+            return Err(errno.into());
         }
         // Another sync may have been heard while this one waited for the commits.
         if self.losses == run.losses_before { Ok(()) } else { Err(Errno::Io.into()) }
@@ -509,8 +519,8 @@ impl Contents {
         }
         let last_piece = run.barriers.iter().flatten().next().map(|&(_, serial)| serial);
         let committed = match (self.committed(run), set.size) {
-            (Err(Stop::Fail(Errno::NoSpace)), Some(size)) => {
-                run.met_hold = false;
+            (Err(Stop::Fail(_)), Some(size)) => {
+                run.met_hold = None;
                 self.begin_cut(node.ino, run.id, last_piece, size).map_err(Stop::Fail)
             }
             (committed, _) => committed,
@@ -576,7 +586,8 @@ impl Contents {
 
     /// Waits until the writes that came before the operation are committed or lost. It fails if they are held.
     pub(super) fn committed(&mut self, run: &mut Running) -> Step<()> {
-        if self.committed_unless_held(run)? { Ok(()) } else { Err(Errno::NoSpace.into()) }
+        self.committed_unless_held(run)?;
+        run.met_hold.map_or(Ok(()), |errno| Err(errno.into()))
     }
 
     /// The same, but it gives false for that. Held bytes are first tried once more, since there may be room by now.
@@ -588,12 +599,16 @@ impl Contents {
             files.retain(|&ino| self.has_backlog(ino));
             files.iter().filter(|_| !reads).for_each(|&ino| self.try_again(ino));
             run.barriers = Some(files.into_iter().map(|ino| (ino, self.hurry(ino))).collect());
-            run.met_hold = false;
+            run.met_hold = None;
         }
         while let Some(&(ino, serial)) = run.barriers.iter().flatten().next_back() {
-            if let Some(file) = self.files.get_mut(&ino).filter(|file| !file.backlog.has_passed(serial)) {
+            if let Some(file) = self.files.get(&ino).filter(|file| !file.backlog.has_passed(serial)) {
+                let fault = self.fault_of(ino);
+                let passes = fault.filter(|_| file.is_refused()).and_then(|_| self.passes_fault(run, ino));
+                let file = self.files.get_mut(&ino).expect("it was just there");
                 let gives_up = match run.op {
-                    Op::Read { .. } => file.is_held(),
+                    _ if passes.is_some() => passes == Some(true),
+                    Op::Read { .. } => file.is_held() && fault.is_none(),
                     Op::FlushBy { if_held: IfHeld::Wait, .. } => {
                         file.is_refused() && !file.is_awaited_by(run.flushes())
                     }
@@ -605,11 +620,13 @@ impl Contents {
                     file.waiting.insert(run.id);
                     return Err(Stop::Wait);
                 }
-                run.met_hold = true;
+                if passes.is_none() {
+                    run.met_hold = fault.or(run.met_hold).or(Some(Errno::NoSpace));
+                }
             }
             run.barriers.as_mut().and_then(Vec::pop);
         }
-        Ok(!run.met_hold)
+        Ok(run.met_hold.is_none())
     }
 
     /// The file as it was at some time during the operation.

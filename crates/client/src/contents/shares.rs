@@ -83,6 +83,18 @@ impl<T> Lines<T> {
         self.0.get(&share)?.front()
     }
 
+    /// Takes these out of their lines.
+    pub fn extract(&mut self, mut is_meant: impl FnMut(&T) -> bool) -> Vec<T> {
+        let mut extracted = Vec::new();
+        self.0.retain(|_, line| {
+            let (meant, others): (VecDeque<_>, _) = line.drain(..).partition(&mut is_meant);
+            extracted.extend(meant);
+            *line = others;
+            !line.is_empty()
+        });
+        extracted
+    }
+
     pub fn pop(&mut self, share: Share) -> Option<T> {
         let line = self.0.get_mut(&share)?;
         let first = line.pop_front();

@@ -192,12 +192,8 @@ impl Contents {
     }
 
     fn on_piece_failed(&mut self, ino: Ino, serial: u64, errno: Errno) {
-        if errno == Errno::NoSpace {
-            self.upload_again_from(ino, serial);
-            self.hold(ino, serial);
-        } else {
-            self.lose_from(ino, serial, errno);
-        }
+        self.upload_again_from(ino, serial);
+        self.on_refused(ino, serial, errno);
     }
 
     pub(super) fn upload_again_from(&mut self, ino: Ino, serial: u64) {

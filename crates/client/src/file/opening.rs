@@ -173,13 +173,11 @@ impl File {
         self.flush_as(None, IfHeld::Fail).await
     }
 
-    /// The same for a close by one of the processes that share the opening. If a full store takes none of the writes, it waits
-    /// for room, unless its caller will hear of the error. Only then is `hears` awaited.
+    /// The same for a close by one of the processes that share the opening. If the writes are held, it waits
+    /// until they land, unless its caller will hear of the error. Only then is `hears` awaited.
     pub async fn close_by(&self, process: Option<u32>, hears: impl Future<Output = bool>) -> Result<()> {
         match self.flush_as(process, IfHeld::Fail).await {
-            Err(Errno::NoSpace) => {
-                self.flush_as(process, if hears.await { IfHeld::Tell } else { IfHeld::Wait }).await
-            }
+            Err(_) => self.flush_as(process, if hears.await { IfHeld::Tell } else { IfHeld::Wait }).await,
             flushed => flushed,
         }
     }

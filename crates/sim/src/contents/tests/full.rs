@@ -225,3 +225,35 @@ fn a_killed_jobs_write_beneath_more_commits_than_its_rank_remembers_fails_the_ne
         assert_eq!(script.outcome(later, Action::Fsync), expected);
     }
 }
+
+/// Its writer's exit is waiting, since each upload fails.
+fn exit_after_failed_uploads(count: usize) -> (Script, Handle, usize) {
+    let mut script = Script::new(Shape::new(1, 0), Settings { small_file_bytes: 0, ..Settings::tiny() });
+    let file = script.cluster.by(script.ids[0]).make(Handle::ROOT, "file", Kind::File);
+    let writer = script.open(script.ids[0], file);
+    (0..count).for_each(|_| script.clients.fail_next_upload(script.ids[0]));
+    script.perform(writer, write(1, 0, 30));
+    let exit = script.clients.submit(&mut script.cluster, writer, Action::Exit);
+    script.run_for(5);
+    assert!(script.clients.record.calls[exit].result.is_none());
+    (script, file, exit)
+}
+
+#[test]
+fn an_exit_waits_until_uploads_work_again_whatever_strangers_are_told() {
+    let (mut script, file, exit) = exit_after_failed_uploads(8);
+    let stranger = script.open(script.ids[0], file);
+    assert_eq!(script.outcome(stranger, Action::Flush), Ok(vec![]));
+    assert_eq!(script.outcome(stranger, Action::Fsync), Err(Errno::Io));
+    assert_eq!(script.contents_on(0, file), Ok(bytes(1, 0..30)));
+    script.run_for(200);
+    assert!(script.clients.record.calls[exit].succeeded());
+    assert_eq!(script.contents_on(1, file), Ok(bytes(1, 0..30)));
+}
+
+#[test]
+fn a_removal_ends_the_wait_for_failing_uploads() {
+    let (mut script, _, exit) = exit_after_failed_uploads(1000);
+    script.cluster.by(script.ids[1]).change(Change::unlink(Handle::ROOT, Name::new("file")));
+    assert_eq!(script.outcome_of(exit), Err(Errno::Io));
+}

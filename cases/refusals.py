@@ -1,0 +1,83 @@
+"""Bytes that are refused for damage are not dropped unheard."""
+
+import errno
+import os
+import subprocess
+import sys
+
+from rig import case, sync
+from stops import eventually, state
+from store import checkpoint, cold_holder
+
+OLD = os.urandom(20_000)
+NEW = OLD[:10_000] + bytes(9) + OLD[10_009:]
+WRITE = "import os; os.pwrite(3, bytes(9), 10000)"
+
+
+def damage_output(cluster, node):
+    """Rots the pack of a small file, which a commit must read. Returns what mends it."""
+    (node / "output").write_bytes(OLD)
+    sync(node / "output")
+    checkpoint(cluster)
+    [pack] = [path for path in cluster.folder.glob("cluster/store/data/*/*pack*") if path.is_file()]
+
+    def overwrite(data):
+        with open(pack, "r+b") as file:
+            file.seek(10_000)
+            file.write(data)
+
+    sound = pack.read_bytes()[10_000:10_003]
+    overwrite(bytes(byte ^ 1 for byte in sound))
+    cold_holder(cluster, 0)
+    (node / "input").write_text("input")
+    sync(node / "input")
+    return lambda: overwrite(sound)
+
+
+def start_job(node, program):
+    script = '"$0" -c "$1" 3<> output 2> /dev/null; rm input'
+    return subprocess.Popen(["bash", "-ec", script, sys.executable, program], cwd=node, process_group=0)
+
+
+def job_waits_until(cluster, a, b, end):
+    """A program leaves the output to be closed by its exit. Others on its mount are not troubled."""
+    job = start_job(a, f"{WRITE}; os._exit(0)")
+    try:
+        eventually(lambda: job.poll() is not None or "are refused" in cluster.run("status").stdout)
+        assert job.poll() is None, f"the script gave {job.returncode}, and its input is there: {(b / 'input').exists()}"
+        assert "are refused" in cluster.run("status").stdout, "status does not name the wait"
+        (a / "other").write_bytes(bytes(1 << 20))
+        assert (b / "other").stat().st_size == 1 << 20 and (b / "input").exists()
+    finally:
+        end()
+    assert job.wait(120) == 0 and state(cluster, a)[0] == 0
+
+
+@case("A213")
+def exit_waits_until_damage_is_mended(cluster, a, b):
+    job_waits_until(cluster, a, b, damage_output(cluster, a))
+    return (b / "output").read_bytes() == NEW, "the output was compared"
+
+
+@case("A213")
+def removal_ends_an_exits_wait_for_damage(cluster, a, b):
+    damage_output(cluster, a)
+    job_waits_until(cluster, a, b, (b / "output").unlink)
+    return not (a / "output").exists(), "the job has ended"
+
+
+@case("A213")
+def truncation_ends_an_exits_wait_for_damage(cluster, a, b):
+    damage_output(cluster, a)
+    job_waits_until(cluster, a, b, lambda: os.truncate(a / "output", 0))
+    return (b / "output").read_bytes() == b"", "the job has ended"
+
+
+@case("A213")
+def program_that_hears_of_damage_does_not_wait(cluster, a, b):
+    damage_output(cluster, a)
+    given = []
+    for call in ("close", "fsync"):
+        program = f"{WRITE}\ntry: os.{call}(3)\nexcept OSError as error: os._exit(error.errno)"
+        given.append(start_job(a, program).wait(120))
+    return given == [errno.EIO] * 2 and (b / "input").exists(), f"close and fsync gave {given}"

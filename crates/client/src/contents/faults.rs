@@ -1,0 +1,105 @@
+//! Bytes that are refused for a *fault*, such as a damaged row or a key that may not write, are not dropped unheard.
+//!
+//! They are [held](super::full) as for a full store, so a close whose error would reach nobody waits for them. But a fault
+//! may never be mended. So they are held only while some writer counts on them. Once each has had the error or has gone,
+//! or the file has been removed, they are lost, and that is [reported](super::failures) like any loss.
+
+use rankfs_proto::{Errno, Ino, mark};
+
+use super::{Contents, IfHeld, Op, backlog::Writer, ops::Running};
+use crate::machine::ClientMachine;
+
+/// What callers are told of writes that were refused with this.
+pub fn as_loss(errno: Errno) -> Errno {
+    // The kernel would take ESTALE as a reason to look the name up again.
+    match errno {
+        Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig => errno,
+        _ => Errno::Io,
+    }
+}
+
+impl Contents {
+    /// The store or the rank has refused this piece, for whatever reason.
+    pub(super) fn on_refused(&mut self, ino: Ino, serial: u64, errno: Errno) {
+        if errno == Errno::NoSpace {
+            return self.hold(ino, serial, None);
+        }
+        self.hurry(ino);
+        // A stale file has been purged.
+        if errno == Errno::Stale || !self.files[&ino].backlog.is_counted_on_by(None) {
+            return self.lose_from(ino, serial, errno);
+        }
+        mark!("contents: bytes are held for a fault");
+        self.hold(ino, serial, Some(as_loss(errno)));
+        // Its writers may be waiting for the very memory that is held.
+        for id in self.writers.extract(|id| self.ops.get(id).is_some_and(|run| run.ino() == Some(ino))) {
+            self.ops.entry(id).and_modify(|run| run.parked = false);
+            self.woken_ops.insert(id);
+        }
+    }
+
+    /// The same for the file's next commit, or the compaction that it needs.
+    pub(super) fn on_commit_refused(&mut self, ino: Ino, errno: Errno) {
+        let file = &self.files[&ino];
+        if let Some(serial) = file.backlog.first_serial().filter(|_| file.is_between_commits()) {
+            self.on_refused(ino, serial, errno);
+        }
+    }
+
+    /// For an operation that has failed. If that was for a fault, its caller no longer counts on what it has written.
+    pub(super) fn tell_of_fault(&mut self, run: &Running, errno: Errno) {
+        let Some(ino) = run.ino().filter(|ino| self.fault_of(*ino) == Some(errno)) else { return };
+        let (opening, process) = match run.op {
+            Op::FlushBy { if_held: IfHeld::Fail, .. } => return,
+            Op::FlushBy { opening, process, .. } => (opening, process),
+            Op::Write { opening, ref caller, .. }
+            | Op::Append { opening, ref caller, .. }
+            | Op::Fsync { opening, ref caller } => (opening, caller.process),
+            Op::Flush { opening } => (opening, None),
+            _ => return,
+        };
+        self.note_told(ino, Writer::by(opening, process));
+        // Another writer may keep the bytes held until they land, but no later call may take this error back.
+        if self.files[&ino].backlog.has_writes_of(opening) || run.syncs() {
+            self.openings.entry(opening).and_modify(|opening| _ = opening.failed.get_or_insert(errno));
+        }
+    }
+
+    /// For an operation that has met bytes which a fault has just refused: whether it goes on without them, or else waits
+    /// until they have landed or are lost. None if it does as for a full store.
+    pub(super) fn passes_fault(&mut self, run: &Running, ino: Ino) -> Option<bool> {
+        let file = &self.files[&ino];
+        match run.op {
+            // A flush answers only for its own opening's writes.
+            Op::Flush { opening } | Op::FlushBy { opening, .. } if !file.backlog.has_writes_of(opening) => {
+                Some(true)
+            }
+            // It would otherwise wait for itself. It learns of the loss by failing.
+            Op::Read { opening, .. } => {
+                self.woken(ino).backlog.note_told(Writer::by(opening, None));
+                Some(false)
+            }
+            // The client is ending, and says what it has lost.
+            Op::CommitAll => {
+                self.woken(ino).backlog.note_all_told();
+                Some(false)
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn fault_of(&self, ino: Ino) -> Option<Errno> {
+        self.files.get(&ino)?.hold.as_ref()?.fault
+    }
+
+    /// Gives up the bytes that are held for a fault, if nobody counts on them any more.
+    pub(super) fn review_fault(&mut self, client: &ClientMachine, ino: Ino) {
+        let file = &self.files[&ino];
+        if let Some(errno) = self.fault_of(ino)
+            && file.is_refused()
+            && (!file.is_awaited_by(None) || client.has_stopped())
+        {
+            self.lose_from(ino, 0, errno);
+        }
+    }
+}
