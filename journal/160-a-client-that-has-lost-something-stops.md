@@ -50,6 +50,6 @@ In `rankfs chaos` each process looks ten times a second, makes one more turn of 
 
 ## What it costs
 - A node loses all its jobs, where it lost one and might corrupt it.
-- A commit that a rank refuses, as for a damaged row, no longer refuses its job's next changes when its error went only to an exit. It is an error of that file alone, so `program > out; rm in` can then lose both ([A213](bug-A213-a-refused-commit-at-an-exit-is-unheard.md)).
+- A commit that a rank refuses, as for a damaged row, no longer refuses its job's next changes when its error went only to an exit. At first `program > out; rm in` could then lose both. The exit now waits ([A213](bug-A213-a-refused-commit-at-an-exit-is-unheard.md)).
   That guard rested on process groups and a timer, and its usual cause, the full store, now loses nothing ([journal 164](164-a-full-store-drops-no-byte.md)).
 - Each request of a mount reads one more atomic, twice. Each change, write, `stat` and failed look-up is spared a search of the records. Neither was measured.

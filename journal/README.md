@@ -267,7 +267,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A210 | [Nothing tells an administrator that a node has lost something](bug-A210-nobody-is-told-of-a-nodes-loss.md) | mended |
 | A211 | [An `msync` is lost to a neighbour's lost lock](bug-A211-msync-is-lost-to-a-neighbours-lock.md) | mended |
 | A212 | [A seal costs an evicted writer its output, and the script removes its input](bug-A212-a-seal-costs-an-evicted-writer-its-output.md) | mended |
-| A213 | [A commit that is refused for damage, at a program's exit, does not stop its script](bug-A213-a-refused-commit-at-an-exit-is-unheard.md) | **open** |
+| A213 | [A commit that is refused for damage, at a program's exit, does not stop its script](bug-A213-a-refused-commit-at-an-exit-is-unheard.md) | mended |
 | A220 | [`fallocate` grants ten times the size of the store](bug-A220-fallocate-promises-missing-room.md) | mended |
 | A221 | [`rankfs_disconnect` gives EIO for an ENOSPC that was already reported](bug-A221-disconnect-gives-eio-for-a-full-store.md) | mended |
 | A222 | [An eviction with no server fault loses the writes that were uploaded and not committed](bug-A222-eviction-loses-uploaded-bytes.md) | mended |
