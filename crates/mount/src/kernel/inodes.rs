@@ -21,6 +21,7 @@ use super::{
 
 const SHARDS: usize = 64;
 /// The kernel forgets inodes only when the machine is short of memory, so beyond this many in a shard it is asked to.
+/// One with long access lists counts as [several](weight_of).
 const MAX_KNOWN_IN_A_SHARD: usize = 12 << 10;
 const PRUNED_AT_ONCE: usize = 1 << 10;
 /// For one file. A kernel before Linux 6.18 may keep a removed tree for the sake of a name beyond these.
@@ -37,19 +38,25 @@ pub(super) struct Inodes {
 #[derive(Default)]
 struct Shard {
     known: FxHashMap<INodeNo, Known>,
-    /// How many inodes have been added since the last pruning.
+    /// Of all its inodes.
+    weight: usize,
+    /// How much of that has been added since the last pruning.
     added: usize,
+}
+
+/// How many plain inodes would take as much memory.
+fn weight_of(core: &Core) -> usize {
+    1 + core.acls.bytes() / size_of::<Known>()
 }
 
 impl Shard {
     /// It looks only after so many additions, since the kernel may keep all that it is asked to forget.
     fn excess(&mut self) -> Vec<INodeNo> {
-        if self.known.len() <= MAX_KNOWN_IN_A_SHARD || self.added < PRUNED_AT_ONCE.max(self.known.len() / 16)
-        {
+        if self.weight <= MAX_KNOWN_IN_A_SHARD || self.added < PRUNED_AT_ONCE.max(self.known.len() / 16) {
             return Vec::new();
         }
         self.added = 0;
-        let count = self.known.len() + PRUNED_AT_ONCE - MAX_KNOWN_IN_A_SHARD;
+        let count = self.known.len() * (self.weight + PRUNED_AT_ONCE - MAX_KNOWN_IN_A_SHARD) / self.weight;
         let mut by_age: Vec<_> = self.known.iter().map(|(id, known)| (known.found_at, id.0)).collect();
         by_age.select_nth_unstable(count).0.iter().map(|&(_, id)| INodeNo(id)).collect()
     }
@@ -81,6 +88,8 @@ pub(super) struct Known {
     /// The sealed tree that it is known to lie in.
     pub tree: Option<Arc<Tree>>,
     lookups: u64,
+    /// As of the last look-up.
+    weight: usize,
     writing: Option<Arc<tokio::sync::Mutex<()>>>,
 }
 
@@ -180,10 +189,11 @@ impl Kernel {
 
     pub fn forget(&self, id: INodeNo, lookups: u64) {
         let mut directories = self.inodes.directories.lock();
-        if let Entry::Occupied(mut known) = self.inodes.shard(id).lock().known.entry(id) {
+        let shard = &mut *self.inodes.shard(id).lock();
+        if let Entry::Occupied(mut known) = shard.known.entry(id) {
             known.get_mut().lookups = known.get().lookups.saturating_sub(lookups);
             if known.get().lookups == 0 && id != INodeNo::ROOT {
-                known.remove();
+                shard.weight -= known.remove().weight;
                 directories.forget(id);
             }
         }
@@ -329,8 +339,7 @@ impl Inodes {
         core: Core,
         counts: Option<Counts>,
     ) -> Counts {
-        let (mut shard, now) = (self.shard(id).lock(), Instant::now());
-        shard.added += usize::from(!shard.known.contains_key(&id));
+        let (shard, now) = (&mut *self.shard(id).lock(), Instant::now());
         let known = shard.known.entry(id).or_insert_with(|| Known {
             attr: Attr { handle, core: core.clone(), counts: Counts::default() },
             found_at: now,
@@ -348,9 +357,13 @@ impl Inodes {
             sealed: None,
             tree: None,
             lookups: 0,
+            weight: 0,
             writing: None,
         });
         known.lookups += 1;
+        let old_weight = std::mem::replace(&mut known.weight, weight_of(&core));
+        shard.weight = shard.weight - old_weight + known.weight;
+        shard.added += known.weight.saturating_sub(old_weight);
         if found_as.0 != helper::DIRECTORY {
             if known.found_as != found_as {
                 known.note_other_place(known.found_as.clone());
@@ -380,4 +393,23 @@ fn the_inodes_that_were_found_longest_ago_are_pruned_and_not_at_every_look_up() 
     let pruned = find(MAX_KNOWN_IN_A_SHARD + 1);
     assert!(pruned.len() > PRUNED_AT_ONCE && pruned.contains(&id(2)) && !pruned.contains(&id(1)));
     assert!(find(MAX_KNOWN_IN_A_SHARD + 2).is_empty());
+}
+
+#[test]
+fn inodes_with_long_access_lists_are_pruned_before_they_take_more_memory_than_plain_ones() {
+    use rankfs_proto::acl::{Acl, Which, Who};
+    let (kernel, mut core) = (Kernel::new(Handle::ROOT, "/".into()), Core::new(Kind::File, 0));
+    let users = (0..500).map(Who::User);
+    let list = [Who::Owner].into_iter().chain(users).chain([Who::OwningGroup, Who::Mask, Who::Others]);
+    core.set_acl(Which::Access, Some(Acl::new(list.map(|who| (who, 4)).collect()).unwrap()));
+    for id in (1..=MAX_KNOWN_IN_A_SHARD).map(|n| INodeNo((n * SHARDS) as u64)) {
+        kernel.inodes.count(id, (INodeNo::ROOT, Name::default()), Handle::ROOT, core.clone(), None);
+        let pruned = kernel.inodes.shard(id).lock().excess();
+        pruned.into_iter().for_each(|id| kernel.forget(id, 1));
+    }
+    let shard = kernel.inodes.shard(INodeNo(0)).lock();
+    assert_eq!(shard.weight, shard.known.len() * weight_of(&core));
+    let times_the_limit =
+        (shard.known.len() * core.acls.bytes()) as f64 / (MAX_KNOWN_IN_A_SHARD * size_of::<Known>()) as f64;
+    assert!((0.5..1.5).contains(&times_the_limit), "{times_the_limit}");
 }
