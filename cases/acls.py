@@ -324,6 +324,36 @@ def lists_cost_more_than_a_trip_for_each_step(cluster, a, b):
     return verdict(seen, [[trips * steps + 1, 0, 0] for trips in (2, 3, 2, 1)])
 
 
+@case("H330")
+def noacl_lets_in_whom_a_list_shuts_out(cluster, a, b):
+    """Each list is shared with a friend, so its mask is wide. A member of the group must gain nothing by that, even in
+    what only the kernel judges."""
+    for tree in (a / "plain", a / "sealed"):
+        (tree / "dir").mkdir(parents=True)
+        (tree / "file").touch()
+    os.mkfifo(a / "pipe")
+    for path in (a / "pipe", *a.glob("*/*")):
+        os.chown(path, OWNER, GROUP)
+        path.chmod(0o700)
+        setfacl("-m", f"u:{FRIEND}:rwx", path)
+    cluster.run("seal", "/sealed").check_returncode()
+    libc, any_event = ctypes.CDLL(None), 0xFFF
+
+    def allowed(top, tree):
+        return [
+            not fails(os.stat, top / tree / "file"),
+            not fails(os.open, top / "pipe", os.O_RDWR),
+            libc.inotify_add_watch(libc.inotify_init(), bytes(top / tree / "dir"), any_event) >= 0,
+            os.access(top / tree / "file", os.R_OK),
+            not fails(os.chdir, top / tree / "dir"),
+        ]
+
+    tops = [mount_with(cluster, access, "noacl", access) for access in ("rw", "ro")]
+    places = [(top, tree) for top in tops for tree in ("plain", "sealed")]
+    seen = [by(uid, lambda place=place: allowed(*place)) for place in places for uid in (OWNER, MEMBER)]
+    return verdict(seen, [[True] * 5, [True] + [False] * 4] * 4)
+
+
 @case("H281")
 @expected_to_fail
 def descriptor_shows_an_old_list(cluster, a, b):

@@ -39,4 +39,4 @@ None of these was built.
 | Drop the *second* trip, by letting the kernel keep a directory's attributes under the client's lease | This is the one to build: it would leave two trips for others, and one for the owner. But a look-up would need the directory's times, and each revoke a notice to the kernel ([95](95-who-checks-permissions.md)) |
 
 ## Choice
-Lists are on by default, since the other default refuses people wrongly. A site that uses none can mount with `-o noacl`, and pays nothing. The mount and the ranks still enforce any list there. A sealed tree's own mount ignores that option: only the kernel checks there, and it asks once.
+Lists are on by default, since the other default refuses people wrongly. A site that uses none can mount with `-o noacl`, and pays nothing. The mount and the ranks still enforce any list there ([H330](bug-H330-noacl-widens-access.md)). A sealed tree's own mount ignores that option: only the kernel checks there, and it asks once.

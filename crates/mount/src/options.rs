@@ -45,8 +45,8 @@ pub struct Options {
     default_permissions: Option<bool>,
     // `noacl` is off by default. It saves a trip for each step of a path through a directory that is not the caller's
     // own: two in place of three. It is off because the kernel then checks by modes alone. So it refuses those whom only
-    // a list lets in, and lets those whom a list shuts out watch a directory or open a pipe. Turn it on where nobody
-    // uses lists. See journal 187.
+    // a list lets in, and the mount must refuse outright those whom a list gives less than the mode. Turn it on where
+    // nobody uses lists. See journal 187.
     /// Whether a kernel that checks permissions is told of access control lists. The mount and the ranks go by them anyway.
     acl: bool,
     flags: Vec<MountOption>,

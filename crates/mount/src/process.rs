@@ -361,7 +361,7 @@ impl Stack {
         self.is_in_any(&["utime", "chmod", "chown"]) || !is_directory && self.0.contains("truncate")
     }
 
-    fn is_in_any(&self, functions: &[&str]) -> bool {
+    pub fn is_in_any(&self, functions: &[&str]) -> bool {
         functions.iter().any(|function| self.0.contains(function))
     }
 }

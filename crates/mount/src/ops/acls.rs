@@ -7,12 +7,17 @@
 //! from a shadow.
 
 use fuser::{INodeNo, ReplyXattr};
-use rankfs_proto::{Errno, acl::Which};
+use rankfs_proto::{
+    Core, Errno,
+    access::{EXECUTE, READ, WRITE},
+    acl::Which,
+};
 
-use super::Xattr;
+use super::{Xattr, checks::CHECK};
 use crate::{
     answer::Answer,
     kernel::HELPER_DIRECTORY,
+    process,
     serve::{Call, Result, Shared},
 };
 
@@ -34,6 +39,36 @@ impl Call {
             },
         };
         Ok(MaybeAcl(core.acl(which).map(|list| Xattr { bytes: list.encode(), room })))
+    }
+
+    /// For a request for attributes. With `noacl` the kernel judges by the mode alone, and for a pipe, a socket, a watch,
+    /// `access` and `chdir` nobody judges after it. It does not say what it is checking for. So a caller to whom the mode
+    /// gives more than the list does fails every check.
+    pub async fn check_mode_is_not_wider(&self, core: &Core) -> Result<()> {
+        if !self.mount.hides_acl_from_kernel(core) || self.caller.owns(core) {
+            return Ok(());
+        }
+        let mut call = self.clone();
+        call.learn_groups();
+        let (caller, group_bits) = (&call.caller, core.mode >> 3);
+        let by_mode = match (caller.in_group(core.gid), caller.has_unknown_groups()) {
+            (true, _) => group_bits,
+            (false, true) => group_bits | core.mode,
+            (false, false) => core.mode,
+        };
+        if caller.may(by_mode & (READ | WRITE | EXECUTE), core).is_ok() {
+            return Ok(());
+        }
+        let is_only_a_stat = process::can_see_every_check()
+            && process::stack(self.pid).await.is_some_and(|stack| !stack.is_in_any(&[CHECK]));
+        if is_only_a_stat { Ok(()) } else { Err(Errno::Denied) }
+    }
+}
+
+impl Shared {
+    /// Whether the kernel checks permissions for this inode, and knows nothing of a list that it may have.
+    pub fn hides_acl_from_kernel(&self, core: &Core) -> bool {
+        self.kernel_checks_permissions && !self.kernel_checks_acls && !core.acls.is_empty()
     }
 }
 

@@ -43,6 +43,7 @@ impl Call {
             }
             if file.is_none() {
                 self.check_not_asked_to_write(&attr).await?;
+                self.check_mode_is_not_wider(&attr.core).await?;
             }
             self.check_squashed(&attr.core).await?;
             // A file that is reached through `/proc/self/fd` has had no look-up.
@@ -63,6 +64,7 @@ impl Call {
         }
         let attr = self.directory_attr(id).await?;
         self.check_not_asked_to_write(&attr).await?;
+        self.check_mode_is_not_wider(&attr.core).await?;
         self.check_squashed(&attr.core).await?;
         if kernel.may_judge_by_old_permissions(id, pid).await && process::waits_in(pid, WALK).await {
             kernel.note_second_walk(pid).await;

@@ -108,6 +108,7 @@ impl Call {
             if self.is_asked_to_write(&node.attr.core).await {
                 return Err(Errno::NotPermitted);
             }
+            self.check_mode_is_not_wider(&node.attr.core).await?;
             self.check_squashed(&node.attr.core).await?;
         }
         Ok(node)
@@ -148,7 +149,9 @@ fn may_be_sealed(core: &Core) -> bool {
 impl Shared {
     /// Only with the name, since every look-up would spoil the inode number again. And only if no check of them needs our word.
     fn keeps_attributes_of(&self, node: &SealedNode) -> bool {
-        node.is_name_kept() && (!self.sealed.guards_access || node.attr.core.kind == Kind::Symlink)
+        let core = &node.attr.core;
+        let needs_our_word = self.sealed.guards_access || self.hides_acl_from_kernel(core);
+        node.is_name_kept() && (!needs_our_word || core.kind == Kind::Symlink)
     }
 }
 
