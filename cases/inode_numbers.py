@@ -5,7 +5,7 @@ import os
 import sys
 
 from access import mount_with
-from rig import case, on
+from rig import case, expected_to_fail, on
 from upgrades import FIXTURES, SHAPE, evict_the_absent, mount_snapshot, must, unpack
 
 DOUBLE_IS_EXACT_BELOW = 1 << 53
@@ -95,3 +95,15 @@ def inode_numbers_of_an_old_store_collide_as_doubles(cluster, a, b):
             (directory / f"new{number}").touch()
     wrong = faults_in(b / "tree")
     return not wrong, "; ".join(wrong) or f"{len(numbers_in(b / 'tree'))} names, with short numbers"
+
+
+@case("C332")
+@expected_to_fail
+def readers_use_up_inode_numbers(cluster, a, b):
+    """Commands that make nothing run between two that each make a directory. A range has 65,536 numbers."""
+    must(cluster, "fs", "mkdir", "/before")
+    for _ in range(50):
+        must(cluster, "fs", "stat", "/")
+    must(cluster, "fs", "mkdir", "/after")
+    ranges = ((a / "after").stat().st_ino >> 16) - ((a / "before").stat().st_ino >> 16) - 1
+    return ranges == 0, f"50 readers took {ranges} ranges"

@@ -33,3 +33,6 @@ If the first release has gone past a limit, those inodes show their whole number
 ## Left undone
 - A session takes a range even if it makes nothing, since one counter numbers both. Giving ranges only to makers, and small ones at first, would lift the limit a thousandfold. It needs a new field in the ledger.
 - Numbers of 32 bits would need that denser issue and a renumbering. A program built with `-m32` and no `_FILE_OFFSET_BITS=64` got EOVERFLOW from `stat` and `readdir` on rank 1, and worked on a new rank 0. With that definition it worked on both.
+
+## Review
+No place was found that mixes the shown number with the stored one ([186](186-where-an-access-list-lives.md#review) has the method). But a real site can meet the limit on sessions: [C332](bug-C332-readers-use-up-inode-numbers.md).

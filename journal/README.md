@@ -159,6 +159,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 186 [Where an access list lives](186-where-an-access-list-lives.md)
 - 187 [The kernel's third trip for each step of a path](187-the-kernels-third-trip.md)
 - 188 [Inode numbers of 53 bits](188-inode-numbers-of-53-bits.md)
+- 189 [A tree moved in and out by everyday tools](189-a-tree-moved-in-and-out.md)
 - 164 [A full store drops no accepted byte](164-a-full-store-drops-no-byte.md)
 - 165 [Keeping bytes until their commit is answered](165-keeping-bytes-until-their-commit.md)
 - 166 [A late write is kept, or else reported](166-a-late-write-is-kept-or-reported.md)
@@ -447,6 +448,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C202 | [Three errors of the C library differ from Linux's](bug-C202-three-errors-of-the-library.md) | mended |
 | C282 | [Inode numbers collide in programs that keep them as doubles](bug-C282-inode-numbers-collide-as-doubles.md) | mended |
 | C290 | [Copies fill a file's holes, and the store](bug-C290-copies-fill-holes.md) | mended |
+| C332 | [Clients that only read use up a rank's inode numbers](bug-C332-readers-use-up-inode-numbers.md) | **open** |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -646,6 +648,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H39 | [A holder that hears no monitor serves a revoked credential](bug-H39-a-deaf-holder-serves-a-revoked-credential.md) | mended |
 | H280 | [A file that a list shares with one user arrives open to its group](bug-H280-a-copied-list-opens-a-file.md) | mended |
 | H281 | [A descriptor can show an access list that another node has changed](bug-H281-a-descriptor-shows-an-old-list.md) | **open** |
+| H330 | [With `noacl`, a list's mask lets its whole group in](bug-H330-noacl-widens-access.md) | mended |
+| H331 | [Long access lists fill a mount's memory](bug-H331-long-lists-fill-a-mounts-memory.md) | mended |
 | H264 | [Small files reach Ceph in the clear](bug-H264-small-files-reach-ceph-in-the-clear.md) | mended |
 | H265 | [An issued Ceph key can be read by anyone](bug-H265-an-issued-ceph-key-is-open.md) | mended |
 

@@ -13,3 +13,5 @@ The same goes for the default list of a directory whose name is permanent. Nobod
 readers by old sizes, which is worse. One with each change would need a lease on everything that is open. Neither was built. It is of one kind with [C33](bug-C33-new-owner-cannot-fchmod.md).
 
 **Test.** The case `descriptor_shows_an_old_list`, which is expected to fail. The differential test calls `fstat` first.
+
+**Review.** A second reader found no sound mend either. The kernel keeps every answer but an error, and a program's request looks just like that of a check, which must not fail.

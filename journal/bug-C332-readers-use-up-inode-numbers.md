@@ -1,0 +1,22 @@
+# C332. Clients that only read use up a rank's inode numbers
+
+State: open
+
+**How it showed.** 200 runs of `rankfs fs stat /` took 200 of rank 0's ranges. A takeover took none. A rank with none left gives ENOSPC for anything new in its directories. That was not staged: the times below are worked out from [the limits](188-inode-numbers-of-53-bits.md).
+
+| Sessions with one rank | 2^31 ranges: ranks 0 to 15 | 2^28: those after a restore | 2^27: ranks 16 to 143 | 2^24: those after a restore, or higher ranks | 2^17: the worst |
+|---|---|---|---|---|---|
+| 12,000 nodes that mount daily | 490 years | 61 years | 31 years | 3.8 years | 11 days |
+| A million programs of the C library a day | 5.9 years | 268 days | 134 days | 17 days | 3 hours |
+| One loop of `rankfs fs`, at the 38 a second that a debug build made on a busy machine | 1.8 years | 82 days | 41 days | 5 days | 1 hour |
+| `rankfs fs` each minute on 12,000 nodes | 124 days | 16 days | 8 days | 1 day | 11 minutes |
+
+So a site that only mounts is safe for years, unless it has over 16 ranks and five restores, or over 144 ranks and one. One that connects for each job or each probe is not.
+
+**Found by.** A review of the short inode numbers.
+
+**Cause.** One counter numbers both sessions and ranges, and short numbers leave room for fewer ranges.
+
+**Why it is open.** Giving ranges only to sessions that make something changes the stored ledger and the replay of early replies, which needs the simulator's time. Nothing is lost meanwhile: `rankfs status` warns from 80% on, and another rank can take the directories.
+
+**Test.** The case `readers_use_up_inode_numbers`, which is expected to fail.
