@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 from rig import case, epochs, expected_to_fail
@@ -111,6 +112,40 @@ def starts_of_a_program_are_not_journaled(cluster, a, b):
     well = all(is_unharmed(start(b / "cat")) for _ in range(100))
     added = records() - before
     return well and added == 0, f"100 starts made {added} changes"
+
+
+@case("B370")
+def a_program_that_has_ended_on_a_paused_node_can_be_written(cluster, a, b):
+    """Its node still announces it. Beside it runs another, which must stay guarded."""
+    install(a / "ended"), install(a / "running")
+    is_unharmed(start(b / "ended"))
+    job, seen = start(b / "running"), []
+    for name in "ended", "running":
+        cluster.mounts[b].send_signal(signal.SIGSTOP)
+        (waking := threading.Timer(6, cluster.mounts[b].send_signal, [signal.SIGCONT])).start()
+        seen.append(open_to_write(a / name))
+        waking.join()
+    return seen == ["done", "ETXTBSY"] and is_unharmed(job), seen
+
+
+@case("B370")
+def a_program_that_has_ended_on_a_dead_node_can_be_written(cluster, a, b):
+    install(a / "cat")
+    is_unharmed(start(b / "cat"))
+    cluster.mounts[b].kill()
+    return (seen := outcome(install, a / "cat")) == "done", seen
+
+
+@case("B370")
+def a_script_that_another_node_keeps_starting_can_be_written(cluster, a, b):
+    (a / "script").write_text("#!/bin/sh\n"), (a / "script").chmod(0o755)
+    command = ["sh", "-c", 'while :; do "$0"; done', b / "script"]
+    loops = [subprocess.Popen(command, stderr=subprocess.DEVNULL) for _ in range(16)]
+    time.sleep(1)
+    seen = {(open_to_write(a / "script"), outcome(os.truncate, a / "script", 10)) for _ in range(20)}
+    for loop in loops:
+        loop.kill()
+    return seen == {("done", "done")}, seen
 
 
 @case("B252")

@@ -162,6 +162,18 @@ def other_shared_locks_span_nodes(cluster, a, b):
     return seen == ["granted"] * 3, seen
 
 
+@case("B371")
+def a_readers_and_writers_lock_may_be_named_like_a_databases(cluster, a, b):
+    """The opening has had its first byte exclusively before: once by waiting for it, and once by trying."""
+    seen = []
+    for name, flags in ("waited-lock", 0), ("tried-lock", fcntl.LOCK_NB):
+        fcntl.lockf(file := create(b / name), fcntl.LOCK_EX | flags, 1)
+        fcntl.lockf(file, fcntl.LOCK_UN, 1 if flags else 0)
+        fcntl.lockf(create(a / name), fcntl.LOCK_SH, 1)
+        seen.append(join(file))
+    return seen == ["granted"] * 2, seen
+
+
 def use_sqlite(path, writes, seconds, patience=60):
     """Returns the errors, and the number of rows that it committed."""
     database, errors, rows = sqlite3.connect(path, timeout=patience, isolation_level=None), set(), 0

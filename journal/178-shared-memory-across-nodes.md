@@ -34,3 +34,15 @@ The script that first showed the defect then passed its five rounds with no erro
 ## Cost
 A process that opens such a database makes up to two more lock requests and four queries. No other file pays anything. A program that merely uses the same name, byte and handshake is refused like a database.
 Other users of shared memory in files, such as Berkeley DB's environments, are not recognised.
+
+## Review
+Somebody who had not written it tried these on real processes, at a load of 60 to 100.
+
+| Trial | Result |
+|---|---|
+| Seven threads in three processes on three nodes, three of them writing, for 90 s, with two takeovers and a mount paused for 5 s | 367 commits, all kept, and no stale count or failed check |
+| Twelve processes on six nodes that only read a WAL database, each opening it again and again, read-write, read-only or without the right to write | No error. But 1,232 connections in 60 s against 3,714 at `44879182`, and the slowest took 5.2 s against 0.6 s |
+| A reader's node dies | A writer with Python's default patience got "database is locked". A patient one went on after 44 s |
+| A plain lock on the first byte of `cache-lock` | Refused: [B371](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) |
+
+An eviction during a join was only read for, and not staged. The cases that allow a refusal still demand every commit that succeeded, so they are as strict as the scripts that they replace.

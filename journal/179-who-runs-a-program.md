@@ -25,3 +25,10 @@ A session that has been silent for 45 s does not count. A confined credential is
 
 ## What is left
 [B252](bug-B252-a-program-is-started-while-it-is-written.md) has the gaps. The largest is the reverse order: a start is not refused while another node has the file open for writing. That would take a query for each start, or a record of writers that each start could cache.
+
+## Review
+Somebody who had not written it tried it on real processes. A running program stayed guarded after 100 s of idleness, through two takeovers with the writer coming at once, and after a move to another rank.
+Sixty rounds of copying, stripping and running a program on alternate nodes met no refusal and no old version. Nor did a zombie, or a reader's mapping, keep a file busy.
+
+What did not hold was the 3 s: a node that was paused or dead, or that kept starting a script, made writers fail although nothing ran. [B370](bug-B370-a-finished-program-cannot-be-written.md) has the mend, by which those 3 s begin with the runner's answer.
+The case of H12 is as strict as it was.

@@ -192,6 +192,15 @@ pub struct Layout {
     pub extents: Vec<Extent>,
 }
 
+/// What a rank knows of other clients' runs of a program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Running {
+    No,
+    /// One has run it lately, and has yet to say whether it still does.
+    Perhaps,
+    Yes,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Error(Errno),
@@ -244,7 +253,7 @@ pub enum Answer {
     Writers(Writers),
     Snapshots(Box<SnapshotList>),
     IsSealed(bool),
-    IsRunning(bool),
+    IsRunning(Running),
     /// Those that must be sent again, each with the rank to send it to.
     NotNoted(Vec<Handle>),
 }

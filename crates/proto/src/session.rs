@@ -328,7 +328,7 @@ pub enum ToClient {
     },
     /// Whether the store has room only for the writes that clients have accepted already. A `Welcome` says that it has more.
     StoreFull(bool),
-    /// Somebody wants to write to this program. Send `RunsNoMore` as soon as that is true.
+    /// Somebody wants to write to this program. Send `Runs` again if it runs now, and `RunsNoMore` once it does not.
     ProgramWanted(Ino),
     /// The deposit is in the store.
     Deposited {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Ino,
+    ops::Running,
     session::{MAX_PROGRAMS, ToClient},
     time::EVICT_AFTER,
     token::{Access, OpenToken},
@@ -17,9 +18,17 @@ use crate::{context::Context, sessions::Sessions};
 
 #[derive(Default)]
 pub struct Programs {
-    /// Whether each has been told that its program is wanted.
-    runners: BTreeMap<(Ino, SessionNo), bool>,
+    runners: BTreeMap<(Ino, SessionNo), Stage>,
     by_session: BTreeMap<SessionNo, BTreeSet<Ino>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Announced,
+    /// It has been told that its program is wanted.
+    Asked,
+    /// It has answered that the program runs, and will withdraw it as soon as it does not.
+    Confirmed,
 }
 
 impl Programs {
@@ -40,7 +49,9 @@ impl Programs {
         });
         let files = self.by_session.entry(no).or_default();
         if is_believed && files.len() < MAX_PROGRAMS && files.insert(file) {
-            self.runners.insert((file, no), false);
+            self.runners.insert((file, no), Stage::Announced);
+        } else if let Some(stage @ Stage::Asked) = self.runners.get_mut(&(file, no)) {
+            *stage = Stage::Confirmed;
         }
     }
 
@@ -58,21 +69,27 @@ impl Programs {
 
     /// Whether another session than the asker may be running the file. Each is told once that it is wanted.
     /// One that has been silent for long enough to be evicted does not count, so a dead node blocks no file for good.
-    pub fn is_running(&mut self, cx: &mut Context, sessions: &Sessions, file: Ino, asker: SessionNo) -> bool {
-        let mut is_running = false;
-        for (&(_, no), is_told) in self.runners.range_mut((file, 0)..=(file, SessionNo::MAX)) {
+    pub fn is_running(
+        &mut self,
+        cx: &mut Context,
+        sessions: &Sessions,
+        file: Ino,
+        asker: SessionNo,
+    ) -> Running {
+        let mut running = Running::No;
+        for (&(_, no), stage) in self.runners.range_mut((file, 0)..=(file, SessionNo::MAX)) {
             if no == asker
                 || sessions.contact(no, cx.now.instant).is_none_or(|(_, silence)| silence >= EVICT_AFTER)
             {
                 continue;
             }
-            is_running = true;
-            if let Some(conn) = sessions.welcomed_conn(no).filter(|_| !*is_told) {
-                *is_told = true;
+            running = running.max(if *stage == Stage::Confirmed { Running::Yes } else { Running::Perhaps });
+            if let Some(conn) = sessions.welcomed_conn(no).filter(|_| *stage == Stage::Announced) {
+                *stage = Stage::Asked;
                 cx.send_without_lease(conn, ToClient::ProgramWanted(file));
             }
         }
-        is_running
+        running
     }
 
     pub fn sweep(&mut self, cx: &Context) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Core, Entry, Errno, Handle, Name, RankId,
     lock::FileLock,
-    ops::{Answer, MAX_PAGE_ENTRIES, Query},
+    ops::{Answer, MAX_PAGE_ENTRIES, Query, Running},
 };
 
 use super::Client;
@@ -125,7 +125,7 @@ impl Client {
         read!(self, caller, Read::IsSealed { node }, IsSealed)
     }
 
-    pub async fn is_running_elsewhere(&self, caller: &Caller, file: Handle) -> Result<bool> {
+    pub async fn is_running_elsewhere(&self, caller: &Caller, file: Handle) -> Result<Running> {
         read!(self, caller, Read::IsRunning { file }, IsRunning)
     }
 

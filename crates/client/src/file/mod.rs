@@ -106,7 +106,7 @@ impl Files {
             self.0.client.seal_step(caller, handle, SealStep::OpenForWriting).await?;
         }
         if access.write || access.truncate {
-            self.0.client.check_not_running(caller, handle, &core).await?;
+            self.0.client.check_not_running(caller, handle, &core, self.is_script(caller, handle)).await?;
         } else if access.execute {
             file.run = Some(self.0.client.begin_run(handle.ino));
         }
@@ -136,6 +136,12 @@ impl Files {
     /// An opening of anything that the caller has open in another way, such as a directory.
     pub fn open_to_lock(&self, caller: &Caller, handle: Handle) -> File {
         self.share(caller, handle, Access::default())
+    }
+
+    /// Linux itself runs only ELF files, and hands any other to an interpreter. One that cannot be read may be either.
+    async fn is_script(&self, caller: &Caller, handle: Handle) -> bool {
+        const ELF: &[u8] = b"\x7fELF";
+        self.share(caller, handle, Access::default()).read(0, ELF.len()).await.is_ok_and(|start| start != ELF)
     }
 
     fn may_open(&self, caller: &Caller, core: &Core, access: Access) -> Result<()> {
@@ -283,7 +289,7 @@ impl Files {
         if set.size.is_some() && !set.opened {
             let core = client.core(caller, handle).await?;
             if client.may(caller, WRITE, &core).is_ok() {
-                client.check_not_running(caller, handle, &core).await?;
+                client.check_not_running(caller, handle, &core, self.is_script(caller, handle)).await?;
             }
         }
         match client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {

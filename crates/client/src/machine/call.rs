@@ -5,7 +5,7 @@ use rankfs_proto::{
     Attr, Caller, Core, Entry, Handle, Name, RankId,
     content::Extent,
     lock::FileLock,
-    ops::{Answer, Change, Outcome, Query},
+    ops::{Answer, Change, Outcome, Query, Running},
     snapshot::SnapshotId,
 };
 
@@ -140,7 +140,7 @@ pub enum Value {
     /// A lock that is in the way, if any.
     Lock(Option<FileLock>),
     IsSealed(bool),
-    IsRunning(bool),
+    IsRunning(Running),
     Usage(Usage),
     Raw(Answer),
     /// `outcome` may be an `Error`, but is never `Moved`. If `early`, a [`Notice::Settled`] follows.

@@ -66,6 +66,10 @@ impl ClientMachine {
             return self.env.send(conn, ToRank::RunsNoMore(file));
         };
         (program.is_wanted, program.lingers_until) = (true, self.env.now);
+        if program.runs > 0 {
+            let token = program.token;
+            self.env.send(conn, ToRank::Runs { file, token });
+        }
         self.env.wake_by(self.env.now);
     }
 

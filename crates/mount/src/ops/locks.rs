@@ -152,7 +152,7 @@ impl Call {
             self.note_locking(file, &open, lock);
         }
         let job = self.leaving(&open, |it| (it.lock.family, it.lock.owner) == (lock.family, lock.owner));
-        let joining = self.admit_to_memory(&open, &job, lock).await?;
+        let joining = self.admit_to_memory(&open, &job, lock, waiting.is_some()).await?;
         if let Some(request) = waiting {
             let wait = self.mount.lock_waits.begin(request, open.clone(), lock);
             let gives_up = || wait.with(|it| it.is_interrupted || it.is_in_circle);

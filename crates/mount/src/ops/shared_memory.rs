@@ -96,8 +96,12 @@ impl Call {
         open: &'a OpenFile,
         job: &'a J,
         lock: FileLock,
+        waits: bool,
     ) -> Result<Option<Request<'a, J>>> {
-        self.note_probe(open, lock);
+        // No database waits for its probe.
+        if !waits {
+            self.note_probe(open, lock);
+        }
         let probe = *open.locking.memory.probe.lock();
         let Some((protocol, probed_at)) = probe.filter(|_| lock.family == LockFamily::Fcntl) else {
             return Ok(None);
@@ -109,6 +113,8 @@ impl Call {
             LockMode::Shared if lock == presence => {
                 return request.begin_to_join().await.map(|()| Some(request));
             }
+            // Nor does one give that byte up, but by closing the file. This is some other program's readers' and writer's lock.
+            LockMode::Unlock if lock == presence => *open.locking.memory.probe.lock() = None,
             _ if protocol.changers == protocol.presence => {}
             LockMode::Exclusive if SQLITE_CHANGE_LOCKS.contains(&lock.first) => {
                 request.begin_to_change().await?

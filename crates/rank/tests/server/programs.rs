@@ -3,7 +3,7 @@
 use rankfs_proto::{
     Caller, Identity, Ino, Role,
     machine::Conn,
-    ops::{Answer, Query},
+    ops::{Answer, Query, Running},
     session::{MAX_PROGRAMS, ToClient, ToRank},
     time::EVICT_AFTER,
     token::{Access, ClusterKey},
@@ -24,6 +24,10 @@ fn rig() -> (Rig, Conn, Conn) {
 }
 
 fn is_running(rig: &mut Rig, asker: Conn) -> bool {
+    ask(rig, asker) != Running::No
+}
+
+fn ask(rig: &mut Rig, asker: Conn) -> Running {
     rig.told.remove(&asker);
     let query = Query::IsRunning { file: FILE };
     rig.say(asker, ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
@@ -44,6 +48,16 @@ fn a_runner_is_told_once_and_does_not_block_itself() {
     assert_eq!(rig.told[&runner].iter().filter(|it| matches!(it, ToClient::ProgramWanted(FILE))).count(), 1);
     rig.say(runner, ToRank::RunsNoMore(FILE));
     assert!(!is_running(&mut rig, writer));
+}
+
+#[test]
+fn a_run_is_sure_only_once_its_runner_has_answered() {
+    let (mut rig, writer, runner) = rig();
+    rig.say(runner, RUNS);
+    rig.say(runner, RUNS);
+    assert_eq!([(); 2].map(|()| ask(&mut rig, writer)), [Running::Perhaps; 2]);
+    rig.say(runner, RUNS);
+    assert_eq!(ask(&mut rig, writer), Running::Yes);
 }
 
 #[test]
