@@ -5,7 +5,7 @@ import os
 import subprocess
 import sys
 
-from rig import case, sync
+from rig import case, fails, sync
 from stops import eventually, state
 from store import checkpoint, cold_holder
 
@@ -81,3 +81,13 @@ def program_that_hears_of_damage_does_not_wait(cluster, a, b):
         program = f"{WRITE}\ntry: os.{call}(3)\nexcept OSError as error: os._exit(error.errno)"
         given.append(start_job(a, program).wait(120))
     return given == [errno.EIO] * 2 and (b / "input").exists(), f"close and fsync gave {given}"
+
+
+@case("A213")
+def file_that_has_lost_writes_gets_no_new_name_until_it_is_emptied(cluster, a, b):
+    damage_output(cluster, a)
+    assert start_job(a, f"{WRITE}; os.close(3)").wait(120) == 1
+    before = [fails(call, a / "output", a / "done") for call in (os.rename, os.link)]
+    os.truncate(a / "output", 0)
+    after = fails(os.rename, a / "output", a / "done")
+    return all(before) and not after, f"a rename and a link failed: {before}; a rename after the truncation: {after}"

@@ -209,3 +209,20 @@ fn a_revoked_client_fails_its_calls_although_its_rank_has_moved() {
     stage.pass(60_000);
     assert!(stage.wires.values().all(|wire| !wire.open));
 }
+
+#[test]
+fn a_client_that_goes_on_after_an_eviction_has_neither_its_cache_nor_its_session() {
+    let mut stage = Stage::new(1).joined(&[0]);
+    stage.fetch(0, lookup("x"), absent()).unwrap_err();
+    let ticket = stage.change(unlink("a"));
+    stage.reply_early(0, 0, Outcome::Done);
+    let Some(Ok(Value::Changed { session, .. })) = stage.result(ticket) else { panic!() };
+    assert!(stage.cached(lookup("x")).is_some());
+    stage.tell(0, ToClient::Evicted { committed: Some(vec![(0, Outcome::Done)]) });
+    stage.welcome(0);
+
+    assert_eq!(stage.cached(lookup("x")), None);
+    let tied =
+        stage.call(Call::Change { caller: Caller::root(), change: unlink("b"), session: Some(session) });
+    assert_eq!(stage.result(tied), Some(Err(Error::SessionEnded)));
+}
