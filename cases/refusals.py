@@ -43,9 +43,9 @@ def job_waits_until(cluster, a, b, end):
     """A program leaves the output to be closed by its exit. Others on its mount are not troubled."""
     job = start_job(a, f"{WRITE}; os._exit(0)")
     try:
-        eventually(lambda: job.poll() is not None or "are refused" in cluster.run("status").stdout)
+        is_named = eventually(lambda: job.poll() is not None or "are refused" in cluster.run("status").stdout)
         assert job.poll() is None, f"the script gave {job.returncode}, and its input is there: {(b / 'input').exists()}"
-        assert "are refused" in cluster.run("status").stdout, "status does not name the wait"
+        assert is_named, "status does not name the wait"
         (a / "other").write_bytes(bytes(1 << 20))
         assert (b / "other").stat().st_size == 1 << 20 and (b / "input").exists()
     finally:

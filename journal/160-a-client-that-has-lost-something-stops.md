@@ -53,3 +53,15 @@ In `rankfs chaos` each process looks ten times a second, makes one more turn of 
 - A commit that a rank refuses, as for a damaged row, no longer refuses its job's next changes when its error went only to an exit. At first `program > out; rm in` could then lose both. The exit now waits ([A213](bug-A213-a-refused-commit-at-an-exit-is-unheard.md)).
   That guard rested on process groups and a timer, and its usual cause, the full store, now loses nothing ([journal 164](164-a-full-store-drops-no-byte.md)).
 - Each request of a mount reads one more atomic, twice. Each change, write, `stat` and failed look-up is spared a search of the records. Neither was measured.
+
+## Review
+A reader who wrote none of it attacked real mounts on the local store, for about ten minutes beside the mend of A213. Ceph was not tried.
+
+- **No needless stop** came of an eviction with a running program, an SQLite database in WAL mode that had been left, a `flock` that had just ended (8 turns), a wait for a lock, or an unanswered `mkdir`. That gave EIO, and had no effect.
+- **After a stop** no cached read, `sendfile`, mapping, `fstat`, seek, listing or `readlink` succeeded, on either rank.
+- **A stop with a deposit outstanding** kept the deposited copy, and lost only a later change. `client evict` refuses while a rank does not answer, so a stop with a rank down was not staged.
+- **Exits.** A `chmod`, a `chown` or a move to another rank by another node cost an exiting writer nothing. Damage did ([A213](bug-A213-a-refused-commit-at-an-exit-is-unheard.md)).
+
+**The changed tests** are as strict, given the rule, and so are the reversed verdicts. Two gaps were closed. No test of the machine still showed that a client which *goes on* after an eviction drops its cache and refuses
+changes that are tied to the old session. And the test that a file which has lost writes gets no new name had gone, though its rule had not.
+`rankfs chaos` accepts any stop that an eviction could explain, so only the simulator and the cases find a needless one.

@@ -18,6 +18,7 @@ State: mended
 - A stranger's call must not end the hold, or a `stat` at the wrong moment would bring the bug back. It fails, or passes if it is a `close` with no bytes of its own.
 - Unlike a full store, a fault refuses no write to another file.
 - A writer may be waiting for the very memory that is held, so it leaves that line and hears the error.
+- One of 5,200 new seeds failed the first form: while a truncation was on its way to end the fault, writes were given its old error. They now wait for the outcome.
 - A client that is shut out or closing holds nothing.
 
 **What it costs.** An exit that waits cannot be killed: mend the fault, or remove or truncate the file. A shell's own redirection, as in `echo x > f`, waits too, since `dup2` gives no error.

@@ -56,6 +56,13 @@ struct Cut {
     size: u64,
 }
 
+impl Hold {
+    /// A truncation is under way that may take the fault with it. Nobody is given its error until that is known.
+    fn may_be_cured(&self) -> bool {
+        self.fault.is_some() && !self.cuts.is_empty()
+    }
+}
+
 impl File {
     /// Whether the front of the backlog is a piece that the store has refused, and that is not with the rank.
     pub fn is_held(&self) -> bool {
@@ -65,8 +72,9 @@ impl File {
 
     /// The same, and it is not being tried again just now.
     pub fn is_refused(&self) -> bool {
-        let is_final =
-            |hold: &Hold| matches!(hold.stage, Stage::Resting(_) | Stage::Looking { tries: false });
+        let is_final = |hold: &Hold| {
+            matches!(hold.stage, Stage::Resting(_) | Stage::Looking { tries: false }) && !hold.may_be_cured()
+        };
         self.is_held() && self.hold.as_ref().is_some_and(is_final)
     }
 
@@ -191,6 +199,7 @@ impl Contents {
         else {
             return;
         };
+        let tries = tries || hold.may_be_cured();
         // One whose caller has gone may still be with the rank.
         hold.cuts.retain(|&op, _| self.ops.contains_key(&op) || self.outbox.call_of(op).is_some());
         match hold.stage {
@@ -276,6 +285,9 @@ impl Contents {
         file.written = now;
         let pieces = file.backlog.truncate(last_piece, size);
         self.discard(ino, pieces);
+        if self.fault_of(ino).is_some() {
+            self.try_again(ino);
+        }
         self.wake_waiters(ino);
     }
 }

@@ -206,3 +206,8 @@ fn forty_seeds_with_snapshots_pass() {
     let total = all_pass(0..40, Jobs::Snapshots);
     assert!(total.takeovers > 40, "too tame: {total:?}");
 }
+
+#[test]
+fn a_write_is_not_refused_for_a_fault_that_a_truncation_is_ending() {
+    all_pass(3_501_846..3_501_847, Jobs::Contents);
+}
