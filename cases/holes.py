@@ -6,6 +6,7 @@ import mmap
 import os
 import random
 import subprocess
+import tarfile
 from pathlib import Path
 
 from rig import MIB, case, create
@@ -109,4 +110,26 @@ def the_library_finds_holes_too(cluster, a, b):
     seeks = [(0, os.SEEK_DATA), (5 * GIB, os.SEEK_HOLE), (0, os.SEEK_CUR), (6 * GIB, os.SEEK_DATA), (-1, os.SEEK_HOLE)]
     found = [library.rankfs_lseek(fs, file, long(offset), whence) for offset, whence in seeks]
     library.rankfs_disconnect(fs)
-    return found == [5 * GIB, 5 * GIB + 4, 5 * GIB + 4, -errno.ENXIO, -errno.ENXIO], f"the seeks gave {found}"
+    return found == [5 * GIB, 5 * GIB + 512, 5 * GIB + 512, -errno.ENXIO, -errno.ENXIO], f"the seeks gave {found}"
+
+
+@case("A362")
+def an_archive_of_a_sparse_file_can_be_read(cluster, a, b):
+    """GNU tar pads each run of data to 512 bytes, but leaves the padding out of the member's size."""
+    (a / "tree").mkdir()
+    with open(a / "tree/a", "wb") as file:
+        file.truncate(9 * MIB + 1)
+        for offset in (7, 1000, 4095, 70_001, 4 * MIB - 3, 4 * MIB + 9, 6 * MIB + 1, 9 * MIB - 5):
+            os.pwrite(file.fileno(), b"data", offset)
+    (a / "tree/b").write_text("the next member")
+    wrong = []
+    for form in ("gnu", "posix"):
+        archive = cluster.folder / form
+        subprocess.run(["tar", "-Scf", archive, f"--format={form}", "a", "b"], cwd=b / "tree", check=True)
+        listed = subprocess.run(["tar", "-tf", archive], check=False, capture_output=True, text=True)
+        wrong += [(form, listed.stdout, listed.stderr)] * (listed.returncode != 0 or listed.stdout != "a\nb\n")
+        with tarfile.open(archive) as members:
+            is_right = members.extractfile("a").read() == (a / "tree/a").read_bytes()
+        wrong += [(form, "Python unpacks other bytes")] * (not is_right)
+    runs = shown(b / "tree/a")[0]
+    return not wrong and len(runs) == 6, f"{wrong} went wrong; the file has data at {runs}"

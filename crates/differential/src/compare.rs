@@ -114,12 +114,14 @@ fn same_bytes(local: &[u8], mounted: &[u8]) -> Result<()> {
     }
 }
 
-/// A disk has holes only in whole blocks, and a mount to the byte. So the mount may have more, but only over zeros.
+/// A disk has holes only in whole blocks, and a mount in sectors. So the mount may have more, but only over zeros.
 /// It fills holes when it joins the extents of a crowded chunk, but no file here lives to have that many.
 fn same_holes(local: &Sparse, mounted: &Sparse, may_count_holes: bool) -> Result<()> {
     for hole in &mounted.holes {
         let is_empty = local.bytes.get(hole.clone()).is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0));
         ensure!(is_empty, "the mount calls {hole:?} a hole, which has data");
+        let is_aligned = [hole.start, hole.end].iter().all(|&at| at % 512 == 0 || at == mounted.bytes.len());
+        ensure!(is_aligned, "the hole {hole:?} is not of whole sectors");
     }
     for hole in &local.holes {
         let is_found = mounted.holes.iter().any(|it| it.start <= hole.start && hole.end <= it.end);
@@ -127,8 +129,10 @@ fn same_holes(local: &Sparse, mounted: &Sparse, may_count_holes: bool) -> Result
     }
     let data = mounted.bytes.len() - mounted.holes.iter().map(Range::len).sum::<usize>();
     let (stored, most) = (mounted.stored_bytes, if may_count_holes { mounted.bytes.len() } else { data });
+    // `st_blocks` goes by bytes, so it need not count the rest of a sector that has some.
+    let least = local.bytes.iter().filter(|&&byte| byte != 0).count().max(data.div_ceil(512));
     ensure!(
-        (data..=most.max(1).next_multiple_of(512)).contains(&stored),
+        (least..=most.max(1).next_multiple_of(512)).contains(&stored),
         "`st_blocks` counts {stored} bytes, for {data}"
     );
     Ok(())

@@ -11,6 +11,9 @@ use rankfs_proto::{
 use super::{File, Result};
 use crate::Extents;
 
+/// Data is shown in whole sectors, as on a disk. GNU tar counts on that, and writes a corrupt archive otherwise.
+const SECTOR_BYTES: u64 = 512;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Region {
     Data,
@@ -67,7 +70,9 @@ impl File {
         let mut found = self.client().extents(&self.caller, self.handle(), chunk).await?;
         // Only their places matter, and every opening may keep a window.
         for extent in &mut found.extents {
-            extent.data = Data::Hole { length: extent.length() as u32 };
+            let end = extent.end().next_multiple_of(SECTOR_BYTES).min(found.core.size).max(extent.end());
+            extent.offset -= extent.offset % SECTOR_BYTES;
+            extent.data = Data::Hole { length: (end - extent.offset) as u32 };
         }
         let window = Arc::new(Window { first_chunk: chunk, found });
         *self.survey.0.lock() = Some(window.clone());
