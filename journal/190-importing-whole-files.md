@@ -32,3 +32,9 @@ Only the last was built. The first two were ruled out by what they cannot promis
 In a build at level 1, on three cores of an overloaded machine, 8,877 names took 4.7 s, and `rsync -aHAXS` through a mount 77.6 s.
 The run of 262,399 names is in [the guide](../docs/importing.md#speed), and was made before the last of those revokes went. Its second importer used 49 s of processor time for 245,000 names, most of it on one thread, which is what would bound it on a quiet machine.
 On RADOS, 9,034 names took 7.7 s at level 1. A tree 3,000 directories deep took 2.5 s.
+
+## Review
+Somebody who wrote none of it attacked this, holes and times of access together, on real processes with the local store.
+A second import gave directories away in four ways ([H360](bug-H360-a-second-import-gives-a-directory-away.md)), and replaced files that had been saved by a rename ([A360](bug-A360-a-second-import-replaces-a-saved-file.md)). So it now keeps one note on each directory.
+[A361](bug-A361-rsync-by-size-destroys-the-only-copy.md) stays open. What held: an import of 340 files onto a store with room for 210 failed at once, named no torn file, and was completed once there was room. So did hard links that were edited, parted or added to, and an import from a snapshot's mount.
+The tests that went over to `--listing` assert what they did, and the one that now waits for its count of inodes wants the same count.

@@ -15,3 +15,8 @@ So a sparse file of the first release shows no holes, and costs no request.
 **No file with a size shows zero blocks.** GNU tar takes such a file for one hole without seeking, and stores through a mapping are not counted until they are written back. The mount also shows no holes in `st_blocks` while a file may have such stores.
 
 **Result.** A copy of 4 bytes after a hole of 256 MiB took 257 MiB of the store, and now takes under one. A file of 1 TiB with three runs of data keeps exactly those through `cp` and `tar -S`.
+
+## Review
+No false hole was found. About 2,200 rounds mixed stores through a mapping, writes, appends, punches, truncations and another node's writes, and then copied by seeks, `cp`, `tar -S`, `bsdtar` or `rsync -S`. 115,130 seeks raced four writers.
+A full store, a mapping of 400 MiB, a snapshot and a sealed tree held too. But holes to the byte made GNU tar write corrupt archives ([A362](bug-A362-tar-writes-a-corrupt-archive-of-a-sparse-file.md)), so seeks now go by sectors.
+The simulator's reference is as strict as before about all but the new count, which it bounds from one side.

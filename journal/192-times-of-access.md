@@ -25,3 +25,8 @@ A note names the time that it replaces, so it cannot undo one that another node 
 The times of a file with several names are never cached. Its reader asks after 1 s, 2 s and so on up to 512 s, in batches, and the rank decides.
 
 Sealed files keep their times, since their pages are cached with no capability, and no purge can remove them. Read-only mounts and credentials do move times, unlike Linux's: a reference that only such nodes read is in use all the same.
+
+## Review
+For 50 s, readers on two mounts ran beside renames and links between ranks, migrations, snapshots and two killed holders. No link count or mtime was wrong, three mounts agreed on every time of access, and `check` found nothing. A snapshot kept its old time.
+`cp -a`, `mv`, `bsdtar` and `tar --atime-preserve` did as on a local disk, except for tar on a file with two names. That, and `rsync -U`, open a file without reading it ([C360](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md)).
+The differential test's `noatime` keeps its old check as strict, and has a check of its own for reads.

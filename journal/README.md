@@ -274,6 +274,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A222 | [An eviction with no server fault loses the writes that were uploaded and not committed](bug-A222-eviction-loses-uploaded-bytes.md) | mended |
 | A290 | [An import, and then `rsync --remove-source-files`, destroys the only copy](bug-A290-an-import-loses-the-only-copy.md) | mended |
 | A291 | [A purge by time of access deletes files that are in use](bug-A291-a-purge-deletes-files-in-use.md) | mended |
+| A360 | [A second import replaces a file that was saved in rankfs](bug-A360-a-second-import-replaces-a-saved-file.md) | partly mended |
+| A361 | [`rsync --size-only --remove-source-files` destroys the original of a file without contents](bug-A361-rsync-by-size-destroys-the-only-copy.md) | open |
+| A362 | [`tar -S` writes a corrupt archive of a sparse file](bug-A362-tar-writes-a-corrupt-archive-of-a-sparse-file.md) | mended |
 | A321 | [The health check for Slurm misses a mount, or resumes a node without it](bug-A321-slurms-check-resumes-a-broken-node.md) | mended |
 | A322 | [Overlapping calls of `syncfs` succeed on a full store](bug-A322-syncfs-succeeds-on-a-full-store.md) | mended |
 | A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open** |
@@ -451,6 +454,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C282 | [Inode numbers collide in programs that keep them as doubles](bug-C282-inode-numbers-collide-as-doubles.md) | mended |
 | C290 | [Copies fill a file's holes, and the store](bug-C290-copies-fill-holes.md) | mended |
 | C332 | [Clients that only read use up a rank's inode numbers](bug-C332-readers-use-up-inode-numbers.md) | **open** |
+| C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | open |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -652,6 +656,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H281 | [A descriptor can show an access list that another node has changed](bug-H281-a-descriptor-shows-an-old-list.md) | **open** |
 | H330 | [With `noacl`, a list's mask lets its whole group in](bug-H330-noacl-widens-access.md) | mended |
 | H331 | [Long access lists fill a mount's memory](bug-H331-long-lists-fill-a-mounts-memory.md) | mended |
+| H360 | [A second import opens a user's directory to another](bug-H360-a-second-import-gives-a-directory-away.md) | mended |
 | H264 | [Small files reach Ceph in the clear](bug-H264-small-files-reach-ceph-in-the-clear.md) | mended |
 | H265 | [An issued Ceph key can be read by anyone](bug-H265-an-issued-ceph-key-is-open.md) | mended |
 

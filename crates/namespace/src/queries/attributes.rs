@@ -9,6 +9,7 @@ use rankfs_proto::{
 
 use crate::{
     changes::{Xattrs, check_namespace},
+    import::ORIGIN_XATTR,
     rows::{Key, StoredCounts},
     stop::{Obstacle, Step, Stop},
     view::{Node, View},
@@ -83,6 +84,9 @@ pub fn get_xattr(view: &mut View, caller: &Caller, ino: Ino, name: &Name) -> Ste
 pub fn list_xattrs(view: &mut View, caller: &Caller, ino: Ino) -> Step<Answer> {
     let node = view.home(ino)?;
     let xattrs: Xattrs = view.get(node.rank, Key::Xattrs(ino))?.unwrap_or_default();
-    let shown = xattrs.into_keys().filter(|name| caller.is_root() || !name.starts_with(b"trusted."));
+    let shown = xattrs
+        .into_keys()
+        .filter(|name| &**name != ORIGIN_XATTR)
+        .filter(|name| caller.is_root() || !name.starts_with(b"trusted."));
     Ok(Answer::Names(node.core().acls.names().chain(shown).collect()))
 }

@@ -59,7 +59,7 @@ pub struct Args {
     checksum: bool,
     // Off by default. It gains no speed. It is off because such a file may be somebody's only copy. Turn it on if nobody has
     // begun to work in the new place. See journal 190.
-    /// Also replace files that have been written in rankfs
+    /// Also replace files that have been written in rankfs, and open directories that are not copies of their sources
     #[arg(long, conflicts_with_all = ["listing", "generate"])]
     overwrite: bool,
     /// Leave out this extended attribute; may be repeated

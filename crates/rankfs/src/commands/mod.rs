@@ -86,7 +86,7 @@ enum Command {
     Backup(backup::Args),
     /// Put a backup of the metadata into a stopped cluster
     Restore(restore::Args),
-    /// Bulk-load a tree of names and attributes, all or nothing, while the cluster serves
+    /// Copy a tree in, or bulk-load names without contents, while the cluster serves
     Import(import::Args),
     /// Verify the stored metadata, the namespace and the contents; the exit status is not 0 on any damage
     Check(check::Args),

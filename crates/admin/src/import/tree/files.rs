@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use rankfs_client::file::Access;
 use rankfs_proto::{
-    Attr, Caller, Counts, Handle, Kind, Name,
+    Attr, Caller, Counts, Handle, Kind, Name, Timestamp,
     ops::{NewNode, SetAttr},
 };
 
@@ -13,6 +13,7 @@ use super::{
     Importer,
     attributes::{self, times_of},
     contents,
+    origins::{copied_since, may_let_more_in},
     source::{Original, Xattrs},
     tally::Done,
 };
@@ -24,6 +25,7 @@ const READING: Access = Access { read: true, write: false, execute: false, trunc
 /// A name in the file system, and what it held when the importer looked.
 pub struct Place {
     pub dir: Handle,
+    pub original_dir: Arc<Original>,
     pub name: Name,
     pub found: Option<Attr>,
 }
@@ -111,9 +113,9 @@ impl Importer {
                 {
                     return Ok(false);
                 }
-                // A size and a time can be given to any file. So they must not be enough to hand one to another user,
+                // A size and a time can be given to any file. So they must not be enough to open one to another user,
                 // nor to pass over an original that has been touched since.
-                let is_in_doubt = found.core.uid != core.uid
+                let is_in_doubt = may_let_more_in(original, &found.core)
                     || original.ctime().seconds.saturating_add(CLOCK_SLACK_SECONDS)
                         >= found.counts.ctime.seconds;
                 if !(is_in_doubt || self.options.checksum) {
@@ -138,20 +140,28 @@ impl Importer {
                 .map(|_| None)
                 .map_err(|error| anyhow::Error::new(error).context("a directory has its name"));
         }
+        let since = copied_since(&self.client, &place.original_dir, place.dir).await?;
         ensure!(
-            self.options.overwrite || !was_written_here(found, original),
+            self.options.overwrite || !was_written_here(found, original, since),
             "a file that was written in rankfs has its name: move that away, or use --overwrite"
         );
         Ok(Some(found))
     }
 }
 
-/// Whether it may be somebody's only copy, since its time cannot have come from an import.
-fn was_written_here(found: &Attr, original: &Original) -> bool {
+/// Whether it may be somebody's only copy, since its time is not one that an import has brought. `since` is when the first
+/// import to its directory began, if there was one from the original's.
+fn was_written_here(found: &Attr, original: &Original, since: Option<Timestamp>) -> bool {
     let Counts { mtime, ctime, .. } = found.counts;
     let holds_anything = found.core.version > 0 || found.core.kind == Kind::Symlink;
+    // Every import has then brought the time that the original has now.
+    let is_original_untouched = since.is_some_and(|since| original.ctime() < since);
+    // It goes by the original's mtime, since a `chmod -R` of the source moves every ctime.
+    let is_newer = original.mtime() < mtime && since.is_none_or(|since| since <= mtime);
     // An mtime beyond the ctime was set by hand.
     holds_anything
         && mtime != original.mtime()
-        && (mtime == ctime || (original.ctime() < mtime && mtime < ctime))
+        && (mtime == ctime
+            || is_original_untouched
+            || ((is_newer || original.ctime() < mtime) && mtime < ctime))
 }

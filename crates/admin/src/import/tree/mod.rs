@@ -3,12 +3,13 @@
 //! ```text
 //! walk.rs ─▶ files.rs ─▶ contents.rs, attributes.rs ─▶ stage.rs: a rename gives the whole file its name
 //! ```
-//! It keeps no notes. A run compares each name with what it finds, so the same code resumes and brings a copy up to date.
+//! It keeps no notes of its progress. A run compares each name with what it finds, so the same code resumes and brings a copy up to date.
 
 mod attributes;
 mod contents;
 mod files;
 mod links;
+mod origins;
 mod source;
 mod stage;
 mod tally;
@@ -37,7 +38,7 @@ pub struct Options {
     pub rank: Option<RankId>,
     /// Compares the contents of every file that is there already.
     pub checksum: bool,
-    /// Replaces files that were written in the file system, too.
+    /// Replaces files that were written in the file system too, and opens directories that are not their sources' copies.
     pub overwrite: bool,
     pub without_xattrs: Vec<Name>,
 }
@@ -64,6 +65,7 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
     let xattrs = XattrFilter { left_out: options.without_xattrs.clone() };
     xattrs.wanted_of(&original)?;
     let (top, is_new) = find_or_make_top(paths, path, options.rank).await?;
+    origins::adopt(client, &options, &original, &top).await?;
 
     let importer = Arc::new(Importer {
         client: client.clone(),

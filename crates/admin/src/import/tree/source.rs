@@ -11,6 +11,7 @@ use std::{
         unix::fs::{FileExt, MetadataExt},
     },
     path::Path,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -52,6 +53,11 @@ pub struct Original {
 /// Tells the names of one file from those of others. A number alone may be used again while an import runs.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Identity([u64; 3], Timestamp);
+
+/// Tells a directory from all others of its file system, from one run to the next: its number, and when it was made if that is
+/// known. It is stored.
+#[derive(PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Birth(u64, Option<Duration>);
 
 impl Original {
     /// It follows a symlink.
@@ -107,6 +113,10 @@ impl Original {
 
     pub fn identity(&self) -> Identity {
         Identity([self.stat.dev(), self.stat.ino(), self.stat.size()], self.mtime())
+    }
+
+    pub fn birth(&self) -> Birth {
+        Birth(self.stat.ino(), self.stat.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()))
     }
 
     pub fn holds(&self, name: &[u8]) -> bool {

@@ -15,6 +15,7 @@ use super::{
     Importer,
     attributes::{self, times_of},
     files::Place,
+    origins,
     source::{Changed, Original},
     tally::Done,
 };
@@ -182,7 +183,7 @@ impl Importer {
 
     async fn look_up(&self, dir: &Directory, name: &Name) -> Result<Place> {
         let found = if dir.is_new { None } else { super::find(&self.client, dir.copy, name).await? };
-        Ok(Place { dir: dir.copy, name: name.clone(), found })
+        Ok(Place { dir: dir.copy, original_dir: dir.original.clone(), name: name.clone(), found })
     }
 
     async fn import_directory(
@@ -203,6 +204,7 @@ impl Importer {
                 (self.client.mkdir(root, place.dir, &place.name, 0).await?.outcome, true)
             }
         };
+        origins::adopt(&self.client, &self.options, &original, &copy).await?;
         let was_guarded_anew = self.guard(&original, &copy).await?;
         let dir = Arc::new(Directory { original, copy: copy.handle, is_new, path });
         self.fill(&dir).await?;
