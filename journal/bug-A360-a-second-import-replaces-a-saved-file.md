@@ -10,6 +10,7 @@ State: partly mended
 
 **Mend.** Each directory notes when its first import began ([H360](bug-H360-a-second-import-gives-a-directory-away.md)). A file with another mtime than its source's is also spared if the source has not changed since then, or if that mtime is later than both the source's and that time.
 Sparing every newer file was the first idea, but it would refuse each source that was replaced by an older file. A source whose clock is behind can get a file spared for nothing, which is reported.
+So can one that was changed after the first run, imported, and then replaced by an older file. In 154 runs with 25 random changes to the source before each, renames and links among them, 131 names were refused although nobody had written in rankfs. A refusal loses nothing, so that was accepted.
 
 **Test.** The cases of A360, in `cases/moving_in_again.py`.
 
