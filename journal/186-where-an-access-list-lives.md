@@ -47,12 +47,14 @@ By someone who wrote none of it, on real processes, on the local store and Linux
 | Trial | Result |
 |---|---|
 | 21 kinds of call by a user whom a list shuts out or its mask would let in, on eight kinds of mount, in plain and sealed trees, against ext4 | `noacl` allowed up to seven that ext4 refuses ([H330](bug-H330-noacl-widens-access.md), mended). `nodefault_permissions` allows a watch and `dir/..`, as it does with modes ([H7](bug-H7-kernel-checks-nothing.md)). The rest agreed |
-| 164 cases of names, access, pages, locks and programs, with a build that showed root's files as another's, so that each of root's checks fetched a list, and that flipped a bit of each shown inode number | 162 passed. One takes `st_ino` for the stored number, as it may on rank 0, and one had been copied without its fixture |
+| 203 cases of names, access, pages, locks, appends and programs, with a build that showed root's files as another's, so that each of root's checks fetched a list, and that flipped a bit of each shown inode number | 201 passed. One takes `st_ino` for the stored number, as it may on rank 0, and one had been copied without its fixture |
 | Ten scripts of a group's member on rank 1, with rank 0 stopped for 12 s | Nine ran. `rsync` waited, as it does with the first release |
 | A list is removed while a friend has the file open, also with a squashed and a confined credential | Its writes land, and a new `open` is refused |
 | An overlay on the mount, a user namespace, a snapshot from before a list changed | Right |
 | Tens of thousands of directories with two lists of 511 entries | The mounts' memory had no fitting bound ([H331](bug-H331-long-lists-fill-a-mounts-memory.md), mended) |
 | A member opens a pipe in a loop, while a list with a wide mask is set and removed 300 times | It got in 47 to 257 times, though neither state allows it: the kernel reads the mode and the list one after the other. On ext4 it got in 60 and 107 times. So this was left |
+| One node changes a list 4,344 times, through five kills and six pins, while four processes on another check by path and by descriptor, and one of them writes | All 26,382 rounds of checks that lay between two changes were right |
+| The tree of [189](189-a-tree-moved-in-and-out.md) through `import --tree`, a backup, a restore and a seal | No difference, and the same inode numbers after the restore |
 | A tree moved in and out | No difference ([189](189-a-tree-moved-in-and-out.md)) |
 
 The changed tests are as strict as before. The differential test's two wider tolerances only put an `fstat` first, and its checks of holes and times of access are new.

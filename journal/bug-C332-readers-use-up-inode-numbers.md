@@ -2,7 +2,7 @@
 
 State: open
 
-**How it showed.** 200 runs of `rankfs fs stat /` took 200 of rank 0's ranges. A takeover took none. A rank with none left gives ENOSPC for anything new in its directories. That was not staged: the times below are worked out from [the limits](188-inode-numbers-of-53-bits.md).
+**How it showed.** 200 runs of `rankfs fs stat /` took 200 of rank 0's ranges. A takeover took none. A rank with none left gives ENOSPC for anything new in its directories. The times below are worked out from [the limits](188-inode-numbers-of-53-bits.md).
 
 | Sessions with one rank | 2^31 ranges: ranks 0 to 15 | 2^28: those after a restore | 2^27: ranks 16 to 143 | 2^24: those after a restore, or higher ranks | 2^17: the worst |
 |---|---|---|---|---|---|
@@ -18,5 +18,6 @@ So a site that only mounts is safe for years, unless it has over 16 ranks and fi
 **Cause.** One counter numbers both sessions and ranges, and short numbers leave room for fewer ranges.
 
 **Why it is open.** Giving ranges only to sessions that make something changes the stored ledger and the replay of early replies, which needs the simulator's time. Nothing is lost meanwhile: `rankfs status` warns from 80% on, and another rank can take the directories.
+A build with only 30 ranges on rank 0 showed that: writes, links, renames, snapshots, backups and seals went on, and a pin ended the refusals. But the root cannot be pinned, so only a restore lets anything be made in `/` again.
 
 **Test.** The case `readers_use_up_inode_numbers`, which is expected to fail.
