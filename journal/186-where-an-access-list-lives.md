@@ -42,7 +42,7 @@ at most 1 MiB of them. Results are charged for theirs only at the next measureme
 The differential test did not find [H281](bug-H281-a-descriptor-shows-an-old-list.md) in nearly 40,000 steps. Reading the kernel's source did.
 
 ## Review
-By someone who wrote none of it, on real processes, on the local store and Linux 7.3.
+By someone who wrote none of it, for 26 minutes, on real processes, the local store and Linux 7.3.
 
 | Trial | Result |
 |---|---|

@@ -12,6 +12,6 @@ So could a user whom a list shut out. Files' contents and directories' listings 
 **Mend.** Each check begins with a request for the attributes. Such a mount refuses that if the mode gives the caller more than the list does, unless the caller's stack shows that it is no check. So `stat` and `ls -l` still work.
 The kernel keeps no attributes there for a sealed inode that has a list. Answering with a narrower mode would not do, since the kernel keeps one mode for all callers.
 
-**Test.** The case `noacl_lets_in_whom_a_list_shuts_out`. Before the mend the member could do all that the owner could.
+**Test.** The case `noacl_lets_in_whom_a_list_shuts_out`. Before the mend the member could do all that the owner could. It passes on Linux 6.1 too.
 
 **Cost.** The request does not say which right is wanted. So on such a mount that caller also loses the rights that the list does give it. Nothing changes for inodes with no list, or on other mounts.
