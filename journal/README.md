@@ -280,6 +280,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A321 | [The health check for Slurm misses a mount, or resumes a node without it](bug-A321-slurms-check-resumes-a-broken-node.md) | mended |
 | A322 | [Overlapping calls of `syncfs` succeed on a full store](bug-A322-syncfs-succeeds-on-a-full-store.md) | mended |
 | A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open** |
+| A351 | [A script's steps lose their order if one runs in a process group of its own](bug-A351-steps-in-two-process-groups.md) | **open** |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -525,6 +526,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E261 | [A mount with a useless Ceph key loses every large file](bug-E261-a-mount-with-a-useless-key.md) | mended |
 | E262 | [A pool at its quota of objects is called healthy](bug-E262-a-quota-of-objects-is-called-healthy.md) | mended |
 | E263 | [An erasure-coded metadata pool is accepted](bug-E263-an-erasure-coded-metadata-pool.md) | mended |
+| E350 | [If `abandon-tail` fails once, the rank's deposits run without the records that they build on](bug-E350-abandoned-tail-keeps-its-deposits.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |

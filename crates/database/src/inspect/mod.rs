@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use backup::{RankImage, erase_ranks, find_a_holder, last_epoch};
 pub use packs::{LostTail, PackReport};
 use rankfs_proto::{Epoch, RankId};
-use rankfs_store::SharedStore;
+use rankfs_store::{SharedStore, StoreError};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -191,7 +191,14 @@ impl Inspector {
     }
 
     /// Lets the next takeover cut an end of the journal that has rotted. Returns its length, or `None` if there is none.
-    pub async fn abandon_tail<N: DeserializeOwned>(&self, consent: Consent) -> Result<Option<u64>, Failure> {
+    ///
+    /// `first` gives up whatever else may build on that end. It runs only if there is one that `consent` covers, and
+    /// nothing is abandoned unless it succeeds.
+    pub async fn abandon_tail<N: DeserializeOwned>(
+        &self,
+        consent: Consent,
+        first: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<Option<u64>, Failure> {
         let mut last_sound = self.manifest.checkpoint.position.seq;
         let tail = match self.journal::<N>(|record| last_sound = record.seq).await {
             Err(Failure::RottenTail(tail, _)) => tail,
@@ -206,6 +213,7 @@ impl Inspector {
                 self.manifest.reached.seq.saturating_sub(last_sound)
             )));
         }
+        first.await.map_err(Failure::Store)?;
         // A segment that was put back by hand may have become shorter than it was.
         bookmark::remove(&self.objects, tail.segment.epoch).await?;
         tail.abandon(&self.objects).await.map(|()| Some(length))

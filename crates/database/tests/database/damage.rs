@@ -77,7 +77,7 @@ fn tear(world: &World, name: &str, length: usize) {
 
 fn abandon_tail(world: &World) -> Result<Option<u64>, Failure> {
     let inspector = Inspector::open(Arc::new(world.store.clone()), 3).now_or_never().unwrap()?.unwrap();
-    inspector.abandon_tail::<usize>(Consent::OneAppend).now_or_never().unwrap()
+    inspector.abandon_tail::<usize>(Consent::OneAppend, async { Ok(()) }).now_or_never().unwrap()
 }
 
 fn the_last_record_is_cut_and_stays_cut(world: &mut World) {

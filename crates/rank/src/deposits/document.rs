@@ -128,7 +128,8 @@ pub async fn update<T>(
     loop {
         let (before, guard) = match store.load(&name).await {
             Ok((stored, guard)) => {
-                let damage = || StoreError::Damaged("it is damaged, or a later version wrote it".to_owned());
+                let damage =
+                    || StoreError::Damaged(format!("`{name}` is damaged, or a later version wrote it"));
                 (Document::decode(&stored).ok_or_else(damage)?, Some(guard))
             }
             Err(StoreError::Missing) => (Document::default(), None),

@@ -55,7 +55,7 @@ pub struct Deposits {
     intake: Intake,
     closing: Closing,
     sweep: Sweep,
-    /// Why an eviction cannot go on.
+    /// What an eviction waits for.
     trouble: Option<String>,
 }
 
@@ -101,11 +101,11 @@ impl Deposits {
     /// Carrying on without the document could lose what a sync has called safe, so only an administrator may decide that.
     pub fn report_unreadable(&mut self, why: &str) {
         let trouble = format!(
-            "a client cannot be evicted until `{}` in the metadata pool can be read ({why})",
+            "`{}` in the metadata pool, which it must read and write before it evicts a client ({why})",
             object_of(self.rank)
         );
         if self.trouble.replace(trouble.clone()).is_none() {
-            tracing::error!("{trouble}");
+            tracing::error!("this rank waits for {trouble}");
         }
     }
 

@@ -64,12 +64,10 @@ async fn open(store: SharedStore, rank: RankId) -> Result<Inspector> {
 
 async fn abandon_tail(store: SharedStore, rank: RankId, consent: Consent) -> Result<()> {
     let inspector = open(store.clone(), rank).await?;
-    let abandoned = inspector.abandon_tail::<Edit>(consent).await;
+    let discard = discard_deposits(store, rank, inspector.summary().epoch);
+    let abandoned = inspector.abandon_tail::<Edit>(consent, discard).await;
     let bytes =
         abandoned.context("nothing was abandoned")?.context("that journal has no damaged tail left")?;
-    discard_deposits(store, rank, inspector.summary().epoch)
-        .await
-        .context("its deposits were not discarded")?;
     say(format_args!(
         "The next holder will cut {bytes} bytes, and evict every client. Run `rankfs rank fail {rank}`, then `rankfs check`, and mount again."
     ))

@@ -375,7 +375,12 @@ fn after_an_abandoned_tail_no_session_lives_on_and_no_number_is_given_again() {
     scene.metadata.tamper(&name, |bytes| bytes.truncate(sound + 5)).unwrap();
     assert!(damage(&mut scene).contains("abandon-tail"));
     let inspector = Inspector::open(Arc::new(scene.metadata.clone()), 0).now_or_never().unwrap().unwrap();
-    inspector.unwrap().abandon_tail::<Edit>(Consent::AnyLength).now_or_never().unwrap().unwrap();
+    inspector
+        .unwrap()
+        .abandon_tail::<Edit>(Consent::AnyLength, async { Ok(()) })
+        .now_or_never()
+        .unwrap()
+        .unwrap();
     scene.lift(readers);
     [A, B].into_iter().for_each(|client| scene.excuse_eviction(client, 0));
     try_again(&mut scene);
