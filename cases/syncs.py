@@ -8,7 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from durable import earn_early_replies, jam, outcome
+from durable import earn_early_replies, jam, kill, outcome, servers
 from full import OUTPUT, error_of, make_room, refused_file, small_pool
 from rig import case, expected_to_fail, on
 from stops import lose_a_lock
@@ -26,6 +26,7 @@ def syncfs(path):
 def stop_every_daemon(cluster):
     status = json.loads(cluster.run("status", "--json").stdout)
     pids = [daemon["pid"] for kind in ("ranks", "standbys", "monitors") for daemon in status[kind]]
+    pids = [pid for pid in pids if pid]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     return lambda: [os.kill(pid, signal.SIGCONT) for pid in pids]
@@ -125,9 +126,27 @@ def no_syncfs_succeeds_while_bytes_wait_for_room(cluster, a, b):
 @case("A323")
 @expected_to_fail
 def no_syncfs_succeeds_on_a_mount_that_has_stopped(cluster, a, b):
-    """It passes from Linux 6.18 on."""
+    """It fails on Linux 6.12, and passes from 6.18 on."""
     files, call = [os.open(a, os.O_RDONLY) for _ in range(6)], ctypes.CDLL(None).syncfs
     lose_a_lock(cluster, a)
     with ThreadPoolExecutor(6) as pool:
         successes = sum(pool.map(lambda file: sum(call(file) == 0 for _ in range(30)), files))
     return successes == 0, f"{successes} of 180 calls succeeded"
+
+
+@case("A324")
+def a_mount_can_be_killed_while_a_sync_and_its_unmount_wait(cluster, a, b):
+    """A sync of its device stands for one of the machine, or for the kernel's own write of the page."""
+    device = os.path.basename(os.path.dirname(os.path.realpath(loop_device_of(a))))
+    earn_early_replies(a)
+    doomed, mend = servers(cluster), jam(cluster, 0)
+    # Whether it is answered early or waits, it stays unsafe.
+    maker = subprocess.Popen(["mkdir", a / "unsafe"])
+    outcome(maker.wait, within=3), maker.kill(), kill(doomed)
+    waiters = [cluster.mounts[a]]
+    for command in [["sync", f"/dev/{device}"]] * 2 + [["umount", "--lazy", "--no-canonicalize", a]]:
+        waiters.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        time.sleep(3)
+    cluster.mounts[a].kill(), mend()
+    ended = [outcome(waiter.wait, within=90) for waiter in waiters]
+    return ended == ["ok"] * 4, f"the ends of the mount, the syncs and the unmount: {ended}"

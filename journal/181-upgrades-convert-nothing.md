@@ -37,3 +37,7 @@ and `rsync -aHAXcn` found no difference. A first try imported each top directory
 
 ## Which build a process is
 The commit's name is compiled into the last crate only, and passed to the daemons' machines. In `proto` it would rebuild everything after each commit. A mount only logs its own: scripts parse a client's label from both ends, so there was no room for it there.
+
+## Review
+A non-author made four more sites with `44879182`, two on each store: sparse, punched, linked, imported, sealed, drained, snapshotted and locked, two of them restored, and all killed just after a change.
+This build read the same tree and snapshot. Files read by `SEEK_DATA` matched a local twin, also after 80 more random changes. A second import filled the empty files, and refused the one that had been written since. `check` found nothing.

@@ -20,3 +20,7 @@ A leader that hears no server, or has a shorter list, already wrote nothing with
 A wrong address is only one way for a monitor to miss a server: a firewall does the same. So the warning is about the effect. It names a monitor that does not hear a server or a peer which others hear, once both have run for 5 s, and one whose list is not the map's.
 
 **Cost.** Each map that a client is sent has the addresses, about 45 bytes for three. A client that was given only some monitors now turns to all.
+
+## Review
+A non-author reordered the list, respelt it, grew it to five and shrank it to three, under a running mount. A takeover after each took 0.2 s at most. A copied site's server joined the original ([G320](bug-G320-a-copys-server-joins-the-original.md)).
+`monitor_apart` showed in none of 150 looks at a load of 108. It did show just after five of six pauses of a monitor, and may then name that monitor's peer. The alert waits two minutes.

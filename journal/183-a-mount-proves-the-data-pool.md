@@ -31,3 +31,6 @@ That is a debug build with Ceph 16.2 on three cores, the two taking turns, at a 
 
 ## A quota of objects
 The ranks and `df` think in bytes. Scaling by the pool's average object would call a new pool, which has only its label, tiny. So each object that is left counts as a whole block of 4 MiB. With smaller objects the warning comes late, but no later than the quota.
+
+## Review
+With a wrong key and with an empty keyring, a mount was refused and the library's first write of one byte gave EIO. A keyring with CRLF worked.

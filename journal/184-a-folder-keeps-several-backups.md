@@ -19,3 +19,7 @@ An unreadable index stops a backup, and a restore that names none. It could be t
 The old guide advised a folder for each day. Ten of those would now reach the limit of 64 snapshots, so at that limit a folder gives up its oldest and goes on.
 
 **Cost.** Deleted contents stay in the data pool for a week of daily backups, where they stayed for a day, and so do old tables in the metadata pool. That was not measured. A drain needs more snapshots removed.
+
+## Review
+A non-author filled all 63 places from four folders, killed 25 backups at random moments, backed up into a copied and a renamed folder, and restored the oldest and a later backup in turn. Each gave the right file.
+The kills left five snapshots that no folder lists, and a renamed folder leaves its old ones. Both must be removed by hand, as before. The four tests that now pass `--keep 1` are as strict as they were.

@@ -281,6 +281,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A322 | [Overlapping calls of `syncfs` succeed on a full store](bug-A322-syncfs-succeeds-on-a-full-store.md) | mended |
 | A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open** |
 | A351 | [A script's steps lose their order if one runs in a process group of its own](bug-A351-steps-in-two-process-groups.md) | **open** |
+| A324 | [A mount that is killed during its unmount hangs every `sync` on the machine](bug-A324-a-killed-unmount-hangs-every-sync.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |

@@ -3,7 +3,7 @@
 State: open, before Linux 6.18
 
 **How it shows.** On Linux 6.12, six threads called `syncfs` on a stopped mount, through a descriptor from before the stop. 64 of 180 calls succeeded, where five made one at a time all failed.
-Four calls were waiting for an unsafe change when the mount's process was killed. One gave EIO, and three succeeded, as did all later ones. `44879182` had nothing unsafe on those kernels.
+Four calls were waiting for an unsafe change when the mount's process was killed. One gave EIO, and three succeeded, as did all later ones. On 6.1 each descriptor got the error at least once. `44879182` had nothing unsafe on those kernels.
 
 **Cause.** As in [A322](bug-A322-syncfs-succeeds-on-a-full-store.md): the error of the loop device's write goes to one caller. Here waiting is no answer, since it would never end.
 

@@ -25,19 +25,50 @@ use fuser::{
     ReplyData, ReplyEmpty, ReplyOpen, ReplyWrite, Request, Session, SessionACL, WriteFlags,
 };
 use parking_lot::Mutex;
-use rustix::io::{DupFlags, dup3, fcntl_dupfd_cloexec};
+use rustix::{
+    fs::{Advice, fadvise},
+    io::{DupFlags, dup3, fcntl_dupfd_cloexec},
+};
 
 use super::{mount_nowhere, open_to_write};
 use crate::serve::Shared;
 
 const PAGE: [u8; 4096] = [0; 4096];
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(1);
+const LOOK_AT_THE_PAGE_EVERY: Duration = Duration::from_millis(10);
 
 /// A tripwire that is not armed yet, and answers each write at once.
 pub struct Wire {
     /// A descriptor of the loop device, once there is one.
     device: OwnedFd,
-    armed: Arc<Mutex<Option<Armed>>>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    armed: Option<Armed>,
+    page: Page,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Page {
+    #[default]
+    Clean,
+    Dirty,
+    /// It is dirty again, and its last write has no answer yet. A sync may have locked it until then.
+    Awaited,
+}
+
+impl State {
+    /// Makes the page dirty, unless the wire is disarmed.
+    fn reset(&mut self, to: Page) -> io::Result<Option<Armed>> {
+        self.page = Page::Clean;
+        if let Some(armed) = &self.armed {
+            armed.device.write_all_at(&PAGE, 0)?;
+            self.page = to;
+        }
+        Ok(self.armed.clone())
+    }
 }
 
 #[derive(Clone)]
@@ -47,7 +78,7 @@ struct Armed {
     runtime: tokio::runtime::Handle,
 }
 
-pub struct Tripwire(Arc<Mutex<Option<Armed>>>);
+pub struct Tripwire(Arc<Mutex<State>>);
 
 impl Wire {
     /// Also returns the file for the loop device to stand on.
@@ -62,14 +93,14 @@ impl Wire {
             ("user_id", rustix::process::getuid().as_raw().to_string()),
             ("group_id", rustix::process::getgid().as_raw().to_string()),
         ];
-        let (top, armed) = (mount_nowhere("fuse", &settings)?, Arc::default());
+        let (top, state) = (mount_nowhere("fuse", &settings)?, Arc::default());
         let session =
-            Session::from_fd(Backing(Arc::clone(&armed)), connection, SessionACL::All, Config::default())?;
+            Session::from_fd(Backing(Arc::clone(&state)), connection, SessionACL::All, Config::default())?;
         thread::Builder::new().name("tripwire".to_owned()).spawn(|| session.run())?;
         let backing = open_to_write(&format!("/proc/self/fd/{}", top.as_raw_fd()))?;
         // The loop device takes the size that the kernel has last heard.
         backing.metadata()?;
-        Ok((Wire { device, armed }, backing.into()))
+        Ok((Wire { device, state }, backing.into()))
     }
 
     pub fn tie_to(mut self, device: &File) -> io::Result<Wire> {
@@ -80,22 +111,34 @@ impl Wire {
     /// Mounting empties the device's cache, so this comes afterwards.
     pub fn arm(self, mount: &Arc<Shared>) -> io::Result<Tripwire> {
         let (device, runtime) = (Arc::new(File::from(self.device)), tokio::runtime::Handle::current());
-        *self.armed.lock() = Some(Armed { device: device.clone(), mount: Arc::downgrade(mount), runtime });
-        device.write_all_at(&PAGE, 0)?;
-        Ok(Tripwire(self.armed))
+        let mut state = self.state.lock();
+        state.armed = Some(Armed { device, mount: Arc::downgrade(mount), runtime });
+        state.reset(Page::Dirty)?;
+        Ok(Tripwire(self.state.clone()))
     }
 }
 
 impl Tripwire {
     /// For the mount's end. A page that was left dirty would be written after this process had gone, and fail.
+    ///
+    /// The write is only begun here. A thread that waited for it, as in `fsync`, could not be killed. It would keep the
+    /// connection open with nobody left to answer, and so hang every `sync` on the machine for good.
     pub async fn disarm(self) {
-        let Some(Armed { device, .. }) = self.0.lock().take() else { return };
-        _ = crate::readers::spawn_blocking(move || device.sync_data()).await;
+        let Some(Armed { device, .. }) = self.0.lock().armed.take() else { return };
+        loop {
+            let page = self.0.lock().page;
+            match page {
+                Page::Awaited => {}
+                Page::Dirty if fadvise(&device, 0, None, Advice::DontNeed).is_ok() => {}
+                Page::Dirty | Page::Clean => return,
+            }
+            tokio::time::sleep(LOOK_AT_THE_PAGE_EVERY).await;
+        }
     }
 }
 
 /// The file behind the loop device.
-struct Backing(Arc<Mutex<Option<Armed>>>);
+struct Backing(Arc<Mutex<State>>);
 
 #[rustfmt::skip]
 impl fuser::Filesystem for Backing {
@@ -119,10 +162,13 @@ impl fuser::Filesystem for Backing {
 
     fn write(&self, _: &Request, _: INodeNo, _: FileHandle, _: u64, data: &[u8], _: WriteFlags, _: OpenFlags,
              _: Option<LockOwner>, reply: ReplyWrite) {
-        let (armed, length) = (self.0.lock().clone(), data.len() as u32);
-        match armed.map_or(Ok(()), |armed| armed.trip()) {
+        let (armed, length) = (self.0.lock().reset(Page::Awaited), data.len() as u32);
+        match armed.map_err(Errno::from).and_then(|armed| armed.map_or(Ok(()), |armed| armed.trip())) {
             Ok(()) => reply.written(length),
             Err(errno) => reply.error(errno),
+        }
+        if let page @ Page::Awaited = &mut self.0.lock().page {
+            *page = Page::Dirty;
         }
     }
 
@@ -138,7 +184,6 @@ impl fuser::Filesystem for Backing {
 impl Armed {
     /// The kernel keeps an error for the next `syncfs`. That may be long in coming, so the mount does not count it as told.
     fn trip(&self) -> Result<(), Errno> {
-        self.device.write_all_at(&PAGE, 0)?;
         let Some(mount) = self.mount.upgrade() else { return Ok(()) };
         let saving = self.runtime.spawn(async move {
             // Of several calls that wait for one write, only the first gets its error, and the rest succeed. So a full store
