@@ -137,10 +137,13 @@ pub fn mark_sights_of_held_bytes(calls: &mut [Call<'_>]) {
         (Op::Set(_, value), Some(Answer::Held)) => Some((call.log.seat(), call.cell, value)),
         _ => None,
     });
-    let held: Vec<_> = held.collect();
-    for call in calls {
-        if let Some(&Answer::Found(Some(value))) = call.answer {
-            call.tainted |= held.contains(&(call.log.seat(), call.cell, value));
+    for (seat, cell, value) in held.collect::<Vec<_>>() {
+        let sees = |call: &Call<'_>| call.cell == cell && call.answer == Some(&Answer::Found(Some(value)));
+        // Once another client has seen them they have landed, and their own client's reads are judged like any.
+        let foreign = calls.iter().filter(|call| sees(call) && call.log.seat() != seat);
+        let landed = foreign.map(|call| call.answered).min();
+        for call in calls.iter_mut().filter(|call| sees(call) && call.log.seat() == seat) {
+            call.tainted |= landed.is_none_or(|landed| call.sent <= landed);
         }
     }
 }

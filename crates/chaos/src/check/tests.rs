@@ -242,6 +242,9 @@ fn held_bytes_show_on_their_own_client_first_and_refused_ones_never() {
         |answer| Story::new().event(2, 9, Event::Began(0, fault())).call(0, 10..11, Set(0, 8), answer);
     story(Held).read(0, 12, 0, Some(8)).read(1, 14, 0, Some(7)).read(1, 16, 0, Some(8)).breaks(&[]);
     story(Held).read(1, 14, 0, Some(8)).read(1, 16, 0, Some(7)).breaks(&[Linearizable]);
+    let replaced = story(Held).read(1, 14, 0, Some(8));
+    let replaced = replaced.call(1, 16..17, Set(0, 9), Done { inode: None, early: false });
+    replaced.read(0, 18, 0, Some(8)).breaks(&[Linearizable]);
     story(NoSpace).read(0, 12, 0, Some(8)).breaks(&[Linearizable]);
 }
 
