@@ -214,12 +214,15 @@ impl Background {
         }
     }
 
-    /// A session that has ended has nothing open.
+    /// Whether some work of the background is held up until this session answers or ends.
     pub fn waits_for_session(&self, cx: &Context, no: SessionNo) -> bool {
         let seal_waits = self.writers.running.as_ref().is_some_and(|census| census.place_of(no).is_some());
-        seal_waits || self.drain.is_closed() || (cx.db.needs_all_room() && self.purge.waits_for(no))
+        // Its eviction also frees the blocks that it has uploaded and not committed.
+        let writers_wait = cx.db.is_full_for_writes() || (cx.db.needs_all_room() && self.purge.waits_for(no));
+        seal_waits || writers_wait || self.drain.is_closed()
     }
 
+    /// A session that has ended has nothing open.
     pub fn session_ended(&mut self, no: SessionNo) {
         self.defiant.remove(&no);
         self.purge.census().into_iter().for_each(|census| census.excuse(no));

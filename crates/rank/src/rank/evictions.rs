@@ -2,8 +2,8 @@
 //!
 //! A client that has been silent for `EVICT_AFTER` may be dead, or may only be cut off, with jobs that an eviction would
 //! fail. So it is evicted then only for somebody's sake. This file lists all for whose sake it is: a request that meets its
-//! lock or its intents, a seal, a snapshot, a drain, and writers who need the room of deleted files. Freeing those files
-//! is otherwise in no hurry, and on a busy cluster would be a reason at all times.
+//! lock or its intents, a seal, a snapshot, a drain, and writers who need the room of deleted files or of its
+//! uploads. Freeing those is otherwise in no hurry, and on a busy cluster would be a reason at all times.
 
 use std::time::Duration;
 

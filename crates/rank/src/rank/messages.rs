@@ -28,6 +28,10 @@ impl Rank {
         let bytes = if let Message::ToRank(message) = &message { message.check() } else { Ok(0) };
         let bytes = bytes.map_err(|_| Violation("a message with a field that is out of bounds"))?;
         match (link, message) {
+            (&Link::Client(no), _) if self.sessions.has_stale_connection(no, self.cx.now.instant) => {
+                self.sessions.hear(no, self.cx.now.instant);
+                self.sessions.close(&mut self.cx, &mut self.coherence, conn);
+            }
             (&Link::Client(session), Message::ToRank(message)) => {
                 let heard = match message {
                     ToRank::Renew { .. } => Heard::Renewal,

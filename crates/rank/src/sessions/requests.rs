@@ -13,6 +13,7 @@ use rankfs_proto::{
     probe::Breach,
     session::{Deferred, Proviso, Request, RequestId, ToClient, WINDOW},
     snapshot::SnapshotId,
+    time::EVICT_AFTER,
 };
 
 use super::{Session, Sessions, Violation, tokens};
@@ -158,6 +159,12 @@ impl Sessions {
         change.replay.is_none()
             && is_held_up
             && (session.is_some_and(is_silent) || self.will_be_sent_again(change))
+    }
+
+    /// Whether what now comes on its connection may date from before a pause in which another rank gave its locks away.
+    /// This rank need not have evicted it meanwhile. On a new connection the client judges each change again.
+    pub fn has_stale_connection(&self, no: SessionNo, now: Instant) -> bool {
+        self.sessions.get(&no).is_some_and(|it| now - it.last_message_at + IN_TOUCH_FOR >= EVICT_AFTER)
     }
 
     /// Whether the connection that it last came on has ended.

@@ -22,6 +22,27 @@ fn released(why: Release) -> Duty {
 }
 
 #[test]
+fn a_change_is_not_taken_from_a_connection_that_has_long_been_silent() {
+    for (silence, is_taken) in [(30_000, true), (41_000, false)] {
+        let mut rig = Rig::holder(&MemoryStore::new());
+        let conn = rig.join(0, 1);
+        rig.run(silence);
+        // A renewal that was waiting to leave as well proves nothing.
+        rig.say(conn, ToRank::Renew { sent: Instant(0), acked: <_>::default() });
+        let (id, acked, released, kept, proviso) = Default::default();
+        let (caller, change) = (Caller::root(), Change::ReserveBlocks { rank: 0, count: 1 });
+        rig.say(conn, ToRank::Change(Request { id, acked, caller, change, released, kept, proviso }));
+        rig.run(1000);
+        assert_eq!(rig.told[&conn].iter().any(|told| matches!(told, ToClient::Reply { .. })), is_taken);
+        assert_eq!(rig.closed.contains(&conn), !is_taken);
+
+        let again = rig.rejoin(conn);
+        rig.run(2000);
+        assert!(rig.is_welcome(again));
+    }
+}
+
+#[test]
 fn a_holder_serves_on_with_no_monitor() {
     let mut rig = Rig::holder(&MemoryStore::new());
     rig.handle(Event::Closed { conn: rig.dialed[0] });
