@@ -138,6 +138,12 @@ fn exits_by_signal(stat: &str) -> bool {
     libc::WIFSIGNALED(code) || (129..=128 + libc::SIGSYS).contains(&libc::WEXITSTATUS(code))
 }
 
+/// Whether the thread is surely exiting, with a status that is not 0.
+pub async fn exits_in_failure(pid: u32) -> bool {
+    is_exiting(pid)
+        && stat_field(&read_aside(pid, "stat").await, EXIT_CODE).is_some_and(|code: i32| code != 0)
+}
+
 /// The core on which the thread last ran. This blocks while its process is in `execve`.
 pub fn last_core(pid: u32) -> Option<usize> {
     // The process's own `stat` would add up the times of all its threads.

@@ -393,6 +393,11 @@ impl Backlog {
         own.any(|piece| !piece.is_told && piece.late.is_none())
     }
 
+    /// Whether some piece is in nobody's name, as are those that the kernel writes back from a mapping.
+    pub fn has_stores(&self) -> bool {
+        self.pieces.iter().any(|piece| piece.chunk != LAST_CHUNK && piece.writer.process.is_none())
+    }
+
     /// These pieces must not go over anything that `seen` does not include, nor be appended after it.
     pub fn make_conditional(&mut self, serials: impl RangeBounds<u64>, seen: Seen) {
         let meant = self.pieces.iter_mut().filter(|piece| serials.contains(&piece.serial));

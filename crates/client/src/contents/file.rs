@@ -42,6 +42,8 @@ pub struct File {
     pub has_compacted: bool,
     /// For a while, some rank did not know that it was open.
     pub has_outlasted_an_eviction: bool,
+    /// Its held bytes count as an opening for writing, since a seal would lose them.
+    pub bars_seals: bool,
     /// How many pieces the next commit may take, since more were too much work for the rank.
     pub most_pieces: usize,
     /// The next commit is a late one that may lose bytes, since the rank cannot tell exactly which others have replaced.
@@ -91,6 +93,7 @@ impl File {
             shared_write_backs: 0,
             backlog,
             hold: None,
+            bars_seals: false,
             share: Share { rank: handle.rank, uid: caller.uid },
             writer: caller,
             written: Timestamp::default(),

@@ -99,7 +99,7 @@ impl File {
 
 impl Contents {
     /// For a write that has not been accepted yet.
-    pub(super) fn check_room(&self, client: &ClientMachine, ino: Ino) -> Result<(), Errno> {
+    pub(super) fn check_room(&mut self, client: &ClientMachine, ino: Ino) -> Result<(), Errno> {
         let file = &self.files[&ino];
         if client.is_store_full_at(file.handle) {
             mark!("contents: a write is refused while the store still has a margin");
@@ -108,10 +108,18 @@ impl Contents {
         if file.hold.as_ref().is_some_and(|hold| hold.fault.is_none())
             || self.holds_bytes_for(file.handle.rank)
         {
-            Err(Errno::NoSpace)
-        } else {
-            Ok(())
+            return Err(Errno::NoSpace);
         }
+        if self.held.is_empty() {
+            self.told.clear();
+        }
+        Ok(())
+    }
+
+    /// Whether the process has lately been given `NoSpace` for whatever file, or may have been for this one's mapping. The
+    /// kernel gives `msync` the error of a write-back, and does not say to whom.
+    pub fn may_have_told(&self, process: u32, ino: Ino) -> bool {
+        self.told.contains(&process) || self.files.get(&ino).is_some_and(|file| file.backlog.has_stores())
     }
 
     /// Other ranks' writers go on, since a rank that is down could keep a hold from ending after room is back.
@@ -157,6 +165,15 @@ impl Contents {
             |hold: &mut Hold| backlog.is_empty() || (backlog.has_passed(hold.serial) && hold.cuts.is_empty());
         if hold.take_if(is_over).is_some() {
             self.held.remove(&ino);
+        }
+    }
+
+    pub(super) fn bar_seals_while_held(&mut self, client: &mut ClientMachine, ino: Ino) {
+        let file = self.files.get_mut(&ino).expect("the caller has found it");
+        match (std::mem::replace(&mut file.bars_seals, file.hold.is_some()), file.bars_seals) {
+            (false, true) => client.begin_writing(ino),
+            (true, false) => client.end_writing(ino),
+            _ => {}
         }
     }
 

@@ -92,6 +92,8 @@ pub struct Contents {
     written: BTreeSet<Ino>,
     /// Those of them that a full store or a fault has refused.
     held: BTreeSet<Ino>,
+    /// The processes that have been given its error, on any file, since it last had room.
+    told: BTreeSet<u32>,
 
     /// The memory of all backlogs, the part of it that is not yet sealed, and the writes that wait for some.
     buffers: Pool,
@@ -133,6 +135,7 @@ impl Contents {
             due: BTreeSet::new(),
             written: BTreeSet::new(),
             held: BTreeSet::new(),
+            told: BTreeSet::new(),
             buffers: Pool::new(settings.buffer_bytes),
             gathering: Pool::new(settings.buffer_bytes),
             writers: Lines::default(),
@@ -403,6 +406,7 @@ impl Contents {
             self.written.remove(&ino);
             self.review_hold(ino);
         }
+        self.bar_seals_while_held(client, ino);
         if self.files[&ino].is_unused() {
             self.retired_serial = self.retired_serial.max(self.files[&ino].backlog.last_serial());
             self.files.remove(&ino);

@@ -235,10 +235,12 @@ impl Contents {
             | Op::Append { opening, ref caller, .. }
             | Op::Fsync { opening, ref caller } => Writer::by(opening, caller.process),
             Op::FlushBy { opening, process, if_held: IfHeld::Tell } => {
+                self.told.extend(process);
                 return self.make_late(run.file().ino, Some(Writer::by(opening, process)));
             }
             _ => return,
         };
+        self.told.extend(writer.process);
         self.note_told(run.file().ino, writer);
     }
 

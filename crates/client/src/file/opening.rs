@@ -182,6 +182,11 @@ impl File {
         }
     }
 
+    /// Whether a full store may lately have refused one of that process's calls.
+    pub fn may_have_refused(&self, process: u32) -> bool {
+        self.client().contents(|contents| contents.may_have_told(process, self.handle().ino))
+    }
+
     async fn flush_as(&self, process: Option<u32>, if_held: IfHeld) -> Result<()> {
         if self.writing.is_some() {
             self.run(Op::FlushBy { opening: self.opening, process, if_held }).await?;

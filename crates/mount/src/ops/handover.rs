@@ -185,7 +185,13 @@ impl Call {
     /// Flushes the opening, after which no unlock need wait for what its file was written so far.
     pub(super) async fn flush_writes(&self, open: &OpenFile) -> Result<()> {
         let process = open.locking.is_writable.then(|| self.process().id()).flatten();
-        let hears = crate::process::is_in_close(self.pid);
+        // A program that fails for lack of room tells its script, which may be about to remove all its outputs. Neither
+        // sign is enough alone: one shrugs off a log that it cannot write, and another answers by its status.
+        let hears = async {
+            process::is_in_close(self.pid).await
+                || (process.is_some_and(|it| open.file.may_have_refused(it))
+                    && process::exits_in_failure(self.pid).await)
+        };
         let (began, flushed) = (Instant::now(), open.file.close_by(process, hears).await);
         if open.locking.is_writable {
             self.mount.jobs.note_flushed(open.file.handle().ino, began);

@@ -84,7 +84,16 @@ impl Pages {
             self.sweep(range.clone()).await;
         }
         let unanswered = self.spoil_unless_defused();
-        let placement = write.await?;
+        let placement = match write.await {
+            Ok(placement) => placement,
+            Err(errno) => {
+                // The kernel may keep the refused bytes in its pages, and the caller's next read must not find them.
+                if is_cached {
+                    self.sweep(range).await;
+                }
+                return Err(errno);
+            }
+        };
         let (has_readers, has_pages, end) = self.with(|state| {
             state.size.note_write(thread, range.end, !matches!(placement, Placement::AtOffset));
             state.writes.unflushed_at = Some(Instant::now());
