@@ -2,12 +2,15 @@
 
 import fcntl
 import os
+import signal
 import subprocess
 import time
+from pathlib import Path
 
 from durable import outcome
+from full import soon
 from known import cut, mend, mount_in_group
-from rig import MIB, by_hand, case, create
+from rig import MIB, by_hand, case, create, sync
 
 GROUP = 7001
 
@@ -43,3 +46,34 @@ def a_mount_that_is_cut_off_for_a_minute_loses_nothing(cluster, a, b):
 @by_hand
 def a_mount_that_is_cut_off_for_five_minutes_loses_nothing(cluster, a, b):
     return outlive_a_cut(300, cluster, b)
+
+
+@case("A315")
+@by_hand
+def change_that_a_paused_mount_was_about_to_send_does_not_outlast_its_lock(cluster, a, b):
+    """The lock and the file have different ranks. `strace` often makes the pause begin just before a request leaves."""
+    (a / "data").mkdir()
+    cluster.run("pin", "/data", 1).check_returncode()
+    (a / "data/result").touch()
+    program = """import fcntl, os
+fcntl.flock(os.open("lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+result = os.open("data/result", os.O_RDONLY)
+print(flush=True)
+while True: os.setxattr(result, "user.state", b"stale")"""
+    job = subprocess.Popen(["python3", "-c", program], cwd=a, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    job.stdout.readline(), time.sleep(1)
+    mount, calls = cluster.mounts[a], "sendto,sendmsg"
+    delay = ["strace", "-fqqo/dev/null", f"-p{mount.pid}", f"-etrace={calls}", f"-einject={calls}:delay_enter=300s"]
+    with subprocess.Popen(delay) as tracer:
+        assert soon(lambda: "TracerPid:\t0" not in Path(f"/proc/{mount.pid}/status").read_text())
+        time.sleep(1)
+        mount.send_signal(signal.SIGSTOP)
+        fcntl.flock(create(b / "lock"), fcntl.LOCK_EX)
+        os.setxattr(b / "data/result", "user.state", b"new")
+        sync(b / "data/result")
+        time.sleep(5)
+        tracer.kill()
+    mount.send_signal(signal.SIGCONT)
+    job.wait(60), time.sleep(2)
+    found = os.getxattr(b / "data/result", "user.state").decode()
+    return found == "new", f"the next holder's result reads {found!r}"

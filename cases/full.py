@@ -6,12 +6,14 @@ import fcntl
 import mmap
 import multiprocessing
 import os
+import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 from locks import evict
-from rig import MIB, by_hand, case, create, epochs, fails, on, sync
+from rig import MIB, by_hand, case, create, epochs, expected_to_fail, fails, on, sync
 
 # Less than a block, so that nothing is uploaded before the writer closes or syncs.
 OUTPUT = 3 * MIB
@@ -305,6 +307,120 @@ def append_that_was_refused_never_lands(cluster, a, b):
     )
 
 
+@case("B310")
+@on(small_pool)
+def write_that_was_refused_is_never_read(cluster, a, b):
+    file, old = create(a / "f"), b"o" * OUTPUT
+    os.write(file, old), os.fsync(file)
+    leave_room(cluster, 0)
+    assert soon(lambda: fails(os.pwrite, file, b"o", 0))
+    wrong = 0
+    for turn in range(2000):
+        at, length = turn * 1001, (10, 5000, MIB)[turn % 3]
+        assert error_of(os.pwrite, file, b"n" * length, at) == errno.ENOSPC
+        wrong += os.pread(file, length, at) != old[:length]
+        wrong += turn % 7 == 0 and os.pread(file, OUTPUT, 0) != old
+    return wrong == 0, f"{wrong} reads showed a refused write"
+
+
+def can_clean_up_after(a, program):
+    script = subprocess.Popen(["sh", "-ec", f'python3 -c "{program}" 2> /dev/null || rm *'], cwd=a)
+    has_ended = soon(lambda: script.poll() is not None)
+    left = os.listdir(a)
+    return has_ended and not left, f"the script ended without room: {has_ended}, and left {left}"
+
+
+@case("A310")
+@on(small_pool)
+def program_that_fails_on_one_output_does_not_wait_for_its_other(cluster, a, b):
+    leave_room(cluster)
+    program = f"""import os
+file, other = (os.open(name, os.O_WRONLY | os.O_CREAT) for name in ('one', 'other'))
+{WRITE}
+while True: os.write(other, bytes({MIB}))"""
+    return can_clean_up_after(a, program)
+
+
+@case("A310")
+@on(small_pool)
+def program_that_fails_on_msync_does_not_wait_for_its_stores(cluster, a, b):
+    leave_room(cluster)
+    program = f"""import mmap, os
+os.ftruncate(file := os.open('one', os.O_RDWR | os.O_CREAT), {8 * MIB})
+mapping = mmap.mmap(file, 0)
+mapping[:] = b'x' * len(mapping)
+try: mapping.flush()
+except OSError: os._exit(1)"""
+    return can_clean_up_after(a, program)
+
+
+@case("A310")
+@on(small_pool)
+def program_that_shrugs_off_a_refused_log_waits_for_room(cluster, a, b):
+    program = f"""import contextlib, os
+file, log = (os.open(name, os.O_WRONLY | os.O_CREAT) for name in ('output', 'log'))
+{WRITE}
+with contextlib.suppress(OSError):
+    while True: os.write(log, bytes({MIB}))"""
+    return input_outlives(cluster, a, b, f'python3 -c "{program}"')
+
+
+@case("A310")
+@on(small_pool)
+def program_whose_status_is_its_answer_waits_for_room(cluster, a, b):
+    """As `diff` does. It has had no error, so its status says nothing of its output."""
+    return input_outlives(cluster, a, b, f'! python3 -c "import os; file = 1; {WRITE}; os._exit(1)" > output')
+
+
+@case("A311")
+@on(small_pool)
+def tree_with_held_bytes_is_not_sealed(cluster, a, b):
+    (a / "tree").mkdir()
+    fails(os.close, refused_file(cluster, a / "tree/f"))
+    early = cluster.run("seal", "/tree")
+    make_room(cluster)
+    has_landed = soon(lambda: (b / "tree/f").read_bytes() == b"x" * OUTPUT)
+    is_sealed = soon(lambda: cluster.run("seal", "/tree").returncode == 0)
+    return (
+        "open for writing" in early.stderr and has_landed and is_sealed,
+        f"the first seal gave {early.returncode}; the bytes landed: {has_landed}; sealed then: {is_sealed}",
+    )
+
+
+@case("A312")
+@on(small_pool)
+def dead_nodes_uploads_do_not_keep_the_store_full(cluster, a, b):
+    """Nothing is deleted, so only an eviction can free its blocks."""
+    c = cluster.mount("c")
+    program = (
+        f"import os, time; os.write(os.open('f', os.O_WRONLY | os.O_CREAT), os.urandom({32 * MIB})); time.sleep(900)"
+    )
+    subprocess.Popen(["python3", "-c", program], cwd=c)
+    # Only whole blocks have names. The room of the others comes back at the kill.
+    assert soon(lambda: sum(path.stat().st_size for path in cluster.pool.rglob("*")) > 8 * MIB)
+    cluster.mounts[c].kill(), cluster.mounts[c].wait()
+    leave_room(cluster, 0)
+    file = create(a / "new")
+    has_room = soon(lambda: shutil.disk_usage(cluster.pool).free > 12 * MIB and not fails(os.write, file, b"x"), 240)
+    # On a very busy machine it may have committed them first, and then nothing is owed.
+    return has_room or (b / "f").stat().st_size > 0, f"room came back: {has_room}"
+
+
+@case("A313")
+@expected_to_fail
+@on(small_pool)
+def stores_beyond_the_buffers_are_held_too(cluster, a, b):
+    stored = b"x" * (160 * MIB)
+    subprocess.Popen(["sh", "-c", f"sleep 15; mount -o remount,size=512m {cluster.pool}"])
+    os.ftruncate(file := create(a / "f"), len(stored))
+    mapping = mmap.mmap(file, len(stored))
+    leave_room(cluster, 0)
+    mapping[:] = stored
+    synced = error_of(mapping.flush)
+    has_landed = soon(lambda: (b / "f").read_bytes() == stored, 30)
+    return has_landed, f"msync gave {synced}, and {(b / 'f').read_bytes().count(b'x')} bytes landed"
+
+
 @case("A220")
 @on(small_pool)
 def fallocate_refuses_what_cannot_fit(cluster, a, b):
@@ -346,6 +462,16 @@ def disconnect_says_that_held_bytes_found_no_room(cluster, a, b):
 def disconnect_succeeds_once_the_refused_file_is_removed(cluster, a, b):
     said = disconnect_after_a_refusal(cluster, removes=True)
     return said == 0, f"it gave {said}"
+
+
+@case("A314")
+@expected_to_fail
+@on(small_pool)
+def held_bytes_outlast_a_disconnect(cluster, a, b):
+    threading.Timer(10, make_room, [cluster]).start()
+    said = disconnect_after_a_refusal(cluster, removes=False)
+    has_landed = soon(lambda: (b / "f").stat().st_size == OUTPUT, 20)
+    return has_landed, f"it gave {said}, and the bytes landed: {has_landed}"
 
 
 @case("G220")

@@ -36,3 +36,12 @@ records such a close apart, and the judge lets it land later. A second run broke
 ## What is left
 Stores through a mapping cannot be refused up front. Those beyond the buffers, 96 MiB for one user on one rank, are lost with an error. Waiting there would stop the kernel's write-back, and `msync` could not be killed.
 An exit that waits cannot be killed either: make room, or remove the file.
+
+## Review
+On real mounts, by someone who had not written it. Random writes, truncations, reads, syncs and closes of two files ran against a model for twelve runs of a minute, while the pool filled and emptied every second or two.
+One read was wrong ([B310](bug-B310-a-refused-write-is-read.md)). Staging found [A310](bug-A310-exit-waits-for-the-room-that-its-script-would-make.md) and [A311](bug-A311-a-seal-loses-held-bytes.md), and gave what is left its cases: [A313](bug-A313-stores-beyond-the-buffers-are-lost.md) and [A314](bug-A314-disconnect-loses-held-bytes.md).
+These held: a kill with held bytes, an eviction with them, an unlock that waits and passes them on, dense and sparse mappings, a rename over a held file, and appends of 1,000 buffers, each of which landed once or was refused.
+Four users stalled on a stopped rank, and two others still wrote 100 MiB each to another rank in 0.6 s.
+
+The change to the judge of names was too lax in one way: it let a client read its once held value for ever, even after others had replaced it. That now ends when another client has seen the value.
+It does not demand that held bytes land, which the simulator and the cases do. `rankfs chaos --faults fill-store,kill-holder` on RADOS, with two full pools and 47 killed holders, broke only the limit on bystanders' waits, by up to 628 ms at a load of about 100.

@@ -23,7 +23,7 @@ All of it is in `rank/src/rank/evictions.rs`.
 | A task that meets its intents | It is parked on that session |
 | A seal, a drain | Their census has it, or the rank is closed |
 | A snapshot | It fails while replays are owed, so those sessions are evicted in the turn before it looks |
-| Writers on a full store | The purge's census has it |
+| Writers on a full store | Writes are refused, or room is short and the purge's census has it |
 | New sessions and caches | Its credential has used three quarters of its room, or the rank half of its sessions |
 
 The purge does not count otherwise. A busy cluster always has a census running, so it would have evicted everybody at 45 s as before.
@@ -37,3 +37,10 @@ that is a fifth of the time. Nothing else waits longer. `status` does not warn o
 the old behaviour exactly. Random seeds have each bound half of the time: with the default alone, 60 seeds of long outages had only 7 evictions.
 
 On real processes, a mount that was cut off for five minutes, with a lock, 16 MiB of unsynced writes, a deleted file open and a `mkdir` under way, came back and no call failed.
+
+## Review
+On real mounts, by someone who had not written it, with a mount stopped or killed. `check`, a pin, the removal of a seal, snapshots, a backup and `down` took at most 2 s, also after takeovers.
+A seal, a drain, a lock that had moved, a directory's lock, a running program, LMDB's claim and a deletion on a full store each took 45 to 48 s. A dead node's own uploads took longer: [A312](bug-A312-dead-nodes-uploads-keep-the-store-full.md).
+A rename, a write, an append and a truncation were each begun just after a cut, under a lock at another rank, which a second node then took. None landed in fifteen runs, with and without a pause, one of them after `client evict`.
+But the old rule had also covered a request that was about to leave when its mount was paused: [A315](bug-A315-paused-mounts-change-outlasts-its-lock.md).
+The changed tests keep their assertions, and pin the old bound. So they are as strict, but only `evictions.rs` and half of the seeds try the default.

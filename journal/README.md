@@ -277,6 +277,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A360 | [A second import replaces a file that was saved in rankfs](bug-A360-a-second-import-replaces-a-saved-file.md) | partly mended |
 | A361 | [`rsync --size-only --remove-source-files` destroys the original of a file without contents](bug-A361-rsync-by-size-destroys-the-only-copy.md) | open |
 | A362 | [`tar -S` writes a corrupt archive of a sparse file](bug-A362-tar-writes-a-corrupt-archive-of-a-sparse-file.md) | mended |
+| A310 | [A program that fails on a full store waits at its exit for the room that its script would make](bug-A310-exit-waits-for-the-room-that-its-script-would-make.md) | mended |
+| A311 | [A seal loses the bytes that are held for a full store](bug-A311-a-seal-loses-held-bytes.md) | mended |
+| A312 | [A dead node's uploads keep the store full for ten minutes](bug-A312-dead-nodes-uploads-keep-the-store-full.md) | mended |
+| A313 | [On a full store, stores through a mapping are lost once the buffers are full](bug-A313-stores-beyond-the-buffers-are-lost.md) | **open** |
+| A314 | [`rankfs_disconnect` loses the bytes that are held for a full store](bug-A314-disconnect-loses-held-bytes.md) | **open** |
+| A315 | [A change that a paused mount was about to send lands after its lock has gone](bug-A315-paused-mounts-change-outlasts-its-lock.md) | mended |
 | A321 | [The health check for Slurm misses a mount, or resumes a node without it](bug-A321-slurms-check-resumes-a-broken-node.md) | mended |
 | A322 | [Overlapping calls of `syncfs` succeed on a full store](bug-A322-syncfs-succeeds-on-a-full-store.md) | mended |
 | A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open** |
@@ -366,6 +372,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open** |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
+| B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
