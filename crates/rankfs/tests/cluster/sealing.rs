@@ -73,7 +73,8 @@ async fn a_sealed_opening_shows_neither_an_old_writers_bytes_nor_changes_after_i
     let sealed = client.sealed_lookup(caller, top, b"file").await.unwrap();
     uncounted.write(0, b"forged and longer").await.unwrap();
     assert_eq!(files.open_sealed(caller, &sealed, reading).unwrap().read(0, 99).await.unwrap(), "sealed");
-    files.commit(attr.handle.ino).await.unwrap();
+    // The rank refuses those bytes, and they are held until their writer has gone.
+    assert_eq!(files.commit(attr.handle.ino).await, Err(Errno::Io));
     drop(uncounted);
 
     cluster.run("seal --remove /env");
