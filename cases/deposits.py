@@ -121,6 +121,24 @@ def abandoned_tail_takes_its_deposits_with_it_though_the_first_try_fails(cluster
     return seen == (1, 0, b"old\n"), f"the two tries' statuses and the file are {seen}"
 
 
+@case("E352")
+def check_names_damaged_deposits(cluster, a, b):
+    mend = stall_rank_one(cluster, a)
+    run_job("mkdir one/made; sync zero", a)
+    for helper in multiprocessing.active_children():
+        helper.kill()
+    kill([*servers(cluster), cluster.mounts[a].pid])
+    mend()
+    # With one deposit and no sweep yet it is a single file. Otherwise its contents are in a folder.
+    store = cluster.folder / "cluster/store/metadata"
+    for path in [*store.glob("*/deposits.1"), *store.glob("*/deposits.1~*/extent*")]:
+        path.write_bytes(path.read_bytes()[:-4] + b"rust")
+    start_again(cluster)
+    check = cluster.run("check")
+    said = check.stdout + check.stderr
+    return check.returncode != 0 and "deposits of rank 1" in said, f"it ended with {check.returncode}: {said.strip()}"
+
+
 @case("A351")
 @expected_to_fail
 def copy_under_timeout_is_kept_if_its_original_is_removed(cluster, a, b):

@@ -72,3 +72,23 @@ Receipts are now checked by the job that writes, off the rank's thread and only 
 `UnorderedSteps` and `UnreadDeposits` are noticed by seed 0. `UnclosedDeposits` is noticed by a script, and was by one seed in 300. The runs of file contents alone did not notice `UnreadDeposits` in 600 seeds, which is why that workload was added.
 Seeds 3,000 to 4,499 of it pass. Of 1,000 to 2,999, before the mend above, only 1275 failed.
 The 18 cases in `cases/order.py` that end with a loss of power all fail on `44879182`, and all fail with `UnreadDeposits` planted.
+
+## Review
+Somebody who had not written it read it and attacked it for about 25 minutes, on real processes. Ten of those were lost to a staging that blocked on its own paused mount.
+
+**What did not hold.** `abandon-tail` could leave the deposits behind ([E350](bug-E350-abandoned-tail-keeps-its-deposits.md)), and `rankfs check` passed over a damaged document ([E352](bug-E352-check-misses-damaged-deposits.md)). Both are mended.
+`timeout cp a b; rm a` loses both files, as it does on `44879182`, and is now a known issue ([A351](bug-A351-steps-in-two-process-groups.md)).
+
+**What held,** once each, on the local store:
+- Credentials that squash root or are confined, and one with both limits that was then revoked.
+- A client that returns after its eviction, with or without a lost lock, or while the document cannot be closed. A holder that dies during the eviction. An eviction by silence.
+- A drain, a backup and its restore, a pin, a seal, and another node's `rmdir` and rename, each begun while deposits were owed. A metadata pool with 8 MiB, 1 MiB or nothing left.
+- Twelve mounts that deposited in one document through two ranks: none of 480 markers lacked its output.
+- Files of 3 MB, 1.8 MB of small files, large extended attributes, and 400 directories with access lists of 500 entries.
+
+Six jobs on two mounts also took random steps over three ranks while journals stalled, and all servers and one mount were then killed. What was left of each job had to equal a prefix of its steps on a local disk, no shorter than its last sync.
+It did in 40 rounds on the local store, and in 6 on RADOS, where a holder and the standbys were paused instead. The simulator passed 4,200 new seeds each of `order` and `outages`, and 6,200 of `mixed`.
+
+**A wrong guess.** A deposit's size leaves out the outcomes, so long access lists seemed able to take it past the largest frame. It could not be staged: the stalled rank stopped answering after about 290 such directories.
+
+**The changed tests** are as strict. Those that wanted a job to wait now want its first step to survive a loss of power, which is what the wait stood for. The simulator's judge excuses a deposited change from a sync only because it never lets one be lost, and it now orders every step.

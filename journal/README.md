@@ -535,6 +535,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E262 | [A pool at its quota of objects is called healthy](bug-E262-a-quota-of-objects-is-called-healthy.md) | mended |
 | E263 | [An erasure-coded metadata pool is accepted](bug-E263-an-erasure-coded-metadata-pool.md) | mended |
 | E350 | [If `abandon-tail` fails once, the rank's deposits run without the records that they build on](bug-E350-abandoned-tail-keeps-its-deposits.md) | mended |
+| E352 | [`rankfs check` misses damaged deposits](bug-E352-check-misses-damaged-deposits.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |

@@ -33,7 +33,7 @@ use rankfs_proto::{
     ops::{Answer, Query},
     time::{EVICT_AFTER, SLOW_STORE_CACHE_LEASE},
 };
-use rankfs_rank::{Edit, Ledger};
+use rankfs_rank::{Edit, Ledger, find_damaged_deposits};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -103,16 +103,20 @@ pub async fn check_metadata(dir: &Path) -> Result<Vec<String>> {
     let open = move || anyhow::Ok((pools.open_metadata()?, pools.open_data()?));
     let (metadata, data) = spawn_blocking(open).await??;
     let mut damage = Vec::from_iter(rankfs_monitor::backup::find_damage(&metadata).await);
-    let ranks = match stored_map(&metadata).await {
+    let ranks: BTreeSet<_> = match stored_map(&metadata).await {
         Ok(map) => map.living().collect(),
         Err(_) => Inspector::ranks(&metadata).await?,
     };
-    let searches = ranks.into_iter().map(|rank| {
+    let searches = ranks.iter().map(|&rank| {
         let search = Inspector::find_damage::<Ledger>(metadata.clone(), rank);
         let found = spawn_blocking(|| block_on(search));
         async move { found.await?.with_context(|| format!("cannot read the objects of rank {rank}")) }
     });
     damage.extend(try_join_all(searches).await?.concat());
+    for rank in ranks {
+        let found = find_damaged_deposits(metadata.clone(), rank).await;
+        damage.extend(found.with_context(|| format!("cannot read the deposits of rank {rank}"))?);
+    }
     damage.extend(
         revocations::remember(&data, std::iter::empty()).await.err().map(|error| format!("{error:#}")),
     );

@@ -56,7 +56,10 @@ mod txn;
 pub use accounts::MemoryLimits;
 pub use deposits::{
     Deposits,
-    document::{Deposited, Document as DepositsDocument, discard as discard_deposits},
+    document::{
+        Deposited, Document as DepositsDocument, discard as discard_deposits,
+        find_damage as find_damaged_deposits,
+    },
 };
 pub use ledger::{Edit, Ledger, number_base};
 pub use outbox::RankDone;

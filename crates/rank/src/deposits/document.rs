@@ -148,6 +148,16 @@ pub async fn update<T>(
     }
 }
 
+/// In words. Nobody else would notice until a job or an eviction has to wait.
+pub async fn find_damage(store: SharedStore, rank: RankId) -> Result<Option<String>, StoreError> {
+    match update(store, rank, |_| ()).await {
+        Err(StoreError::Damaged(why)) => {
+            Ok(Some(format!("the deposits of rank {rank} cannot be read: {why}")))
+        }
+        read => read.map(|()| None),
+    }
+}
+
 /// For an administrator who gives up the end of a rank's journal, which was last written in this epoch. What has been
 /// deposited may build on those records, and must not be run without them.
 pub async fn discard(store: SharedStore, rank: RankId, epoch: Epoch) -> Result<(), StoreError> {
