@@ -60,3 +60,11 @@ The first build with the lease ran 15 shapes, all but `long-appends`, for 10 min
 - A byte that is stale by exactly 42 changes of one worker, and the place of an append to a file that is also truncated.
 - Reads straight into a mapping (B21, B44), appends by flag (B5) and dead nodes. Their cases remain.
 - Under emulation a round has a tenth of the calls or fewer, so it shows an old kernel's rules better than its rare races.
+
+## Review
+Somebody who had not written it read the judge, and tried whether it can fail, and whether its cases fail by luck.
+- **It can fail.** At `44879182`, `flag` failed 5 of 9 rounds, `long-appends` 9 of 9 and `emptying` 3 of 4.
+- **No case failed by luck:** none of 112 runs on Linux 7.3, nor of 7 on 6.1, nor any of about 1,100 more rounds, at a load of about 80 on 32 cores.
+- **The cases judge close-to-open only,** since they do not pass `--coherent`. With it, 14 shapes passed. `one-node-watched` and `anything` failed 31 of 381 rounds where a mapping or `sendfile` ended at a size that another node had since raised, which the manual allows and that option does not.
+- **On 6.1 a case makes only 18 to 126 calls** at that load, so it is little more than a proof that the shape runs. And `flag` checks B24 in no round that has a call of 200 ms.
+- The allowance for a store beyond the end needs that very value, stored there while the byte may have been absent, and each node's last read is still judged by itself. It hides nothing else.

@@ -43,6 +43,9 @@ Somebody who had not written it tried these on real processes, at a load of 60 t
 | Seven threads in three processes on three nodes, three of them writing, for 90 s, with two takeovers and a mount paused for 5 s | 367 commits, all kept, and no stale count or failed check |
 | Twelve processes on six nodes that only read a WAL database, each opening it again and again, read-write, read-only or without the right to write | No error. But 1,232 connections in 60 s against 3,714 at `44879182`, and the slowest took 5.2 s against 0.6 s |
 | A reader's node dies | A writer with Python's default patience got "database is locked". A patient one went on after 44 s |
+| A node that writes to both kinds of database is paused until it is evicted, with a takeover meanwhile and two nodes waiting to join. Then it wakes | It committed nothing more. All 225 and 11 commits were kept |
+| Two nodes join as readers, and then both write | One got "database is locked" after its 10 s. The other wrote once that had left |
+| Three nodes each open an LMDB once, read-only but with its lock file | Two of three are refused, as designed. At `44879182` all nine such readers ended well, so for them this is a loss, and they must now ask for `MDB_NOLOCK` |
 | A plain lock on the first byte of `cache-lock` | Refused: [B371](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) |
 
-An eviction during a join was only read for, and not staged. The cases that allow a refusal still demand every commit that succeeded, so they are as strict as the scripts that they replace.
+The cases that allow a refusal still demand every commit that succeeded, so they are as strict as the scripts that they replace.
