@@ -53,3 +53,16 @@ Debug builds and the local store, on a machine with four times as much work as c
 | Trips for 10,000 writes of 1,000 bytes with `O_RDWR` | 10,008 | 22,430 |
 
 So reading again misses 1.5 times a local disk's time where that disk has large folios. Small writes with `O_RDWR` pay for the kernel's look for capabilities, and for being cut where a page ends.
+
+## Review
+Someone who did not write it attacked it on real processes for about 25 minutes, mending as they went, on the local store and an overloaded machine.
+
+**What did not hold.** Plain reads showed zeros beside another node's truncations, thousands of times as often as on ext4, in three ways
+([B380](bug-B380-a-read-that-waits-in-vain-shows-zeros.md), [B381](bug-B381-a-read-only-mount-shows-zeros.md), [B383](bug-B383-a-seek-leaves-zeros-in-the-pages.md)). The race tester only counts those. Answering write-backs early broke the promise of `munmap` ([B382](bug-B382-munmap-returns-before-its-stores-are-seen.md)).
+A follower whose opening is cached made 898 reads beside another node's busy appends, where the build before the lease made 10,962, and 212 against 16,363 beside truncations. That is not mended.
+
+**What held.** No follower of a log that only grew saw a zero, in 75,000 reads here and 56,000 on Linux 6.12 with full preemption. So the kernel's own race of B6 was not shown.
+In 5,266 rounds, no `open` or lock showed old bytes, through eight takeovers, eight moves between ranks, stopped mounts, reused names and restored times. Nothing hung. `writes-and-stores` with the seed 10005 had no slow round in 205.
+Refused leases, detached mounts and RADOS were not tried.
+
+**Changed tests.** The test of renewed sizes is as strict, since it now asserts the kernel's own size. The other changes took away marks of expected failure.

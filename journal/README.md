@@ -373,6 +373,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
 | B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
+| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | **partly mended** |
+| B381 | [A read-only mount shows zeros beside truncations](bug-B381-a-read-only-mount-shows-zeros.md) | **partly mended** |
+| B382 | [`munmap` returns before its stores can be seen](bug-B382-munmap-returns-before-its-stores-are-seen.md) | mended |
+| B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | **partly mended** |
 
 ### C. Names, locks and the C library
 | | Bug | State |

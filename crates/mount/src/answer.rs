@@ -127,6 +127,15 @@ impl Answer<Bytes> for ReplyData {
     }
 }
 
+impl Answer<Option<Bytes>> for ReplyData {
+    fn answer(self, mount: &Shared, bytes: Option<Bytes>) {
+        match bytes {
+            Some(bytes) => self.answer(mount, bytes),
+            None => self.error(fuser::Errno::EINTR),
+        }
+    }
+}
+
 impl Answer<u32> for ReplyWrite {
     fn answer(self, _: &Shared, length: u32) {
         self.written(length);

@@ -117,6 +117,7 @@ impl Mount {
                 "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o nodefault_permissions"
             );
         }
+        shared.kernel.note_read_only(is_read_only);
         let config = options.config(is_read_only);
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;

@@ -234,8 +234,18 @@ pub async fn syncs_the_machine(pid: u32) -> bool {
 
 /// Whether it waits in `lseek`.
 pub async fn seeks(pid: u32) -> bool {
-    let call = waiting_call(pid).await.unwrap_or_default();
-    call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_lseek))
+    waiting_call_number(pid).await == Some(libc::SYS_lseek)
+}
+
+/// Whether it waits in `read` or one of its like.
+pub async fn reads(pid: u32) -> bool {
+    use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv};
+    let calls = [SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2];
+    waiting_call_number(pid).await.is_some_and(|number| calls.contains(&number))
+}
+
+async fn waiting_call_number(pid: u32) -> Option<libc::c_long> {
+    waiting_call(pid).await?.split_whitespace().next()?.parse().ok()
 }
 
 /// Whether it waits in a call that writes. io_uring truncates only in its workers, and only their stacks tell what those do.
@@ -243,11 +253,9 @@ pub async fn writes(pid: u32) -> bool {
     use libc::{
         SYS_io_submit, SYS_io_uring_enter, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev,
     };
-    let call = waiting_call(pid).await.unwrap_or_default();
-    let number = call.split_whitespace().next().and_then(|number| number.parse().ok());
     let calls =
         [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_io_submit, SYS_io_uring_enter];
-    match number {
+    match waiting_call_number(pid).await {
         Some(number) => calls.contains(&number),
         None => waits_in(pid, "fuse_direct_IO").await,
     }

@@ -328,6 +328,11 @@ fn deliver_answers(mut child: Child, unanswered: &Unanswered) {
     _ = child.wait();
 }
 
+/// Whether this is the name in a [`Helper::look_up`], and not in the look-up with which another errand begins.
+pub(super) fn is_look_up((dir, name): Place) -> bool {
+    dir == DIRECTORY && name.starts_with(b"0")
+}
+
 fn directory_name(secret: i64) -> String {
     format!(".rankfs-{secret:x}")
 }

@@ -127,6 +127,7 @@ impl Kernel {
     pub fn remember(&self, found: Found) -> (INodeNo, Counts) {
         let Found { dir, name, handle, core, counts, node } = found;
         let (found_as, size) = ((dir, name.clone()), core.size);
+        let is_helpers_look_up = super::helper::is_look_up((dir, &name));
         let mut directories = self.inodes.directories.lock();
         let id = match node {
             Node::Departed(id) => id,
@@ -149,7 +150,7 @@ impl Kernel {
             self.inodes.count(id, found_as, handle, core, counts)
         };
         drop(directories);
-        self.offer_size(id, size);
+        self.offer_size(id, size, is_helpers_look_up);
         self.prune(id);
         (id, self.counts_to_keep(dir, id, counts))
     }
@@ -202,7 +203,7 @@ impl Kernel {
     /// Notes the attributes that the kernel has asked for on behalf of the thread `pid`, which may be shown them.
     pub fn answer_stat(&self, id: INodeNo, pid: u32, attr: Attr) -> Attr {
         self.inodes.with(id, |known| known.offer(attr.clone()));
-        self.offer_size(id, attr.core.size);
+        self.offer_size(id, attr.core.size, false);
         if attr.counts.links == 1 {
             self.note_one_link(id, pid);
         }
@@ -212,7 +213,7 @@ impl Kernel {
     /// Notes attributes that the kernel has asked for only to learn the size, and returns what to tell it.
     pub fn answer_size(&self, id: INodeNo, attr: Attr) -> Attr {
         self.inodes.with(id, |known| known.offer(attr.clone()));
-        self.offer_size(id, attr.core.size);
+        self.offer_size(id, attr.core.size, false);
         Attr { counts: with_spare_link(attr.counts), ..attr }
     }
 
@@ -227,8 +228,8 @@ impl Kernel {
     }
 
     /// Before an answer with this size, unless it is one that the kernel always takes.
-    fn offer_size(&self, id: INodeNo, size: u64) {
-        if self.inodes.with(id, |known| known.pages.offer_size(size)) {
+    fn offer_size(&self, id: INodeNo, size: u64, is_helpers_look_up: bool) {
+        if self.inodes.with(id, |known| known.pages.offer_size(size, is_helpers_look_up)) {
             self.drop_pending_answers(id);
         }
     }

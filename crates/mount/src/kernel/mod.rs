@@ -94,6 +94,8 @@ pub struct Kernel {
     connection: OnceLock<Arc<OwnedFd>>,
     /// A file that is opened to go round the page cache can still have a shared mapping.
     maps_direct_files: AtomicBool,
+    /// As it was mounted, or as the helper's last touch found it.
+    is_read_only: AtomicBool,
 }
 
 /// A directory and a name in it.
@@ -157,6 +159,7 @@ impl Kernel {
             notifier: OnceLock::new(),
             connection: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),
+            is_read_only: AtomicBool::new(false),
         }
     }
 
@@ -164,6 +167,10 @@ impl Kernel {
     pub fn connect(&self, notifier: Notifier, connection: OwnedFd) {
         self.connection.get_or_init(|| connection.into());
         self.notifier.get_or_init(|| notifier);
+    }
+
+    pub fn note_read_only(&self, is_read_only: bool) {
+        self.is_read_only.store(is_read_only, Relaxed);
     }
 
     pub fn note_capabilities(&self, offered: InitFlags) {

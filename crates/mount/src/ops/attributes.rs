@@ -112,9 +112,6 @@ impl Call {
             kernel.write_back(id).await?;
         }
         let (pages, is_file) = (self.pages(id), kernel.directory(id).is_none());
-        if set.size.is_some() {
-            kernel.outwait_write_backs(id).await;
-        }
         let truncation = set.size.map(|_| pages.begin_truncation());
         // A truncation orders the writes of an `open` with `O_TRUNC` after all earlier ones, which saves them a request.
         let openings = if set.size.is_some() { self.own_writable_openings(handle.ino) } else { Vec::new() };

@@ -154,22 +154,28 @@ impl Call {
         Ok(open)
     }
 
-    pub async fn read(self, file: FileHandle, offset: u64, length: u32, fills_cache: bool) -> Result<Bytes> {
+    /// None if the caller must try again.
+    pub async fn read(
+        self,
+        file: FileHandle,
+        offset: u64,
+        length: u32,
+        fills_cache: bool,
+    ) -> Result<Option<Bytes>> {
         let open = self.mount.open_files.get(file)?;
         if open.is_sealed {
-            self.read_file(open.id, &open.file, offset, length).await
+            self.read_file(open.id, &open.file, offset, length).await.map(Some)
         } else if fills_cache {
             self.pages(open.id)
-                .fill(offset..offset + u64::from(length), || self.read_pages(&open, offset, length))
+                .fill(self.pid, offset..offset + u64::from(length), || self.read_pages(&open, offset, length))
                 .await
         } else {
             self.copy_directory_locks().await?;
-            self.mount.kernel.outwait_write_backs(open.id).await;
             let bytes = self.read_file(open.id, &open.file, offset, length).await?;
             if !bytes.is_empty() {
                 self.pages(open.id).show_bytes_before(self.pid, offset + bytes.len() as u64).await;
             }
-            Ok(bytes)
+            Ok(Some(bytes))
         }
     }
 
@@ -252,7 +258,9 @@ impl Call {
                 Poll::Ready(settled) => settled,
                 Poll::Pending => futures::join!(settling, self.flush_writes(&open)).0,
             };
-            (settled, self.flush_writes(&open).await.and(self.finish_write_backs(&open).await))
+            let flushed = self.flush_writes(&open).await;
+            self.note_flush(&open);
+            (settled, flushed)
         };
         let (unlocked, (settled, flushed), ()) = futures::join!(
             self.unlock_owner(&open, lock_owner),
@@ -266,12 +274,14 @@ impl Call {
         self.name_process();
         let open = self.mount.open_files.get(file)?;
         self.settle_appends(&open).await?;
-        self.finish_write_backs(&open).await?;
+        self.note_flush(&open);
         open.file.fsync_as(&self.caller, self.is_listening()).await
     }
 
-    async fn finish_write_backs(&self, open: &OpenFile) -> Result<()> {
-        if open.access.write { self.pages(open.id).flush(self.pid).await } else { Ok(()) }
+    fn note_flush(&self, open: &OpenFile) {
+        if open.access.write {
+            self.pages(open.id).note_flush(self.pid);
+        }
     }
 
     /// Comes after the last `close` and `munmap`. Nobody hears of an error.

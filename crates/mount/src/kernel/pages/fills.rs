@@ -13,7 +13,7 @@ use super::{
     PATIENCE_UNDER_A_LOCK, Pages, Result, State,
     sweeps::{overlap, whole_pages},
 };
-use crate::filesystem::MAX_TRANSFER_BYTES;
+use crate::{filesystem::MAX_TRANSFER_BYTES, process};
 
 /// How long a fill waits for the size to be raised. The fence may be waiting for a write that needs this very page.
 const PATIENCE_WITH_GROWTH: Duration = Duration::from_millis(50);
@@ -59,7 +59,9 @@ enum Next {
 
 impl Pages {
     /// `read` gives the file's bytes in the range. The kernel fills a short answer up with zeros.
-    pub async fn fill<F>(&self, range: Range<u64>, read: impl Fn() -> F) -> Result<Bytes>
+    ///
+    /// None if `thread` would take those zeros for the file's, and must call again. The kernel itself tries once more after a read-ahead.
+    pub async fn fill<F>(&self, thread: u32, range: Range<u64>, read: impl Fn() -> F) -> Result<Option<Bytes>>
     where
         F: Future<Output = Result<Bytes>>,
     {
@@ -78,7 +80,7 @@ impl Pages {
                 Next::Answer => {
                     self.raise_to(range.start + bytes.len() as u64, !bytes.is_empty()).await;
                     self.kernel().note_pages_served(self.id, range, &bytes).await;
-                    return Ok(bytes);
+                    return Ok(Some(bytes));
                 }
                 Next::ReadAgain => {}
                 Next::Grow => {
@@ -92,7 +94,14 @@ impl Pages {
                     }
                     // The helper needs the file's lock, whose holder may be waiting for this very page.
                     let deadline = *deadline.get_or_insert(Instant::now() + PATIENCE_UNDER_A_LOCK);
-                    may_shrink = timeout_at(deadline, shrunk).await == Ok(true) && Instant::now() < deadline;
+                    may_shrink = timeout_at(deadline, shrunk).await == Ok(true);
+                    if Instant::now() >= deadline {
+                        // An error unlocks the page too. But it would kill a caller that has the file mapped.
+                        if process::reads(thread).await {
+                            return Ok(None);
+                        }
+                        may_shrink = false;
+                    }
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Taking the rank's lease on a file's pages, and giving it back. The client's machine decides when there is one.
 
 use std::{
+    pin::pin,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
@@ -24,8 +25,6 @@ pub(super) struct Lease {
     pub is_spoilt: bool,
     /// How often it has been given back.
     pub releases: u64,
-    /// When the recall began that is under way.
-    pub recalling_since: Option<Instant>,
     /// When the file last lost it while it had readers.
     pub recalled_at: Option<Instant>,
     /// It keeps other nodes' changes from coming between the parts of an append, so a recall must wait for the file's lock.
@@ -142,17 +141,22 @@ impl Pages {
 
     async fn answer_recall(&self, turn: &Turn, file: Ino) {
         if self.cache.client.are_pages_recalled(file) {
-            self.change(|state| state.lease.recalling_since = Some(Instant::now()));
             if self.with(|state| state.lease.guards_appends) {
                 self.with(|state| state.lease.is_fence_awaited = true);
                 _ = tokio::time::timeout(RECALL_PATIENCE, self.kernel().helper.outwait(self.id)).await;
                 self.with(|state| state.lease.is_fence_awaited = false);
             }
-            self.give_up(turn, file).await;
-            self.with(|state| {
-                state.lease.recalling_since = None;
-                state.lease.recalled_at = Some(Instant::now()).filter(|_| state.readers > 0);
-            });
+            let mut giving_up = pin!(self.give_up(turn, file));
+            tokio::select! {
+                biased;
+                () = &mut giving_up => {}
+                // An `open` or a lock still waits for the sweep, since it needs the turn.
+                () = self.until_write_backs_hold_up_recall() => {
+                    self.release(turn, file);
+                    giving_up.await;
+                }
+            }
+            self.with(|state| state.lease.recalled_at = Some(Instant::now()).filter(|_| state.readers > 0));
         }
     }
 

@@ -12,8 +12,10 @@
 //! 5. **Fence.** A write through the cache has picked its place before we hear of it, and a `setattr` sets the size some time after
 //!    its answer. So while either is possible, only a request that holds the file's lock raises the size.
 //! 6. **Shrink.** Only the answer to a `setattr` lowers the size. A short fill waits until the kernel has taken that.
-//! 7. **Write-back.** It commits only the bytes that differ from the page's [original](originals). It does not hold up a recall for
-//!    long, since its own commit may be waiting for the other node's pages. See [`writes`].
+//!    If that takes too long, a `read` is interrupted, and not shown zeros. Where the file's lock cannot be had, a look-up lowers
+//!    the size, and nothing raises it until that has ended.
+//! 7. **Write-back.** It commits only the bytes that differ from the page's [original](originals). It is answered once committed.
+//!    A recall does not wait long for it, since that commit may be waiting for the other node's pages. See [`writes`].
 //! 8. **Append.** If an append may have more parts and the mount cannot see its call, it takes the lease for itself alone, and
 //!    gives that back only under the file's lock.
 //!
@@ -47,6 +49,7 @@ pub(super) use self::originals::Originals;
 pub use self::writes::Placement;
 use self::{fills::Fills, lease::Lease, size::Size, writes::Writes};
 use super::Kernel;
+use crate::process::UNSEEN;
 
 /// How long a request that may hold one of the kernel's locks waits for the helper, which may need that lock.
 pub const PATIENCE_UNDER_A_LOCK: Duration = Duration::from_secs(1);
@@ -131,7 +134,9 @@ impl Pages {
     /// For the answer to an `open`, once the file's core has been read. The kernel is always told to keep its pages.
     /// With `needs_new_pages`, none of those may be older than this call.
     pub async fn open(&self, flags: i32, thread: u32, needs_new_pages: bool) -> Result<Opening> {
-        let mut opening = self.begin_opening(flags);
+        // A caller that the mount cannot see could not be interrupted, and often has its size lowered by a look-up.
+        let is_unseen_reader = thread == UNSEEN && !Access::from_flags(flags).write;
+        let mut opening = self.begin_opening(if is_unseen_reader { flags | libc::O_DIRECT } else { flags });
         if Access::from_flags(flags).read {
             self.with(|state| state.lease.is_spoilt |= needs_new_pages);
             self.renew(thread).await?;
@@ -181,6 +186,7 @@ impl Pages {
 
     /// Through the cache, the kernel would cut an append where a page ends, and a pure writer would gain nothing. A file that is
     /// changing would lose its pages at once, and a `read` that is held up at one spot could meet a page and a size that do not match.
+    /// On a read-only mount only a look-up can lower the size, and the kernel then puts zeros into pages that may be newer.
     fn goes_round_cache(&self, flags: i32) -> bool {
         let access = Access::from_flags(flags);
         if !access.read || flags & libc::O_APPEND != 0 {
@@ -188,9 +194,10 @@ impl Pages {
         }
         // Before Linux 6.6 a direct opening cannot have a shared mapping. Since then, each `mmap` of one drops the file's pages.
         let is_changing = || self.with(|state| state.is_changing()) && !Breach::CachedReads.planted();
+        let is_read_only = self.kernel().is_read_only.load(Relaxed);
         self.kernel().maps_direct_files()
             && flags & FMODE_EXEC == 0
-            && (flags & libc::O_DIRECT != 0 || (!access.write && is_changing()))
+            && (flags & libc::O_DIRECT != 0 || (!access.write && (is_read_only || is_changing())))
     }
 
     /// For an `open` or a lock. Afterwards the pages and the size are no older than the call.

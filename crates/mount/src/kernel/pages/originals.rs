@@ -128,7 +128,6 @@ impl Kernel {
                 // Writes that are lost go on record, for the sync to report.
                 _ = self.write_back(id).await;
             }
-            self.outwait_write_backs(id).await;
         }
     }
 

@@ -17,7 +17,7 @@ use fuser::INodeNo;
 use rankfs_proto::{Errno, probe::Breach};
 use tokio::time::timeout;
 
-use super::{Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, notices::Notice};
+use super::{Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, notices::Notice, to_the_end};
 use crate::{
     kernel::helper::UNHEEDED,
     process::{self, UNSEEN},
@@ -29,6 +29,8 @@ const LOOK_AT_CALLER_AFTER: Duration = Duration::from_millis(2);
 const PATIENCE_FOR_THE_UNSEEN: Duration = Duration::from_millis(100);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AT_SHRINKING_EVERY: Duration = Duration::from_millis(1);
+/// Any other answer that must be discarded takes a look-up's with it.
+const LOOK_UPS_TO_LOWER: u32 = 32;
 /// How long a truncation waits for a page to be dropped. If that is dirty, it can go only after the answer.
 const PATIENCE_IN_A_TRUNCATION: Duration = Duration::from_millis(50);
 
@@ -48,6 +50,8 @@ pub(super) struct Size {
     truncations: u32,
     /// Notices that have yet to raise it.
     raises: u32,
+    /// The helper's look-ups that are lowering it. The kernel then puts zeros beyond that size, once it has the pages' locks.
+    cuts: u32,
     /// The helper cannot touch the file, so there is no other way than to let an answer lower the size.
     is_lowered_by_look_ups: bool,
     /// The sizes that the kernel may have had since a caller that the mount cannot see last [looked](super::super::truncations).
@@ -117,7 +121,7 @@ impl Pages {
             }
             self.until(|state| (!state.writes.is_in_cache()).then_some(())).await;
         }
-        while !self.extend(seen).await {
+        while !self.extend_after_cuts(seen).await {
             let Ok(again) = self.look_at_size().await else { return };
             seen = again;
         }
@@ -142,7 +146,19 @@ impl Pages {
     }
 
     pub(super) async fn extend_under_lock(&self, size: u64) {
+        self.outwait_cuts(size).await;
         self.extend(Seen { size, epoch: self.with(|state| state.size.epoch) }).await;
+    }
+
+    async fn extend_after_cuts(&self, seen: Seen) -> bool {
+        self.outwait_cuts(seen.size).await;
+        self.extend(seen).await
+    }
+
+    /// Before pages may reach this size. A cut may be waiting for a page that the caller holds.
+    async fn outwait_cuts(&self, size: u64) {
+        let ended = self.until(|state| (state.size.cuts == 0 || size <= state.size.end).then_some(()));
+        _ = timeout(PATIENCE_UNDER_A_LOCK, ended).await;
     }
 
     /// Lets pages reach that size, unless it may be out of date.
@@ -225,7 +241,7 @@ impl Pages {
             if kept_end <= end {
                 let Ok(kernels) = self.kernel().helper.size(self.id, attempt).await else { return false };
                 if kernels <= end {
-                    self.with(|state| state.size.note_taken(epoch));
+                    self.with(|state| state.size.note_taken(epoch, kernels));
                 } else {
                     tokio::time::sleep(LOOK_AT_SHRINKING_EVERY).await;
                 }
@@ -237,7 +253,13 @@ impl Pages {
     /// Has the helper make a `setattr`, and says whether the kernel has then taken a size.
     async fn touch(&self) -> bool {
         let epoch = self.with(|state| state.size.epoch);
-        match self.kernel().helper.touch(self.id).await {
+        let touched = self.kernel().helper.touch(self.id).await;
+        // It may have been remounted.
+        let is_read_only = touched.as_ref().is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem);
+        if is_read_only || touched.is_ok() {
+            self.kernel().note_read_only(is_read_only);
+        }
+        match touched {
             Ok(()) => {
                 self.with(|state| {
                     // Otherwise the unfinished call may be a later one.
@@ -248,9 +270,7 @@ impl Pages {
                 true
             }
             // A read-only mount has no stores that a late cut could lose.
-            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => {
-                self.lower_by_look_up().await.is_ok()
-            }
+            Err(_) if is_read_only => self.lower_by_look_up().await.is_ok(),
             Err(error) => {
                 tracing::warn!("the kernel may keep a file's old size. Has the mount been detached? {error}");
                 self.with(|state| state.size.is_lowered_by_look_ups = true);
@@ -262,16 +282,21 @@ impl Pages {
     /// Where a touch cannot be had. The kernel may discard the answer, and cuts its pages under no lock.
     async fn lower_by_look_up(&self) -> Result<()> {
         let size = self.true_size().await?;
-        let epoch = self.lower_to(size).await;
-        let was_allowed = self.with(|state| std::mem::replace(&mut state.size.is_lowered_by_look_ups, true));
-        let found = self.kernel().look_up_anew(self.id).await;
-        self.with(|state| {
-            state.size.is_lowered_by_look_ups = was_allowed;
-            if found.as_ref().is_ok_and(|&found| found <= size) {
-                state.size.note_taken(epoch);
+        let pages = self.clone();
+        // The look-up goes on when its caller's patience has ended.
+        to_the_end(async move {
+            let _cutting = pages.count(|state| &mut state.size.cuts);
+            let epoch = pages.lower_to(size).await;
+            for _ in 0..LOOK_UPS_TO_LOWER {
+                let found = pages.kernel().look_up_anew(pages.id).await.map_err(|_| Errno::Io)?;
+                if found <= size.max(pages.with(|state| state.size.end)) {
+                    pages.with(|state| state.size.note_taken(epoch, found));
+                    break;
+                }
             }
-        });
-        found.map(drop).map_err(|_| Errno::Io)
+            Ok(())
+        })
+        .await
     }
 
     /// Returns the new epoch.
@@ -369,7 +394,7 @@ impl Pages {
             }
             (state.size.since_look, state.size.at_look) = (seen.size..=seen.size, Some(seen.size));
         });
-        self.extend(seen).await;
+        self.extend_after_cuts(seen).await;
         self.raise_to(seen.size, !self.with(|state| state.size.reaching() == seen.size)).await;
         if self.with(|state| state.size.most > seen.size) {
             _ = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
@@ -412,13 +437,15 @@ impl Kernel {
 
 impl State {
     /// For an answer that the kernel may take or discard. Says whether it must be made to discard it.
-    pub fn offer_size(&mut self, size: u64) -> bool {
+    /// Only of the helper's own look-up does the mount learn when the kernel has cut the pages.
+    pub fn offer_size(&mut self, size: u64, is_helpers_look_up: bool) -> bool {
         let it = &mut self.size;
         if self.readers == 0 {
             it.allow(size);
             return false;
         }
-        if it.is_lowered_by_look_ups && size <= it.least && self.padding.is_none_or(|at| at >= size) {
+        let may_lower = it.is_lowered_by_look_ups || (is_helpers_look_up && it.cuts > 0);
+        if may_lower && size <= it.least && self.padding.is_none_or(|at| at >= size) {
             it.allow(size);
             it.end = it.end.min(size);
             return false;
@@ -443,6 +470,7 @@ impl Size {
             epoch: 0,
             truncations: 0,
             raises: 0,
+            cuts: 0,
             is_lowered_by_look_ups: false,
             since_look: size..=size,
             at_look: None,
@@ -488,10 +516,11 @@ impl Size {
             Some(Unfinished { thread, answered_at: Instant::now(), effect: Effect::Sets(size..=size) });
     }
 
-    /// The kernel has been seen to have no more than it was last told, unless it has been told more since that epoch.
-    fn note_taken(&mut self, epoch: u64) {
+    /// The kernel has been seen to have this size, which counts unless it has been told more since that epoch.
+    /// It may have discarded a smaller one, to which `end` has gone down.
+    fn note_taken(&mut self, epoch: u64, size: u64) {
         if self.epoch == epoch {
-            self.most = self.end.max(self.reaching());
+            self.most = size.max(self.end).max(self.reaching());
         }
     }
 

@@ -93,7 +93,6 @@ impl Kernel {
     /// Has all that was stored through the file's mappings committed, and drops its pages. It holds no fill back.
     pub async fn drop_all_pages(&self, id: fuser::INodeNo) -> Result<()> {
         Notice::drop_pages(self, id, ALL).done().await;
-        self.outwait_write_backs(id).await;
         Ok(())
     }
 }

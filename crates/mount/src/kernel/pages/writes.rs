@@ -7,8 +7,8 @@
 //! the end, which nobody can see, since the fence keeps the size from passing over them until they are swept.
 //!
 //! A **write-back** is answered once it is committed. But that commit recalls other nodes' pages, and one of those nodes may be
-//! in just the same place. So during a recall a slow write-back is answered early. Its pages cannot be read again until it is
-//! committed, and `fsync`, `close` and an unlock wait for that.
+//! in just the same place. So a recall does not wait for a slow write-back: the lease is given back, and the sweep ends afterwards.
+//! Answering the write-back early instead would let `munmap` return before its stores can be seen.
 
 use std::{
     ops::Range,
@@ -18,7 +18,8 @@ use std::{
 
 use bytes::Bytes;
 use fuser::INodeNo;
-use rankfs_proto::{Errno, time::RECALL_PATIENCE};
+use rankfs_proto::time::RECALL_PATIENCE;
+use tokio::time::{sleep, timeout};
 
 use super::{
     Guard, Kernel, Pages, Result,
@@ -46,9 +47,7 @@ pub(super) struct Writes {
     /// When the file was last changed here, unless it has been flushed since.
     pub unflushed_at: Option<Instant>,
     pub awaited_write_backs: u32,
-    /// Those that have been answered and are not committed, and the error of one that then failed.
-    early_write_backs: u32,
-    failure: Option<Errno>,
+    slow_write_backs: u32,
 }
 
 /// What became of the bytes of one request to write.
@@ -183,27 +182,18 @@ impl Pages {
         commit: impl FnOnce(Vec<Range<usize>>) -> F,
     ) -> Result<()>
     where
-        F: Future<Output = Result<()>> + Send + 'static,
+        F: Future<Output = Result<()>>,
     {
         let _awaited = self.count(|state| &mut state.writes.awaited_write_backs);
-        let mut committing = Box::pin(commit(self.kernel().stored_parts(self.id, offset, pages)));
-        let is_committed = tokio::select! {
-            biased;
-            committed = &mut committing => committed.map(|()| true)?,
-            () = self.until_recall_cannot_wait() => false,
-        };
-        self.kernel().note_pages_written(self.id, offset, pages);
-        if is_committed {
-            self.kernel().write_the_rest_back(self.id, offset..offset + pages.len() as u64).await;
+        let mut committing = pin!(commit(self.kernel().stored_parts(self.id, offset, pages)));
+        if let Ok(committed) = timeout(SLOW_WRITE_BACK, &mut committing).await {
+            committed?;
         } else {
-            let (own, held) =
-                (self.clone(), [self.hold_fills(), self.count(|state| &mut state.writes.early_write_backs)]);
-            tokio::spawn(async move {
-                let failure = committing.await.err();
-                own.with(|state| state.writes.failure = state.writes.failure.or(failure));
-                drop(held);
-            });
+            let _slow = self.count(|state| &mut state.writes.slow_write_backs);
+            committing.await?;
         }
+        self.kernel().note_pages_written(self.id, offset, pages);
+        self.kernel().write_the_rest_back(self.id, offset..offset + pages.len() as u64).await;
         Ok(())
     }
 
@@ -216,36 +206,30 @@ impl Pages {
         }
     }
 
-    async fn until_recall_cannot_wait(&self) {
-        let mut slow = pin!(tokio::time::sleep(SLOW_WRITE_BACK));
-        let (since, has_begun) = self
-            .until(|state| Some((Some(state.lease.recalling_since?), state.writes.early_write_backs > 0)))
-            .await;
-        if !has_begun && since.is_some_and(|since| since.elapsed() < RECALL_PATIENCE / 2) {
-            slow.as_mut().await;
+    /// For a recall's sweep. Returns once one write-back is slow, or many have used up half of the rank's patience.
+    pub(super) async fn until_write_backs_hold_up_recall(&self) {
+        let after = async |time, count: fn(&Writes) -> u32| {
+            sleep(time).await;
+            self.until(|state| (count(&state.writes) > 0).then_some(())).await;
+        };
+        tokio::select! {
+            () = after(SLOW_WRITE_BACK, |it| it.slow_write_backs) => {}
+            () = after(RECALL_PATIENCE / 2, |it| it.awaited_write_backs) => {}
         }
     }
 
-    /// For a writer's `close` and `fsync`. Returns once every write-back that has been answered is committed.
-    pub async fn flush(&self, thread: u32) -> Result<()> {
-        self.kernel().outwait_write_backs(self.id).await;
-        let failure = self.with(|state| {
+    /// For a writer's `close` and `fsync`.
+    pub fn note_flush(&self, thread: u32) {
+        self.with(|state| {
             state.size.note_request(thread);
             state.writes.unflushed_at = None;
-            state.writes.failure.take()
         });
-        failure.map_or(Ok(()), Err)
     }
 }
 
 impl Kernel {
     pub fn note_look_before_a_write(&self, id: INodeNo, thread: u32) {
         self.inodes.with(id, |known| known.pages.writes.filled_since_look = Some((thread, None)));
-    }
-
-    /// Returns once no write-back has been answered that is not committed.
-    pub async fn outwait_write_backs(&self, id: INodeNo) {
-        self.until_pages(id, |state| (state.writes.early_write_backs == 0).then_some(())).await;
     }
 }
 

@@ -1,0 +1,114 @@
+"""What plain reads show while another node truncates their file, or stores to it."""
+
+import ctypes
+import itertools
+import mmap
+import multiprocessing
+import os
+import random
+import subprocess
+import time
+
+from rig import by_hand, case
+
+SECONDS = 15
+
+
+def zeros_beside_truncations(reading, writing, also_appends=False, also_seeks=False):
+    """Four files have no hole. Each is lengthened and cut again and again, and has four readers."""
+    end = time.monotonic() + SECONDS
+    reads, wrong = multiprocessing.Value("l"), multiprocessing.Value("l")
+
+    def read(file):
+        if also_seeks and file % 2:
+            os.lseek(file, 0, os.SEEK_END)
+        has_zeros = 0 in os.pread(file, 16384, 0)
+        with reads.get_lock():
+            reads.value += 1
+            wrong.value += has_zeros
+
+    def resize(file):
+        os.write(file, b"x" * 3000)
+        os.fsync(file)
+        os.ftruncate(file, random.randrange(100, 1000))
+
+    def append(file):
+        os.write(file, b"y" * 50)
+        time.sleep(0.02)
+
+    def repeat(step, file):
+        while time.monotonic() < end:
+            step(file)
+
+    steps = []
+    for name in "0123":
+        (writing / name).write_bytes(b"x" * 1000)
+        steps += zip(itertools.repeat(read), [os.open(reading / name, os.O_RDONLY) for _ in range(4)])
+        steps.append((resize, os.open(writing / name, os.O_WRONLY | os.O_APPEND)))
+        if also_appends:
+            steps.append((append, os.open(reading / name, os.O_WRONLY | os.O_APPEND)))
+    jobs = [multiprocessing.Process(target=repeat, args=step) for step in steps]
+    for job in jobs:
+        job.start()
+    for job in jobs:
+        job.join()
+    is_well = reads.value and not wrong.value and not any(job.exitcode for job in jobs)
+    return is_well, f"{wrong.value} of {reads.value} reads had zeros"
+
+
+@case("B380")
+@by_hand
+def a_read_that_cannot_get_the_smaller_size_shows_no_zeros(cluster, a, b):
+    """The readers' node appends too. It is by hand because a local disk also shows zeros, once in millions of reads."""
+    return zeros_beside_truncations(a, b, also_appends=True)
+
+
+@case("B381")
+def a_read_only_mount_shows_no_zeros_beside_truncations(cluster, a, b):
+    """It needs Linux 6.6."""
+    (path := cluster.folder / "read-only").mkdir()
+    command = [*cluster.command, "mount", "--foreground", "-o", "ro", path]
+    cluster.mounts[path] = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    while not path.is_mount():
+        assert cluster.mounts[path].poll() is None, "the mount did not start"
+        time.sleep(0.05)
+    return zeros_beside_truncations(path, b)
+
+
+@case("B383")
+@by_hand
+def a_seek_to_the_end_leaves_no_zeros_in_the_pages(cluster, a, b):
+    """Some readers seek to the end first, as `tail` does. It is by hand for the same reason as B380's case."""
+    return zeros_beside_truncations(a, b, also_seeks=True)
+
+
+@case("B382")
+def stores_are_seen_after_munmap_beside_another_nodes_stores(cluster, a, b):
+    """Both nodes keep storing to other pages of the file. It needs a kernel whose `munmap` waits for its write-back."""
+    page, end = mmap.PAGESIZE, time.monotonic() + 5
+    (a / "f").write_bytes(b"x" * 4 * page)
+
+    def keep_storing(mount, at):
+        mapping = mmap.mmap(os.open(mount / "f", os.O_RDWR), 0)
+        while time.monotonic() < end:
+            mapping[at] ^= 1
+            mapping.flush(at, page)
+            mapping[at + 1] ^= 1
+            time.sleep(0.003)
+
+    jobs = [multiprocessing.Process(target=keep_storing, args=(m, n * page)) for n, m in enumerate([a, b, b], 1)]
+    for job in jobs:
+        job.start()
+    # Python's own mappings keep a descriptor, whose `close` would write the page back.
+    libc, rounds, stale = ctypes.CDLL(None), 0, 0
+    libc.mmap.restype = ctypes.c_void_p
+    while time.monotonic() < end:
+        rounds += 1
+        with open(a / "f", "r+b") as file:
+            address = libc.mmap(None, page, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), 0)
+        ctypes.memmove(address, stored := rounds.to_bytes(4, "big"), 4)
+        libc.munmap(ctypes.c_void_p(address), page)
+        stale += (b / "f").read_bytes()[:4] != stored
+    for job in jobs:
+        job.join()
+    return rounds and not stale, f"the other node missed {stale} of {rounds} stores"

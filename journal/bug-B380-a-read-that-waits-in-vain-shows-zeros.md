@@ -1,0 +1,17 @@
+# B380. A read that waits in vain for a smaller size shows zeros
+
+State: partly mended
+
+**How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). Four readers opened a file with no holes, and another node then kept lengthening and cutting it. With no fault, up to 2 of 128 plain reads had zeros, and 29 of 2,617 when the readers' node appended too.
+The build before the lease had none in 16,363, and ext4 had 5 in 30 million. Each such read had taken over a second.
+
+**Cause.** A short fill waits a second for the helper to lower the kernel's size, and was then answered all the same. That second runs out if the holder of the file's lock is waiting for the very page, as an append or an earlier touch does ([B241](bug-B241-a-truncation-lets-a-recall-lapse.md)),
+or if the file changes again before each new reading.
+
+**Mend.** If its caller is in `read`, such a fill fails with EINTR. That unlocks the page too. After a read-ahead the kernel tries again by itself, so a program seldom sees the error, and most programs repeat the call.
+
+**What is left.** The error: 3 of some 20,000 reads got it, beside 50 to 100 truncations a second. A fill for a mapping, for `sendfile` or for a caller whose call cannot be seen is still answered with zeros, and a `read` can find that page. An error would kill a mapper with SIGBUS.
+
+**Not built.** Making the opening direct, since the kernel cannot be told that afterwards. Lowering the size by a look-up, which has the dangers of [B383](bug-B383-a-seek-leaves-zeros-in-the-pages.md).
+
+**Test.** Its case in `cases/cached_reads.py` had 0 of 1,608 with the mend. The race tester now repeats a read that is interrupted.

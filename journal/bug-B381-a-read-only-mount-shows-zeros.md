@@ -1,0 +1,15 @@
+# B381. A read-only mount shows zeros beside truncations
+
+State: partly mended
+
+**How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). In the test of [B380](bug-B380-a-read-that-waits-in-vain-shows-zeros.md), 73 of 2,209 reads on a read-only mount had zeros, with no wait. So had 8 of 2,331 on a mount in a process namespace of its own.
+
+**Cause.** A read-only mount cannot be touched, and a caller that the mount cannot see waits only briefly for a touch. A look-up then lowers the size, as in [B383](bug-B383-a-seek-leaves-zeros-in-the-pages.md).
+
+**Mend.** From Linux 6.6 on, their `O_RDONLY` openings go round the cache, as they did before the lease. The mend of B383 came later, and might make that needless for read-only mounts. That was not tried.
+
+**Cost.** Their plain reads do not share the page cache, outside sealed trees.
+
+**What is left.** Openings from before a mount was made read-only, until a touch has shown that, and `O_RDWR` openings of unseen callers. By reading, a detached mount too.
+
+**Test.** Its case in `cases/cached_reads.py` had 0 of 75,286 with the mend.
