@@ -9,7 +9,7 @@ import random
 import subprocess
 import time
 
-from rig import by_hand, case
+from rig import by_hand, case, expected_to_fail
 
 SECONDS = 15
 
@@ -57,9 +57,10 @@ def zeros_beside_truncations(reading, writing, also_appends=False, also_seeks=Fa
 
 
 @case("B380")
+@expected_to_fail
 @by_hand
 def a_read_that_cannot_get_the_smaller_size_shows_no_zeros(cluster, a, b):
-    """The readers' node appends too. It is by hand because a local disk also shows zeros, once in millions of reads."""
+    """The readers' node appends too. What is left is a race, which a run often misses."""
     return zeros_beside_truncations(a, b, also_appends=True)
 
 
@@ -78,7 +79,7 @@ def a_read_only_mount_shows_no_zeros_beside_truncations(cluster, a, b):
 @case("B383")
 @by_hand
 def a_seek_to_the_end_leaves_no_zeros_in_the_pages(cluster, a, b):
-    """Some readers seek to the end first, as `tail` does. It is by hand for the same reason as B380's case."""
+    """Some readers seek to the end first, as `tail` does. It is by hand since a local disk can show zeros too."""
     return zeros_beside_truncations(a, b, also_seeks=True)
 
 

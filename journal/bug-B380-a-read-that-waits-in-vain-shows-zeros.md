@@ -12,6 +12,9 @@ or if the file changes again before each new reading.
 
 **What is left.** The error: 3 of some 20,000 reads got it, beside 50 to 100 truncations a second. A fill for a mapping, for `sendfile` or for a caller whose call cannot be seen is still answered with zeros, and a `read` can find that page. An error would kill a mapper with SIGBUS.
 
+**Zeros also remain if the readers' node appends,** by another way: 3 of 9,288 reads had them. In a run with a log line for it, no fill was answered with zeros knowingly. The cause is not known.
+One guess is that the fence gives up after a second, while a touch has yet to cut the pages. Sweeping the padding up to the kernel's guess of an append's end did not help: 18 of 28,568.
+
 **Not built.** Making the opening direct, since the kernel cannot be told that afterwards. Lowering the size by a look-up, which has the dangers of [B383](bug-B383-a-seek-leaves-zeros-in-the-pages.md).
 
-**Test.** Its case in `cases/cached_reads.py` had 0 of 1,608 with the mend. The race tester now repeats a read that is interrupted.
+**Test.** Its case in `cases/cached_reads.py` had 0 of 1,608 in its first run with the mend, and is expected to fail now and then. The race tester now repeats a read that is interrupted.
