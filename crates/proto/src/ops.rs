@@ -198,6 +198,7 @@ pub enum Running {
     No,
     /// One has run it lately, and has yet to say whether it still does.
     Perhaps,
+    /// One has said so, or has announced a run since the last question.
     Yes,
 }
 

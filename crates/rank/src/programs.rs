@@ -87,6 +87,8 @@ impl Programs {
             if let Some(conn) = sessions.welcomed_conn(no).filter(|_| *stage == Stage::Announced) {
                 *stage = Stage::Asked;
                 cx.send_without_lease(conn, ToClient::ProgramWanted(file));
+                // Short runs end before the writer asks again, and show only as one new announcement after another.
+                running = Running::Yes;
             }
         }
         running

@@ -51,11 +51,11 @@ fn a_runner_is_told_once_and_does_not_block_itself() {
 }
 
 #[test]
-fn a_run_is_sure_only_once_its_runner_has_answered() {
+fn a_run_is_in_doubt_until_its_runner_answers() {
     let (mut rig, writer, runner) = rig();
     rig.say(runner, RUNS);
     rig.say(runner, RUNS);
-    assert_eq!([(); 2].map(|()| ask(&mut rig, writer)), [Running::Perhaps; 2]);
+    assert_eq!([(); 2].map(|()| ask(&mut rig, writer)), [Running::Yes, Running::Perhaps]);
     rig.say(runner, RUNS);
     assert_eq!(ask(&mut rig, writer), Running::Yes);
 }
