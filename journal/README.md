@@ -144,30 +144,30 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
 - 157 [An outside check after the third mends](157-an-outside-check-after-the-third-mends.md)
 - 158 [An outside check after the last mends](158-an-outside-check-after-the-last-mends.md)
-- 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
-- 178 [Databases that share memory through a file](178-shared-memory-across-nodes.md)
-- 179 [Knowing who runs a program, with no record for each start](179-who-runs-a-program.md)
-- 190 [Importing whole files](190-importing-whole-files.md)
-- 191 [Counting holes](191-counting-holes.md)
-- 192 [Times of access](192-times-of-access.md)
-- 172 [A lease on a file's pages](172-a-lease-on-pages.md)
-- 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
-- 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
-- 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
-- 198 [Bringing a stopped node back under Slurm](198-bringing-a-stopped-node-back.md)
 - 160 [A client that has lost something stops](160-a-client-that-has-lost-something-stops.md)
-- 186 [Where an access list lives](186-where-an-access-list-lives.md)
-- 187 [The kernel's third trip for each step of a path](187-the-kernels-third-trip.md)
-- 188 [Inode numbers of 53 bits](188-inode-numbers-of-53-bits.md)
-- 189 [A tree moved in and out by everyday tools](189-a-tree-moved-in-and-out.md)
 - 164 [A full store drops no accepted byte](164-a-full-store-drops-no-byte.md)
 - 165 [Keeping bytes until their commit is answered](165-keeping-bytes-until-their-commit.md)
 - 166 [A late write is kept, or else reported](166-a-late-write-is-kept-or-reported.md)
+- 168 [A job's order, and deposits through a living rank](168-deposits.md)
+- 172 [A lease on a file's pages](172-a-lease-on-pages.md)
+- 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
+- 178 [Databases that share memory through a file](178-shared-memory-across-nodes.md)
+- 179 [Knowing who runs a program, with no record for each start](179-who-runs-a-program.md)
 - 181 [An upgrade converts nothing](181-upgrades-convert-nothing.md)
 - 182 [The rank map lists the monitors](182-the-map-lists-the-monitors.md)
 - 183 [A mount proves the data pool before it serves](183-a-mount-proves-the-data-pool.md)
 - 184 [A folder keeps several backups](184-a-folder-keeps-several-backups.md)
-- 168 [A job's order, and deposits through a living rank](168-deposits.md)
+- 186 [Where an access list lives](186-where-an-access-list-lives.md)
+- 187 [The kernel's third trip for each step of a path](187-the-kernels-third-trip.md)
+- 188 [Inode numbers of 53 bits](188-inode-numbers-of-53-bits.md)
+- 189 [A tree moved in and out by everyday tools](189-a-tree-moved-in-and-out.md)
+- 190 [Importing whole files](190-importing-whole-files.md)
+- 191 [Counting holes](191-counting-holes.md)
+- 192 [Times of access](192-times-of-access.md)
+- 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
+- 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
+- 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
+- 198 [Bringing a stopped node back under Slurm](198-bringing-a-stopped-node-back.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -252,10 +252,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A111 | [The exit helper outlives its program](bug-A111-exit-helper-outlives-its-program.md) | mended |
 | A112 | [Two waits for locks that were given up wait for each other](bug-A112-given-up-waits-wait-for-each-other.md) | mended |
 | A113 | [The exit helper is not found once a program's first thread has ended](bug-A113-exit-helper-is-not-found-without-the-first-thread.md) | mended |
-| A114 | [Stores through a mapping count for a stranger's job, so `fsync` and a removal do not wait for them](bug-A114-stores-count-for-a-strangers-job.md) | **partly mended** |
-| A115 | [A refused `stat` makes a script empty a safe file](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md) | mended |
 | A114 | [Stores through a mapping count for a stranger's job, so `fsync` and a removal do not wait for them](bug-A114-stores-count-for-a-strangers-job.md) | mended |
-| A115 | [A refused `stat` makes a script empty a safe file](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md) | **partly mended** |
+| A115 | [A refused `stat` makes a script empty a safe file](bug-A115-a-refused-stat-makes-a-script-empty-a-file.md) | mended |
 | A120 | [`rankfs up` hides a mount's loss from the next `down`](bug-A120-up-hides-a-loss-from-down.md) | mended |
 | A121 | [New maps let a holder that no monitor hears take away a lock that is still trusted](bug-A121-new-maps-let-an-unheard-holder-evict.md) | mended |
 | A122 | [Tasks that share a file lose their writes to another task's lost lock](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md) | mended |
@@ -274,9 +272,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A222 | [An eviction with no server fault loses the writes that were uploaded and not committed](bug-A222-eviction-loses-uploaded-bytes.md) | mended |
 | A290 | [An import, and then `rsync --remove-source-files`, destroys the only copy](bug-A290-an-import-loses-the-only-copy.md) | mended |
 | A291 | [A purge by time of access deletes files that are in use](bug-A291-a-purge-deletes-files-in-use.md) | mended |
-| A360 | [A second import replaces a file that was saved in rankfs](bug-A360-a-second-import-replaces-a-saved-file.md) | partly mended |
-| A361 | [`rsync --size-only --remove-source-files` destroys the original of a file without contents](bug-A361-rsync-by-size-destroys-the-only-copy.md) | open |
-| A362 | [`tar -S` writes a corrupt archive of a sparse file](bug-A362-tar-writes-a-corrupt-archive-of-a-sparse-file.md) | mended |
+| A300 | [A node that is cut off for a minute fails its jobs, though nobody wanted anything of it](bug-A300-a-minutes-outage-fails-jobs.md) | mended |
 | A310 | [A program that fails on a full store waits at its exit for the room that its script would make](bug-A310-exit-waits-for-the-room-that-its-script-would-make.md) | mended |
 | A311 | [A seal loses the bytes that are held for a full store](bug-A311-a-seal-loses-held-bytes.md) | mended |
 | A312 | [A dead node's uploads keep the store full for ten minutes](bug-A312-dead-nodes-uploads-keep-the-store-full.md) | mended |
@@ -285,9 +281,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A315 | [A change that a paused mount was about to send lands after its lock has gone](bug-A315-paused-mounts-change-outlasts-its-lock.md) | mended |
 | A321 | [The health check for Slurm misses a mount, or resumes a node without it](bug-A321-slurms-check-resumes-a-broken-node.md) | mended |
 | A322 | [Overlapping calls of `syncfs` succeed on a full store](bug-A322-syncfs-succeeds-on-a-full-store.md) | mended |
-| A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open** |
-| A351 | [A script's steps lose their order if one runs in a process group of its own](bug-A351-steps-in-two-process-groups.md) | **open** |
+| A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open, before Linux 6.18** |
 | A324 | [A mount that is killed during its unmount hangs every `sync` on the machine](bug-A324-a-killed-unmount-hangs-every-sync.md) | mended |
+| A351 | [A script's steps lose their order if one runs in a process group of its own](bug-A351-steps-in-two-process-groups.md) | **open** |
+| A360 | [A second import replaces a file that was saved in rankfs](bug-A360-a-second-import-replaces-a-saved-file.md) | **partly mended** |
+| A361 | [`rsync --size-only --remove-source-files` destroys the original of a file without contents](bug-A361-rsync-by-size-destroys-the-only-copy.md) | **open** |
+| A362 | [`tar -S` writes a corrupt archive of a sparse file](bug-A362-tar-writes-a-corrupt-archive-of-a-sparse-file.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -370,9 +369,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | mended |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
 | B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open** |
+| B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
-| B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
 | B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | **partly mended** |
 | B381 | [A read-only mount shows zeros beside truncations](bug-B381-a-read-only-mount-shows-zeros.md) | **partly mended** |
 | B382 | [`munmap` returns before its stores can be seen](bug-B382-munmap-returns-before-its-stores-are-seen.md) | mended |
@@ -427,7 +426,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C54 | [A job waits for a directory that another job wants to lock](bug-C54-stranger-waits-for-a-directorys-lock.md) | mended |
 | C55 | [Locks that must not wait take 3 s each, when two nodes share a file](bug-C55-closes-and-refusals-wait-for-each-other.md) | mended |
 | C56 | [A lock on a dead rank stops jobs that never used that rank](bug-C56-a-dead-ranks-lock-stops-other-jobs.md) | mended |
-| C60 | [A file that another process has moved is taken for the second half of a rename](bug-C60-a-moved-file-is-taken-for-a-rename.md) | **partly mended** |
+| C60 | [A file that another process has moved is taken for the second half of a rename](bug-C60-a-moved-file-is-taken-for-a-rename.md) | **mended, but for a limit** |
 | C61 | [A directory that was opened with `O_PATH` during its rename seems to have gone](bug-C61-a-descriptor-of-a-renamed-directory-fails.md) | mended |
 | C62 | [A watched file that is deleted is never freed, and its watcher is not told](bug-C62-no-event-for-a-deleted-file.md) | **partly mended** |
 | C63 | [On one mount, an open file seems deleted after its rename](bug-C63-an-open-file-seems-deleted.md) | **partly mended** |
@@ -459,7 +458,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C183 | [`getcwd` goes on failing in a directory that has its name back](bug-C183-getcwd-fails-after-a-name-is-back.md) | mended |
 | C184 | [While a node renames a directory, its old name still works there](bug-C184-an-old-name-works-during-a-rename.md) | mended |
 | C185 | [A thread that polls slowly is taken to be on its second walk](bug-C185-a-slow-poller-has-no-second-walk.md) | mended |
-| C186 | [Calls that the kernel answers alone still find an old name](bug-C186-calls-with-no-request-find-an-old-name.md) | **partly mended** |
+| C186 | [Calls that the kernel answers alone still find an old name](bug-C186-calls-with-no-request-find-an-old-name.md) | **mended, but for a limit** |
 | C187 | [A move is not followed within a second of another](bug-C187-a-move-is-not-followed-soon-after-another.md) | mended |
 | C200 | [When clocks differ by seconds, changes move neither mtime nor ctime](bug-C200-times-stand-still-when-clocks-differ.md) | mended |
 | C201 | [A write leaves an mtime that lies in the future](bug-C201-a-write-keeps-a-future-mtime.md) | mended |
@@ -467,7 +466,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C282 | [Inode numbers collide in programs that keep them as doubles](bug-C282-inode-numbers-collide-as-doubles.md) | mended |
 | C290 | [Copies fill a file's holes, and the store](bug-C290-copies-fill-holes.md) | mended |
 | C332 | [Clients that only read use up a rank's inode numbers](bug-C332-readers-use-up-inode-numbers.md) | **open** |
-| C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | open |
+| C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | **open** |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -667,13 +666,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H37 | [Files that were closed long ago slow every unlock](bug-H37-closed-files-slow-every-unlock.md) | mended |
 | H38 | [A job on a healthy rank waits for a dead one at each level of its path](bug-H38-each-check-waits-for-a-dead-rank.md) | mended |
 | H39 | [A holder that hears no monitor serves a revoked credential](bug-H39-a-deaf-holder-serves-a-revoked-credential.md) | mended |
+| H264 | [Small files reach Ceph in the clear](bug-H264-small-files-reach-ceph-in-the-clear.md) | mended |
+| H265 | [An issued Ceph key can be read by anyone](bug-H265-an-issued-ceph-key-is-open.md) | mended |
 | H280 | [A file that a list shares with one user arrives open to its group](bug-H280-a-copied-list-opens-a-file.md) | mended |
 | H281 | [A descriptor can show an access list that another node has changed](bug-H281-a-descriptor-shows-an-old-list.md) | **open** |
 | H330 | [With `noacl`, a list's mask lets its whole group in](bug-H330-noacl-widens-access.md) | mended |
 | H331 | [Long access lists fill a mount's memory](bug-H331-long-lists-fill-a-mounts-memory.md) | mended |
 | H360 | [A second import opens a user's directory to another](bug-H360-a-second-import-gives-a-directory-away.md) | mended |
-| H264 | [Small files reach Ceph in the clear](bug-H264-small-files-reach-ceph-in-the-clear.md) | mended |
-| H265 | [An issued Ceph key can be read by anyone](bug-H265-an-issued-ceph-key-is-open.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
@@ -698,3 +697,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I41 | [Tests that a slow disk or a neighbour could fail](bug-I41-tests-that-a-slow-disk-could-fail.md) | mended |
 | I42 | [Two judges excuse an ended session that no fault explains](bug-I42-judges-excuse-ended-sessions.md) | mended |
 | I43 | [Another cluster takes the port of a test's stopped node](bug-I43-a-test-loses-its-port.md) | mended |
+| I300 | [The simulator's judge blames an eviction after a broken path and a pause](bug-I300-the-judge-counts-too-little-silence.md) | **open** |
