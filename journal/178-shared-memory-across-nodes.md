@@ -13,7 +13,7 @@ SQLite in WAL mode gave "disk I/O error" and "malformed", though not in every ru
 | Refuse a shared lock on any file that another node has mapped writable | It breaks mappings that are read under a shared lock and stored to under an exclusive one. SQLite also locks before it maps |
 | Recognise the handshake alone: try one byte exclusively, then keep it shared | That is also how jobs elect a leader and wait for it. Only the first process shows more, by mapping or truncating the file, and it may have left before two others join. So the file would need a lasting mark, to cover the same two programs |
 | Make SQLite right, by letting its write lock exclude other nodes' read locks | Right while all live. But a writer's node can die with the header published and the log not, and nodes that stay attached never recover it |
-| **The handshake and the file's name; one node at a time** | Built first, in the client alone: the shared lock came only from the node's own exclusive one, or beside another of its owners. It passed every case. But jobs that only read a WAL database on two nodes, which had been right, took turns: 37 in 8 s against 95. One that overlapped another for 10 s would have failed. It is on the branch `one-node-at-a-time` |
+| **The handshake and the file's name; one node at a time** | Built first, in the client alone: the shared lock came only from the node's own exclusive one, or beside another of its owners. It passed every case. But jobs that only read a WAL database on two nodes, which had been right, took turns: 37 in 8 s against 95. One that overlapped another for 10 s would have failed. It is commit `42f8954e` |
 | **The same, but only a node that changes the memory keeps others out** | Chosen. Those readers made 79. `mount/src/ops/shared_memory.rs` has the rules |
 
 The figures are single runs at a load of about 80 on 32 cores.
