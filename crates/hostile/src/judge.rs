@@ -50,6 +50,7 @@ impl Judge {
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
             | Query::IsSealed { node: ino }
+            | Query::IsRunning { file: ino }
             | Query::Extents { file: ino, .. }
             | Query::AwaitLock { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),

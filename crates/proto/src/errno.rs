@@ -67,4 +67,6 @@ pub enum Errno {
     /// A file lock that the request rests on is no longer its client's. Only the client's machine ever sees this.
     #[error("a file lock has been lost")]
     LockLost = 67,
+    #[error("another node is running this program")]
+    TextBusy = 26,
 }

@@ -124,6 +124,10 @@ pub enum Query {
     IsSealed {
         node: Ino,
     },
+    /// Whether another client may be running the file. Those that have only run it lately soon say so, so ask again.
+    IsRunning {
+        file: Ino,
+    },
 }
 
 /// A value, and whether a capability comes with it.
@@ -226,6 +230,7 @@ pub enum Answer {
     Writers(Writers),
     Snapshots(Box<SnapshotList>),
     IsSealed(bool),
+    IsRunning(bool),
 }
 
 /// A change goes to the rank of [`Change::home`], which involves other ranks as needed.
@@ -336,7 +341,7 @@ impl Query {
             | GetXattr { node, .. }
             | ListXattrs { node }
             | IsSealed { node } => Some(node),
-            Extents { file, .. } | TestLock { file, .. } => Some(file),
+            Extents { file, .. } | TestLock { file, .. } | IsRunning { file } => Some(file),
             Layouts { ref files } => files.first().copied(),
             _ => None,
         }

@@ -40,6 +40,9 @@ pub const MAX_RESOURCES: usize = 16 << 10;
 /// A rank gives a session no more capabilities than this.
 pub const MAX_CAPABILITIES: usize = 1 << 20;
 
+/// A rank believes a session of no more running programs than this.
+pub const MAX_PROGRAMS: usize = 1024;
+
 /// The most inodes that one question of a census names.
 pub const MAX_CANDIDATES: usize = 4 << 10;
 
@@ -220,6 +223,12 @@ pub enum ToRank {
     },
     /// If this change is still waiting at the rank, it is refused as if it had come [abandoned](Proviso::Abandoned).
     Withdraw(RequestId),
+    /// The client runs this file as a program, or has lately. Each connection begins with none.
+    Runs {
+        file: Ino,
+        token: Option<OpenToken>,
+    },
+    RunsNoMore(Ino),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -300,6 +309,8 @@ pub enum ToClient {
     },
     /// Whether the store has room only for the writes that clients have accepted already. A `Welcome` says that it has more.
     StoreFull(bool),
+    /// Somebody wants to write to this program. Send `RunsNoMore` as soon as that is true.
+    ProgramWanted(Ino),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

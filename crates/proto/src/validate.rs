@@ -69,6 +69,8 @@ impl ToRank {
             | ToRank::LocksKept { .. }
             | ToRank::LockGivenUp { .. }
             | ToRank::Withdraw(_)
+            | ToRank::Runs { .. }
+            | ToRank::RunsNoMore(_)
             | ToRank::Goodbye
             | ToRank::Flush => Ok(0),
         }
@@ -123,6 +125,7 @@ impl Query {
             | Query::ReadLink { .. }
             | Query::ListXattrs { .. }
             | Query::IsSealed { .. }
+            | Query::IsRunning { .. }
             | Query::Extents { .. }
             | Query::TestLock { .. }
             | Query::AwaitLock { .. }

@@ -23,6 +23,7 @@
 //! | `txn` | transactions with other ranks |
 //! | `snapshots` | taking snapshots together with the other ranks, and removing them |
 //! | `sessions` | clients joining, staying and leaving, and running each change once |
+//! | `programs` | which sessions run which programs |
 //! | `takeover` | a new holder's phases |
 //! | `background` | migration, purging, draining and balancing |
 //! | `rank` | [`Rank`], which owns all these and routes events between them |
@@ -39,6 +40,7 @@ mod lock_holders;
 mod lock_waiters;
 mod locks;
 mod outbox;
+mod programs;
 pub mod quarantine;
 mod rank;
 pub mod server;

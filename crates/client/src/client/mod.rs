@@ -2,6 +2,7 @@
 
 mod changes;
 mod contents;
+pub(crate) mod programs;
 mod reads;
 mod reply;
 mod seals;

@@ -125,6 +125,10 @@ impl Client {
         read!(self, caller, Read::IsSealed { node }, IsSealed)
     }
 
+    pub async fn is_running_elsewhere(&self, caller: &Caller, file: Handle) -> Result<bool> {
+        read!(self, caller, Read::IsRunning { file }, IsRunning)
+    }
+
     pub async fn extents(&self, caller: &Caller, file: Handle, first_chunk: u64) -> Result<Extents> {
         read!(self, caller, Read::Extents { file, first_chunk }, Extents)
     }

@@ -33,7 +33,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{File, Files, Result, Shared, inode::Inode};
+use super::{File, Files, Result, Shared, inode::Inode, unshared::Probe};
 use crate::{
     Error, SessionId,
     lock_set::LockSet,
@@ -101,9 +101,20 @@ pub struct Locks {
     turn: Arc<Turn>,
     /// An unlock must not wait for another owner's request. The rank may keep that until another client has unlocked,
     /// whose own unlock would be waiting in the same way.
-    unlock_turn: Turn,
+    pub(super) unlock_turn: Turn,
     /// Apart from the turn, so that a `close` by someone who has no lock waits for nobody.
     table: Mutex<Table>,
+}
+
+impl Locks {
+    /// Whether any owner has a lock that overlaps this one.
+    pub(super) fn holds_any(&self, lock: FileLock) -> bool {
+        self.table.lock().held.iter().any(|(held, _)| held.overlaps(&lock))
+    }
+
+    pub(super) fn has_unlocked_since(&self, time: Instant) -> bool {
+        self.table.lock().last_unlock >= Some(time)
+    }
 }
 
 #[derive(Default)]
@@ -119,18 +130,24 @@ struct Table {
     owners_turns: FxHashMap<Owner, Weak<Turn>>,
     /// The locks that callers are waiting for, and since when.
     waits: Vec<Weak<(FileLock, Instant)>>,
+    last_unlock: Option<Instant>,
 }
 
 /// An opening's part in locking.
 pub struct Locker {
     id: u64,
     ended: AtomicBool,
+    pub(super) probe: Mutex<Option<Probe>>,
 }
 
 impl Default for Locker {
     fn default() -> Locker {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Locker { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), ended: AtomicBool::new(false) }
+        Locker {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            ended: AtomicBool::new(false),
+            probe: Mutex::default(),
+        }
     }
 }
 
@@ -187,9 +204,10 @@ impl File {
             }
             table.asked = Some((lock, opening));
         }
+        let probe = self.locker.probe.lock().filter(|probe| probe.governs(lock));
         let mut taking = run_to_completion(async move {
             let _turns = (owners_turn, turn);
-            inode.take(&caller, lock, opening).await
+            inode.take(&caller, lock, opening, probe).await
         });
         taking.withdraws_from = Some(self.inode.clone());
         taking.await
@@ -365,10 +383,14 @@ impl Inode {
     }
 
     /// The caller has the turn. The owner is left with what it had, unless it gets all of the lock and is still waiting.
-    async fn take(&self, caller: &Caller, lock: FileLock, opening: u64) -> Result<()> {
+    async fn take(&self, caller: &Caller, lock: FileLock, opening: u64, probe: Option<Probe>) -> Result<()> {
         let had: Vec<_> = self.locks.table.lock().held.within(lock).collect();
         let mut has_changed = false;
         let taken = async {
+            let _no_unlocks;
+            if let Some(probe) = probe {
+                (_no_unlocks, has_changed) = self.shut_others_out(caller, (lock, opening), probe).await?;
+            }
             let parts = self.locks.table.lock().parts(lock);
             if parts.len() > 1 && self.test(caller, lock).await?.is_some() {
                 return Err(Errno::Again);
@@ -423,14 +445,18 @@ impl Inode {
     }
 
     /// One request. The caller has its owner's turn.
-    async fn ask(&self, caller: &Caller, lock: FileLock, opening: u64) -> Result<SessionId> {
+    pub(super) async fn ask(&self, caller: &Caller, lock: FileLock, opening: u64) -> Result<SessionId> {
         loop {
             match self.shared.client.lock(caller, self.handle, lock).await {
                 // If the file has moved, the lock may belong to another session than the one that has ended.
                 Err(Error::Lost(_)) if lock.mode == LockMode::Unlock => {}
                 reply => {
                     let session = reply?.session;
-                    self.locks.table.lock().held.apply(&lock, opening);
+                    let mut table = self.locks.table.lock();
+                    table.held.apply(&lock, opening);
+                    if lock.mode == LockMode::Unlock {
+                        table.last_unlock = Some(Instant::now());
+                    }
                     return Ok(session);
                 }
             }

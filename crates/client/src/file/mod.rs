@@ -7,6 +7,7 @@ mod directory;
 mod inode;
 mod locks;
 mod opening;
+mod unshared;
 mod xattrs;
 
 use std::{
@@ -95,11 +96,16 @@ impl Files {
     /// Opens a regular file if the caller may, and returns what it was like at that moment.
     pub async fn open(&self, caller: &Caller, handle: Handle, access: Access) -> Result<(File, Core)> {
         // This holds the inode, so if it is still there below it stays.
-        let file = self.share(caller, handle, access);
+        let mut file = self.share(caller, handle, access);
         let mut core = self.0.client.core(caller, handle).await?;
         self.may_open(caller, &core, access)?;
         if access.write && core.seal.has_marks() {
             self.0.client.seal_step(caller, handle, SealStep::OpenForWriting).await?;
+        }
+        if access.write || access.truncate {
+            self.0.client.check_not_running(caller, handle, &core).await?;
+        } else if access.execute {
+            file.run = Some(self.0.client.begin_run(handle.ino));
         }
         if access.truncate {
             let empty =
@@ -270,6 +276,12 @@ impl Files {
     /// Changes attributes after any buffered writes, which would otherwise undo a new size or time.
     pub async fn setattr(&self, caller: &Caller, handle: Handle, set: SetAttr) -> Result<Attr> {
         let client = &self.0.client;
+        if set.size.is_some() && !set.opened {
+            let core = client.core(caller, handle).await?;
+            if client.may(caller, WRITE, &core).is_ok() {
+                client.check_not_running(caller, handle, &core).await?;
+            }
+        }
         let losses = client.is_synchronous().then(|| client.loss_count());
         match client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {
             Done::Attr(attr) if losses.is_some() => match client.settle(attr.handle).await {

@@ -9,6 +9,7 @@ use super::{Result, inode::Inode, locks::Locker};
 use crate::{
     Client, Held, StatFs,
     contents::{Done, IfHeld, Op, OpeningId, Settings},
+    client::programs::Run,
 };
 
 /// One opening of a file. [`File::flush`] before dropping it, to learn whether the writes worked.
@@ -19,13 +20,15 @@ pub struct File {
     opening: OpeningId,
     /// If it is open for writing.
     writing: Option<Held>,
+    /// If it is being run as a program.
+    pub(super) run: Option<Run>,
 }
 
 impl File {
     pub(super) fn new(inode: Arc<Inode>, caller: Caller, is_writable: bool) -> File {
         let opening = inode.shared.client.open_contents(caller.clone(), inode.handle, is_writable);
         let writing = is_writable.then(|| inode.shared.client.hold_for_writing(inode.handle.ino));
-        File { inode, caller, locker: Locker::default(), opening, writing }
+        File { inode, caller, locker: Locker::default(), opening, writing, run: None }
     }
 
     pub(super) fn kept_to_sealed(self, core: Core) -> File {

@@ -113,6 +113,8 @@ pub enum Read {
     ListXattrs { node: Handle },
     /// `IsSealed`. Never cached, since publishing a seal recalls only its top.
     IsSealed { node: Handle },
+    /// `IsRunning`. Never cached.
+    IsRunning { file: Handle },
     /// `Extents`. Never cached here: they hold for as long as the file's version does.
     Extents { file: Handle, first_chunk: u64 },
     /// `Lock`.
@@ -136,6 +138,7 @@ pub enum Value {
     /// A lock that is in the way, if any.
     Lock(Option<FileLock>),
     IsSealed(bool),
+    IsRunning(bool),
     Usage(Usage),
     Raw(Answer),
     /// `outcome` may be an `Error`, but is never `Moved`. If `early`, a [`Notice::Settled`] follows.

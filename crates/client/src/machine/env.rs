@@ -8,7 +8,7 @@ use rankfs_proto::{
     machine::{Conn, Effect},
 };
 
-use super::{Config, Notice, Out, Stats, Ticket, Value, waits::Waits};
+use super::{Config, Notice, Out, Stats, Ticket, Value, programs::Programs, waits::Waits};
 use crate::Result;
 
 /// Who is at the far end of a connection. It is kept in the low bits of the connection's number.
@@ -44,6 +44,7 @@ pub(super) struct Env {
     pub notices: VecDeque<Notice>,
     pub stats: Stats,
     pub waits: Waits,
+    pub programs: Programs,
     serial: u64,
 }
 
@@ -60,6 +61,7 @@ impl Env {
             notices: VecDeque::new(),
             stats: Stats::default(),
             waits: Waits::default(),
+            programs: Programs::default(),
             serial: 0,
         }
     }

@@ -15,6 +15,7 @@
 //! | `sequences` | keeps a job from destroying an original whose copy may yet be lost |
 //! | `versions` | keeps a change from naming a version of a file that an eviction has taken back |
 //! | `censuses` | tells the ranks what is open |
+//! | `programs` | tells the ranks which programs run here |
 //! | `appeals` | tells the standbys of a holder that cannot be reached |
 //! | `lulls` | learns from the monitors that a silent rank is down, and so takes no locks away |
 //! | `waits` | tells the monitors of a call that has waited long |
@@ -35,6 +36,7 @@ mod locks;
 mod losses;
 mod lulls;
 mod monitors;
+mod programs;
 mod reads;
 mod recent;
 mod routes;
@@ -420,6 +422,7 @@ impl ClientMachine {
             ToClient::LockWanted { file, number } => self.on_lock_wanted(conn, file, number),
             ToClient::LockAwaited { file, held, mark, hops } => self.on_lock_awaited(file, held, mark, hops),
             ToClient::StoreFull(is_full) => session.is_store_full = is_full,
+            ToClient::ProgramWanted(file) => self.on_program_wanted(conn, file),
             ToClient::Leave => {
                 session.leaving = true;
                 env.wake_by(env.now);
@@ -478,6 +481,7 @@ impl ClientMachine {
         self.tick_changes();
         self.tallies.tick(&mut self.env);
         self.tick_censuses();
+        self.withdraw_programs(self.env.now);
         self.tick_endings();
         self.env.wake = self.env.wake.max(self.env.now + TICK);
     }

@@ -65,6 +65,7 @@ impl OpenRead {
             Read::GetXattr { node, name } => (node, Query::GetXattr { node: node.ino, name }),
             Read::ListXattrs { node } => (node, Query::ListXattrs { node: node.ino }),
             Read::IsSealed { node } => (node, Query::IsSealed { node: node.ino }),
+            Read::IsRunning { file } => (file, Query::IsRunning { file: file.ino }),
             Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
             Read::TestLock { file, lock } => (file, Query::TestLock { file: file.ino, lock }),
             Read::Raw { rank, query } => (Handle { ino: Ino::ROOT, rank }, query),
@@ -271,6 +272,7 @@ impl ClientMachine {
             Answer::Extents { core, extents, next_chunk } => {
                 Ok(Value::Extents(Extents { core: core.value, extents, next_chunk }))
             }
+            Answer::IsRunning(is_running) => Ok(Value::IsRunning(is_running)),
             Answer::IsSealed(is_sealed) => Ok(Value::IsSealed(is_sealed)),
             Answer::Lock(lock) => Ok(Value::Lock(lock)),
             _ => Err(Errno::Io.into()),

@@ -192,6 +192,7 @@ impl Session {
             return;
         }
         self.link.say_hello(heir, self.token, self.new, env);
+        env.programs.announcements().into_iter().for_each(|message| self.link.send(message, env));
         self.replay(env);
         // A snapshot never changes, so no rank keeps track of who has cached it.
         let capabilities = if env.config.snapshot.is_none() { self.cache.reclaim() } else { Vec::new() };

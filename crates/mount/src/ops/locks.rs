@@ -140,12 +140,15 @@ impl Drop for LockWait<'_> {
 
 impl Call {
     pub async fn test_lock(self, file: FileHandle, lock: FileLock) -> Result<Option<FileLock>> {
-        self.mount.open_files.get(file)?.file.test_lock(lock).await
+        let open = self.mount.open_files.get(file)?;
+        self.recognise_shared_memory(&open, lock);
+        open.file.test_lock(lock).await
     }
 
     /// With `waiting`, it waits until it has the lock or that request is interrupted.
     pub async fn lock(self, file: FileHandle, lock: FileLock, waiting: Option<RequestId>) -> Result<Locked> {
         let open = self.mount.open_files.get(file)?;
+        self.recognise_shared_memory(&open, lock);
         if lock.mode != LockMode::Unlock {
             self.note_locking(file, &open, lock);
         }
@@ -161,14 +164,17 @@ impl Call {
             match outcome {
                 Err(Errno::Again) if wait.with(|it| it.is_in_circle) => return Ok(Locked::Deadlock),
                 Err(Errno::Again) => return Ok(Locked::Interrupted),
-                outcome => outcome?,
+                outcome => outcome.inspect_err(|&errno| self.explain_refusal(&open, errno))?,
             }
         } else {
             // The rank asks other mounts for this.
             if lock.mode != LockMode::Unlock && open.file.has_rival_here(lock) {
                 self.mount.finish_closes(open.file.handle().ino).await;
             }
-            open.file.try_lock_for(&job, lock).await?;
+            open.file
+                .try_lock_for(&job, lock)
+                .await
+                .inspect_err(|&errno| self.explain_refusal(&open, errno))?;
         }
         if lock.mode == LockMode::Unlock {
             return Ok(Locked::Yes);

@@ -14,6 +14,7 @@ mod names;
 mod open_files;
 mod refresh;
 mod removals;
+mod shared_memory;
 mod writes;
 
 pub use attributes::Xattr;

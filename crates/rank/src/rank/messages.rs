@@ -77,6 +77,7 @@ impl Rank {
         self.sessions.hello(&mut self.cx, &mut self.coherence, conn, identity, hello);
         if let Some(&Link::Client(no)) = self.cx.outbox.link(conn) {
             self.takeover.reconnected(no);
+            self.programs.forget(no);
             self.background.session_connected(&mut self.cx, no, conn);
             self.expect_answers(no, Heard::Other);
         }
@@ -185,6 +186,8 @@ impl Rank {
             }
             ToRank::LocksKept { file, number } => self.lock_holders.note_kept(file, no, number),
             ToRank::LockGivenUp { file, request } => self.lock_holders.note_given_up(file, no, request),
+            ToRank::Runs { file, token } => self.programs.add(cx, sessions, no, file, token),
+            ToRank::RunsNoMore(file) => self.programs.remove(no, file),
             ToRank::Withdraw(request) => sessions.withdraw(no, request),
             ToRank::Flush => sessions.hurry(cx, no),
             ToRank::Goodbye => {

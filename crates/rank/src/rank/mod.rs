@@ -42,6 +42,7 @@ use crate::{
     lock_holders::LockHolders,
     lock_waiters::LockWaiters,
     outbox::{Held, Link, Outbox, RankDone},
+    programs::Programs,
     quarantine::Quarantine,
     sessions::Sessions,
     snapshots::Snapshots,
@@ -104,6 +105,7 @@ pub struct Rank {
     overtaken: overtaken::Overtaken,
     lock_holders: LockHolders,
     lock_waiters: LockWaiters,
+    programs: Programs,
 
     may_be_out_of_reach: bool,
     map_changed: bool,
@@ -162,6 +164,7 @@ impl Rank {
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),
+            programs: Programs::default(),
             lock_waiters: LockWaiters::default(),
             ready_pages: ReadyPages::default(),
             may_be_out_of_reach: false,
@@ -313,6 +316,7 @@ impl Rank {
             self.sessions.measure_accounts(&mut self.cx, &self.coherence);
             self.coherence.drop_idle_intents(&mut self.cx);
             self.coherence.stop_roaming(&mut self.cx);
+            self.programs.sweep(&self.cx);
         }
     }
 

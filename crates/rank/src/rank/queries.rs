@@ -40,7 +40,7 @@ impl Rank {
             Ok(()) => self.run_query(task, &mut lessor, remote),
             Err(stop) => (Err(stop), Plan::default()),
         };
-        let answer = match result {
+        let mut answer = match result {
             Ok(answer) => answer,
             Err(Stop::Fail(errno)) => Answer::Error(errno),
             Err(Stop::Damaged) => Answer::Error(Errno::Io),
@@ -72,6 +72,9 @@ impl Rank {
             self.lock_holders.pass_mark(&mut self.cx, holder, awaited);
         }
         let cx = &mut self.cx;
+        if let (&Query::IsRunning { file }, Answer::IsRunning(is_running)) = (&task.query, &mut answer) {
+            *is_running = self.programs.is_running(cx, &self.sessions, file, task.session);
+        }
         if let (&Query::TestLock { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
             && let Some(record) = cx.db.ledger().sessions.get(&task.session)
         {

@@ -198,7 +198,7 @@ fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
         (Read::TestLock { file, lock }, Value::Lock(found)) => {
             Fact::Locked { file: file.ino, against: lock, is: found.is_some() }
         }
-        (Read::Usage | Read::Raw { .. } | Read::IsSealed { .. }, _) => return facts,
+        (Read::Usage | Read::Raw { .. } | Read::IsSealed { .. } | Read::IsRunning { .. }, _) => return facts,
         _ => panic!("broken promise: {read:?} cannot give {value:?}"),
     };
     facts.push((main, None));
@@ -226,6 +226,7 @@ fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
         Read::Usage
         | Read::Raw { .. }
         | Read::IsSealed { .. }
+        | Read::IsRunning { .. }
         | Read::SealedLookup { .. }
         | Read::SealedList { .. } => return None,
     };
