@@ -49,9 +49,10 @@ fn new_rank() -> Rank {
     let map = Arc::new(RankMap { version: 1, ranks: vec![slot("us"), slot("peer")], ..RankMap::default() });
     let (database, data) = (new_database(), Arc::new(MemoryStore::new()));
     let quarantine = rankfs_rank::quarantine::Quarantine::new(data.clone(), (0, 1), Default::default());
+    let deposits = rankfs_rank::Deposits::new(Instant(0), data.clone(), (0, 1), 1 << 20);
     Rank::new(
         Now::default(),
-        Setup { rank: 0, epoch: 1, database, data, map, limits: Default::default(), quarantine, key: Default::default(), replay_took: Duration::ZERO, first_dial: 0, witnesses: rankfs_witness::Streams::new(Instant(0), 0, 1, 0, 1 << 32) },
+        Setup { rank: 0, epoch: 1, database, data, map, limits: Default::default(), quarantine, deposits, key: Default::default(), replay_took: Duration::ZERO, first_dial: 0, witnesses: rankfs_witness::Streams::new(Instant(0), 0, 1, 0, 1 << 32) },
     )
 }
 
