@@ -168,6 +168,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
 - 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
 - 198 [Bringing a stopped node back under Slurm](198-bringing-a-stopped-node-back.md)
+- 199 [What the stop, the lease on pages and access lists cost together](199-what-these-mends-cost.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
