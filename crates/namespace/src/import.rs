@@ -25,10 +25,6 @@ pub const MAX_INODES: u64 = 1 << 36;
 /// Begins the name of the directory in which the import of a tree keeps each file until it is whole.
 pub const STAGE_PREFIX: &str = ".rankfs-import-";
 
-/// The attribute in which the import of a tree notes where a directory came from. It is never listed, so no copier carries it
-/// to another directory, removes it, or takes it for a difference.
-pub const ORIGIN_XATTR: &[u8] = b"trusted.rankfs.origin";
-
 /// Only root can make one, and nobody else can enter it.
 pub fn is_stage(name: &[u8], core: &Core) -> bool {
     name.starts_with(STAGE_PREFIX.as_bytes())

@@ -9,8 +9,7 @@ use rankfs_proto::{
 
 use crate::{
     changes::{Xattrs, check_namespace},
-    import::ORIGIN_XATTR,
-    rows::{Key, StoredCounts},
+    rows::{Key, ORIGIN_XATTR, StoredCounts},
     stop::{Obstacle, Step, Stop},
     view::{Node, View},
 };

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, ensure};
 use rankfs_client::Client;
-use rankfs_namespace::import::ORIGIN_XATTR;
+use rankfs_namespace::rows::ORIGIN_XATTR;
 use rankfs_proto::{
     Attr, Caller, Core, Errno, Handle, Name, Timestamp, acl::Which, attr::STICKY, ops::XattrMode,
 };
