@@ -1,4 +1,4 @@
-"""What `syncfs` and `umount` wait for. They matter most before Linux 6.18, so CI also runs them there."""
+"""What `syncfs` and `umount` wait for. They matter most before Linux 6.18, and `old-kernel.txt` names those that CI runs there."""
 
 import ctypes
 import json
