@@ -144,6 +144,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
 - 157 [An outside check after the third mends](157-an-outside-check-after-the-third-mends.md)
 - 158 [An outside check after the last mends](158-an-outside-check-after-the-last-mends.md)
+- 159 [An outside check after the stop and the lease](159-an-outside-check-after-the-stop-and-the-lease.md)
 - 160 [A client that has lost something stops](160-a-client-that-has-lost-something-stops.md)
 - 164 [A full store drops no accepted byte](164-a-full-store-drops-no-byte.md)
 - 165 [Keeping bytes until their commit is answered](165-keeping-bytes-until-their-commit.md)
