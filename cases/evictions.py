@@ -10,7 +10,7 @@ from pathlib import Path
 from durable import outcome
 from full import soon
 from known import cut, mend, mount_in_group
-from rig import MIB, by_hand, case, create, sync
+from rig import MIB, by_hand, case, create, expected_to_fail, sync
 
 GROUP = 7001
 
@@ -77,3 +77,14 @@ while True: os.setxattr(result, "user.state", b"stale")"""
     job.wait(60), time.sleep(2)
     found = os.getxattr(b / "data/result", "user.state").decode()
     return found == "new", f"the next holder's result reads {found!r}"
+
+
+@case("G300")
+@expected_to_fail
+def status_is_healthy_a_minute_after_a_takeover_beside_a_dead_client(cluster, a, b):
+    cluster.mounts[a].kill()
+    os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
+    cluster.run("up", "--ranks", 2, "--standbys", 2)
+    time.sleep(65)
+    said = cluster.run("status").stdout.split("\n\n")[-1].strip()
+    return said.startswith("healthy"), said

@@ -624,6 +624,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G220 | [A holder that alone gets ENOSPC keeps its rank](bug-G220-a-holder-alone-finds-no-room.md) | mended |
 | G266 | [A moved monitor leaves `status` healthy, and then no takeover comes](bug-G266-a-moved-monitor-stops-takeovers.md) | mended |
 | G268 | [A server's unit cannot take an IPv6 address](bug-G268-the-unit-escapes-an-address.md) | mended |
+| G300 | [After a takeover, `status` warns of a dead client for ten minutes](bug-G300-status-warns-of-a-dead-client-for-ten-minutes.md) | **open** |
 | G320 | [A server of a copied site joins the original](bug-G320-a-copys-server-joins-the-original.md) | mended |
 
 ### H. Access
