@@ -230,6 +230,10 @@ async fn a_mount_shows_only_writes_that_will_land() {
     cluster.mount(&cluster.scratch().join("other")).await.unwrap();
     let path = |mount: &str, name: &str| cluster.scratch().join(mount).join(name);
     let holds = |mount, name, byte, length| fs::read(path(mount, name)).unwrap() == vec![byte; length];
+    let runs = |mount, name| {
+        let bytes = fs::read(path(mount, name)).unwrap();
+        bytes.chunk_by(u8::eq).map(|run| (run[0], run.len())).collect::<Vec<_>>()
+    };
 
     let sync = |file: &fs::File| file.sync_all().unwrap_err().kind() == io::ErrorKind::StorageFull;
     // The close of a copy meets the failure first, and must not use it up.
@@ -245,7 +249,9 @@ async fn a_mount_shows_only_writes_that_will_land() {
     };
     let endings: [&dyn Fn(&fs::File) -> bool; 3] = [&sync, &close_a_copy, &unlock];
     for (name, gives_enospc) in ["synced", "copied", "unlocked"].into_iter().zip(endings) {
-        fs::write(path("mnt", name), [1; 100_000]).unwrap();
+        // The kernel reports a last close late, and that commits the file. On `mnt` it could fall between the parts of the
+        // write below, and commit the first, which fits.
+        fs::write(path("other", name), [1; 100_000]).unwrap();
         assert!(holds("mnt", name, 1, 100_000));
         let file = fs::File::options().write(true).open(path("mnt", name)).unwrap();
         if name == "unlocked" {
@@ -261,7 +267,8 @@ async fn a_mount_shows_only_writes_that_will_land() {
         let refused = file.write_all_at(&[3; 100_000], 0);
         assert_eq!(refused.unwrap_err().kind(), io::ErrorKind::StorageFull);
         drop(file);
-        assert!(holds("mnt", name, 2, LENGTH) && holds("other", name, 1, 100_000), "{name}");
+        assert_eq!(runs("mnt", name), [(2, LENGTH)], "{name}");
+        assert_eq!(runs("other", name), [(1, 100_000)], "{name}");
 
         fs::remove_file(disk.0.join("filler")).unwrap();
         eventually("the accepted write lands", async || holds("other", name, 2, LENGTH)).await;
