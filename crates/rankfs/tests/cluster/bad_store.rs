@@ -249,9 +249,7 @@ async fn a_mount_shows_only_writes_that_will_land() {
     };
     let endings: [&dyn Fn(&fs::File) -> bool; 3] = [&sync, &close_a_copy, &unlock];
     for (name, gives_enospc) in ["synced", "copied", "unlocked"].into_iter().zip(endings) {
-        // The kernel reports a last close late, and that commits the file. On `mnt` it could fall between the parts of the
-        // write below, and commit the first, which fits.
-        fs::write(path("other", name), [1; 100_000]).unwrap();
+        fs::write(path("mnt", name), [1; 100_000]).unwrap();
         assert!(holds("mnt", name, 1, 100_000));
         let file = fs::File::options().write(true).open(path("mnt", name)).unwrap();
         if name == "unlocked" {
@@ -268,7 +266,9 @@ async fn a_mount_shows_only_writes_that_will_land() {
         assert_eq!(refused.unwrap_err().kind(), io::ErrorKind::StorageFull);
         drop(file);
         assert_eq!(runs("mnt", name), [(2, LENGTH)], "{name}");
-        assert_eq!(runs("other", name), [(1, 100_000)], "{name}");
+        // The kernel cuts the write into parts, and the first may be committed by itself, since it fits in the 2 MiB.
+        let shown = runs("other", name);
+        assert!(matches!(shown[..], [(1, 100_000)] | [(2, 100_000..0x20_0000)]), "{name}: {shown:?}");
 
         fs::remove_file(disk.0.join("filler")).unwrap();
         eventually("the accepted write lands", async || holds("other", name, 2, LENGTH)).await;
