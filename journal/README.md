@@ -701,4 +701,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I42 | [Two judges excuse an ended session that no fault explains](bug-I42-judges-excuse-ended-sessions.md) | mended |
 | I43 | [Another cluster takes the port of a test's stopped node](bug-I43-a-test-loses-its-port.md) | mended |
 | I300 | [The simulator's judge blames an eviction after a broken path and a pause](bug-I300-the-judge-counts-too-little-silence.md) | **open** |
-| I301 | [A test forbids the commit of a write's first part, which fits in the store](bug-I301-a-test-forbids-a-part-that-fits.md) | mended |
+| I301 | [A test forbids the commit of a write's first part, which fits in the store](bug-I301-a-test-forbids-a-part-that-fits.md) | **open** |
