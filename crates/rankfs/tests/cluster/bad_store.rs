@@ -20,7 +20,7 @@ use rankfs_testbed::{
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Harness, Load, eventually, fails, small_plan};
+use crate::harness::{Harness, Load, eventually, fails, has_passed_in_a_process_of_its_own, small_plan};
 
 on_the_local_store!(
     a_torn_tail_is_cut,
@@ -223,18 +223,16 @@ async fn a_full_store_refuses_only_names_that_would_be_new() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "I301: beside the other tests, a first part of its write is committed by itself"]
 async fn a_mount_shows_only_writes_that_will_land() {
     const LENGTH: usize = 3 << 20;
+    if has_passed_in_a_process_of_its_own() {
+        return;
+    }
     let scratch = tempfile::tempdir().unwrap();
     let Some((disk, cluster)) = mounted_on_a_small_disk(scratch.path()).await else { return };
     cluster.mount(&cluster.scratch().join("other")).await.unwrap();
     let path = |mount: &str, name: &str| cluster.scratch().join(mount).join(name);
     let holds = |mount, name, byte, length| fs::read(path(mount, name)).unwrap() == vec![byte; length];
-    let runs = |mount, name| {
-        let bytes = fs::read(path(mount, name)).unwrap();
-        bytes.chunk_by(u8::eq).map(|run| (run[0], run.len())).collect::<Vec<_>>()
-    };
 
     let sync = |file: &fs::File| file.sync_all().unwrap_err().kind() == io::ErrorKind::StorageFull;
     // The close of a copy meets the failure first, and must not use it up.
@@ -250,7 +248,8 @@ async fn a_mount_shows_only_writes_that_will_land() {
     };
     let endings: [&dyn Fn(&fs::File) -> bool; 3] = [&sync, &close_a_copy, &unlock];
     for (name, gives_enospc) in ["synced", "copied", "unlocked"].into_iter().zip(endings) {
-        fs::write(path("mnt", name), [1; 100_000]).unwrap();
+        // Not through `mnt`, which would hear of that opening's end some time after its close, and commit the file then.
+        fs::write(path("other", name), [1; 100_000]).unwrap();
         assert!(holds("mnt", name, 1, 100_000));
         let file = fs::File::options().write(true).open(path("mnt", name)).unwrap();
         if name == "unlocked" {
@@ -266,10 +265,7 @@ async fn a_mount_shows_only_writes_that_will_land() {
         let refused = file.write_all_at(&[3; 100_000], 0);
         assert_eq!(refused.unwrap_err().kind(), io::ErrorKind::StorageFull);
         drop(file);
-        assert_eq!(runs("mnt", name), [(2, LENGTH)], "{name}");
-        // The kernel cuts the write into parts, and the first may be committed by itself, since it fits in the 2 MiB.
-        let shown = runs("other", name);
-        assert!(matches!(shown[..], [(1, 100_000)] | [(2, 100_000..0x20_0000)]), "{name}: {shown:?}");
+        assert!(holds("mnt", name, 2, LENGTH) && holds("other", name, 1, 100_000), "{name}");
 
         fs::remove_file(disk.0.join("filler")).unwrap();
         eventually("the accepted write lands", async || holds("other", name, 2, LENGTH)).await;

@@ -5,10 +5,11 @@ mod load;
 mod raw;
 
 use std::{
-    fs,
+    env, fs,
     ops::{Deref, DerefMut},
     path::{Path, PathBuf},
     process::{Command, Output},
+    thread,
     time::Duration,
 };
 
@@ -52,6 +53,21 @@ pub fn small_plan() -> Plan {
         ..Tuning::default()
     };
     Plan { tuning, ..Plan::default() }
+}
+
+/// Runs the calling test again in a new process, where this gives false. It is for a test that must say when its files
+/// are committed. Each program that another test starts gets a copy of every descriptor, and commits its file by closing that.
+pub fn has_passed_in_a_process_of_its_own() -> bool {
+    const IS_ALONE: &str = "RANKFS_TEST_IS_ALONE";
+    if env::var_os(IS_ALONE).is_some() {
+        return false;
+    }
+    let mut again = Command::new(env::current_exe().unwrap());
+    again.args(["--exact", thread::current().name().unwrap()]).env(IS_ALONE, "1");
+    let output = again.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && said.contains(" 1 passed"), "{said}");
+    true
 }
 
 pub struct Harness {
