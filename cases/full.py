@@ -10,10 +10,11 @@ import shutil
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from locks import evict
-from rig import MIB, by_hand, case, create, epochs, expected_to_fail, fails, on, sync
+from rig import MIB, by_hand, case, create, epochs, fails, on, sync
 
 # Less than a block, so that nothing is uploaded before the writer closes or syncs.
 OUTPUT = 3 * MIB
@@ -55,6 +56,10 @@ def soon(holds, seconds=60):
             return False
         time.sleep(0.1)
     return True
+
+
+def waits_for_room(cluster):
+    return "wait for room in the store" in cluster.run("status").stdout
 
 
 def can_write(path):
@@ -235,6 +240,36 @@ def held_bytes_go_beneath_those_of_the_next_owner_of_their_lock(cluster, a, b):
     return start == b"nextxx", f"the file begins with {start}"
 
 
+def unlock_waits_for_room(cluster, a, b, lock):
+    """No call has had an error, so the next owner of the lock must find all that was written under it."""
+    lock(file := create(a / "f"), fcntl.LOCK_EX)
+    other = create(b / "f")
+    leave_room(cluster)
+    assert os.write(file, b"x" * OUTPUT) == OUTPUT
+    with ThreadPoolExecutor() as threads:
+        unlocked = threads.submit(error_of, lock, file, fcntl.LOCK_UN)
+        time.sleep(4)
+        waits = not unlocked.done() and fails(lock, other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        make_room(cluster)
+        lock(other, fcntl.LOCK_EX)
+        is_whole = os.pread(other, 2 * OUTPUT, 0) == b"x" * OUTPUT
+    return waits and is_whole and unlocked.result() is None, (
+        f"the unlock waited: {waits}, and gave {unlocked.result()}; the next owner found the bytes: {is_whole}"
+    )
+
+
+@case("A55")
+@on(small_pool)
+def flock_that_is_first_to_meet_a_full_store_is_kept_until_there_is_room(cluster, a, b):
+    return unlock_waits_for_room(cluster, a, b, fcntl.flock)
+
+
+@case("A55")
+@on(small_pool)
+def record_lock_that_is_first_to_meet_a_full_store_is_kept_until_there_is_room(cluster, a, b):
+    return unlock_waits_for_room(cluster, a, b, fcntl.lockf)
+
+
 @case("A55")
 @on(small_pool)
 def stores_through_a_mapping_are_held_too(cluster, a, b):
@@ -391,23 +426,33 @@ def tree_with_held_bytes_is_not_sealed(cluster, a, b):
 @on(small_pool)
 def dead_nodes_uploads_do_not_keep_the_store_full(cluster, a, b):
     """Nothing is deleted, so only an eviction can free its blocks."""
-    c = cluster.mount("c")
-    program = (
-        f"import os, time; os.write(os.open('f', os.O_WRONLY | os.O_CREAT), os.urandom({32 * MIB})); time.sleep(900)"
-    )
-    subprocess.Popen(["python3", "-c", program], cwd=c)
-    # Only whole blocks have names. The room of the others comes back at the kill.
-    assert soon(lambda: sum(path.stat().st_size for path in cluster.pool.rglob("*")) > 8 * MIB)
-    cluster.mounts[c].kill(), cluster.mounts[c].wait()
+    program = "import os, sys, time; file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT); "
+    program += f"os.write(file, os.urandom({32 * MIB})); time.sleep(900)"
+
+    def size_of(paths):
+        return sum(path.stat().st_size for path in paths)
+
+    def stored():
+        """Only whole blocks have names. The room of the others comes back at the kill."""
+        return size_of(cluster.pool.rglob("*"))
+
+    # A mount commits after 5 s. If the kill comes later than that, another node must die.
+    for name in "cdefg":
+        before = stored()
+        subprocess.Popen(["python3", "-c", program, name], cwd=(victim := cluster.mount(name)))
+        assert soon(lambda before=before: stored() > before + 8 * MIB)
+        cluster.mounts[victim].kill(), cluster.mounts[victim].wait()
+        if (abandoned := stored() - size_of(b.iterdir())) > 8 * MIB:
+            break
+        subprocess.run(["mount", "-o", f"remount,size={64 * MIB + stored()}", cluster.pool], check=True)
+    assert abandoned > 8 * MIB, "each node had committed its uploads"
     leave_room(cluster, 0)
-    file = create(a / "new")
-    has_room = soon(lambda: shutil.disk_usage(cluster.pool).free > 12 * MIB and not fails(os.write, file, b"x"), 240)
-    # On a very busy machine it may have committed them first, and then nothing is owed.
-    return has_room or (b / "f").stat().st_size > 0, f"room came back: {has_room}"
+    file, due = create(a / "new"), shutil.disk_usage(cluster.pool).free + abandoned - MIB
+    has_room = soon(lambda: shutil.disk_usage(cluster.pool).free > due and not fails(os.write, file, b"x"), 240)
+    return has_room, f"the room of all {abandoned} bytes came back: {has_room}"
 
 
 @case("A313")
-@expected_to_fail
 @on(small_pool)
 def stores_beyond_the_buffers_are_held_too(cluster, a, b):
     stored = b"x" * (160 * MIB)
@@ -452,26 +497,28 @@ def disconnect_after_a_refusal(cluster, removes):
 
 @case("A221")
 @on(small_pool)
-def disconnect_says_that_held_bytes_found_no_room(cluster, a, b):
-    said = disconnect_after_a_refusal(cluster, removes=False)
-    return said == -errno.ENOSPC, f"it gave {said}"
-
-
-@case("A221")
-@on(small_pool)
 def disconnect_succeeds_once_the_refused_file_is_removed(cluster, a, b):
     said = disconnect_after_a_refusal(cluster, removes=True)
     return said == 0, f"it gave {said}"
 
 
 @case("A314")
-@expected_to_fail
 @on(small_pool)
 def held_bytes_outlast_a_disconnect(cluster, a, b):
     threading.Timer(10, make_room, [cluster]).start()
     said = disconnect_after_a_refusal(cluster, removes=False)
-    has_landed = soon(lambda: (b / "f").stat().st_size == OUTPUT, 20)
-    return has_landed, f"it gave {said}, and the bytes landed: {has_landed}"
+    has_landed = (b / "f").read_bytes() == b"x" * OUTPUT
+    return said == 0 and has_landed, f"it gave {said}, and the bytes had landed by then: {has_landed}"
+
+
+@case("A314")
+@on(small_pool)
+def disconnect_that_waits_is_reported_and_ends_when_another_node_removes_the_file(cluster, a, b):
+    with ThreadPoolExecutor() as threads:
+        said = threads.submit(disconnect_after_a_refusal, cluster, removes=False)
+        is_reported = soon(lambda: waits_for_room(cluster))
+        (b / "f").unlink()
+        return is_reported and said.result(60) == 0, f"status named the wait: {is_reported}; it gave {said.result()}"
 
 
 @case("G220")

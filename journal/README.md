@@ -278,8 +278,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A310 | [A program that fails on a full store waits at its exit for the room that its script would make](bug-A310-exit-waits-for-the-room-that-its-script-would-make.md) | mended |
 | A311 | [A seal loses the bytes that are held for a full store](bug-A311-a-seal-loses-held-bytes.md) | mended |
 | A312 | [A dead node's uploads keep the store full for ten minutes](bug-A312-dead-nodes-uploads-keep-the-store-full.md) | mended |
-| A313 | [On a full store, stores through a mapping are lost once the buffers are full](bug-A313-stores-beyond-the-buffers-are-lost.md) | **open** |
-| A314 | [`rankfs_disconnect` loses the bytes that are held for a full store](bug-A314-disconnect-loses-held-bytes.md) | **open** |
+| A313 | [On a full store, stores through a mapping are lost once the buffers are full](bug-A313-stores-beyond-the-buffers-are-lost.md) | mended |
+| A314 | [`rankfs_disconnect` loses the bytes that are held for a full store](bug-A314-disconnect-loses-held-bytes.md) | mended |
 | A315 | [A change that a paused mount was about to send lands after its lock has gone](bug-A315-paused-mounts-change-outlasts-its-lock.md) | mended |
 | A321 | [The health check for Slurm misses a mount, or resumes a node without it](bug-A321-slurms-check-resumes-a-broken-node.md) | mended |
 | A322 | [Overlapping calls of `syncfs` succeed on a full store](bug-A322-syncfs-succeeds-on-a-full-store.md) | mended |
@@ -289,6 +289,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A360 | [A second import replaces a file that was saved in rankfs](bug-A360-a-second-import-replaces-a-saved-file.md) | **partly mended** |
 | A361 | [`rsync --size-only --remove-source-files` destroys the original of a file without contents](bug-A361-rsync-by-size-destroys-the-only-copy.md) | **open** |
 | A362 | [`tar -S` writes a corrupt archive of a sparse file](bug-A362-tar-writes-a-corrupt-archive-of-a-sparse-file.md) | mended |
+| A420 | [Closely spaced stores that are held for a full store are lost to another node's write between them](bug-A420-held-close-stores-are-withdrawn.md) | mended |
+| A421 | [A store that undoes a held one is lost](bug-A421-a-store-that-undoes-a-held-one-is-lost.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -701,4 +703,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I42 | [Two judges excuse an ended session that no fault explains](bug-I42-judges-excuse-ended-sessions.md) | mended |
 | I43 | [Another cluster takes the port of a test's stopped node](bug-I43-a-test-loses-its-port.md) | mended |
 | I300 | [The simulator's judge blames an eviction after a broken path and a pause](bug-I300-the-judge-counts-too-little-silence.md) | **open** |
-| I301 | [A test forbids the commit of a write's first part, which fits in the store](bug-I301-a-test-forbids-a-part-that-fits.md) | **open** |
+| I301 | [Other tests' programs commit a part of a test's write](bug-I301-a-test-forbids-a-part-that-fits.md) | mended |

@@ -4,6 +4,6 @@ State: mended
 
 **Cause.** A sync of everything reported any lost write as EIO, which means an eviction or damage.
 
-**Mend.** Nothing is lost by then ([journal 164](164-a-full-store-drops-no-byte.md)). It gives ENOSPC if bytes are still held, since they go with the client, and succeeds if they have landed or their file has been removed.
+**Mend.** Nothing is lost by then ([journal 164](164-a-full-store-drops-no-byte.md)). It succeeds once the bytes have landed or their file has been removed, and [waits until then](bug-A314-disconnect-loses-held-bytes.md).
 
-**Test.** `disconnect_says_that_held_bytes_found_no_room` and `disconnect_succeeds_once_the_refused_file_is_removed`.
+**Test.** `held_bytes_outlast_a_disconnect` and `disconnect_succeeds_once_the_refused_file_is_removed`.

@@ -1,9 +1,15 @@
 # A314. `rankfs_disconnect` loses the bytes that are held for a full store
 
-State: open
+State: mended
 
 **How it showed.** It gave ENOSPC, and the 3 MiB that `rankfs_write` had accepted never landed.
 
-**Cause.** They live in the program's own memory. To wait would hang `program; rm output`, and the library cannot see the status that its program will exit with. A program that wants them kept can repeat `rankfs_sync` until it succeeds.
+**Cause.** They live in the program's own memory, and the disconnect did not wait for them.
 
-**Test.** `held_bytes_outlast_a_disconnect`, which is expected to fail.
+**Mend.** It waits, as `umount` does, until they have landed or their file has been removed or emptied. `rankfs status` names the wait.
+
+**The other option,** on paper, was to refuse the disconnect and keep the client. Nearly every program would then exit, and lose the bytes all the same.
+
+**What it costs.** `program; rm output` waits for room if the program leaves a file whose close has failed. Unlike an exit that waits, it can be killed.
+
+**Tests.** The two cases of A314 in `cases/full.py`.

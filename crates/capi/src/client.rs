@@ -108,6 +108,8 @@ extern "C" fn rankfs_disconnect(fs: Option<Box<Rankfs>>) -> i32 {
             return Err(failure);
         }
         let flushed = fs.descriptors.close_all().await;
+        // Bytes that are held for a full store are nowhere else.
+        fs.files.commit_all().await;
         fs.files.send_last_reads().await;
         // Closing the client waits only for a while.
         let synced = fs.files.sync().await;

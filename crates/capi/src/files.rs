@@ -58,10 +58,14 @@ impl Open {
 pub struct Descriptors(Mutex<Slab<Arc<Open>>>);
 
 impl Descriptors {
+    /// Bytes that are held for a full store are no failure here, since the caller waits for them.
     pub async fn close_all(&self) -> Result<()> {
         let (all, mut closed) = (std::mem::take(&mut *self.0.lock()), Ok(()));
         for (_, open) in all {
-            closed = closed.and(open.close().await);
+            match open.close().await {
+                Err(Failure(libc::ENOSPC)) => {}
+                other => closed = closed.and(other),
+            }
         }
         closed
     }

@@ -291,7 +291,7 @@ impl Contents {
         writers
     }
 
-    fn report_loss(&mut self, ino: Ino, writers: &Writers, errno: Errno) {
+    pub(super) fn report_loss(&mut self, ino: Ino, writers: &Writers, errno: Errno) {
         tracing::warn!(%ino, "writes to a file were lost: {errno}");
         mark!("contents: writes were lost");
         self.losses += 1;

@@ -25,6 +25,10 @@ pub struct File {
     pub backlog: Backlog,
     /// If a full store has refused a part of the backlog.
     pub hold: Option<Hold>,
+    /// It had no name at the last look, which is made only for a hold or a stall.
+    pub is_removed: bool,
+    /// A [stalled](super::stalls) write-back has been given up, so no opening may read it.
+    pub lacks_stores: bool,
     /// For whom the backlog is committed, and who pays for it.
     pub writer: Caller,
     pub share: Share,
@@ -93,6 +97,8 @@ impl File {
             shared_write_backs: 0,
             backlog,
             hold: None,
+            is_removed: false,
+            lacks_stores: false,
             bars_seals: false,
             share: Share { rank: handle.rank, uid: caller.uid },
             writer: caller,

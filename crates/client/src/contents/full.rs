@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{Error, Read, Value, machine::ClientMachine};
 
-const REST: Duration = Duration::from_secs(1);
+pub const REST: Duration = Duration::from_secs(1);
 /// Each refused upload costs its rank a record. So while the rank itself says that the store is full, most rests end
 /// with only a look at the file. There may still be room in the margin.
 const RESTS_FOR_A_TRY_WHEN_FULL: u32 = 16;
@@ -33,8 +33,6 @@ pub struct Hold {
     rests: u32,
     /// The error, if the last refusal was for a [fault](super::faults) and not for lack of room.
     pub fault: Option<Errno>,
-    /// The file had no name at the last look.
-    is_removed: bool,
     /// The truncations that have gone ahead, by operation. Nothing is tried until their outcome is known.
     cuts: BTreeMap<OpId, Cut>,
 }
@@ -80,7 +78,7 @@ impl File {
 
     /// Whether this writer, or any, would go on in the belief that its held bytes are in the file.
     pub fn is_awaited_by(&self, writer: Option<Writer>) -> bool {
-        self.hold.as_ref().is_some_and(|hold| !hold.is_removed) && self.backlog.is_counted_on_by(writer)
+        self.hold.is_some() && !self.is_removed && self.backlog.is_counted_on_by(writer)
     }
 
     pub fn may_commit(&self) -> bool {
@@ -94,6 +92,14 @@ impl File {
                 .as_ref()
                 .is_none_or(|hold| serial < hold.serial + u64::from(hold.stage == Stage::Trying))
         })
+    }
+}
+
+/// For the answer to a look at a file's attributes.
+pub fn shows_removal(answer: Result<Value, Error>) -> bool {
+    match answer {
+        Ok(Value::Attr(attr)) => attr.counts.links == 0,
+        other => other.is_err_and(|error| error.errno() == Errno::Stale),
     }
 }
 
@@ -143,14 +149,7 @@ impl Contents {
         let stage = Stage::Resting(self.now.instant + REST);
         let file = self.woken(ino);
         file.backlog.await_through(serial);
-        let hold = file.hold.get_or_insert(Hold {
-            serial,
-            stage,
-            rests: 0,
-            fault,
-            is_removed: false,
-            cuts: BTreeMap::new(),
-        });
+        let hold = file.hold.get_or_insert(Hold { serial, stage, rests: 0, fault, cuts: BTreeMap::new() });
         (hold.serial, hold.fault) = (hold.serial.min(serial), fault);
         if hold.stage == Stage::Trying {
             hold.stage = stage;
@@ -231,23 +230,23 @@ impl Contents {
     }
 
     pub(super) fn on_held_file_seen(&mut self, ino: Ino, answer: Result<Value, Error>) {
-        let Some(File { hold: Some(hold), openings, backlog, .. }) = self.files.get_mut(&ino) else { return };
+        let Some(File { hold: Some(hold), openings, backlog, is_removed, .. }) = self.files.get_mut(&ino)
+        else {
+            return;
+        };
         let Stage::Looking { tries } = hold.stage else { return };
         if hold.fault.is_some() && matches!(answer, Err(Error::Refused(_) | Error::Restored | Error::Closed))
         {
             // The client is shut out, so the writer's job can take no further step.
             backlog.note_all_told();
         }
-        hold.is_removed = match answer {
-            Ok(Value::Attr(attr)) => attr.counts.links == 0,
-            other => other.is_err_and(|error| error.errno() == Errno::Stale),
-        };
+        *is_removed = shows_removal(answer);
         hold.stage = if tries && hold.cuts.is_empty() {
             Stage::Trying
         } else {
             Stage::Resting(self.now.instant + REST)
         };
-        if hold.is_removed && openings.is_empty() {
+        if *is_removed && openings.is_empty() {
             mark!("contents: held bytes go with their file");
             let settings = self.settings;
             let pieces = self.change_backlog(ino, |backlog| backlog.remove_from(0, &settings));

@@ -11,6 +11,7 @@
 //! | `uploads`, `commits`, `compaction` | what happens to those in the background |
 //! | `full` | which writes a full store refuses, and what becomes of those that had been accepted |
 //! | `faults` | the same for bytes that are refused for any other reason, such as damage |
+//! | `stalls` | a mapping's stores that cannot be held any more |
 //! | `stop` | what becomes of all that when the client stops |
 //! | `failures` | which files lack accepted writes for a reason of their own, and who has yet to hear of that |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
@@ -38,6 +39,7 @@ mod reads;
 mod reservations;
 mod settings;
 mod shares;
+mod stalls;
 mod stop;
 mod transfer;
 mod uploads;
@@ -94,6 +96,8 @@ pub struct Contents {
     held: BTreeSet<Ino>,
     /// The processes that have been given its error, on any file, since it last had room.
     told: BTreeSet<u32>,
+    /// The files whose write-backs wait behind held bytes, and when each is next looked at.
+    stalled: BTreeMap<Ino, Instant>,
 
     /// The memory of all backlogs, the part of it that is not yet sealed, and the writes that wait for some.
     buffers: Pool,
@@ -136,6 +140,7 @@ impl Contents {
             written: BTreeSet::new(),
             held: BTreeSet::new(),
             told: BTreeSet::new(),
+            stalled: BTreeMap::new(),
             buffers: Pool::new(settings.buffer_bytes),
             gathering: Pool::new(settings.buffer_bytes),
             writers: Lines::default(),
@@ -254,6 +259,7 @@ impl Contents {
                     Purpose::Overtaken(ino) => self.on_overtaken_answer(ino, answer),
                     Purpose::Compaction(ino) => self.on_compaction_answer(client, ino, answer),
                     Purpose::Held(ino) => self.on_held_file_seen(ino, answer),
+                    Purpose::Stalled(ino) => self.on_stalled_file_seen(ino, answer),
                     Purpose::Neighbours(share) => self.on_neighbours(share, answer),
                     Purpose::Reserve(rank) => self.reservations.on_reserved(self.now.instant, rank, answer),
                     Purpose::Release(held) => self.reservations.on_used(client, held),
@@ -294,6 +300,7 @@ impl Contents {
             self.hurry(ino);
         }
         self.end_rests(client);
+        self.look_at_stalled_files();
         loop {
             while let Some(id) = self.woken_ops.pop_first() {
                 self.run_op(client, id);
@@ -309,7 +316,7 @@ impl Contents {
             }
         }
         self.fetcher.start_fetches(&mut self.outbox);
-        let rested = rested.min(self.next_rest_ends());
+        let rested = rested.min(self.next_rest_ends()).min(self.next_look_at_a_stall());
         self.due.first().map_or(rested, |&(due, _)| due.min(rested))
     }
 
@@ -330,7 +337,7 @@ impl Contents {
 
     /// Whether the opening has lost writes, so that its reads fail.
     pub fn is_unreadable(&self, id: OpeningId) -> bool {
-        self.openings.get(&id).is_some_and(|opening| opening.is_unreadable)
+        self.openings.get(&id).is_some_and(|it| it.is_unreadable || self.files[&it.file.ino].lacks_stores)
     }
 
     pub fn has_unreadable_opening(&self, ino: Ino) -> bool {
@@ -354,7 +361,8 @@ impl Contents {
 
     /// What refuses the bytes that somebody is waiting for, in words for `rankfs status`.
     pub fn cause_of_hold(&self) -> Option<String> {
-        let &ino = self.held.iter().find(|ino| !self.files[ino].waiting.is_empty())?;
+        let is_awaited = |ino: &&Ino| self.files.get(ino).is_some_and(|file| !file.waiting.is_empty());
+        let &ino = self.held.iter().chain(self.stalled.keys()).find(is_awaited)?;
         Some(match self.fault_of(ino) {
             Some(errno) => format!(
                 "writes to inode {ino} are refused ({errno}), and wait until that is mended or the file is removed"

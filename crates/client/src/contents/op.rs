@@ -25,13 +25,14 @@ pub enum Op {
     /// They may be no more than [`Settings::max_write`](super::Settings::max_write).
     Write { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
     /// The same for bytes that their program has been told are written, such as stores through a mapping. A full store
-    /// refuses them only if there is no memory to hold them in.
+    /// does not refuse them. If they cannot be held, it waits.
     WriteBack { opening: OpeningId, caller: Caller, offset: Option<u64>, data: Bytes },
     /// An append and a flush, which gives [`Done::EndsAt`] unless it is empty. If it is abandoned, it lands only before
     /// any change that its client has not seen.
     Append { opening: OpeningId, caller: Caller, data: Bytes },
     /// A write and a flush, for bytes that were made from what the file held when it was as `seen`, or later. It fails with
     /// `Again` if another client has changed any of them since. Those of another chunk may have been written by then.
+    /// Only its caller can make them anew, so it waits for as long as they are held.
     Rewrite { opening: OpeningId, seen: Seen, offset: u64, data: Bytes },
     /// Gives [`Done::Bytes`], which are fewer than `length` only at the end of the file. It reads a chunk's
     /// worth at most.

@@ -155,6 +155,11 @@ impl Running {
         }
     }
 
+    /// Whether its bytes are ones that their program takes for written.
+    pub fn writes_back(&self) -> bool {
+        matches!(self.op, Op::WriteBack { .. } | Op::Rewrite { .. })
+    }
+
     pub fn syncs(&self) -> bool {
         matches!(self.op, Op::Fsync { .. } | Op::Sync { .. })
     }
@@ -337,7 +342,10 @@ impl Contents {
             (run.progress, run.barriers) = (Progress::Offered(before), None);
             return self.rewrite(client, run, opening, seen, offset, data);
         };
-        self.flush(run, opening)?;
+        if !self.committed_unless_held(run)? {
+            return Err(self.drop_stores(ino));
+        }
+        self.check_opening(opening)?;
         if self.files[&ino].last_withdrawn > before { Err(Errno::Again.into()) } else { Ok(()) }
     }
 
@@ -397,18 +405,21 @@ impl Contents {
         while self.files[&ino].backlog.is_full(&self.settings) {
             mark!("contents: a write waits because its file has too many pieces");
 
-            self.committed(run)?;
+            self.committed_unless_held(run)?;
             run.barriers = None;
+            if let Some(errno) = run.met_hold {
+                return Err(self.refuse_or_stall(run, errno));
+            }
         }
         let share = self.share_for(ino, caller);
         if self.buffers.admits(share) && (is_admitted || self.writers.front(share).is_none()) {
             return Ok(());
         }
         if self.holds_bytes_for(share.rank) {
-            return Err(Errno::NoSpace.into());
+            return Err(self.refuse_or_stall(run, Errno::NoSpace));
         }
         if let Some(errno) = self.fault_of(ino).filter(|_| self.files[&ino].is_refused()) {
-            return Err(errno.into());
+            return Err(self.refuse_or_stall(run, errno));
         }
         mark!("contents: a write waits for room in the buffers");
         self.writers.push(share, run.id);
@@ -615,6 +626,7 @@ impl Contents {
                         file.is_refused() && !file.is_awaited_by(run.flushes())
                     }
                     Op::HandOver { .. } => file.is_refused() && !file.is_awaited_by(None),
+                    Op::Rewrite { .. } => file.is_refused() && file.is_removed,
                     Op::CommitAll => false,
                     _ => file.is_refused(),
                 };

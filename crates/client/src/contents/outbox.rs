@@ -19,6 +19,8 @@ pub enum Purpose {
     Compaction(Ino),
     /// To learn whether a file with held bytes still has a name.
     Held(Ino),
+    /// The same for a file whose write-back has stalled.
+    Stalled(Ino),
     Neighbours(Share),
     Reserve(RankId),
     Release(Held),

@@ -106,7 +106,12 @@ impl Call {
         let start = offset + parts[0].start as u64;
         for _ in 0..MAX_JOININGS {
             let basis = self.mount.client.core(&Caller::root(), file.handle()).await?;
-            match file.rewrite(basis, start, joined(file, start, pages, parts).await?).await {
+            let bytes = match joined(file, start, pages, parts).await {
+                // Held bytes make it unknown what lies between them.
+                Err(Errno::NoSpace) => break,
+                read => read?,
+            };
+            match file.rewrite(basis, start, bytes).await {
                 Err(Errno::Again) => {}
                 written => return written.map(|()| true),
             }

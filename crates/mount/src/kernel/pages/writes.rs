@@ -186,13 +186,16 @@ impl Pages {
     {
         let _awaited = self.count(|state| &mut state.writes.awaited_write_backs);
         let mut committing = pin!(commit(self.kernel().stored_parts(self.id, offset, pages)));
-        if let Ok(committed) = timeout(SLOW_WRITE_BACK, &mut committing).await {
-            committed?;
+        let committed = if let Ok(committed) = timeout(SLOW_WRITE_BACK, &mut committing).await {
+            committed
         } else {
             let _slow = self.count(|state| &mut state.writes.slow_write_backs);
-            committing.await?;
-        }
+            committing.await
+        };
+        // After an error the stores are held, and will land, or else their opening has failed for good. So a later store of
+        // the old value must count as one.
         self.kernel().note_pages_written(self.id, offset, pages);
+        committed?;
         self.kernel().write_the_rest_back(self.id, offset..offset + pages.len() as u64).await;
         Ok(())
     }
