@@ -80,7 +80,6 @@ while True: os.setxattr(result, "user.state", b"stale")"""
 
 
 @case("G300")
-@expected_to_fail
 def status_is_healthy_a_minute_after_a_takeover_beside_a_dead_client(cluster, a, b):
     cluster.mounts[a].kill()
     os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)

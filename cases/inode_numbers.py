@@ -98,7 +98,6 @@ def inode_numbers_of_an_old_store_collide_as_doubles(cluster, a, b):
 
 
 @case("C332")
-@expected_to_fail
 def readers_use_up_inode_numbers(cluster, a, b):
     """Commands that make nothing run between two that each make a directory. A range has 65,536 numbers."""
     must(cluster, "fs", "mkdir", "/before")

@@ -16,13 +16,14 @@ use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Absence, Catalog, Decision, Ledger, Prepared, RANGE_BITS, Reach, Tombstone};
+use super::{Absence, Catalog, Decision, Ledger, Prepared, RANGE_BITS, Reach, SessionRecord, Tombstone};
 
 /// Those of one record.
 pub type Edits = SmallVec<[Edit; 4]>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edit {
+    /// Only before store 13. The session has a whole range at once.
     Open {
         token: SessionToken,
         client: u64,
@@ -33,6 +34,7 @@ pub enum Edit {
         session: SessionNo,
         tombstone: bool,
     },
+    /// Only before store 13.
     Range {
         session: SessionNo,
         request: RequestId,
@@ -137,6 +139,18 @@ pub enum Edit {
     },
     /// The rank has made its cut for this snapshot, which therefore has no block that is still reserved.
     Cut(SnapshotId),
+    /// A session, which has no inode numbers yet.
+    Join {
+        token: SessionToken,
+        client: u64,
+        label: String,
+        credential: String,
+    },
+    /// For the inodes that this request and its neighbours may make.
+    Numbers {
+        session: SessionNo,
+        request: RequestId,
+    },
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -144,12 +158,18 @@ impl rankfs_database::Ledger for Ledger {
 
     fn apply(&mut self, edit: Edit) {
         match edit {
-            Edit::Open { token, client, label, credential } => self.open(token, client, label, credential),
+            Edit::Open { token, client, label, credential } => {
+                self.open_with_range(SessionRecord::new(token, client, label, credential))
+            }
+            Edit::Join { token, client, label, credential } => {
+                _ = self.open(token, client, label, credential)
+            }
+            Edit::Numbers { session, request } => self.issue_numbers(session, request),
             Edit::End { session, tombstone } => self.end(session, tombstone),
             Edit::Range { session, request } => {
                 self.last_range += 1;
                 let range = self.last_range;
-                self.edit(session, |record| record.add_range(request, range));
+                self.edit(session, |record| record.ranges.add(request, range));
             }
             Edit::Result { session, request, outcome } => {
                 self.edit(session, |record| _ = record.results.insert(request, outcome));

@@ -15,10 +15,8 @@ use rankfs_proto::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{RANGE_BITS, number_base};
+use super::{RANGE_BITS, number_base, ranges::Ranges};
 
-/// A session is known as the maker of the inodes in this many of its latest ranges.
-const RANGES_KEPT: usize = 16;
 /// An acknowledgement with exceptions may be long, so it is journaled only when it has moved on this far.
 const ACK_STRIDE: u64 = 32;
 
@@ -30,8 +28,7 @@ pub(crate) struct SessionRecord {
     pub credential: String,
     pub acked: Acked,
     pub results: BTreeMap<RequestId, Outcome>,
-    /// By the high bits of the request ids that they serve.
-    ranges: BTreeMap<u64, u64>,
+    pub(super) ranges: Ranges,
     pub read_grants: Arc<HashSet<Ino>>,
     /// It may have capabilities under read grants that are not durable yet, and so anywhere.
     pub roams: bool,
@@ -47,13 +44,7 @@ pub(crate) struct SessionRecord {
 }
 
 impl SessionRecord {
-    pub(super) fn new(
-        token: SessionToken,
-        client: u64,
-        label: String,
-        credential: String,
-        first_range: u64,
-    ) -> SessionRecord {
+    pub(super) fn new(token: SessionToken, client: u64, label: String, credential: String) -> SessionRecord {
         SessionRecord {
             token,
             client,
@@ -61,7 +52,7 @@ impl SessionRecord {
             credential,
             acked: Acked::default(),
             results: BTreeMap::new(),
-            ranges: BTreeMap::from([(0, first_range)]),
+            ranges: Ranges::default(),
             read_grants: Arc::default(),
             intents: Arc::default(),
             blocks: BlockIds::default(),
@@ -82,14 +73,16 @@ impl SessionRecord {
 
     /// The number of the inode that this request makes, once its range is journaled.
     pub fn new_ino(&self, rank: RankId, request: RequestId) -> Option<Ino> {
-        let range = self.ranges.get(&(request >> RANGE_BITS))?;
-        let range = if request > 500 && Breach::SharedInodes.planted() { 1 << 20 } else { *range };
-        Some(Ino(number_base(rank) | range << RANGE_BITS | request & ((1 << RANGE_BITS) - 1)))
+        let mut serial = self.ranges.serial_for(request)?;
+        if request > 500 && Breach::SharedInodes.planted() {
+            serial = (1 << 20 << RANGE_BITS) + request % (1 << RANGE_BITS);
+        }
+        Some(Ino(number_base(rank) | serial))
     }
 
     /// Whether one of this session's open or recent requests could make this inode.
     pub fn could_make(&self, rank: RankId, ino: Ino) -> bool {
-        self.ranges.values().any(|range| (number_base(rank) >> RANGE_BITS | range) == ino.0 >> RANGE_BITS)
+        self.ranges.contains(ino.0 ^ number_base(rank))
     }
 
     /// How many results it has. One that shows long access lists counts once more for each KiB of them.
@@ -108,17 +101,6 @@ impl SessionRecord {
         let older = self.results.range(..self.acked.below).map(|(&id, _)| id);
         for id in older.filter(|&id| self.acked.covers(id)).collect::<SmallVec<[_; 16]>>() {
             self.results.remove(&id);
-        }
-    }
-
-    /// Old ranges go here, not with an acknowledgement, so that no replay takes a file from under the next.
-    pub(super) fn add_range(&mut self, request: RequestId, range: u64) {
-        self.ranges.insert(request >> RANGE_BITS, range);
-        // A change that is still open needs its range, however old.
-        let is_needed = |high: u64| self.acked.except.iter().any(|id| id >> RANGE_BITS == high);
-        let old = self.ranges.keys().rev().skip(RANGES_KEPT).copied().filter(|&high| !is_needed(high));
-        for high in old.collect::<Vec<_>>() {
-            self.ranges.remove(&high);
         }
     }
 }
@@ -165,22 +147,19 @@ mod tests {
     use rankfs_namespace::rows;
 
     #[test]
-    fn a_change_that_millions_have_overtaken_keeps_its_inode_number_and_its_result() {
-        let mut record = SessionRecord::new(SessionToken(1), 1, String::new(), String::new(), 1);
-        let ino = record.new_ino(0, 5);
+    fn a_change_that_millions_have_overtaken_keeps_its_result() {
+        let mut record = SessionRecord::new(SessionToken(1), 1, String::new(), String::new());
         record.results.extend([(5, Outcome::Done), (6, Outcome::Done)]);
         for range in 1..40 {
             record.ack(Acked { below: range << RANGE_BITS, except: vec![5] });
-            record.add_range(range << RANGE_BITS, range + 1);
         }
-        assert_eq!((record.new_ino(0, 5), record.ranges.len()), (ino, RANGES_KEPT + 1));
         assert_eq!(record.results.keys().collect::<Vec<_>>(), [&5]);
     }
 
     /// The fuzzer found it. Its grants came out in another order each time that it was encoded.
     #[test]
     fn a_forged_tombstone_loses_its_grants() {
-        let mut forged = SessionRecord::new(SessionToken(1), 1, String::new(), String::new(), 1);
+        let mut forged = SessionRecord::new(SessionToken(1), 1, String::new(), String::new());
         forged.read_grants = Arc::new([Ino(7), Ino(8)].into_iter().collect());
         let decoded: Tombstone = rows::decode(&rows::encode(&Tombstone(Arc::new(forged)))).unwrap();
         assert!(decoded.0.read_grants.is_empty());

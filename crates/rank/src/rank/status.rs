@@ -124,7 +124,9 @@ impl Rank {
             .into_iter()
             .collect();
         waits.extend(self.trouble());
-        let absent = self.coherence.absent().sessions().len();
+        // One that has long been silent is evicted as soon as anybody needs what it holds, so nobody waits for it.
+        let is_awaited = |&&no: &&_| self.sessions.seems_alive(no, self.cx.now.instant);
+        let absent = self.coherence.absent().sessions().iter().filter(is_awaited).count();
         if absent > 0 && waits.is_empty() {
             waits.push(match self.cx.db.ledger().owe_replays.len() {
                 0 => format!("{absent} absent clients, whose caches and file locks last until they return or lapse"),

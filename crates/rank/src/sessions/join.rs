@@ -98,7 +98,7 @@ impl Sessions {
     ) -> SessionNo {
         let (no, now) = (cx.db.ledger().next_session(), cx.now.instant);
         let account = cx.accounts.open(&credential);
-        let open = Edit::Open { token, client, label, credential };
+        let open = Edit::Join { token, client, label, credential };
         cx.db.commit([(Key::Session(cx.id, no).encode(), Some(Value::new()))], [open]);
         self.rows_written += 1;
         coherence.open_cache(no, account.clone(), now);

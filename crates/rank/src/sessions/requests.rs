@@ -96,7 +96,7 @@ impl Sessions {
         }
         let identity = session.identity.clone();
         if record.new_ino(cx.id, id).is_none() {
-            session.range_journaled = cx.db.commit([], [Edit::Range { session: no, request: id }]);
+            session.range_journaled = cx.db.commit([], [Edit::Numbers { session: no, request: id }]);
         }
         authority::vet(&identity, &cx.key, &mut request.caller);
         cx.counters.changes_total += 1;
