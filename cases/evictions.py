@@ -10,7 +10,7 @@ from pathlib import Path
 from durable import outcome
 from full import soon
 from known import cut, mend, mount_in_group
-from rig import MIB, by_hand, case, create, expected_to_fail, sync
+from rig import MIB, by_hand, case, create, sync
 
 GROUP = 7001
 

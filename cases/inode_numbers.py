@@ -5,7 +5,7 @@ import os
 import sys
 
 from access import mount_with
-from rig import case, expected_to_fail, on
+from rig import case, on
 from upgrades import FIXTURES, SHAPE, evict_the_absent, mount_snapshot, must, unpack
 
 DOUBLE_IS_EXACT_BELOW = 1 << 53
@@ -99,10 +99,10 @@ def inode_numbers_of_an_old_store_collide_as_doubles(cluster, a, b):
 
 @case("C332")
 def readers_use_up_inode_numbers(cluster, a, b):
-    """Commands that make nothing run between two that each make a directory. A range has 65,536 numbers."""
+    """Commands that make nothing run between two that each make a directory. A maker takes 256 numbers at first."""
     must(cluster, "fs", "mkdir", "/before")
     for _ in range(50):
         must(cluster, "fs", "stat", "/")
     must(cluster, "fs", "mkdir", "/after")
-    ranges = ((a / "after").stat().st_ino >> 16) - ((a / "before").stat().st_ino >> 16) - 1
-    return ranges == 0, f"50 readers took {ranges} ranges"
+    taken = (a / "after").stat().st_ino - (a / "before").stat().st_ino
+    return taken == 256, f"one maker and 50 readers took {taken} numbers"

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from durable import earn_early_replies, jam, kill, outcome, servers
 from full import OUTPUT, error_of, make_room, refused_file, small_pool
-from rig import case, expected_to_fail, on
+from rig import case, on
 from stops import lose_a_lock
 
 
@@ -124,14 +124,38 @@ def no_syncfs_succeeds_while_bytes_wait_for_room(cluster, a, b):
 
 
 @case("A323")
-@expected_to_fail
 def no_syncfs_succeeds_on_a_mount_that_has_stopped(cluster, a, b):
-    """It fails on Linux 6.12, and passes from 6.18 on."""
+    """From Linux 6.18 on. Before that each descriptor is told once, as on a local disk."""
     files, call = [os.open(a, os.O_RDONLY) for _ in range(6)], ctypes.CDLL(None).syncfs
     lose_a_lock(cluster, a)
     with ThreadPoolExecutor(6) as pool:
         successes = sum(pool.map(lambda file: sum(call(file) == 0 for _ in range(30)), files))
     return successes == 0, f"{successes} of 180 calls succeeded"
+
+
+@case("A323")
+def each_descriptor_hears_from_syncfs_that_its_mount_has_stopped(cluster, a, b):
+    files = [os.open(a, os.O_RDONLY) for _ in range(120)]
+    lose_a_lock(cluster, a)
+    with ThreadPoolExecutor(6) as pool:
+        successes = list(pool.map(ctypes.CDLL(None).syncfs, files)).count(0)
+    return successes == 0, f"{successes} of 120 calls succeeded"
+
+
+@case("A323")
+def each_descriptor_hears_from_syncfs_that_its_mount_has_died(cluster, a, b):
+    """Six calls are waiting when it is killed, and six come later."""
+    files, call, process = [os.open(a, os.O_RDONLY) for _ in range(12)], ctypes.CDLL(None).syncfs, cluster.mounts[a]
+    log = os.open(a / "log", os.O_WRONLY | os.O_CREAT)
+    os.write(log, b"unsaved")
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    with ThreadPoolExecutor(6) as pool:
+        results = pool.map(call, files)
+        time.sleep(2)
+        process.kill()
+        successes = list(results).count(0)
+    return successes == 0, f"{successes} of 12 calls succeeded"
 
 
 @case("A324")

@@ -31,7 +31,6 @@ Past its limit a rank refuses new inodes with ENOSPC, and does all else. `rankfs
 If the first release has gone past a limit, those inodes show their whole number with the top bit set: too large, but still their own.
 
 ## Left undone
-- A session takes a range even if it makes nothing, since one counter numbers both. Giving ranges only to makers, and small ones at first, would lift the limit a thousandfold. It needs a new field in the ledger.
 - Numbers of 32 bits would need that denser issue and a renumbering. A program built with `-m32` and no `_FILE_OFFSET_BITS=64` got EOVERFLOW from `stat` and `readdir` on rank 1, and worked on a new rank 0. With that definition it worked on both.
 
 ## Review

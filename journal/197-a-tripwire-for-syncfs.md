@@ -34,6 +34,6 @@ Both mounts now run the same code, so the gaps should be noise, but a ratio of 1
 A non-author tried it for half an hour, under emulation. On 6.12 four jobs wrote or stored through mappings and called `syncfs` or `sync` side by side for 45 s, and then the mount was killed: all that a call had confirmed was there.
 With the kernel's own write every 0.3 s, a cached file kept its pages, and two nodes' stores into one page were all kept, though only 17 rounds of them ran.
 
-Three things did not hold. An error reaches only one of several callers, on a full store ([A322](bug-A322-syncfs-succeeds-on-a-full-store.md)) and on a stopped or dead mount ([A323](bug-A323-syncfs-succeeds-on-a-stopped-mount.md), open). And a kill during the unmount hung the machine's `sync` ([A324](bug-A324-a-killed-unmount-hangs-every-sync.md)).
+Three things did not hold. An error reaches only one of several callers, on a full store ([A322](bug-A322-syncfs-succeeds-on-a-full-store.md)) and on a stopped or dead mount ([A323](bug-A323-syncfs-succeeds-on-a-stopped-mount.md), since mended). And a kill during the unmount hung the machine's `sync` ([A324](bug-A324-a-killed-unmount-hangs-every-sync.md)).
 
 A guest needs about three processors for each cluster on a loaded machine. With two, the idle daemons' urgent threads starved the case.

@@ -1,6 +1,6 @@
 # C332. Clients that only read use up a rank's inode numbers
 
-State: open
+State: mended
 
 **How it showed.** 200 runs of `rankfs fs stat /` took 200 of rank 0's ranges. A takeover took none. A rank with none left gives ENOSPC for anything new in its directories. The times below are worked out from [the limits](188-inode-numbers-of-53-bits.md).
 
@@ -17,7 +17,13 @@ So a site that only mounts is safe for years, unless it has over 16 ranks and fi
 
 **Cause.** One counter numbers both sessions and ranges, and short numbers leave room for fewer ranges.
 
-**Why it is open.** Giving ranges only to sessions that make something changes the stored ledger and the replay of early replies, which needs the simulator's time. Nothing is lost meanwhile: `rankfs status` warns from 80% on, and another rank can take the directories.
-A build with only 30 ranges on rank 0 showed that: writes, links, renames, snapshots, backups and seals went on, and a pin ended the refusals. But the root cannot be pinned, so only a restore lets anything be made in `/` again.
+**Mend.** A session gets numbers only as it makes changes: 256, then four times as many at each step, and whole ranges from its 16,384th change on (`rank/src/ledger/ranges.rs`). A reader takes none.
+So a million short programs a day that each make something last ranks 16 to 143 for 94 years, by calculation. The ledger gains two fields at its end, and the journal two edits. The old two are still read.
 
-**Test.** The case `readers_use_up_inode_numbers`, which is expected to fail.
+**Cost.** The change that needs new numbers is not answered early. That is now a session's first, which had no intent anyway, and four more.
+
+**Rejected.** Whole ranges for makers only would not help a site whose short programs each write a file. Giving back the rest of a range at a goodbye does nothing for programs that are killed.
+
+**Still a limit.** The numbers are finite. A build with only 30 ranges on rank 0 showed what their end does: writes, links, renames, snapshots, backups and seals went on, and a pin ended the refusals. But the root cannot be pinned, so only a restore lets anything be made in `/` again.
+
+**Test.** In `readers_use_up_inode_numbers`, one maker and 50 readers took 3,342,336 numbers, and now 256. `sessions_side_by_side_share_no_number…` checks the parts.

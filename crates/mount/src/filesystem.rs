@@ -16,8 +16,10 @@ use rankfs_proto::{Kind, Name, acl::Which, lock::LockFamily, ops::NewNode};
 
 use crate::{
     answer::{Answer, Answered, Fail},
+    attach::canary::{self, CANARY, Canary, TWIN},
     convert,
     groups::Groups::{self, IfNeededIn, OnceRefused},
+    kernel::{HELPER_DIRECTORY, HelperLookup},
     ops::{Source, Xattr},
     sealed::NO_OPENING,
     serve::{IfKilled, Shared},
@@ -136,6 +138,10 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if dir == HELPER_DIRECTORY && let Some(uid) = req.uid()
+            && let Some(HelperLookup::File(id @ (CANARY | TWIN))) = self.0.kernel.helper_lookup(uid, (dir, name.as_bytes())) {
+            return Canary::answer_lookup(id, reply);
+        }
         let (name, pid) = (name_of(name), req.pid());
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()).map_ok(move |it| (pid, it)));
     }
@@ -258,16 +264,18 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.open(id, flags.0));
     }
 
-    fn read(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
+    fn read(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
             owner: Option<LockOwner>, reply: ReplyData) {
+        if id == CANARY { return reply.data(&canary::CONTENTS) }
         // Only a read that goes round the cache names its owner.
         let fills_cache = owner.is_none();
         let runtime = self.0.runtime_for(length);
         self.0.serve_on(runtime, IfKilled::Abandon, req, reply, |call| call.read(file, offset, length, fills_cache));
     }
 
-    fn write(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
+    fn write(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
              flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite) {
+        if id == CANARY { return self.0.canary.hold(reply) }
         let (source, data) = (Source::of(how, flags, owner), Bytes::copy_from_slice(data));
         let if_killed = if source == Source::Mapping { IfKilled::Finish } else { IfKilled::Abandon };
         self.0.serve_on(self.0.runtime_for(0), if_killed, req, reply, |call| call.write(file, offset, source, data));

@@ -77,10 +77,11 @@ pub enum Error {
 pub struct Mount {
     session: fuser::Session<Filesystem>,
     tripwire: Option<Tripwire>,
+    accepts_unsaved_syncs: bool,
     shared: Arc<Shared>,
     entry: Mounted,
     /// What it does, and why, if the kernel tells it of neither `syncfs` nor `umount`.
-    pub fallback: Option<String>,
+    fallback: Option<String>,
 }
 
 impl Mount {
@@ -122,17 +123,8 @@ impl Mount {
         // Before the mount is there, since nothing answers it yet.
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
         let mut fallback = None;
-        let if_not_told = |why| {
-            let effect = if options.accepts_unsaved_syncs() {
-                format!("syncfs and umount may save nothing, as {why}")
-            } else {
-                shared.client.make_synchronous();
-                format!("each change waits until it is safe, which is slow, as {why}")
-            };
-            tracing::warn!("{effect}");
-            shared.client.report_fallback(effect.clone());
-            fallback = Some(effect);
-        };
+        let accepts_unsaved_syncs = options.accepts_unsaved_syncs();
+        let if_not_told = |why| fallback = Some(fall_back(&shared.client, accepts_unsaved_syncs, why));
         let Attached { session, tripwire } =
             attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
                 .map_err(|error| Error::Mount(path.to_owned(), error))?;
@@ -143,7 +135,7 @@ impl Mount {
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);
-        Ok(Mount { session, tripwire, shared, entry, fallback })
+        Ok(Mount { session, tripwire, shared, entry, accepts_unsaved_syncs, fallback })
     }
 
     /// Its line in the machine's table of mounts.
@@ -153,8 +145,17 @@ impl Mount {
 
     /// Serves until it is unmounted, then makes all changes safe, however long that takes, and closes the client. Where the kernel
     /// [tells](attach) of the unmount, that ends only afterwards, unless it is killed.
-    pub async fn serve(self) -> Result<(), Error> {
-        let Mount { session, tripwire, shared, entry, .. } = self;
+    ///
+    /// Calls `on_ready` once it is fit for use, with how it has had to fall back, if it has.
+    pub async fn serve(self, on_ready: impl FnOnce(Option<String>) + Send + 'static) -> Result<(), Error> {
+        let Mount { session, tripwire, shared, entry, accepts_unsaved_syncs, mut fallback } = self;
+        let (needs_canary, mount) = (tripwire.is_some(), shared.clone());
+        tokio::spawn(async move {
+            if needs_canary && let Err(why) = mount.place_canary().await {
+                fallback = Some(fall_back(&mount.client, accepts_unsaved_syncs, why));
+            }
+            on_ready(fallback);
+        });
         let (readers, path) = (shared.readers.get().cloned(), entry.path.clone());
         readers::spawn_blocking(move || {
             _ = entry.until_detached();
@@ -188,6 +189,19 @@ impl Mount {
         served.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(Error::Session)?;
         closed.map_err(Error::Lost)
     }
+}
+
+/// For a mount that cannot keep `syncfs` true by answering it. Returns the effect, in words.
+fn fall_back(client: &Client, accepts_unsaved_syncs: bool, why: String) -> String {
+    let effect = if accepts_unsaved_syncs {
+        format!("syncfs and umount may save nothing, as {why}")
+    } else {
+        client.make_synchronous();
+        format!("each change waits until it is safe, which is slow, as {why}")
+    };
+    tracing::warn!("{effect}");
+    client.report_fallback(effect.clone());
+    effect
 }
 
 async fn directory(client: &Client, path: &str) -> rankfs_client::Result<Handle> {

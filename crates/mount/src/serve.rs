@@ -25,6 +25,7 @@ use tokio::sync::oneshot;
 use crate::{
     Options,
     answer::Answer,
+    attach::canary::Canary,
     groups::{Groups, RecentGroups},
     handles::Handles,
     jobs::Jobs,
@@ -59,6 +60,7 @@ pub struct Shared {
     pub client: Client,
     pub files: Files,
     pub kernel: Arc<Kernel>,
+    pub canary: Canary,
     pub page_cache: Arc<PageCache>,
     /// The mount has `default_permissions`.
     pub kernel_checks_permissions: bool,
@@ -143,6 +145,7 @@ impl Shared {
             readers: OnceLock::new(),
             trips: AtomicU64::new(0),
             recent_groups: RecentGroups::new(),
+            canary: Canary::default(),
             on_unmount: Mutex::default(),
             kills: Kills::new(),
             runtime: tokio::runtime::Handle::current(),

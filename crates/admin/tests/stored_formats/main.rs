@@ -43,7 +43,18 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<rows::Purge>("Purge row");
     layouts.add::<Vec<rows::Mark>>("Marks row");
     layouts.add::<rows::Dismantle>("Dismantle row");
-    with_narrower_core(layouts.lines.into_iter().chain(keys()).collect())
+    with_shorter_ledger(with_narrower_core(layouts.lines.into_iter().chain(keys()).collect()))
+}
+
+/// A ledger may end before the fields that have been added to it.
+fn with_shorter_ledger(mut lines: BTreeSet<String>) -> BTreeSet<String> {
+    let ledger = lines.iter().find(|line| line.starts_with("Ledger {")).unwrap();
+    let (older, added) = ledger.split_once(", sessions_without_ranges").unwrap();
+    // Each empty field is one byte.
+    let bytes = rows::encode(&Ledger::default());
+    rows::decode::<Ledger>(&bytes[..bytes.len() - added.matches(": ").count()]).unwrap();
+    lines.insert(format!("{older} }}"));
+    lines
 }
 
 /// A core's `bool` has become an enum. That reads the same bytes for as long as its first two variants have no fields.

@@ -7,6 +7,7 @@
 //!
 //! Any other mount cannot know when those calls are made, and so must have nothing to save at any time.
 
+pub mod canary;
 mod loop_device;
 mod tripwire;
 
@@ -49,11 +50,12 @@ pub fn attach(
 ) -> io::Result<Attached> {
     if !config.mount_options.contains(&MountOption::RO) {
         match mount_on_a_device(path, &config) {
-            Ok((connection, wire)) => {
-                let attached = wire.map(|wire| wire.arm(&filesystem.0)).transpose().and_then(|tripwire| {
-                    let session = Session::from_fd(filesystem, connection, config.acl, config)?;
-                    Ok(Attached { session, tripwire })
-                });
+            Ok((connection, device, wire)) => {
+                let attached =
+                    wire.map(|wire| wire.arm(device, &filesystem.0)).transpose().and_then(|tripwire| {
+                        let session = Session::from_fd(filesystem, connection, config.acl, config)?;
+                        Ok(Attached { session, tripwire })
+                    });
                 return attached.inspect_err(|_| _ = table::unmount(path));
             }
             Err(error) => if_not_told(format!("it cannot use a loop device: {error}")),
@@ -67,8 +69,8 @@ fn passes_syncfs_on(release: &str) -> bool {
     matches!((numbers.next(), numbers.next()), (Some(Ok(major)), Some(Ok(minor))) if (major, minor) >= (6, 18))
 }
 
-/// Returns the connection to the kernel.
-fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, Option<Wire>)> {
+/// Returns the connection to the kernel, and the device.
+fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, File, Option<Wire>)> {
     // If a killed process is the last in its mount namespace, the kernel ends that before it closes the process's files. It
     // would then wait for ever for the dead to answer the unmount. An open namespace ends only after those files.
     _ = File::open("/proc/self/ns/mnt")?.into_raw_fd();
@@ -79,7 +81,6 @@ fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, Optio
         Wire::lay().map(|(wire, backing)| (Some(wire), backing))?
     };
     let (device, open_until_mounted) = loop_device::backed_by(backing.as_fd())?;
-    let wire = wire.map(|wire| wire.tie_to(&open_until_mounted)).transpose()?;
     let (uid, gid) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
     let mut words =
         format!("fd={},rootmode=40000,user_id={uid},group_id={gid},blksize=4096", connection.as_raw_fd());
@@ -113,7 +114,7 @@ fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, Optio
     if !matches!(named, Ok(Ok(Ok(())))) {
         mount(&device, path, flags, &words)?;
     }
-    Ok((connection.into(), wire))
+    Ok((connection.into(), open_until_mounted, wire))
 }
 
 #[allow(unsafe_code, reason = "a call of the C library")]

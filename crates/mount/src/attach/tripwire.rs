@@ -10,27 +10,32 @@
 
 use std::{
     fs::File,
-    io,
+    io::{self, IoSlice},
+    mem::MaybeUninit,
     os::{
-        fd::{AsRawFd, OwnedFd},
-        unix::fs::FileExt,
+        fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+        unix::{fs::FileExt, net::UnixStream},
     },
     sync::{Arc, Weak},
     thread,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use fuser::{
-    Config, Errno, FileAttr, FileHandle, FileType, FopenFlags, INodeNo, LockOwner, OpenFlags, ReplyAttr,
-    ReplyData, ReplyEmpty, ReplyOpen, ReplyWrite, Request, Session, SessionACL, WriteFlags,
+    Config, Errno, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty,
+    ReplyOpen, ReplyWrite, Request, Session, SessionACL, WriteFlags,
 };
 use parking_lot::Mutex;
 use rustix::{
+    cmsg_space,
     fs::{Advice, fadvise},
-    io::{DupFlags, dup3, fcntl_dupfd_cloexec},
+    net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
 };
 
-use super::{mount_nowhere, open_to_write};
+use super::{
+    canary::{FOR_EVER, attributes},
+    mount_nowhere, open_to_write,
+};
 use crate::serve::Shared;
 
 const PAGE: [u8; 4096] = [0; 4096];
@@ -39,8 +44,7 @@ const LOOK_AT_THE_PAGE_EVERY: Duration = Duration::from_millis(10);
 
 /// A tripwire that is not armed yet, and answers each write at once.
 pub struct Wire {
-    /// A descriptor of the loop device, once there is one.
-    device: OwnedFd,
+    connection: File,
     state: Arc<Mutex<State>>,
 }
 
@@ -78,15 +82,15 @@ struct Armed {
     runtime: tokio::runtime::Handle,
 }
 
-pub struct Tripwire(Arc<Mutex<State>>);
+pub struct Tripwire {
+    state: Arc<Mutex<State>>,
+    _kept: UnixStream,
+}
 
 impl Wire {
     /// Also returns the file for the loop device to stand on.
     pub fn lay() -> io::Result<(Wire, OwnedFd)> {
-        // The last close of the device writes its page. In a process that has been killed nobody would answer that, unless the
-        // connection has ended by then. Such a process's files end from the highest number down, so the device's is set aside first.
-        let device = OwnedFd::from(File::open("/dev/null")?);
-        let connection = fcntl_dupfd_cloexec(open_to_write("/dev/fuse")?, device.as_raw_fd())?;
+        let connection = open_to_write("/dev/fuse")?;
         let settings = [
             ("fd", connection.as_raw_fd().to_string()),
             ("rootmode", "100000".to_owned()),
@@ -94,28 +98,42 @@ impl Wire {
             ("group_id", rustix::process::getgid().as_raw().to_string()),
         ];
         let (top, state) = (mount_nowhere("fuse", &settings)?, Arc::default());
-        let session =
-            Session::from_fd(Backing(Arc::clone(&state)), connection, SessionACL::All, Config::default())?;
+        let session = Session::from_fd(
+            Backing(Arc::clone(&state)),
+            connection.try_clone()?.into(),
+            SessionACL::All,
+            Config::default(),
+        )?;
         thread::Builder::new().name("tripwire".to_owned()).spawn(|| session.run())?;
         let backing = open_to_write(&format!("/proc/self/fd/{}", top.as_raw_fd()))?;
         // The loop device takes the size that the kernel has last heard.
         backing.metadata()?;
-        Ok((Wire { device, state }, backing.into()))
-    }
-
-    pub fn tie_to(mut self, device: &File) -> io::Result<Wire> {
-        dup3(device, &mut self.device, DupFlags::CLOEXEC)?;
-        Ok(self)
+        Ok((Wire { connection, state }, backing.into()))
     }
 
     /// Mounting empties the device's cache, so this comes afterwards.
-    pub fn arm(self, mount: &Arc<Shared>) -> io::Result<Tripwire> {
-        let (device, runtime) = (Arc::new(File::from(self.device)), tokio::runtime::Handle::current());
+    pub fn arm(self, device: File, mount: &Arc<Shared>) -> io::Result<Tripwire> {
+        // If this process is killed, the mount's own connection must end first, so that the canary has failed before any
+        // `syncfs` goes on. The device must end last, since that writes its page, and nobody would answer.
+        let _kept = keep_until_last([device.as_fd(), self.connection.as_fd()])?;
+        let (device, runtime) = (Arc::new(device), tokio::runtime::Handle::current());
         let mut state = self.state.lock();
         state.armed = Some(Armed { device, mount: Arc::downgrade(mount), runtime });
         state.reset(Page::Dirty)?;
-        Ok(Tripwire(self.state.clone()))
+        Ok(Tripwire { state: self.state.clone(), _kept })
     }
+}
+
+/// Files that are on their way through a socket end only after all that a dying process has open, and from last to first.
+fn keep_until_last(files: [BorrowedFd; 2]) -> io::Result<UnixStream> {
+    let (sender, receiver) = UnixStream::pair()?;
+    for file in files.chunks(1) {
+        let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(file));
+        sendmsg(&sender, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?;
+    }
+    Ok(receiver)
 }
 
 impl Tripwire {
@@ -124,9 +142,9 @@ impl Tripwire {
     /// The write is only begun here. A thread that waited for it, as in `fsync`, could not be killed. It would keep the
     /// connection open with nobody left to answer, and so hang every `sync` on the machine for good.
     pub async fn disarm(self) {
-        let Some(Armed { device, .. }) = self.0.lock().armed.take() else { return };
+        let Some(Armed { device, .. }) = self.state.lock().armed.take() else { return };
         loop {
-            let page = self.0.lock().page;
+            let page = self.state.lock().page;
             match page {
                 Page::Awaited => {}
                 Page::Dirty if fadvise(&device, 0, None, Advice::DontNeed).is_ok() => {}
@@ -143,11 +161,7 @@ struct Backing(Arc<Mutex<State>>);
 #[rustfmt::skip]
 impl fuser::Filesystem for Backing {
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let (size, time) = (PAGE.len() as u64, UNIX_EPOCH);
-        reply.attr(&Duration::from_secs(u32::MAX.into()), &FileAttr {
-            ino, size, blocks: 0, atime: time, mtime: time, ctime: time, crtime: time,
-            kind: FileType::RegularFile, perm: 0o600, nlink: 1, uid: 0, gid: 0, rdev: 0, blksize: 0, flags: 0,
-        });
+        reply.attr(&FOR_EVER, &attributes(ino, PAGE.len()));
     }
 
     fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
@@ -191,7 +205,7 @@ impl Armed {
             loop {
                 match mount.save_all_unheard().await {
                     Err(rankfs_proto::Errno::NoSpace) => tokio::time::sleep(LOOK_FOR_ROOM_EVERY).await,
-                    saved => return saved,
+                    saved => return saved.inspect_err(|_| mount.fail_canary()),
                 }
             }
         });

@@ -186,7 +186,7 @@ impl Directories {
     /// Inode numbers never get this far.
     pub fn spare_id(&mut self) -> INodeNo {
         self.spare_ids_used += 1;
-        INodeNo(u64::MAX - self.spare_ids_used)
+        INodeNo(crate::attach::canary::TWIN.0 - self.spare_ids_used)
     }
 
     /// The kernel now has something else under this name, so a rename of it moves no directory.

@@ -11,6 +11,8 @@
 //!
 //! It *outwaits* a call that holds a file's lock, and so gives the mount a request under that lock, by asking to remove an attribute that no file can have.
 //!
+//! It dirties the page of the [canary](crate::attach::canary).
+//!
 //! It also *walks* to a path, following no link, for the sake of the look-ups that the kernel makes on the way.
 //!
 //! It is a process and not a thread, because a mount that is killed while it waits for itself can never end. The mount
@@ -49,11 +51,15 @@ use rustix::fs::{
     AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, Timespec, Timestamps, UTIME_OMIT, lremovexattr,
     open, openat2, statx, utimensat,
 };
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
 use super::{Kernel, PATIENCE_UNDER_A_LOCK, Place, links::with_spare_link, watchdog};
-use crate::table::{self, Mounted};
+use crate::{
+    attach::canary::{self, CANARY, TWIN},
+    table::{self, Mounted},
+};
 
 /// The program that mounts must answer `PROGRAM mount-helper MOUNT_POINT` by calling [`run_helper`].
 pub const HELPER_COMMAND: &str = "mount-helper";
@@ -64,6 +70,8 @@ const LOOK_UP: &str = "look-up";
 const OUTWAIT: &str = "outwait";
 const NO_ATTRIBUTE: &str = "system.rankfs.none";
 const WALK: &str = "walk";
+const DIRTY: &str = "dirty";
+const SYNC: &str = "sync";
 /// An offset follows it.
 const WRITE_BACK_FROM: &str = "write-back-from-";
 /// How it opens a file for that. Few programs do so.
@@ -149,6 +157,14 @@ impl Kernel {
     /// Whether this is the helper's request to remove an attribute, by which it takes the file's lock.
     pub fn is_fence(&self, name: &[u8]) -> bool {
         name == NO_ATTRIBUTE.as_bytes()
+    }
+
+    pub async fn dirty_canary(&self) -> io::Result<()> {
+        self.helper.send(DIRTY, &CANARY.0.to_string()).await.map(drop)
+    }
+
+    pub async fn try_syncfs(&self) -> io::Result<()> {
+        self.helper.send(SYNC, &TWIN.0.to_string()).await.map(drop)
     }
 
     /// Has the kernel take the file's attributes.
@@ -372,6 +388,19 @@ fn write_back(file: &OwnedFd, from: i64) -> rustix::io::Result<()> {
     }
 }
 
+/// Unmapping begins the page's write.
+#[allow(unsafe_code, reason = "a mapping")]
+fn dirty(path: &Path) -> rustix::io::Result<()> {
+    let file = open(path, TO_WRITE_BACK | OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+    let (length, access) = (canary::CONTENTS.len(), ProtFlags::READ | ProtFlags::WRITE);
+    // SAFETY: the mapping is new, and nothing else points into it.
+    unsafe {
+        let page = mmap(std::ptr::null_mut(), length, access, MapFlags::SHARED, file, 0)?;
+        page.cast::<u8>().write_volatile(0);
+        munmap(page, length)
+    }
+}
+
 /// All that the helper process does. It returns when the mount has ended.
 pub fn run_helper(mount_point: &Path) -> io::Result<()> {
     let mut lines = io::stdin().lines();
@@ -392,7 +421,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             (Path::new(&directory_name(secret)).join(id), times.clone(), errand == TOUCH);
         let write_back_from = errand.strip_prefix(WRITE_BACK_FROM).and_then(|from| from.parse().ok());
         let number = id.trim_start_matches(UNHEEDED).to_owned();
-        let outwaits = errand == OUTWAIT;
+        let (outwaits, dirties, syncs) = (errand == OUTWAIT, errand == DIRTY, errand == SYNC);
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let run_at = move |top: &Path| {
             if let Some(path) = &walk {
@@ -405,6 +434,10 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 Err(rustix::io::Errno::WOULDBLOCK)
             } else if let Some(from) = write_back_from {
                 write_back(&open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?, from).map(|()| 0)
+            } else if syncs {
+                rustix::fs::syncfs(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?).map(|()| 0)
+            } else if dirties {
+                dirty(&path).map(|()| 0)
             } else if outwaits {
                 match lremovexattr(&path, NO_ATTRIBUTE) {
                     Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(0),

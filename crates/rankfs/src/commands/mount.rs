@@ -213,17 +213,21 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
         let mount = mount?;
         tracing::info!("rankfs {} serves {}", crate::BUILD, path.display());
         tokio::spawn(unmount_when_asked(stop, mount.entry()));
-        if args.detached {
+        let is_detached = args.detached;
+        let on_ready = move |fallback| {
+            if !is_detached {
+                return;
+            }
             // Its own group keeps the terminal's signals from it. A session of its own would, on many systems, also be a
             // scheduling group of its own, and Linux would then not let a caller take the core from its follower at once.
             // Until it has mounted it must stay in its caller's, since an automounter holds up every other at the mount point.
             _ = rustix::process::setpgid(None, None);
-            if let Some(effect) = &mount.fallback {
+            if let Some(effect) = fallback {
                 _ = writeln!(io::stdout(), "mounted, but {effect}. See `async` in `rankfs mount --help`");
             }
             _ = writeln!(io::stdout(), "{MOUNTED}");
-        }
-        Ok(mount.serve().await?)
+        };
+        Ok(mount.serve(on_ready).await?)
     });
     runtime.shutdown_background();
     served

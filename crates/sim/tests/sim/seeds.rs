@@ -63,12 +63,14 @@ fn the_seed_with_a_pile_of_deposits_passes() {
 
 #[test]
 fn thirty_seeds_of_long_outages_pass() {
-    // Any change to the protocol deals these seeds anew, and they average little more evictions than it asks for.
-    // So if they fall short, thirty more must pass too.
+    // Any change to the protocol deals these seeds anew, and few of them evict anybody. So until they have met enough, thirty
+    // more must pass too.
     let is_wild = |total: &Tally| total.evictions > 15 && total.lost_changes > 0;
     let mut total = all_pass(0..30, Jobs::Outages);
-    if !is_wild(&total) {
-        total.add(all_pass(30..60, Jobs::Outages));
+    for first in (30..180).step_by(30) {
+        if !is_wild(&total) {
+            total.add(all_pass(first..first + 30, Jobs::Outages));
+        }
     }
     assert!(is_wild(&total), "too tame: {total:?}");
 }

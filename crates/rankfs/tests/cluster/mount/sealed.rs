@@ -267,7 +267,7 @@ fn a_confined_mount_can_read_a_sealed_file_long_after_its_look_up() {
     let forgetful = rankfs_client::Options { cache_entries: 1024, ..Default::default() };
     let client =
         mounts.runtime.block_on(Client::connect(mounts.cluster.scratch().join("tenant"), forgetful)).unwrap();
-    mounts.runtime.spawn(mounts.runtime.block_on(Mount::new(client, &path, &options)).unwrap().serve());
+    mounts.runtime.spawn(mounts.runtime.block_on(Mount::new(client, &path, &options)).unwrap().serve(drop));
     let _confined = OwnMount(path);
     let read = mounts
         .sh("stat confined/env/file > /dev/null; ls confined/env/many > /dev/null; cat confined/env/file");
