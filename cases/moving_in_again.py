@@ -87,7 +87,6 @@ def a_second_import_spares_files_that_were_renamed_into_place(cluster, a, b):
 
 
 @case("A360")
-@expected_to_fail
 def a_second_import_spares_a_file_that_was_saved_on_both_sides(cluster, a, b):
     source = source_with(cluster, "echo old > f")
     imports(cluster, source)
@@ -98,15 +97,51 @@ def a_second_import_spares_a_file_that_was_saved_on_both_sides(cluster, a, b):
     return found == "here\n", f"the file holds {found!r}"
 
 
+@case("A360")
+def a_second_import_replaces_exactly_the_files_that_nobody_has_changed_here(cluster, a, b):
+    """Every source changes. No time tells which copies have changed too."""
+    spared = ["same-time", "emptied", "moved-to", "linked-to", "link", "both1", "both2", "other/f"]
+    replaced = ["older", "chmodded", "pair1", "pair2", "crowded", "empty", "moved-from"]
+    source = source_with(
+        cluster,
+        """mkdir dir other; ln -s old link; touch empty
+        for name in same-time emptied moved-from moved-to linked-to both1 older chmodded pair1 dir/f other/f; do
+            echo $name > $name
+        done
+        ln both1 both2; ln pair1 pair2""",
+    )
+    with open(source / "crowded", "wb") as file:
+        for run in range(3000):
+            os.pwrite(file.fileno(), b"x" * 4096, run * 8192)
+    imports(cluster, source)
+    shell(
+        f"""echo SAME-TIME 1<> same-time; touch -r {source}/same-time same-time; : > emptied; echo more >> both2
+        mv moved-from moved-to; ln -f pair1 linked-to; ln -sfn here link; chmod 600 chmodded
+        rm -r other; mv dir other""",
+        a / "new",
+    )
+    shell(f"for name in {' '.join(spared + replaced)}; do rm $name; echo there > $name; done", source)
+    shell("touch -d 2001-01-01 older", source)
+    totals = imports(cluster, source)[0]
+    copies = {name: b / "new" / name for name in spared + replaced}
+    new = [name for name, copy in copies.items() if copy.exists() and copy.read_bytes() == b"there\n"]
+    return new == replaced and totals["failed"] == len(spared), f"it replaced {new}; {totals}"
+
+
 @case("A361")
-@expected_to_fail
 def rsync_by_size_does_not_skip_a_file_without_contents(cluster, a, b):
-    source, listing = source_with(cluster, "echo the only copy > f"), cluster.folder / "listing"
-    subprocess.run(["find", source, "-fprintf", listing, LISTING], check=True)
-    cluster.run("import", "/new", "--listing", listing).check_returncode()
-    subprocess.run(["rsync", "-a", "--size-only", "--remove-source-files", f"{source}/", a / "new"], check=False)
-    left = [path for path in (source / "f", b / "new/f") if can_read(0, path)]
-    return bool(left), f"the copies that can be read: {left}"
+    source, listing, lost = source_with(cluster, ":"), cluster.folder / "listing", []
+    for option in ["size-only", "append", "append-verify", "ignore-existing", "checksum", "inplace"]:
+        shell("echo the only copy > f; printf 1 > one; printf 22 > two", source)
+        subprocess.run(["find", source, "-fprintf", listing, LISTING], check=True)
+        wanted = {path.name: path.read_bytes() for path in source.iterdir()}
+        cluster.run("import", f"/{option}", "--listing", listing).check_returncode()
+        subprocess.run(["rsync", "-a", f"--{option}", "--remove-source-files", f"{source}/", a / option], check=False)
+        for name, contents in wanted.items():
+            left = [path.read_bytes() for path in (source / name, b / option / name) if can_read(0, path)]
+            if set(left) != {contents}:
+                lost.append((option, name, left))
+    return not lost, f"lost: {lost}"
 
 
 @case("C360")

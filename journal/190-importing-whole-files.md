@@ -36,6 +36,6 @@ On RADOS, 9,034 names took 7.7 s at level 1. A tree 3,000 directories deep took 
 ## Review
 Somebody who wrote none of it attacked this, holes and times of access together, on real processes with the local store.
 A second import gave directories away in four ways ([H360](bug-H360-a-second-import-gives-a-directory-away.md)), and replaced files that had been saved by a rename ([A360](bug-A360-a-second-import-replaces-a-saved-file.md)). So it now keeps one note on each directory.
-[A361](bug-A361-rsync-by-size-destroys-the-only-copy.md) stays open. What held: an import of 340 files onto a store with room for 210 failed at once, named no torn file, and was completed once there was room. So did hard links that were edited, parted or added to, an import from a snapshot's mount, and 154 runs over a source that changed at random, with 70 killed importers and directories on two ranks.
+[A361](bug-A361-rsync-by-size-destroys-the-only-copy.md) and the rest of A360 were mended later, in ways that replace two of the choices above. What held: an import of 340 files onto a store with room for 210 failed at once, named no torn file, and was completed once there was room. So did hard links that were edited, parted or added to, an import from a snapshot's mount, and 154 runs over a source that changed at random, with 70 killed importers and directories on two ranks.
 A user who puts an exact copy of somebody's file at its name, and keeps that open, can still use the descriptor after a run has given the file its owner. A write through it takes the set-user-ID bit away.
 The tests that went over to `--listing` assert what they did, and the one that now waits for its count of inodes wants the same count.

@@ -286,8 +286,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open, before Linux 6.18** |
 | A324 | [A mount that is killed during its unmount hangs every `sync` on the machine](bug-A324-a-killed-unmount-hangs-every-sync.md) | mended |
 | A351 | [A script's steps lose their order if one runs in a process group of its own](bug-A351-steps-in-two-process-groups.md) | **open** |
-| A360 | [A second import replaces a file that was saved in rankfs](bug-A360-a-second-import-replaces-a-saved-file.md) | **partly mended** |
-| A361 | [`rsync --size-only --remove-source-files` destroys the original of a file without contents](bug-A361-rsync-by-size-destroys-the-only-copy.md) | **open** |
+| A360 | [A second import replaces a file that was saved in rankfs](bug-A360-a-second-import-replaces-a-saved-file.md) | mended |
+| A361 | [`rsync --size-only --remove-source-files` destroys the original of a file without contents](bug-A361-rsync-by-size-destroys-the-only-copy.md) | mended |
 | A362 | [`tar -S` writes a corrupt archive of a sparse file](bug-A362-tar-writes-a-corrupt-archive-of-a-sparse-file.md) | mended |
 | A420 | [Closely spaced stores that are held for a full store are lost to another node's write between them](bug-A420-held-close-stores-are-withdrawn.md) | mended |
 | A421 | [A store that undoes a held one is lost](bug-A421-a-store-that-undoes-a-held-one-is-lost.md) | mended |

@@ -12,4 +12,4 @@ State: mended
 
 **Test.** The cases of A290, in `cases/moving_in.py`.
 
-**Left.** `rsync --size-only --remove-source-files` still takes a file without contents for whole: [A361](bug-A361-rsync-by-size-destroys-the-only-copy.md).
+`rsync --size-only` needed a mend of its own: [A361](bug-A361-rsync-by-size-destroys-the-only-copy.md).

@@ -1,6 +1,6 @@
 # A360. A second import replaces a file that was saved in rankfs
 
-State: partly mended
+State: mended
 
 **How it showed.** A user edited an imported file with `sed -i`, which renames. The source was then frozen by `chmod -R a-w`, and the last import put the old contents back without a word. It did the same to an older file that had been moved to an imported name.
 
@@ -8,10 +8,19 @@ State: partly mended
 
 **Cause.** A file counted as written here only if its mtime was its ctime, or later than its source's *ctime*. A rename ends the first, and any `chmod` of the source the second.
 
-**Mend.** Each directory notes when its first import began ([H360](bug-H360-a-second-import-gives-a-directory-away.md)). A file with another mtime than its source's is also spared if the source has not changed since then, or if that mtime is later than both the source's and that time.
-Sparing every newer file was the first idea, but it would refuse each source that was replaced by an older file. A source whose clock is behind can get a file spared for nothing, which is reported.
-So can one that was changed after the first run, imported, and then replaced by an older file. In 154 runs with 25 random changes to the source before each, renames and links among them, 131 names were refused although nobody had written in rankfs. A refusal loses nothing, so that was accepted.
+**The first mend** added more rules about times, and a note of when each directory's first import began. It still replaced a file that had changed on both sides, if the source's mtime was the later.
+It erred the other way too: in 154 runs over a source that changed at random, it refused 131 names that nobody had written in rankfs. Users set times, so no rule about them can be right.
 
-**Test.** The cases of A360, in `cases/moving_in_again.py`.
+**Mend.** An import replaces only what an import has brought to that very path, and nobody has written since. The change that gives a copy its times also raises its version to a *stamp*, a hash of its path between 2^48 and 2^49
+(`admin/src/import/tree/stamps.rs`). Any write moves the version on, a rename changes the path, and only root can stamp. All else is reported and left, so both sides are kept. The rules about times are gone.
 
-**Left.** A file that has changed on both sides is replaced if it was renamed or given attributes here, and its mtime is before the source's or the first import. One that was given just its source's mtime is never spared. Only a note on each file could tell, at one more change and row for each.
+| Other ways | Why not |
+|---|---|
+| A hidden attribute on each file | One more change and row for each, and a request whenever `ls -l` or `exec` asks an imported file for an attribute. Only a file's further names are noted so |
+| One stamp for all | `mv a b` in rankfs would go unnoticed |
+| Keep every replaced file under another name | An ordinary update would fill the store with old copies |
+
+**Cost.** Six more bytes in each imported file's row. A file with thousands of holes waits for its own compactions before it is stamped.
+After a directory has been renamed in rankfs, or filled by another tool, files in it whose sources change are reported and not replaced. So are a file's names beyond its 513th.
+
+**Test.** The cases of A360, in `cases/moving_in_again.py`. Before this mend, the one with 15 files replaced five that it should have spared.

@@ -1,13 +1,22 @@
 # A361. `rsync --size-only --remove-source-files` destroys the original of a file without contents
 
-State: open
+State: mended
 
-**How it shows.** A file from `import --listing`, or from an import by `44879182`, has its source's size and no contents. `rsync --size-only` skips it, and `--remove-source-files` removes the original.
+**How it showed.** A file from `import --listing`, or from an import by `44879182`, had its source's size and no contents. `rsync --size-only` skipped it, and `--remove-source-files` removed the original.
 
 **Found by.** The author of the mend of [A290](bug-A290-an-import-loses-the-only-copy.md).
 
 **Cause.** That rsync asks only for the size, and never opens the file.
 
-**Why it is open.** Only a false size or a failed `stat` would stop it. A size of 0 makes the file read as empty, with no error. Any other spoils the sums that such trees are loaded for, and a failed `stat` stops `ls` and `rm` too. `import --tree` makes no such file, and `check` counts them.
+**Mend.** Mounts and the C library show such a file one byte short, as a copy that was broken off would be. One of a single byte shows two. The stored size stays, so older stores need no change.
 
-**Test.** The case of A361, in `cases/moving_in_again.py`, is expected to fail.
+| Other ways | Why not |
+|---|---|
+| Show 0 | The kernel would read it as empty, with no error |
+| Show one byte more | Tools that resume, such as `rsync --append`, take a longer file for done. With a shorter one they try to append, and get EIO |
+| Fail its `stat` | That stops `ls`, `rm` and the `rsync` that fills it |
+
+A false size was first turned down because it spoils the sums that such trees are loaded for. A byte a file does not.
+A tool that goes by the name alone, as `cp -n` does, skips any file, whole or not, on any disk. `rsync --ignore-existing` and `mv -n` then keep the original.
+
+**Test.** The case of A361, in `cases/moving_in_again.py`, moves files in by six of rsync's modes. Before the mend, `--size-only` lost all three.

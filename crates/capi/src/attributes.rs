@@ -23,7 +23,8 @@ pub fn fill_stat(out: Out<libc::stat>, Attr { handle, core, counts }: Attr) -> R
     (out.st_ino, out.st_mode) = (handle.ino.shown(), core.kind.type_bits() | u32::from(core.mode));
     (out.st_nlink, out.st_uid, out.st_gid, out.st_rdev) =
         (counts.links as _, core.uid, core.gid, core.rdev.into());
-    (out.st_size, out.st_blocks, out.st_blksize) = (core.size as i64, core.blocks() as i64, 128 << 10);
+    (out.st_size, out.st_blocks, out.st_blksize) =
+        (core.shown_size() as i64, core.blocks() as i64, 128 << 10);
     (out.st_atime, out.st_atime_nsec) = (counts.atime.seconds, counts.atime.nanos.into());
     let mtime = counts.shown_mtime(&core);
     (out.st_mtime, out.st_mtime_nsec) = (mtime.seconds, mtime.nanos.into());

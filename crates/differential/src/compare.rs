@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use rustix::fs::{FileType, Stat};
 
-use crate::call::{Answer, Outcome, Sparse};
+use crate::{
+    call::{Answer, Outcome, Sparse},
+    written::Written,
+};
 
 /// Times that a call sets are before this, in seconds, and the clock's are after it.
 pub const LONG_AGO: i64 = 1_000_000_000;
@@ -26,6 +29,7 @@ pub struct Comparer {
     /// With each mount that has had it open for writing. Such a mount cannot rule out that holes have been filled in the
     /// kernel's pages, and may count them in `st_blocks`.
     written_through: HashSet<(u64, usize)>,
+    pub written: Written,
     /// How many local holes it has looked for on a mount.
     pub holes: u64,
 }
@@ -49,6 +53,7 @@ impl Comparer {
             self.twins_on_mounts.remove(&twin);
         }
         self.changed.remove(&local);
+        self.written.forget(local);
         self.written_through.retain(|&(ino, _)| ino != local);
     }
 
@@ -69,7 +74,12 @@ impl Comparer {
             (Ok(Sparse(local)), Ok(Sparse(mounted))) => {
                 same_bytes(&local.bytes, &mounted.bytes)?;
                 self.holes += local.holes.len() as u64;
-                same_holes(local, mounted, self.written_through.contains(&(local.ino, mount)))
+                same_holes(
+                    local,
+                    mounted,
+                    self.written.count(local.ino),
+                    self.written_through.contains(&(local.ino, mount)),
+                )
             }
             _ if describe(local) == describe(mounted) => Ok(()),
             _ => bail!("the answers differ"),
@@ -116,7 +126,7 @@ fn same_bytes(local: &[u8], mounted: &[u8]) -> Result<()> {
 
 /// A disk has holes only in whole blocks, and a mount in sectors. So the mount may have more, but only over zeros.
 /// It fills holes when it joins the extents of a crowded chunk, but no file here lives to have that many.
-fn same_holes(local: &Sparse, mounted: &Sparse, may_count_holes: bool) -> Result<()> {
+fn same_holes(local: &Sparse, mounted: &Sparse, written: usize, may_count_holes: bool) -> Result<()> {
     for hole in &mounted.holes {
         let is_empty = local.bytes.get(hole.clone()).is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0));
         ensure!(is_empty, "the mount calls {hole:?} a hole, which has data");
@@ -130,7 +140,7 @@ fn same_holes(local: &Sparse, mounted: &Sparse, may_count_holes: bool) -> Result
     let data = mounted.bytes.len() - mounted.holes.iter().map(Range::len).sum::<usize>();
     let (stored, most) = (mounted.stored_bytes, if may_count_holes { mounted.bytes.len() } else { data });
     // `st_blocks` goes by bytes, so it need not count the rest of a sector that has some.
-    let least = local.bytes.iter().filter(|&&byte| byte != 0).count().max(data.div_ceil(512));
+    let least = local.bytes.iter().filter(|&&byte| byte != 0).count().max(written).max(data.div_ceil(512));
     ensure!(
         (least..=most.max(1).next_multiple_of(512)).contains(&stored),
         "`st_blocks` counts {stored} bytes, for {data}"

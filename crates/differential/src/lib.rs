@@ -14,6 +14,7 @@ mod compare;
 mod pair;
 mod tolerated;
 mod users;
+mod written;
 
 use std::{fmt, fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::mpsc, thread};
 

@@ -193,6 +193,7 @@ impl Pair {
 
     fn note_effects(&mut self, step: Step, local: Outcome, mounted: Outcome) -> Result<()> {
         let (Ok(local), Ok(mounted)) = (local, mounted) else { return Ok(()) };
+        self.comparer.written.note(&step.call, &local, &self.local_slots)?;
         for (open, fd) in self.open.iter_mut().zip(&self.local_slots) {
             if let (Some(open), Some(fd)) = (open, fd)
                 && open.is_directory

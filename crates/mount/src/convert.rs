@@ -44,7 +44,7 @@ pub fn shown(ino: Ino) -> INodeNo {
 pub fn file_attr(id: INodeNo, core: &Core, counts: &Counts) -> FileAttr {
     FileAttr {
         ino: id,
-        size: core.size,
+        size: core.shown_size(),
         blocks: core.blocks(),
         atime: system_time(counts.atime),
         mtime: system_time(counts.shown_mtime(core)),
@@ -75,6 +75,7 @@ pub fn set_attr(set: fuser::SetAttr, opened: bool) -> SetAttr {
         mtime: set.mtime.map(time),
         opened,
         if_version: None,
+        min_version: 0,
     }
 }
 

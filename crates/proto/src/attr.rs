@@ -51,7 +51,7 @@ pub struct Core {
     pub size: u64,
     /// How many of a file's bytes lie in holes. It may be too small, and is never too large.
     pub holes: u64,
-    /// Rises by one with each write or truncation.
+    /// Rises by one with each write or truncation, and never falls.
     pub version: u64,
     /// Apart from its access lists.
     pub has_xattrs: bool,
@@ -80,6 +80,23 @@ impl Core {
     /// The file got its size from an import, and has never been written. Its bytes are unknown, not zeros.
     pub fn lacks_contents(&self) -> bool {
         self.kind == Kind::File && self.size > 0 && self.version == 0
+    }
+
+    /// `st_size`. A file that lacks its contents is shown one byte short, like a copy that was broken off, so that no tool
+    /// takes it for whole. It is never shown empty, since it would then read as that with no error.
+    pub fn shown_size(&self) -> u64 {
+        match self.size {
+            size if !self.lacks_contents() => size,
+            1 => 2,
+            size => size - 1,
+        }
+    }
+
+    /// Puts in a size that the rank does not have yet. A new file must not look for that as if it lacked its contents.
+    pub fn anticipate_size(&mut self, size: u64) {
+        let has_contents = !self.lacks_contents();
+        self.size = size;
+        self.version += u64::from(has_contents && self.lacks_contents());
     }
 
     /// Gives a file a new size, after a change that has added `gained` bytes to its extents. The rest of any growth is a hole.

@@ -481,7 +481,12 @@ pub struct SetAttr {
     pub opened: bool,
     /// Fails with `Again` unless the file has this version.
     pub if_version: Option<u64>,
+    /// Raises the version to this, if it is lower. Only root may. An import knows its own copies by that.
+    pub min_version: u64,
 }
+
+/// The most for [`SetAttr::min_version`]. It leaves room for all the writes that may follow.
+pub const MAX_RAISED_VERSION: u64 = 1 << 49;
 
 impl SetAttr {
     pub fn times(&self) -> Times {

@@ -107,6 +107,10 @@ impl Compactor {
 }
 
 impl Contents {
+    pub fn is_compacting(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| !file.compactor.is_idle())
+    }
+
     pub(super) fn queue_compaction(&mut self, ino: Ino) {
         let file = self.files.get_mut(&ino).expect("the caller has found it");
         if file.compactor.line.is_none() && !file.compactor.is_idle() {

@@ -90,6 +90,11 @@ impl Files {
         }))
     }
 
+    /// Whether this client is still rewriting a part of the file, which will give it a new version.
+    pub fn is_compacting(&self, file: Handle) -> bool {
+        self.0.client.contents(|contents| contents.is_compacting(file.ino))
+    }
+
     /// Rises whenever writes may have been lost. Bytes that were cached before may then be ones that no
     /// version of their file ever had.
     pub fn losses(&self) -> u64 {

@@ -101,7 +101,7 @@ impl Call {
         let (kernel, handle) = (&self.mount.kernel.clone(), self.handle(id)?);
         if kernel.is_touch(&set) {
             let mut core = self.core_with_own_writes(handle).await?;
-            core.size = self.pages(id).size_to_set(self.pid, core.size).await;
+            core.anticipate_size(self.pages(id).size_to_set(self.pid, core.size).await);
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         kernel.check_not_misled(self.pid, id).await?;
@@ -120,7 +120,7 @@ impl Call {
             openings.iter().for_each(|open| open.file.note_begun());
             pages.answer_truncation(truncation, self.pid, attr.core.size).await;
         } else if is_file {
-            attr.core.size = pages.size_to_set(self.pid, attr.core.size).await;
+            attr.core.anticipate_size(pages.size_to_set(self.pid, attr.core.size).await);
         }
         let attr = kernel.answer_setattr(id, attr);
         Ok(Attr { core: self.mount.core_to_keep(attr.core), ..attr })

@@ -119,7 +119,7 @@ impl Call {
                     self.pages(id).sweep_all().await;
                 }
                 if self.mount.kernel.has_readers(id) {
-                    attr.core.size = self.pages(id).size_to_set(self.pid, attr.core.size).await;
+                    attr.core.anticipate_size(self.pages(id).size_to_set(self.pid, attr.core.size).await);
                 }
                 let open = OpenFile::new(&self, file, flags);
                 Ok((Found::new(dir, name, attr), open))

@@ -167,9 +167,9 @@ impl Call {
             }
             HelperLookup::File(id) => {
                 let handle = self.handle(id)?;
-                let core = self.core_with_own_writes(handle).await?;
-                let size = self.mount.kernel.size_for_helper(id, &name, core.size);
-                (handle, Core { size, ..core }, Node::Shared)
+                let mut core = self.core_with_own_writes(handle).await?;
+                core.anticipate_size(self.mount.kernel.size_for_helper(id, &name, core.size));
+                (handle, core, Node::Shared)
             }
         };
         Ok(Found { dir, name, handle, core, counts: None, node })
@@ -240,7 +240,7 @@ impl Call {
         let attr = linked.map_err(|error| self.gone_if_stale(error))?.outcome;
         self.mount.kernel.note_no_rename_into(dir);
         let mut attr = self.mount.files.with_own_writes(attr).await;
-        attr.core.size = self.pages(id).size_to_set(self.pid, attr.core.size).await;
+        attr.core.anticipate_size(self.pages(id).size_to_set(self.pid, attr.core.size).await);
         Ok(Found::new(dir, name, attr))
     }
 

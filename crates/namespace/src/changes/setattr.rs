@@ -5,7 +5,7 @@ use rankfs_proto::{
     access::{NO_ID, WRITE},
     attr::{SET_GID, SET_UID},
     content::{MAX_FILE_BYTES, Room},
-    ops::{Outcome, SetAttr, SetTime},
+    ops::{MAX_RAISED_VERSION, Outcome, SetAttr, SetTime},
 };
 
 use super::{Author, xattr::drop_capabilities};
@@ -18,7 +18,9 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
     let caller = author.caller;
     let mut node = view.home(ino)?;
     // Anyone may ask for no change. It moves only the ctime, which a sealed tree does not show.
-    if (set.mode, set.uid, set.gid, set.size, set.atime, set.mtime) == (None, None, None, None, None, None) {
+    if (set.mode, set.uid, set.gid, set.size, set.atime, set.mtime) == (None, None, None, None, None, None)
+        && set.min_version == 0
+    {
         require(!view.is_sealed(&node)?, Errno::NotPermitted)?;
     } else {
         view.unmark(&mut node)?;
@@ -47,6 +49,12 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
         require(core.kind != Kind::Symlink, Errno::Unsupported)?;
         let foreign_group = !caller.is_root() && !caller.in_group(core.gid);
         core.mode = mode & 0o7777 & !if foreign_group { SET_GID } else { 0 };
+    }
+    if set.min_version > core.version {
+        require(caller.is_root(), Errno::NotPermitted)?;
+        require(set.min_version <= MAX_RAISED_VERSION && core.kind != Kind::Directory, Errno::Invalid)?;
+        require(!core.lacks_contents(), Errno::Io)?;
+        core.version = set.min_version;
     }
 
     if *core != old {

@@ -31,7 +31,7 @@ const HOW_TO_FILL: &str =
     "--tree copies contents, holes, extended attributes, access lists, hard links, special files, owners and times.\n\
      A file gets its name only once it has been read back whole. Run it again to resume, or to copy what has changed.\n\
      It removes no name that the source lacks.\n\n\
-     --listing and --generate make a new directory, with no contents and no extended attributes: a file has its size,\n\
+     --listing and --generate make a new directory, with no contents and no extended attributes: a file is a byte short,\n\
      shows the year 1970, and gives EIO until it is replaced or emptied.\n\
      {HOW_TO_FILL}\n\
      A listing is made, in any order, by:\n  find DIR -printf '{FIND_FORMAT}'\n\n\

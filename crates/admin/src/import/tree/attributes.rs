@@ -52,7 +52,7 @@ pub fn times_of(original: &Original) -> SetAttr {
     SetAttr { atime, mtime, ..SetAttr::default() }
 }
 
-/// `times` go with the last change. Returns the new attributes, if it has changed any.
+/// `times`, and a stamp among them, go with the last change. Returns the new attributes, if it has changed any.
 pub async fn apply(
     client: &Client,
     (found, found_xattrs): (&Attr, &Xattrs),

@@ -1,6 +1,6 @@
 //! Copying a file's bytes, and comparing a copy with its original.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -32,6 +32,10 @@ pub async fn copy(files: &Files, original: &Arc<Original>, file: &File, tally: &
     }
     let is_right = has_only(file, &runs, size).await.context("cannot read its copy back")?;
     ensure!(is_right, "its copy reads back differently");
+    // One that ended later would move the version on from its stamp. Only a file with very many holes has any.
+    while files.is_compacting(file.handle()) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use rankfs_client::file::Access;
 use rankfs_proto::{
-    Attr, Caller, Counts, Handle, Kind, Name, Timestamp,
+    Attr, Caller, Handle, Kind, Name,
     ops::{NewNode, SetAttr},
 };
 
@@ -13,8 +13,10 @@ use super::{
     Importer,
     attributes::{self, times_of},
     contents,
-    origins::{copied_since, may_let_more_in},
+    links::Shared,
+    origins::may_let_more_in,
     source::{Original, Xattrs},
+    stamps::Stamp,
     tally::Done,
 };
 
@@ -25,7 +27,7 @@ const READING: Access = Access { read: true, write: false, execute: false, trunc
 /// A name in the file system, and what it held when the importer looked.
 pub struct Place {
     pub dir: Handle,
-    pub original_dir: Arc<Original>,
+    pub stamp: Stamp,
     pub name: Name,
     pub found: Option<Attr>,
 }
@@ -34,11 +36,11 @@ impl Importer {
     pub(super) async fn import_file(&self, original: &Arc<Original>, place: Place) -> Result<Done> {
         let (copy, mut done) = (self.links.copy_of(original), None);
         let first = async || {
-            let (handle, how) = self.keep_or_copy(original, &place).await?;
+            let (shared, how) = self.keep_or_copy(original, &place).await?;
             done = Some(how);
-            anyhow::Ok(handle)
+            anyhow::Ok(shared)
         };
-        let &handle = copy.get_or_try_init(first).await?;
+        let &Shared { handle, ref stamped } = copy.get_or_try_init(first).await?;
         if let Some(done) = done {
             return Ok(done);
         }
@@ -46,7 +48,12 @@ impl Importer {
             return Ok(Done::Unchanged);
         }
         let (root, staged) = (&Caller::root(), self.stage.new_name());
-        let Some(replaced) = self.make_way(original, &place).await? else {
+        let replaced = self.make_way(&place).await?;
+        if let Some(version) = stamped {
+            let version = version.lock().await;
+            place.stamp.add_to(&self.client, handle, *version).await?;
+        }
+        let Some(replaced) = replaced else {
             self.client.link(root, handle, place.dir, &place.name).await?;
             return Ok(Done::Linked);
         };
@@ -57,7 +64,7 @@ impl Importer {
         Ok(Done::Linked)
     }
 
-    async fn keep_or_copy(&self, original: &Arc<Original>, place: &Place) -> Result<(Handle, Done)> {
+    async fn keep_or_copy(&self, original: &Arc<Original>, place: &Place) -> Result<(Shared, Done)> {
         let xattrs = self.xattrs.wanted_of(original)?;
         if let Some(found) = &place.found
             && self.has_contents_of(original, found).await?
@@ -68,15 +75,18 @@ impl Importer {
             let found_xattrs = self.xattrs.found_at(&self.client, found.handle).await?;
             let applied =
                 attributes::apply(&self.client, (found, &found_xattrs), (&original.core, &xattrs), times);
-            return Ok((found.handle, Done::updated_if(applied.await?.is_some())));
+            let done = Done::updated_if(applied.await?.is_some());
+            let passes_on = original.links() > 1 && place.stamp.is_on(&self.client, found).await?;
+            let stamped = passes_on.then(|| found.core.version.into());
+            return Ok((Shared { handle: found.handle, stamped }, done));
         }
-        let (replaced, staged) = (self.make_way(original, place).await?, self.stage.new_name());
+        let (replaced, staged) = (self.make_way(place).await?, self.stage.new_name());
         let copied = async {
-            let whole = self.copy_to_stage(original, &xattrs, &staged).await?;
+            let whole = self.copy_to_stage(original, &xattrs, &staged, place.stamp).await?;
             self.stage
                 .publish(&self.client, (staged.clone(), &whole), (place.dir, place.name.clone()), replaced)
                 .await?;
-            Ok((whole.handle, Done::Copied))
+            Ok((Shared { handle: whole.handle, stamped: Some(whole.core.version.into()) }, Done::Copied))
         };
         let copied = copied.await;
         if copied.is_err() {
@@ -86,7 +96,13 @@ impl Importer {
         copied
     }
 
-    async fn copy_to_stage(&self, original: &Arc<Original>, xattrs: &Xattrs, name: &[u8]) -> Result<Attr> {
+    async fn copy_to_stage(
+        &self,
+        original: &Arc<Original>,
+        xattrs: &Xattrs,
+        name: &[u8],
+        stamp: Stamp,
+    ) -> Result<Attr> {
         let (root, stage, core) = (&Caller::root(), self.stage.dir, &original.core);
         let made = if core.size > 0 {
             let access = Access { write: true, ..READING };
@@ -97,8 +113,8 @@ impl Importer {
             let node = NewNode { kind: core.kind, mode: 0, rdev: core.rdev, target: original.target.clone() };
             self.client.make(root, stage, name, node).await?.outcome
         };
-        let none = Xattrs::new();
-        let applied = attributes::apply(&self.client, (&made, &none), (core, xattrs), times_of(original));
+        let (none, last) = (Xattrs::new(), SetAttr { min_version: stamp.version(), ..times_of(original) });
+        let applied = attributes::apply(&self.client, (&made, &none), (core, xattrs), last);
         Ok(applied.await?.unwrap_or(made))
     }
 
@@ -128,11 +144,7 @@ impl Importer {
     }
 
     /// Returns what is left at the place, for a rename to replace.
-    pub(super) async fn make_way<'a>(
-        &self,
-        original: &Original,
-        place: &'a Place,
-    ) -> Result<Option<&'a Attr>> {
+    pub(super) async fn make_way<'a>(&self, place: &'a Place) -> Result<Option<&'a Attr>> {
         let Some(found) = &place.found else { return Ok(None) };
         if found.core.kind == Kind::Directory {
             let removed = self.client.rmdir(&Caller::root(), place.dir, &place.name).await;
@@ -140,28 +152,12 @@ impl Importer {
                 .map(|_| None)
                 .map_err(|error| anyhow::Error::new(error).context("a directory has its name"));
         }
-        let since = copied_since(&self.client, &place.original_dir, place.dir).await?;
+        let holds_nothing =
+            !matches!(found.core.kind, Kind::File | Kind::Symlink) || found.core.lacks_contents();
         ensure!(
-            self.options.overwrite || !was_written_here(found, original, since),
-            "a file that was written in rankfs has its name: move that away, or use --overwrite"
+            self.options.overwrite || holds_nothing || place.stamp.is_on(&self.client, found).await?,
+            "a file that was written in rankfs, or moved there, has its name: move that away, or use --overwrite"
         );
         Ok(Some(found))
     }
-}
-
-/// Whether it may be somebody's only copy, since its time is not one that an import has brought. `since` is when the first
-/// import to its directory began, if there was one from the original's.
-fn was_written_here(found: &Attr, original: &Original, since: Option<Timestamp>) -> bool {
-    let Counts { mtime, ctime, .. } = found.counts;
-    let holds_anything = found.core.version > 0 || found.core.kind == Kind::Symlink;
-    // Every import has then brought the time that the original has now.
-    let is_original_untouched = since.is_some_and(|since| original.ctime() < since);
-    // It goes by the original's mtime, since a `chmod -R` of the source moves every ctime.
-    let is_newer = original.mtime() < mtime && since.is_none_or(|since| since <= mtime);
-    // An mtime beyond the ctime was set by hand.
-    holds_anything
-        && mtime != original.mtime()
-        && (mtime == ctime
-            || is_original_untouched
-            || ((is_newer || original.ctime() < mtime) && mtime < ctime))
 }

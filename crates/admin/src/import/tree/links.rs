@@ -16,14 +16,21 @@ pub struct Links {
     kept: Mutex<HashMap<Ino, Identity>>,
 }
 
+/// The copy that all of an original's names get.
+pub struct Shared {
+    pub handle: Handle,
+    /// Its version, if it has a stamp. It is locked while another name is noted.
+    pub stamped: Option<tokio::sync::Mutex<u64>>,
+}
+
 struct Pending {
-    copy: Arc<OnceCell<Handle>>,
+    copy: Arc<OnceCell<Shared>>,
     names_left: u64,
 }
 
 impl Links {
     /// For one of an original's names. Whoever comes first makes the copy.
-    pub fn copy_of(&self, original: &Original) -> Arc<OnceCell<Handle>> {
+    pub fn copy_of(&self, original: &Original) -> Arc<OnceCell<Shared>> {
         if original.links() <= 1 {
             return Arc::default();
         }

@@ -12,6 +12,7 @@ mod links;
 mod origins;
 mod source;
 mod stage;
+mod stamps;
 mod tally;
 mod walk;
 
@@ -28,6 +29,7 @@ use self::{
     links::Links,
     source::Original,
     stage::Stage,
+    stamps::Stamp,
     tally::{Done, Tally},
     walk::{DIRECTORIES_AT_ONCE, Directory, NAMES_AT_ONCE},
 };
@@ -78,7 +80,7 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
         name_turns: Semaphore::new(NAMES_AT_ONCE).into(),
         directory_turns: Semaphore::new(DIRECTORIES_AT_ONCE).into(),
     });
-    let dir = Arc::new(Directory { original, copy: top.handle, is_new, path: shown });
+    let dir = Arc::new(Directory { original, copy: top.handle, is_new, path: shown, stamp: Stamp::of(path) });
     let fill = async {
         let was_guarded_anew = importer.guard(&dir.original, &top).await?;
         importer.fill(&dir).await.map(|()| was_guarded_anew)

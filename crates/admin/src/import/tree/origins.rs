@@ -4,6 +4,7 @@
 //! give one user's directory the owner and mode of another's.
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use rankfs_client::Client;
 use rankfs_namespace::rows::ORIGIN_XATTR;
 use rankfs_proto::{
@@ -30,7 +31,7 @@ pub async fn adopt(client: &Client, options: &Options, original: &Original, copy
     if !is_empty && !may_let_more_in(original, &copy.core) {
         return Ok(());
     }
-    if copy.core.has_xattrs && copied_since(client, original, copy.handle).await?.is_some() {
+    if copy.core.has_xattrs && is_copy_of(client, original, copy.handle).await? {
         return Ok(());
     }
     ensure!(
@@ -44,14 +45,17 @@ pub async fn adopt(client: &Client, options: &Options, original: &Original, copy
     noted.map(drop).context("cannot note its origin")
 }
 
-/// When the directory became this original's copy. None if it never did.
-pub async fn copied_since(client: &Client, original: &Original, copy: Handle) -> Result<Option<Timestamp>> {
-    let value = match client.getxattr(&Caller::root(), copy, ORIGIN_XATTR).await {
-        Err(error) if error.errno() == Errno::NoAttribute => return Ok(None),
-        value => value?,
-    };
-    let origin = postcard::from_bytes::<Origin>(&value).ok();
-    Ok(origin.filter(|origin| origin.original == original.birth()).map(|origin| origin.since))
+async fn is_copy_of(client: &Client, original: &Original, copy: Handle) -> Result<bool> {
+    let origin = postcard::from_bytes::<Origin>(&note_of(client, copy).await?);
+    Ok(origin.is_ok_and(|origin| origin.original == original.birth()))
+}
+
+/// Empty if no import has made one.
+pub async fn note_of(client: &Client, copy: Handle) -> Result<Bytes> {
+    match client.getxattr(&Caller::root(), copy, ORIGIN_XATTR).await {
+        Err(error) if error.errno() == Errno::NoAttribute => Ok(Bytes::new()),
+        value => Ok(value?),
+    }
 }
 
 /// Whether somebody might gain a right if what was `found` got the original's owner, mode and access list.

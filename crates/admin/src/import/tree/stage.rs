@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use rankfs_client::Client;
 use rankfs_namespace::import::{STAGE_PREFIX, is_stage};
 use rankfs_proto::{
-    Attr, Caller, Core, Errno, Handle, Kind, Name,
+    Attr, Caller, Core, Handle, Kind, Name,
     ops::{Change, Expected, MAX_PAGE_ENTRIES, RenameMode, SetAttr},
 };
 
@@ -58,18 +58,11 @@ impl Stage {
         replaced: Option<&Attr>,
     ) -> Result<()> {
         let as_found = |node: Option<&Attr>| Expected::exactly(node.map(|it| (it.handle.ino, &it.core)));
-        let rename = async |source| {
-            let (from_dir, from_name, to_name) = (self.dir, staged.clone(), to_name.clone());
-            let (mode, expected) = (RenameMode::Replace, [source, as_found(replaced)]);
-            let change = Change::Rename { from_dir, from_name, to_dir, to_name, mode, expected };
-            client.change(&Caller::root(), change).await?.done()
-        };
-        // Naming the file lets the client give back its capabilities, which saves a revoke. But a compaction may have
-        // given it a new version.
-        let renamed = match rename(as_found(Some(whole))).await {
-            Err(error) if error.errno() == Errno::Again => rename(Expected::Anything).await,
-            renamed => renamed,
-        };
+        // Naming the file lets the client give back its capabilities, which saves a revoke.
+        let (mode, expected) = (RenameMode::Replace, [as_found(Some(whole)), as_found(replaced)]);
+        let change =
+            Change::Rename { from_dir: self.dir, from_name: staged, to_dir, to_name, mode, expected };
+        let renamed = client.change(&Caller::root(), change).await.and_then(|reply| reply.done());
         renamed.context("cannot give its copy its name")?;
         Ok(())
     }

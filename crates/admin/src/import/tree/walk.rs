@@ -17,6 +17,7 @@ use super::{
     files::Place,
     origins,
     source::{Changed, Original},
+    stamps::Stamp,
     tally::Done,
 };
 
@@ -39,6 +40,7 @@ pub struct Directory {
     pub is_new: bool,
     /// From the top, for messages.
     pub path: Vec<u8>,
+    pub stamp: Stamp,
 }
 
 impl Directory {
@@ -183,7 +185,7 @@ impl Importer {
 
     async fn look_up(&self, dir: &Directory, name: &Name) -> Result<Place> {
         let found = if dir.is_new { None } else { super::find(&self.client, dir.copy, name).await? };
-        Ok(Place { dir: dir.copy, original_dir: dir.original.clone(), name: name.clone(), found })
+        Ok(Place { dir: dir.copy, stamp: dir.stamp.child(name), name: name.clone(), found })
     }
 
     async fn import_directory(
@@ -196,7 +198,7 @@ impl Importer {
         let (copy, is_new) = match place.found.clone().filter(|found| found.core.kind == Kind::Directory) {
             Some(found) => (found, false),
             None => {
-                if let Some(found) = self.make_way(&original, &place).await? {
+                if let Some(found) = self.make_way(&place).await? {
                     let expected = Expected::exactly(Some((found.handle.ino, &found.core)));
                     let unlink = Change::Unlink { dir: place.dir, name: place.name.clone(), expected };
                     self.client.change(root, unlink).await?.done()?;
@@ -206,7 +208,7 @@ impl Importer {
         };
         origins::adopt(&self.client, &self.options, &original, &copy).await?;
         let was_guarded_anew = self.guard(&original, &copy).await?;
-        let dir = Arc::new(Directory { original, copy: copy.handle, is_new, path });
+        let dir = Arc::new(Directory { original, copy: copy.handle, is_new, path, stamp: place.stamp });
         self.fill(&dir).await?;
         let has_changed = self.restore_times(&dir).await? || was_guarded_anew;
         Ok(if is_new { Done::Copied } else { Done::updated_if(has_changed) })
