@@ -1,4 +1,4 @@
-//! What an administrator can ask of one rank.
+//! What an administrator can ask of one rank. Anybody may report a death.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,12 @@ pub enum Manage {
         client: u64,
         /// Later ones are spared, or a repeat would evict the new session that a live client opens at once.
         up_to_session: u64,
+    },
+    /// One of those two steps, for a client of the asker's own credential that is known to be dead.
+    Dead {
+        /// That client's. Knowing it is the asker's right to say so.
+        secret: u64,
+        is_cut_off_everywhere: bool,
     },
 }
 

@@ -17,10 +17,11 @@ use std::{
     time::Duration,
 };
 
+use futures::future::try_join_all;
 use rankfs_net::{ClusterConfig, Credential, Driver, Refusal};
 use rankfs_proto::{
-    Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, session::Candidates,
-    snapshot::SnapshotId, token::Access,
+    Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, manage::Manage, ops::Query,
+    session::Candidates, snapshot::SnapshotId, token::Access,
 };
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
 use tokio::{
@@ -344,6 +345,21 @@ impl Client {
     /// The one that this client sees instead of the present.
     pub fn snapshot(&self) -> Option<SnapshotId> {
         self.0.cluster.options.snapshot
+    }
+
+    /// Whoever has this and the same credential can [have the client evicted](Client::report_death).
+    pub fn secret(&self) -> u64 {
+        self.0.driver.read(|shell, _| shell.machine.secret())
+    }
+
+    /// Has a client of the same credential evicted, which must surely be dead. It waits for every rank.
+    pub async fn report_death(&self, secret: u64) -> Result<()> {
+        for is_cut_off_everywhere in [false, true] {
+            let report = Query::Manage(Manage::Dead { secret, is_cut_off_everywhere });
+            let ranks: Vec<_> = self.map().living().collect();
+            try_join_all(ranks.into_iter().map(|rank| self.query(rank, report.clone()))).await?;
+        }
+        Ok(())
     }
 
     pub fn stats(&self) -> Stats {

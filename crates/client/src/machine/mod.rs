@@ -323,6 +323,10 @@ impl ClientMachine {
         &self.routes.map
     }
 
+    pub fn secret(&self) -> u64 {
+        self.env.secret
+    }
+
     pub fn stats(&self) -> Stats {
         let sessions = || self.sessions.values();
         Stats {

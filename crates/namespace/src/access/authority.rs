@@ -3,6 +3,7 @@
 use rankfs_proto::{
     Caller, Errno, Handle, Identity, Role,
     control::RankMap,
+    manage::Manage,
     ops::{Change, Query, SetAttr},
     probe::Breach,
     seal::SealStep,
@@ -66,6 +67,7 @@ pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
     require(!(identity.read_only && matches!(query, Query::Writers { .. })), Errno::NotPermitted)?;
     let administers = match query {
         Query::Snapshots(request) => *request != SnapshotRequest::List,
+        Query::Manage(Manage::Dead { .. }) => false,
         _ => matches!(query, Query::Rows { .. } | Query::Manage(_) | Query::Import(_)),
     };
     require(identity.role == Role::Admin || !administers, Errno::NotPermitted)

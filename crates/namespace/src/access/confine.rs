@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rankfs_proto::{
     Caller, Errno, Handle, Identity, Ino, Kind, Name,
     access::is_closed_under_squash,
+    manage::Manage,
     ops::{Change, Query},
     seal::Span,
 };
@@ -76,6 +77,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         Query::Writers { seal, .. } => require_inside(view, identity, seal.top),
         // Each of its files is judged like the `Extents` of that one.
         Query::Layouts { .. } | Query::NoteReads(_) | Query::Usage | Query::Snapshots(_) => Ok(()),
+        Query::Manage(Manage::Dead { .. }) => Ok(()),
         Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
     }
 }

@@ -26,10 +26,10 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// Whether the store has stopped answering, as opposed to being as slow as it has been lately.
-    pub fn is_stalled(&self, now: Instant) -> bool {
+    /// From when the store has stopped answering, as opposed to being as slow as it has been lately.
+    pub fn stalled_from(&self) -> Instant {
         // The next append is back two appends after the last was sent.
-        now >= self.last_append + HOLDER_LEASE + 2 * self.appends.usual()
+        self.last_append + HOLDER_LEASE + 2 * self.appends.usual()
     }
 
     /// Whether appends take so long that every message waits for one.

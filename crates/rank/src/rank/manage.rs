@@ -29,12 +29,16 @@ impl Rank {
             Manage::CutOff { client } | Manage::Evict { client, .. } if Some(client) == asker => {
                 Answer::Error(Errno::Invalid)
             }
-            request => Answer::Report(self.manage(request)),
+            request => Answer::Report(self.manage(session, request)),
         }
     }
 
-    fn manage(&mut self, request: Manage) -> Report {
+    fn manage(&mut self, asker: SessionNo, request: Manage) -> Report {
         match request {
+            Manage::Dead { secret, is_cut_off_everywhere } => {
+                self.sessions.bury(&mut self.cx, &mut self.coherence, asker, secret, is_cut_off_everywhere);
+                Report::Done
+            }
             Manage::Clients { after } => Report::Clients(self.clients(|no, _| no > after)),
             Manage::Resume => {
                 self.cx.quarantine.resume();

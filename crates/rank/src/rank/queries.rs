@@ -93,7 +93,9 @@ impl Rank {
             self.lock_waiters.note_turned_away(file, record.client, lock, cx.now.instant);
         }
         let depends_on = match task.query {
-            Query::Manage(Manage::CutOff { .. } | Manage::Evict { .. }) => cx.db.submitted(),
+            Query::Manage(Manage::CutOff { .. } | Manage::Evict { .. } | Manage::Dead { .. }) => {
+                cx.db.submitted()
+            }
             _ => plan.depends_on,
         };
         self.background.count_request(plan.claims.first().and_then(|claim| claim.scope));

@@ -33,6 +33,25 @@ impl Sessions {
         sessions.into_iter().for_each(|no| self.cut_off(cx, coherence, no));
     }
 
+    /// A dead client needs no stand-in. But its last changes may still be on their way to any rank, so it needs both steps.
+    pub fn bury(
+        &mut self,
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        asker: SessionNo,
+        secret: u64,
+        is_cut_off_everywhere: bool,
+    ) {
+        let Some(client) = self.identity(asker).map(|it| cx.key.client_id(&it.name, secret)) else { return };
+        cx.budget.count_entries(self.sessions.len());
+        if is_cut_off_everywhere {
+            return self.expel_where(cx, coherence, |_, _, record| record.client == client);
+        }
+        for no in chosen(cx, |_, _, record| record.client == client) {
+            self.cut_off(cx, coherence, no);
+        }
+    }
+
     /// Both steps at once. The sessions are evicted when their cache leases have ended.
     pub fn expel_where(
         &mut self,

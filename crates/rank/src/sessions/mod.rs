@@ -7,6 +7,7 @@ mod join;
 mod leave;
 mod requests;
 mod silence;
+mod stragglers;
 pub mod tokens;
 mod waiters;
 
@@ -22,6 +23,7 @@ use rankfs_proto::{
     time::outwait,
 };
 
+use self::stragglers::Stragglers;
 use crate::{
     accounts::{Account, Charge},
     coherence::Coherence,
@@ -43,8 +45,9 @@ pub struct Sessions {
     sessions: HashMap<SessionNo, Session>,
     /// Of a client that nobody waits for.
     longest_silence: Duration,
-    /// When a client was last heard that may have been kept waiting.
-    last_straggler: Instant,
+    stragglers: Stragglers,
+    /// For how long the store has been stalled.
+    stalled_for: Duration,
     counted_silence_at: Option<Instant>,
     pub waiters: waiters::Waiters,
     /// How often this holder has written or deleted a session's own row.
@@ -136,10 +139,13 @@ impl Sessions {
             let (inherited_silence, is_cut_off) = (Some(record.absence), record.expelled);
             (no, Session { inherited_silence, is_cut_off, ..Session::new(account, now) })
         });
+        let mut stragglers = Stragglers::default();
+        stragglers.note_outage(now);
         Sessions {
             sessions: sessions.collect(),
             longest_silence,
-            last_straggler: now,
+            stragglers,
+            stalled_for: Duration::ZERO,
             counted_silence_at: None,
             waiters: Default::default(),
             rows_written: 0,
@@ -185,8 +191,8 @@ impl Sessions {
     }
 
     pub fn hear(&mut self, no: SessionNo, now: Instant) {
-        if self.sessions.get_mut(&no).is_some_and(|session| session.hear(now)) {
-            self.last_straggler = now;
+        if let Some(silence) = self.sessions.get_mut(&no).and_then(|session| session.hear(now)) {
+            self.stragglers.note(now, silence);
         }
     }
 

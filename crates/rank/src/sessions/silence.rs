@@ -14,10 +14,10 @@ use rankfs_proto::{
     control::{BEACON_EVERY, VOUCH_EVERY},
     mark,
     probe::Breach,
-    time::{EVICT_AFTER, EVICT_REGARDLESS_AFTER, RENEW_EVERY},
+    time::{EVICT_AFTER, EVICT_REGARDLESS_AFTER, SLOWEST_STORE},
 };
 
-use super::{Session, Sessions, join::MAX_SESSIONS};
+use super::{Session, Sessions, join::MAX_SESSIONS, stragglers::STRAGGLING};
 use crate::{
     coherence::Coherence,
     context::Context,
@@ -25,10 +25,6 @@ use crate::{
     tasks::{Goal, Progress},
 };
 
-/// A client that is heard after this much silence may have been waiting in a queue, with others behind it.
-const STRAGGLING: Duration = Duration::from_secs(10);
-/// Those get this long to follow it.
-const AFTER_STRAGGLER: Duration = RENEW_EVERY;
 /// A client that has missed two renewals may be cut off, and then cannot say that its jobs wait.
 const REPORT_AFTER: Duration = Duration::from_secs(8);
 const JOURNAL_EVERY: Duration = Duration::from_secs(2);
@@ -94,29 +90,33 @@ impl Session {
         self.vouched_until = (self.vouched_until + time).min(now).max(self.vouched_until);
     }
 
-    /// Returns whether it is a straggler, as each is that follows a takeover.
-    pub fn hear(&mut self, now: Instant) -> bool {
+    /// Returns its silence if it is a straggler, as each is that follows a takeover.
+    pub fn hear(&mut self, now: Instant) -> Option<Duration> {
         self.last_message_at = now;
         let silence = now - std::mem::replace(&mut self.heard, now);
-        self.inherited_silence.take().is_some() || silence >= STRAGGLING
+        (self.inherited_silence.take().is_some() || silence >= STRAGGLING).then_some(silence.max(STRAGGLING))
     }
 }
 
 impl Sessions {
     /// Time in which this process did not run is not the clients' silence.
     pub fn excuse_silence(&mut self, cx: &mut Context, pause: Duration) {
-        self.last_straggler = cx.now.instant;
+        self.stragglers.note_outage(cx.now.instant);
         for session in self.sessions.values_mut() {
             session.excuse(pause, cx.now.instant);
         }
     }
 
-    /// Nor is time in which it may have been this holder that was out of reach. Without the store it serves nobody anyway.
-    pub fn excuse_isolation(&mut self, cx: &mut Context, time: Duration, may_be_out_of_reach: bool) {
-        let now = cx.now.instant;
-        if !may_be_out_of_reach && !cx.outbox.lease().is_stalled(now) {
+    /// Nor is time in which it may have been this holder that was out of reach. Without the store it serves nobody anyway. But
+    /// a store, or a holder, that only limps stalls all the time, so a stall is excused only once it has proved to be long.
+    pub fn excuse_isolation(&mut self, cx: &mut Context, mut time: Duration, may_be_out_of_reach: bool) {
+        let (now, before) = (cx.now.instant, self.stalled_for);
+        self.stalled_for = (before + time).min(now - cx.outbox.lease().stalled_from());
+        if self.stalled_for <= SLOWEST_STORE && !may_be_out_of_reach {
             self.counted_silence_at = Some(now);
             return;
+        } else if before <= SLOWEST_STORE && self.stalled_for > SLOWEST_STORE {
+            time = self.stalled_for;
         }
         for session in self.sessions.values_mut() {
             session.excuse(time, now);
@@ -167,8 +167,9 @@ impl Sessions {
         }
     }
 
-    fn is_caught_up(&self, cx: &Context) -> bool {
-        cx.now.instant - self.last_straggler >= AFTER_STRAGGLER
+    /// Whether this holder would have heard that session by now.
+    fn is_caught_up(&self, cx: &Context, session: &Session) -> bool {
+        !self.stragglers.may_hide(cx.now.instant, cx.now.instant - session.heard.max(session.vouched_until))
     }
 
     pub fn judge_silence(
@@ -177,8 +178,13 @@ impl Sessions {
         coherence: &Coherence,
         is_awaited: impl Fn(&Context, SessionNo) -> bool,
     ) {
-        let (caught_up, is_crowded) = (self.is_caught_up(cx), self.sessions.len() > MAX_SESSIONS / 2);
-        let is_overdue = |no, session: &Session| match session.verdict(cx, coherence, no, caught_up) {
+        let is_crowded = self.sessions.len() > MAX_SESSIONS / 2;
+        let is_overdue = |no, session: &Session| match session.verdict(
+            cx,
+            coherence,
+            no,
+            self.is_caught_up(cx, session),
+        ) {
             Verdict::Keep => false,
             // The living also wait for the room that it takes.
             Verdict::EvictIfAwaited if is_crowded || !session.account.may_cache() => true,
@@ -191,7 +197,7 @@ impl Sessions {
         for no in overdue.map(|(&no, _)| no).collect::<Vec<_>>() {
             self.queue_eviction(cx, no);
         }
-        self.journal_absences(cx, caught_up);
+        self.journal_absences(cx);
     }
 
     /// Somebody needs what this session holds. Returns whether it has been silent for long enough to be evicted for that.
@@ -204,7 +210,7 @@ impl Sessions {
     }
 
     fn may_evict(&self, cx: &Context, coherence: &Coherence, no: SessionNo) -> bool {
-        let verdict = |session: &Session| session.verdict(cx, coherence, no, self.is_caught_up(cx));
+        let verdict = |session: &Session| session.verdict(cx, coherence, no, self.is_caught_up(cx, session));
         self.sessions.get(&no).is_some_and(|session| verdict(session) != Verdict::Keep)
     }
 
@@ -233,11 +239,11 @@ impl Sessions {
     }
 
     /// Only of sessions with no connection, since those cannot come back without a hello.
-    fn journal_absences(&mut self, cx: &mut Context, caught_up: bool) {
+    fn journal_absences(&mut self, cx: &mut Context) {
         let away = self.sessions.iter().filter(|(_, session)| session.conn.is_none());
         let grown = away.filter_map(|(&no, session)| {
             let journaled = cx.db.ledger().sessions.get(&no)?.absence;
-            let absence = session.grown_absence(journaled, cx.now.instant, caught_up)?;
+            let absence = session.grown_absence(journaled, cx.now.instant, self.is_caught_up(cx, session))?;
             Some(Edit::Absent { session: no, absence })
         });
         grown.collect::<Vec<_>>().into_iter().for_each(|edit| _ = cx.edit_ledger(edit));
