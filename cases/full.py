@@ -407,6 +407,15 @@ def program_whose_status_is_its_answer_waits_for_room(cluster, a, b):
     return input_outlives(cluster, a, b, f'! python3 -c "import os; file = 1; {WRITE}; os._exit(1)" > output')
 
 
+@case("A310")
+@on(small_pool)
+def program_that_fails_on_a_rename_does_not_wait_for_its_output(cluster, a, b):
+    leave_room(cluster)
+    return can_clean_up_after(
+        a, f"import os; file = os.open('new', os.O_WRONLY | os.O_CREAT); {WRITE}; os.rename('new', 'done')"
+    )
+
+
 @case("A311")
 @on(small_pool)
 def tree_with_held_bytes_is_not_sealed(cluster, a, b):

@@ -1,11 +1,21 @@
 """A full store loses no store through a mapping. What cannot be held waits in the kernel."""
 
+import fcntl
 import mmap
 import os
 import signal
 import subprocess
 
-from full import leave_room, small_pool, soon, waits_for_room
+from full import (
+    OUTPUT,
+    can_clean_up_after,
+    input_outlives,
+    leave_room,
+    make_room,
+    small_pool,
+    soon,
+    waits_for_room,
+)
 from rig import MIB, case, create, fails, on
 
 PAGE = mmap.PAGESIZE
@@ -94,3 +104,62 @@ m.madvise(mmap.MADV_DONTNEED); os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNE
 os._exit(m.find(bytes(1)) >= 0)"""
     status = start_storing(cluster, a, BEYOND_THE_BUFFERS, stores).wait(120)
     return status == -signal.SIGBUS, f"the program gave {status}"
+
+
+# Python's own mappings keep a copy of their descriptor.
+MAPS_AS_IN_C = """import ctypes, os
+libc, file = ctypes.CDLL(None), os.open('output', os.O_RDWR | os.O_CREAT)
+libc.mmap.restype = ctypes.c_void_p
+def mapped(length): return ctypes.c_void_p(libc.mmap(None, length, 3, 1, file, ctypes.c_long(0)))
+"""
+STORES_ITS_OUTPUT = (
+    f"{MAPS_AS_IN_C}os.ftruncate(file, {OUTPUT}); m = mapped({OUTPUT}); %s; ctypes.memset(m, 1, {OUTPUT})"
+)
+
+
+@case("A422")
+@on(small_pool)
+def program_that_exits_with_held_stores_waits_for_room(cluster, a, b):
+    return input_outlives(cluster, a, b, f'python3 -c "{STORES_ITS_OUTPUT % "pass"}"')
+
+
+@case("A422")
+@on(small_pool)
+def program_that_stores_after_its_close_waits_for_room(cluster, a, b):
+    return input_outlives(cluster, a, b, f'python3 -c "{STORES_ITS_OUTPUT % "os.close(file)"}"')
+
+
+@case("A422")
+@on(small_pool)
+def program_that_fails_on_msync_after_its_close_does_not_wait(cluster, a, b):
+    leave_room(cluster, 0)
+    return can_clean_up_after(a, STORES_ITS_OUTPUT % "os.close(file)" + f"; exit(-libc.msync(m, {OUTPUT}, 4))")
+
+
+@case("A422")
+@on(small_pool)
+def lock_is_kept_until_its_stores_have_room(cluster, a, b):
+    stores = """import fcntl; fcntl.flock(lock := open('lock', 'w'), fcntl.LOCK_EX)
+m[:] = b'x' * len(m); fcntl.flock(lock, fcntl.LOCK_UN)"""
+    program = start_storing(cluster, a, OUTPUT, stores)
+    assert soon(lambda: program.poll() is not None or waits_for_room(cluster), 120)
+    is_kept = fails(fcntl.flock, other := create(b / "lock"), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    make_room(cluster)
+    fcntl.flock(other, fcntl.LOCK_EX)
+    is_whole = (b / "f").read_bytes() == b"x" * OUTPUT
+    return is_kept and is_whole, f"it was kept: {is_kept}; its next owner found the stores: {is_whole}"
+
+
+@case("B420")
+@on(small_pool)
+def held_stores_do_not_undo_another_nodes_truncation(cluster, a, b):
+    os.ftruncate(file := create(a / "f"), OUTPUT)
+    mapping = mmap.mmap(file, OUTPUT)
+    leave_room(cluster, 0)
+    mapping[:] = b"x" * OUTPUT
+    assert fails(mapping.flush)
+    os.truncate(b / "f", MIB + 5)
+    make_room(cluster)
+    assert soon(lambda: not fails(os.fsync, file))
+    found = (b / "f").read_bytes()
+    return found == b"x" * (MIB + 5), f"the file has {len(found)} bytes"

@@ -291,6 +291,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A362 | [`tar -S` writes a corrupt archive of a sparse file](bug-A362-tar-writes-a-corrupt-archive-of-a-sparse-file.md) | mended |
 | A420 | [Closely spaced stores that are held for a full store are lost to another node's write between them](bug-A420-held-close-stores-are-withdrawn.md) | mended |
 | A421 | [A store that undoes a held one is lost](bug-A421-a-store-that-undoes-a-held-one-is-lost.md) | mended |
+| A422 | [An exit or an unlock does not wait for a mapping's held stores](bug-A422-an-exit-does-not-wait-for-held-stores.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -380,6 +381,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B381 | [A read-only mount shows zeros beside truncations](bug-B381-a-read-only-mount-shows-zeros.md) | **partly mended** |
 | B382 | [`munmap` returns before its stores can be seen](bug-B382-munmap-returns-before-its-stores-are-seen.md) | mended |
 | B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | **partly mended** |
+| B420 | [Held stores undo another node's truncation](bug-B420-held-stores-undo-a-truncation.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |

@@ -263,8 +263,12 @@ pub async fn writes(pid: u32) -> bool {
 
 /// Whether it surely waits in `close`, which unlike `exit` or `dup2` gives the program its error.
 pub async fn is_in_close(pid: u32) -> bool {
+    is_in_call(pid, libc::SYS_close).await
+}
+
+pub async fn is_in_call(pid: u32, wanted: libc::c_long) -> bool {
     let call = waiting_call(pid).await.unwrap_or_default();
-    call.split_whitespace().next().and_then(|number| number.parse().ok()) == Some(libc::SYS_close)
+    call.split_whitespace().next().and_then(|number| number.parse().ok()) == Some(wanted)
 }
 
 /// The call's number, its arguments and its place in the program.

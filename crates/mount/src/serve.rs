@@ -304,6 +304,9 @@ impl Shared {
     }
 
     fn finish<T>(&self, pid: u32, reply: impl Answer<T>, result: Result<T>) {
+        if matches!(result, Err(Errno::NoSpace)) {
+            self.jobs.process(pid, 0).id().inspect(|&process| self.client.note_told_of_full_store(process));
+        }
         // An operation may have gone on from an error of the stop, or from what it had read before.
         match self.client.check_not_stopped().map_err(Errno::from).and(result) {
             Ok(value) => reply.answer(self, value),

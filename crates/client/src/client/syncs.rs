@@ -37,6 +37,16 @@ impl Client {
         self.0.is_synchronous.load(Relaxed)
     }
 
+    /// Says that the process has been given `NoSpace`.
+    pub fn note_told_of_full_store(&self, process: u32) {
+        self.0.driver.read(|shell, _| shell.contents.machine.note_process_told(process));
+    }
+
+    /// Whether it has been, since there last was room.
+    pub fn has_told_of_full_store(&self, process: u32) -> bool {
+        self.contents(|contents| contents.has_told(process))
+    }
+
     pub(crate) fn hear_through(&self, opening: OpeningId, caller: &Caller) {
         self.0.driver.read(|shell, _| shell.contents.machine.hear(opening, caller));
     }

@@ -37,6 +37,8 @@ pub struct Writer {
     pub opening: OpeningId,
     pub process: Option<u32>,
     pub job: Option<Job>,
+    /// It is the kernel, with the stores of whoever has the file mapped.
+    pub stores: bool,
 }
 
 impl Writer {
@@ -44,7 +46,7 @@ impl Writer {
 
     /// Enough to tell which writes are that process's.
     pub const fn by(opening: OpeningId, process: Option<u32>) -> Writer {
-        Writer { opening, process, job: None }
+        Writer { opening, process, job: None, stores: false }
     }
 
     /// None means everybody, and an unknown process may be any.
@@ -389,13 +391,21 @@ impl Backlog {
 
     /// Whether this writer, or any, is still there and has had no error since it wrote one of the pieces.
     pub fn is_counted_on_by(&self, writer: Option<Writer>) -> bool {
-        let mut own = self.pieces.iter().filter(|piece| piece.writer.is_meant_by(writer));
+        let mut own =
+            self.pieces.iter().filter(|piece| piece.writer.stores || piece.writer.is_meant_by(writer));
         own.any(|piece| !piece.is_told && piece.late.is_none())
     }
 
-    /// Whether some piece is in nobody's name, as are those that the kernel writes back from a mapping.
     pub fn has_stores(&self) -> bool {
-        self.pieces.iter().any(|piece| piece.chunk != LAST_CHUNK && piece.writer.process.is_none())
+        self.pieces.iter().any(|piece| piece.writer.stores)
+    }
+
+    /// A store never makes a file longer. This is the file's end, if another client has moved that to before some of them.
+    pub fn end_before_stores(&self, committed_size: u64) -> Option<u64> {
+        let stores = self.pieces.iter().filter(|piece| piece.writer.stores);
+        let reach = stores.filter_map(|piece| piece.extents.last()).map(Extent::end).max()?;
+        let end = self.grown_by(self.pieces.iter().filter(|piece| !piece.writer.stores), committed_size);
+        (end < reach).then_some(end)
     }
 
     /// These pieces must not go over anything that `seen` does not include, nor be appended after it.
@@ -511,10 +521,10 @@ impl Backlog {
             || self.pieces.iter().all(|piece| piece.chunk != LAST_CHUNK || piece.is_conditional())
     }
 
-    /// For a truncation that has gone ahead of the pieces up to `serial`, none of which has blocks or is with the rank.
+    /// For a truncation that has gone ahead of these pieces, none of which has blocks or is with the rank.
     /// Returns those of which nothing is left.
-    pub fn truncate(&mut self, serial: u64, size: u64) -> Vec<Piece> {
-        for piece in self.pieces.iter_mut().filter(|piece| piece.serial <= serial) {
+    pub fn truncate(&mut self, is_meant: impl Fn(&Piece) -> bool, size: u64) -> Vec<Piece> {
+        for piece in self.pieces.iter_mut().filter(|piece| is_meant(piece)) {
             let kept = if piece.chunk == LAST_CHUNK { 0 } else { size };
             piece.extents = within(&piece.extents, 0..kept).collect();
         }
@@ -614,7 +624,8 @@ impl Backlog {
     /// By these pieces, and then the buffers.
     fn grown_by<'a>(&'a self, pieces: impl Iterator<Item = &'a Piece>, size: u64) -> u64 {
         let pieces = pieces.map(|piece| (piece.chunk, &piece.extents[..]));
-        let buffers = self.buffers.iter().map(|(&(chunk, _), buffer)| (chunk, buffer.extents()));
+        let buffers = self.buffers.iter().filter(|((_, writer), _)| !writer.stores);
+        let buffers = buffers.map(|(&(chunk, _), buffer)| (chunk, buffer.extents()));
         pieces.chain(buffers).fold(size, |size, (chunk, extents)| grown(size, chunk, extents))
     }
 

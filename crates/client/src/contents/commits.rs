@@ -63,6 +63,7 @@ impl Contents {
             }
             self.upload_again_from(ino, serial);
         }
+        self.cut_stores(ino);
         let file = self.files.get_mut(&ino).expect("the caller has found it");
         if !file.is_between_commits() || file.compactor.is_needed() || !file.may_commit() {
             return;

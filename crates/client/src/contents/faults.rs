@@ -70,8 +70,10 @@ impl Contents {
     pub(super) fn passes_fault(&mut self, run: &Running, ino: Ino) -> Option<bool> {
         let file = &self.files[&ino];
         match run.op {
-            // A flush answers only for its own opening's writes.
-            Op::Flush { opening } | Op::FlushBy { opening, .. } if !file.backlog.has_writes_of(opening) => {
+            // A flush answers only for its own opening's writes, and stores may be any opening's.
+            Op::Flush { opening } | Op::FlushBy { opening, .. }
+                if !file.backlog.has_writes_of(opening) && !file.backlog.has_stores() =>
+            {
                 Some(true)
             }
             // It would otherwise wait for itself. It learns of the loss by failing.

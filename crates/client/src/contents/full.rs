@@ -122,10 +122,28 @@ impl Contents {
         Ok(())
     }
 
-    /// Whether the process has lately been given `NoSpace` for whatever file, or may have been for this one's mapping. The
-    /// kernel gives `msync` the error of a write-back, and does not say to whom.
-    pub fn may_have_told(&self, process: u32, ino: Ino) -> bool {
-        self.told.contains(&process) || self.files.get(&ino).is_some_and(|file| file.backlog.has_stores())
+    /// Whether the process has lately been given `NoSpace`, by whatever call.
+    pub fn has_told(&self, process: u32) -> bool {
+        self.told.contains(&process)
+    }
+
+    pub fn note_process_told(&mut self, process: u32) {
+        if self.has_any_backlog() {
+            self.told.insert(process);
+        }
+    }
+
+    /// Cuts the file's stores where another client has truncated it since they were made.
+    pub(super) fn cut_stores(&mut self, ino: Ino) {
+        let file = &self.files[&ino];
+        if let Some(end) =
+            file.backlog.end_before_stores(file.seen().size).filter(|_| file.is_between_commits())
+        {
+            self.upload_again_from(ino, 0);
+            let pieces = self.woken(ino).backlog.truncate(|piece| piece.writer.stores, end);
+            self.discard(ino, pieces);
+            self.wake_waiters(ino);
+        }
     }
 
     /// Other ranks' writers go on, since a rank that is down could keep a hold from ending after room is back.
@@ -299,7 +317,7 @@ impl Contents {
         let file = self.woken(ino);
         // The commit of what is left must not take the file's times back.
         file.written = now;
-        let pieces = file.backlog.truncate(last_piece, size);
+        let pieces = file.backlog.truncate(|piece| piece.serial <= last_piece, size);
         self.discard(ino, pieces);
         if self.fault_of(ino).is_some() {
             self.try_again(ino);

@@ -65,6 +65,8 @@ pub enum Op {
 /// What a flush does if the file's writes are held, for a full store or a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IfHeld {
+    /// It succeeds, since a later flush will answer for them.
+    Pass,
     /// It fails, and that has no other effect.
     Fail,
     /// It fails, and its process hears that and is done with the opening. So that process's writes become late ones.

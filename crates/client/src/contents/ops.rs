@@ -240,12 +240,10 @@ impl Contents {
             | Op::Append { opening, ref caller, .. }
             | Op::Fsync { opening, ref caller } => Writer::by(opening, caller.process),
             Op::FlushBy { opening, process, if_held: IfHeld::Tell } => {
-                self.told.extend(process);
                 return self.make_late(run.file().ino, Some(Writer::by(opening, process)));
             }
             _ => return,
         };
-        self.told.extend(writer.process);
         self.note_told(run.file().ino, writer);
     }
 
@@ -280,13 +278,12 @@ impl Contents {
         offset: Option<u64>,
         data: &Bytes,
     ) -> Step<()> {
-        let ino = run.file().ino;
         if run.progress != Progress::Buffered {
             let core = self.prepare_write(client, run, (opening, caller), offset, data)?;
             if data.is_empty() {
                 return Ok(());
             }
-            self.buffer(ino, (opening, caller), offset, data);
+            self.buffer(run, (opening, caller), offset, data);
             // The rank clears set-id bits, which must be gone when the write returns.
             if core.mode & (SET_UID | SET_GID) == 0 {
                 return Ok(());
@@ -311,7 +308,7 @@ impl Contents {
             // It must have a piece to itself.
             let ino = run.file().ino;
             (run.progress, run.barriers) = (Progress::Offered(self.hurry(ino)), None);
-            self.buffer(ino, (opening, caller), None, data);
+            self.buffer(run, (opening, caller), None, data);
             run.last_piece = Some(self.hurry(ino));
         }
         let flushed = self.flush(run, opening);
@@ -336,7 +333,7 @@ impl Contents {
         let Progress::Offered(before) = run.progress else {
             self.prepare_write(client, run, (opening, caller), Some(offset), data)?;
             let before = self.hurry(ino);
-            self.buffer(ino, (opening, caller), Some(offset), data);
+            self.buffer(run, (opening, caller), Some(offset), data);
             self.hurry(ino);
             self.woken(ino).backlog.make_conditional(before + 1.., seen);
             (run.progress, run.barriers) = (Progress::Offered(before), None);
@@ -428,7 +425,11 @@ impl Contents {
     }
 
     fn flush(&mut self, run: &mut Running, opening: OpeningId) -> Step<()> {
-        self.committed(run)?;
+        if matches!(run.op, Op::FlushBy { if_held: IfHeld::Pass, .. }) {
+            self.committed_unless_held(run)?;
+        } else {
+            self.committed(run)?;
+        }
         let checked = self.check_opening(opening);
         if let Some(opening) = self.openings.get_mut(&opening).filter(|_| Breach::ErrorOnce.planted()) {
             opening.failed = None;

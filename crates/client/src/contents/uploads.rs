@@ -7,6 +7,7 @@ use rankfs_proto::{Caller, Errno, Ino, block::BlockKey, content::Extent, mark};
 use super::{
     Contents, OpeningId, Output, Parts, Transfer,
     backlog::{Backlog, Writer},
+    ops::Running,
     reservations::{Reserved, Taker},
     shares::Share,
     transfer::{Job, NewBlock, Upload},
@@ -23,11 +24,12 @@ impl Contents {
     /// Acknowledges a write.
     pub(super) fn buffer(
         &mut self,
-        ino: Ino,
+        run: &Running,
         (opening, caller): (OpeningId, &Caller),
         offset: Option<u64>,
         data: &Bytes,
     ) {
+        let ino = run.file().ino;
         let (share, settings, now) = (self.share_for(ino, caller), self.settings, self.now);
         let file = self.woken(ino);
         // Root's write keeps set-id bits, and must not keep them for somebody else's.
@@ -40,7 +42,8 @@ impl Contents {
             self.due.insert((due, ino));
         }
         // Appends stay together. Being late costs them only what a later truncation would take anyway.
-        let writer = Writer { opening, process: offset.and(caller.process), job: caller.job() };
+        let (process, stores) = (offset.and(caller.process), offset.is_some() && run.writes_back());
+        let writer = Writer { opening, process, job: caller.job(), stores };
         let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
         self.buffers.take(share, cost);
         self.written.insert(ino);

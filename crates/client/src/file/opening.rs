@@ -182,9 +182,9 @@ impl File {
         }
     }
 
-    /// Whether a full store may lately have refused one of that process's calls.
-    pub fn may_have_refused(&self, process: u32) -> bool {
-        self.client().contents(|contents| contents.may_have_told(process, self.handle().ino))
+    /// Like a flush, but it succeeds too if the writes are held.
+    pub async fn flush_or_hold(&self) -> Result<()> {
+        self.flush_as(None, IfHeld::Pass).await
     }
 
     async fn flush_as(&self, process: Option<u32>, if_held: IfHeld) -> Result<()> {

@@ -144,7 +144,10 @@ impl Job for Leaving {
         let caller = Some(self.call.process()).filter(|caller| caller.id().is_some());
         let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).chain(caller.clone()).collect();
         // Stores through a mapping are in the kernel alone, which writes a page back before it drops it.
-        let drops = mount.mapped_by(&holders).await.into_iter().map(|id| mount.kernel.drop_all_pages(id));
+        let drops = mount.mapped_by(&holders).await.into_iter().map(async |id| {
+            mount.kernel.drop_all_pages(id).await?;
+            self.call.hand_over_stores(id).await
+        });
         let written_back: Result<()> = join_all(drops).await.into_iter().collect();
 
         let since = tenures.iter().map(|tenure| tenure.since).min();
@@ -185,13 +188,8 @@ impl Call {
     /// Flushes the opening, after which no unlock need wait for what its file was written so far.
     pub(super) async fn flush_writes(&self, open: &OpenFile) -> Result<()> {
         let process = open.locking.is_writable.then(|| self.process().id()).flatten();
-        // A program that fails for lack of room tells its script, which may be about to remove all its outputs. Neither
-        // sign is enough alone: one shrugs off a log that it cannot write, and another answers by its status.
-        let hears = async {
-            process::is_in_close(self.pid).await
-                || (process.is_some_and(|it| open.file.may_have_refused(it))
-                    && process::exits_in_failure(self.pid).await)
-        };
+        let hears =
+            async { process::is_in_close(self.pid).await || self.fails_for_room(self.pid, process).await };
         let (began, flushed) = (Instant::now(), open.file.close_by(process, hears).await);
         if open.locking.is_writable {
             self.mount.jobs.note_flushed(open.file.handle().ino, began);

@@ -301,6 +301,10 @@ impl Closers {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Once it is full, anybody may have.
     fn has(&self, owner: u64) -> bool {
         self.0.len() == Closers::MOST || self.0.contains(&owner)

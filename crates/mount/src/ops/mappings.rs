@@ -88,7 +88,9 @@ impl Call {
         }
         drop(turn);
         // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
-        open.file.flush().await?;
+        if open.file.flush().await.is_err() {
+            return self.leave_or_await_held_stores(open.clone()).await;
+        }
         if self.mount.client.is_synchronous() {
             open.file.save_by(None).await?;
         }

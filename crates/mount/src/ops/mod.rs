@@ -7,6 +7,7 @@ mod contents;
 mod directories;
 mod directory_locks;
 mod handover;
+mod held_stores;
 mod holes;
 mod locks;
 mod mappings;
