@@ -163,3 +163,18 @@ def held_stores_do_not_undo_another_nodes_truncation(cluster, a, b):
     assert soon(lambda: not fails(os.fsync, file))
     found = (b / "f").read_bytes()
     return found == b"x" * (MIB + 5), f"the file has {len(found)} bytes"
+
+
+@case("B421")
+@on(small_pool)
+def write_over_a_dirty_page_is_refused_wholly_or_not_at_all(cluster, a, b):
+    os.ftruncate(file := create(a / "f"), MIB)
+    mapping = mmap.mmap(file, MIB)
+    leave_room(cluster, 0)
+    assert soon(lambda: fails(os.pwrite, file, bytes(1), 0))
+    mapping[:8] = b"x" * 8
+    expected = b"x" * 8 if fails(os.pwrite, file, b"yy", 3) else b"xxxyyxxx"
+    make_room(cluster)
+    assert soon(lambda: not fails(mapping.flush))
+    found = (b / "f").read_bytes()[:8]
+    return found == expected, f"the file begins with {found}, and should with {expected}"

@@ -382,6 +382,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B382 | [`munmap` returns before its stores can be seen](bug-B382-munmap-returns-before-its-stores-are-seen.md) | mended |
 | B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | **partly mended** |
 | B420 | [Held stores undo another node's truncation](bug-B420-held-stores-undo-a-truncation.md) | mended |
+| B421 | [A refused write lands, if a mapping has made its page dirty](bug-B421-a-refused-write-over-a-dirty-page-lands.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |

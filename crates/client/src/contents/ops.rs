@@ -90,6 +90,7 @@ impl Running {
     ) -> Option<Running> {
         let target = match &op {
             Op::Write { opening, .. }
+            | Op::WriteAccepted { opening, .. }
             | Op::WriteBack { opening, .. }
             | Op::Append { opening, .. }
             | Op::Rewrite { opening, .. }
@@ -134,7 +135,9 @@ impl Running {
             Op::Flush { opening } => (opening, None),
             Op::FlushBy { opening, process, .. } => (opening, process),
             Op::Fsync { opening, ref caller } => (opening, caller.process),
-            Op::Write { opening, ref caller, .. } | Op::WriteBack { opening, ref caller, .. }
+            Op::Write { opening, ref caller, .. }
+            | Op::WriteAccepted { opening, ref caller, .. }
+            | Op::WriteBack { opening, ref caller, .. }
                 if self.progress == Progress::Buffered =>
             {
                 (opening, caller.process)
@@ -155,7 +158,7 @@ impl Running {
         }
     }
 
-    /// Whether its bytes are ones that their program takes for written.
+    /// Whether its bytes are stores through a mapping.
     pub fn writes_back(&self) -> bool {
         matches!(self.op, Op::WriteBack { .. } | Op::Rewrite { .. })
     }
@@ -171,6 +174,7 @@ impl Running {
             Op::SetAttr { .. }
                 | Op::Allocate { .. }
                 | Op::Write { .. }
+                | Op::WriteAccepted { .. }
                 | Op::WriteBack { .. }
                 | Op::Append { .. }
                 | Op::Rewrite { .. }
@@ -202,7 +206,11 @@ impl Contents {
         let mut running = self.ops.remove(&id).expect("it was just there");
         let (run, nothing) = (&mut running, |()| Done::Nothing);
         let result = match run.op.clone() {
-            Op::Write { opening, caller, offset, data } | Op::WriteBack { opening, caller, offset, data } => {
+            Op::WriteBack { opening, caller, offset, data } => {
+                self.write(client, run, (opening, &caller), Some(offset), &data).map(nothing)
+            }
+            Op::Write { opening, caller, offset, data }
+            | Op::WriteAccepted { opening, caller, offset, data } => {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
             Op::Append { opening, caller, data } => self.append(client, run, (opening, &caller), &data),

@@ -11,7 +11,7 @@
 use rankfs_proto::{Errno, Ino, Instant};
 
 use super::{
-    Contents,
+    Contents, Op,
     full::{REST, shows_removal},
     ops::{Running, Stop},
     outbox::Purpose,
@@ -19,10 +19,10 @@ use super::{
 use crate::{Error, Read, Value};
 
 impl Contents {
-    /// For a write that held bytes keep out of its file's backlog. It fails with their error, unless it is a write-back.
+    /// For a write that held bytes keep out of its file's backlog. It fails with their error, unless it is too late for that.
     pub(super) fn refuse_or_stall(&mut self, run: &Running, errno: Errno) -> Stop {
         let ino = run.file().ino;
-        if !run.writes_back() {
+        if matches!(run.op, Op::Write { .. } | Op::Append { .. }) {
             return errno.into();
         }
         if self.files[&ino].is_removed {

@@ -42,7 +42,7 @@ impl Contents {
             self.due.insert((due, ino));
         }
         // Appends stay together. Being late costs them only what a later truncation would take anyway.
-        let (process, stores) = (offset.and(caller.process), offset.is_some() && run.writes_back());
+        let (process, stores) = (offset.and(caller.process), run.writes_back());
         let writer = Writer { opening, process, job: caller.job(), stores };
         let cost = self.change_backlog(ino, |backlog| backlog.write(writer, offset, data, &settings));
         self.buffers.take(share, cost);

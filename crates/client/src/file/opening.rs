@@ -134,8 +134,13 @@ impl File {
         }
     }
 
-    /// For bytes that their program believes to be written already. See [`Op::WriteBack`].
-    pub async fn write_back(&self, offset: Option<u64>, data: Bytes) -> Result<()> {
+    /// For a write that it is too late to refuse. See [`Op::WriteAccepted`].
+    pub async fn write_accepted(&self, writer: &Caller, offset: Option<u64>, data: Bytes) -> Result<()> {
+        self.run(Op::WriteAccepted { opening: self.opening, caller: writer.clone(), offset, data }).await
+    }
+
+    /// For stores through a mapping. See [`Op::WriteBack`].
+    pub async fn write_back(&self, offset: u64, data: Bytes) -> Result<()> {
         self.run(Op::WriteBack { opening: self.opening, caller: self.caller.clone(), offset, data }).await
     }
 

@@ -83,7 +83,7 @@ impl Call {
         {
             for part in stored {
                 let start = offset + part.start as u64;
-                open.file.write_back(Some(start), Bytes::copy_from_slice(&pages[part])).await?;
+                open.file.write_back(start, Bytes::copy_from_slice(&pages[part])).await?;
             }
         }
         drop(turn);

@@ -54,7 +54,24 @@ impl Call {
             self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
         }
         let taking = self.take_part(open, offset, how, data.clone());
-        self.pages(open.id).write(self.pid, (offset, &data), how.is_cached, taking).await
+        let pages = self.pages(open.id);
+        let write_backs = pages.ended_write_backs();
+        match pages.write(self.pid, (offset, &data), how.is_cached, taking).await {
+            // The kernel may have copied the bytes into dirty pages, which have now been written back. It is too late to refuse them.
+            Err(Errno::NoSpace)
+                if how.is_cached && !how.appends && pages.ended_write_backs() > write_backs =>
+            {
+                let taking = async {
+                    let _turn = self.mount.kernel.turn_to_write(open.id).await;
+                    open.file
+                        .write_accepted(&self.caller, Some(offset), data.clone())
+                        .await
+                        .map(|()| Placement::AtOffset)
+                };
+                pages.write(self.pid, (offset, &data), true, taking).await
+            }
+            written => written,
+        }
     }
 
     async fn take_part(&self, open: &Arc<OpenFile>, offset: u64, how: How, data: Bytes) -> Result<Placement> {
@@ -135,7 +152,7 @@ impl Call {
             let bytes = Bytes::from(unfinished.bytes);
             let appended = match self.buffer(open, None, bytes.clone()).await {
                 // Its first parts have been accepted.
-                Err(Errno::NoSpace) => open.file.write_back(None, bytes).await,
+                Err(Errno::NoSpace) => open.file.write_accepted(&self.caller, None, bytes).await,
                 appended => appended,
             };
             writes.failure = writes.failure.or(appended.err());

@@ -48,6 +48,7 @@ pub(super) struct Writes {
     pub unflushed_at: Option<Instant>,
     pub awaited_write_backs: u32,
     slow_write_backs: u32,
+    ended_write_backs: u64,
 }
 
 /// What became of the bytes of one request to write.
@@ -195,9 +196,14 @@ impl Pages {
         // After an error the stores are held, and will land, or else their opening has failed for good. So a later store of
         // the old value must count as one.
         self.kernel().note_pages_written(self.id, offset, pages);
+        self.with(|state| state.writes.ended_write_backs += 1);
         committed?;
         self.kernel().write_the_rest_back(self.id, offset..offset + pages.len() as u64).await;
         Ok(())
+    }
+
+    pub fn ended_write_backs(&self) -> u64 {
+        self.with(|state| state.writes.ended_write_backs)
     }
 
     /// How far a write-back may reach: a store never makes a file longer, though another node may have shortened it.
