@@ -35,7 +35,7 @@ use crate::{
 
 /// Beyond this the oldest handshake is dropped. Making newcomers wait would let idle sockets shut
 /// the door.
-const MAX_HANDSHAKES: u64 = 16 << 10;
+const MAX_HANDSHAKES: u64 = 64 << 10;
 /// How many dialers that claim to be daemons may handshake ahead of the clients.
 const MAX_URGENT_HANDSHAKES: usize = 64;
 /// Out of descriptors, this many handshakes are still spared, so that someone gets in.

@@ -20,7 +20,7 @@ pub const MAX_APPEALED: usize = 16;
 const COUNTS_AFTER: Duration = Duration::from_secs(5);
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 const COUNT_EVERY: Duration = Duration::from_secs(1);
-const MAX_APPELLANTS: usize = 64 << 10;
+const MAX_APPELLANTS: usize = 128 << 10;
 /// A credential has at most this many for each place that is still free. One that it shut out would be evicted.
 const APPELLANTS_PER_FREE_PLACE: usize = 3;
 /// How many ranks a beacon may report appeals for.

@@ -20,7 +20,7 @@ use super::Out;
 use crate::RankDone;
 
 /// Past a bound the connection is closed, and the client tries again later.
-const MAX_GUESTS: usize = 64 << 10;
+const MAX_GUESTS: usize = 128 << 10;
 const MAX_BYTES: usize = 1 << 30;
 const MAX_GUEST_BYTES: usize = 32 << 20;
 /// A credential that is confined to a path has this share of the bytes.

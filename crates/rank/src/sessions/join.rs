@@ -28,7 +28,7 @@ use crate::{
     tasks::Goal,
 };
 
-pub(super) const MAX_SESSIONS: usize = 1 << 16;
+pub(super) const MAX_SESSIONS: usize = 1 << 17;
 /// A credential has at most this many sessions for each place that is still free, so it cannot shut the others out.
 const SESSIONS_PER_FREE_PLACE: usize = 3;
 

@@ -14,7 +14,7 @@ use rankfs_store::MemoryStore;
 use crate::rig::Rig;
 
 /// More than a rank has room for.
-const TRIES: usize = 70_000;
+const TRIES: usize = 140_000;
 
 fn refused(rig: &Rig) -> usize {
     rig.closed.iter().filter(|conn| matches!(conn, Conn::Accepted(_))).count()
@@ -36,7 +36,7 @@ fn a_credential_that_opens_all_the_sessions_that_it_can_leaves_room_for_others()
         rig.run(3000);
         TRIES - (refused(&rig) - refused_before)
     };
-    assert_eq!([fill("first"), fill("second")], [49_152, 12_288]);
+    assert_eq!([fill("first"), fill("second")], [98_304, 24_576]);
     let honest = rig.join(0, 1);
     rig.run(3000);
     assert!(rig.is_welcome(honest));

@@ -2,6 +2,7 @@
 
 mod censuses;
 mod crowding;
+mod crowds;
 mod programs;
 mod rig;
 
