@@ -1,6 +1,6 @@
 # A17. `sync` and `syncfs` succeed and save nothing
 
-State: partly mended
+State: mended as far as FUSE allows
 
 **How it showed.** A job wrote 100,000 bytes, `syncfs` returned 0, and the node died. The file was empty.
 
@@ -11,10 +11,11 @@ State: partly mended
 Before 6.18 the mount hears of both calls through [a dirty page of its loop device](197-a-tripwire-for-syncfs.md).
 A mount with no loop device makes each change and each `write` safe before it returns, so there is nothing left to save. `-o async` turns that off.
 
-**Still open.** On such a mount, `syncfs` does not wait for stores through a shared mapping that is still mapped. Call `msync`. The mount cannot mend that: it first hears of a store when the page is written back, and `sync_inodes_sb` in Linux's `fs/fs-writeback.c`
+**Beyond mending.** On such a mount, `syncfs` does not wait for stores through a shared mapping that is still mapped. Call `msync`. The mount cannot mend that: it first hears of a store when the page is written back, and `sync_inodes_sb` in Linux's `fs/fs-writeback.c`
 only starts that and returns, for a file system with `SB_I_NO_DATA_INTEGRITY`, as FUSE is. The one way round is to refuse shared mappings that can be written, which would stop SQLite's WAL and much else.
 
 Other ways round were looked for in the kernel's source, and none was found. `FUSE_HAS_SYNCFS`, which the mount asks for, is newer than Linux 7.3 and only for servers with `CAP_SYS_ADMIN`. The only other request that `syncfs` waits for is that for a dirty inode's times, and inodes are dirty only with the kernel's write-back cache, which would break sizes across nodes.
+Read again in 6.12: `fuse_sync_fs` returns at once without `fc->sync_fs`, which only virtiofs sets there, and `fuse_iget` gives every inode `S_NOCMTIME` without that cache. Refusing the mappings would break programs that the first release's documents allow, to guard a call that POSIX does not offer for them.
 
 **Test.** `umount_and_syncfs_wait_for_a_rank_that_is_down`, in `mount/unmounts.rs`, and the cases of A17. `syncfs_without_a_loop_device_misses_mapped_stores` is expected to fail.
 
