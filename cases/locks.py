@@ -999,7 +999,6 @@ def killed_jobs_records_are_dropped_between_anothers_stores(cluster, a, b):
 
 
 @case("A140")
-@expected_to_fail
 def killed_jobs_short_records_are_dropped_between_anothers_stores(cluster, a, b):
     try:
         return kill_beside_a_mapping(cluster, a, b, length=64)
@@ -1011,7 +1010,7 @@ def killed_jobs_short_records_are_dropped_between_anothers_stores(cluster, a, b)
 @by_hand
 def killed_jobs_short_records_are_not_dropped_in_silence(cluster, a, b):
     try:
-        return kill_beside_a_mapping(cluster, a, b, length=64)
+        return kill_beside_a_mapping(cluster, a, b, length=64, count=7000)
     except OSError as error:
         return error.errno == errno.EIO, f"the next fsync gave: {error.strerror}"
 

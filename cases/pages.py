@@ -1,5 +1,5 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
-import contextlib, ctypes, fcntl, functools, itertools, mmap, random, signal, struct, sys, threading
+import contextlib, ctypes, errno, fcntl, functools, itertools, mmap, random, signal, struct, sys, threading
 
 from durable import lost_writes_are_read_back_as_the_old_bytes, servers
 from known import own_mounts, small_data_pool
@@ -558,12 +558,14 @@ def one_submission_appends_and_overwrites(cluster, a, b):
 
 
 @case("B5")
-@expected_to_fail
 def append_by_flag_through_io_uring_overwrites(cluster, a, b):
-    """The same append by io_uring, whose flags no other process can see."""
+    """The same append by io_uring, whose flags no other process can see. It may be refused until its node knows the size."""
     ours, theirs = create(a / "f"), create(b / "f")
     os.write(theirs, b"theirs\n"), os.fsync(theirs)
-    assert by_io_uring(WRITE, ours, bytearray(b"ours\n"), 0, os.RWF_APPEND) == 5
+    if (count := by_io_uring(WRITE, ours, bytearray(b"ours\n"), 0, os.RWF_APPEND)) == -errno.EAGAIN:
+        os.fstat(ours)
+        count = by_io_uring(WRITE, ours, bytearray(b"ours\n"), 0, os.RWF_APPEND)
+    assert count == 5
     os.fsync(ours)
     log = (b / "f").read_bytes()
     return log == b"theirs\nours\n", f"the file has {log}"

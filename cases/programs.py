@@ -7,8 +7,9 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
-from rig import case, epochs, expected_to_fail
+from rig import case, epochs
 
 REFUSED = dict.fromkeys(["open", "open with O_TRUNC", "truncate"], "ETXTBSY")
 
@@ -149,7 +150,6 @@ def a_script_that_another_node_keeps_starting_can_be_written(cluster, a, b):
 
 
 @case("B252")
-@expected_to_fail
 def a_program_is_started_while_another_node_writes_it(cluster, a, b):
     install(a / "cat")
     with open(a / "cat", "r+b") as file:
@@ -160,3 +160,69 @@ def a_program_is_started_while_another_node_writes_it(cluster, a, b):
         file.truncate(0)
     (b / "cat").read_bytes()
     return is_unharmed(job), f"the job ended with {job.returncode}"
+
+
+@case("B252")
+def a_program_can_be_started_as_soon_as_its_maker_has_closed_it(cluster, a, b):
+    file = os.open(a / "cat", os.O_WRONLY | os.O_CREAT, 0o755)
+    os.write(file, Path("/bin/cat").read_bytes()), os.fsync(file)
+    seen = [outcome(start, b / "cat")]
+    os.close(file)
+    return [*seen, is_unharmed(start(b / "cat"))] == ["ETXTBSY", True], seen
+
+
+@case("B252")
+def a_writer_that_the_start_did_not_know_of_is_refused(cluster, a, b):
+    """The file was no program yet when it was opened."""
+    shutil.copyfile("/bin/cat", a / "cat")
+    file = os.open(a / "cat", os.O_WRONLY)
+    (b / "cat").chmod(0o755)
+    job = start(b / "cat")
+    seen = [outcome(os.ftruncate, file, 0), outcome(lambda: (os.write(file, bytes(20_000)), os.fsync(file)))]
+    is_whole = (b / "cat").read_bytes() == Path("/bin/cat").read_bytes()
+    return is_unharmed(job) and is_whole and seen == ["ETXTBSY"] * 2, seen
+
+
+@case("B252")
+def a_dead_writer_holds_up_a_start_only_briefly(cluster, a, b):
+    install(a / "cat")
+    os.fsync(os.open(a / "cat", os.O_WRONLY))
+    cluster.mounts[a].kill()
+    began = time.monotonic()
+    well = is_unharmed(start(b / "cat"))
+    return well and (took := time.monotonic() - began) < 20, f"it took {took:.1f} s"
+
+
+@case("B252")
+def refused_writers_fail_no_start(cluster, a, b):
+    install(a / "cat")
+    job, c = start(b / "cat"), cluster.mount("c")
+    writers = [subprocess.Popen(["cp", "/bin/true", a / "cat"], stderr=subprocess.DEVNULL) for _ in range(4)]
+    while any(writer.poll() is None for writer in writers):
+        assert is_unharmed(start(c / "cat"))
+    return is_unharmed(job) and all(writer.returncode for writer in writers), "all starts went well"
+
+
+@case("B252")
+def a_running_program_stays_busy_while_its_node_misses_a_takeover(cluster, a, b):
+    install(a / "cat")
+    os.fsync(os.open(a, os.O_RDONLY))
+    job = start(b / "cat")
+    cluster.mounts[b].send_signal(signal.SIGSTOP)
+    os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
+    (waking := threading.Timer(8, cluster.mounts[b].send_signal, [signal.SIGCONT])).start()
+    seen = open_to_write(a / "cat")
+    waking.join()
+    return seen == "ETXTBSY" and is_unharmed(job), seen
+
+
+@case("B252")
+def a_running_program_stays_busy_on_a_rank_that_its_node_never_used(cluster, a, b):
+    (a / "bin").mkdir()
+    install(a / "bin/cat")
+    job = start(b / "bin/cat")
+    time.sleep(1)
+    cluster.run("pin", "/bin", 1).check_returncode()
+    time.sleep(3)
+    seen = open_to_write(a / "bin/cat")
+    return seen == "ETXTBSY" and is_unharmed(job), seen

@@ -24,7 +24,7 @@ The writer asks again for 3 s, which is as long as a lock's holder gets, and the
 A session that has been silent for 45 s does not count. A confined credential is believed only with a token for the file, and any session only of 1,024 programs.
 
 ## What is left
-[B252](bug-B252-a-program-is-started-while-it-is-written.md) has the gaps. The largest is the reverse order: a start is not refused while another node has the file open for writing. That would take a query for each start, or a record of writers that each start could cache.
+[B252](bug-B252-a-program-is-started-while-it-is-written.md) has the gaps that this left, of which the largest was the reverse order, and their mend.
 
 ## Review
 Somebody who had not written it tried it on real processes. A running program stayed guarded after 100 s of idleness, through two takeovers with the writer coming at once, and after a move to another rank.

@@ -261,7 +261,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A122 | [Tasks that share a file lose their writes to another task's lost lock](bug-A122-tasks-lose-writes-to-anothers-lost-lock.md) | mended |
 | A123 | [The simulator's judge of contents fails a read that is rightly refused to its job](bug-A123-the-judge-of-contents-knows-no-refused-read.md) | mended |
 | A124 | [A lost truncation fails another job's reads for good](bug-A124-a-lost-truncation-fails-a-strangers-reads.md) | mended |
-| A140 | [A killed job's writes are dropped where nobody else wrote](bug-A140-a-killed-jobs-records-are-dropped.md) | **partly mended** |
+| A140 | [A killed job's writes are dropped where nobody else wrote](bug-A140-a-killed-jobs-records-are-dropped.md) | **mended, but for a limit** |
 | A141 | [A stranger loses its writes to the lock of a job that wrote long before](bug-A141-a-stranger-loses-writes-to-an-old-writers-lock.md) | mended |
 | A160 | [Writes that an eviction has lost are read back as the old bytes, with no error](bug-A160-lost-writes-read-back-as-old-bytes.md) | mended |
 | A161 | [A job reads a file that it has closed without the writes that an eviction lost, and gets no error](bug-A161-a-job-reads-a-closed-file-without-its-writes.md) | mended |
@@ -300,7 +300,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B2 | [One dirty mapped byte undoes other nodes' bytes in its page](bug-B2-write-back-commits-whole-pages.md) | mended |
 | B3 | [An unlock leaves stores through a mapping behind](bug-B3-unlock-leaves-mapped-pages-behind.md) | mended |
 | B4 | [A mapped page's write-back undoes a write to its other bytes](bug-B4-a-mapped-page-undoes-a-write.md) | mended |
-| B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | **partly mended** |
+| B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | **mended, but for a limit** |
 | B6 | [Reads that follow a growing log show zeros](bug-B6-a-growing-log-reads-as-zeros.md) | **partly mended** |
 | B7 | [An append that a full store refused reads as zeros](bug-B7-a-refused-append-reads-as-zeros.md) | mended |
 | B8 | [A read beside a truncation shows zeros](bug-B8-a-read-beside-a-truncation-shows-zeros.md) | **partly mended** |
@@ -316,10 +316,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B18 | [`RENAME_EXCHANGE` publishes an empty file](bug-B18-exchange-publishes-an-empty-file.md) | mended |
 | B19 | [On an evicted mount, `fstat` of a purged file shows old attributes](bug-B19-fstat-of-a-lost-file.md) | mended |
 | B20 | [`chattr` deadlocks with the mount's helper](bug-B20-chattr-deadlocks.md) | mended |
-| B21 | [A `read` into a shared mapping is lost if its pages are dropped meanwhile](bug-B21-a-read-into-a-mapping-is-lost.md) | **partly mended** |
+| B21 | [A `read` into a shared mapping is lost if its pages are dropped meanwhile](bug-B21-a-read-into-a-mapping-is-lost.md) | **mended, but for a limit** |
 | B22 | [An asynchronous reader stops at the old end of a file](bug-B22-asynchronous-followers-stop.md) | mended |
 | B23 | [A mount that cannot see its callers refuses their truncations](bug-B23-unseen-truncations-are-refused.md) | mended |
-| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **partly mended** |
+| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **mended, but for a limit** |
 | B25 | [A mapped page's write-back turns another node's append into zeros](bug-B25-the-kernel-zeroes-a-pages-tail.md) | mended |
 | B26 | [A seek to the end finds an old size](bug-B26-a-seek-finds-an-old-size.md) | mended |
 | B27 | [`tail` cuts a shared log's last line](bug-B27-tail-cuts-a-shared-log.md) | mended |
@@ -336,7 +336,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B41 | [An append that ends early is held back, and outlives a truncation](bug-B41-a-short-append-is-held-back.md) | mended |
 | B42 | [Stores through a mapping land after a later `rename`, `link` or `chmod`](bug-B42-mapped-stores-come-after-a-rename.md) | mended |
 | B43 | [Storing the bytes that a file already has leaves its mtime](bug-B43-same-bytes-leave-the-time.md) | mended |
-| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **partly mended** |
+| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **mended, but for a limit** |
 | B45 | [`read` and `write` give EFAULT for memory that cannot be pinned](bug-B45-memory-that-cannot-be-pinned.md) | **partly mended** |
 | B46 | [Appends by io_uring are not in their file after `fsync`](bug-B46-appends-by-io-uring-are-held-back.md) | mended |
 | B47 | [Zeros that are stored over a write beyond an earlier end are lost](bug-B47-stored-zeros-are-lost.md) | mended |
@@ -373,7 +373,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | **open** |
 | B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | mended |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
-| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open** |
+| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **mended, but for a limit** |
 | B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |

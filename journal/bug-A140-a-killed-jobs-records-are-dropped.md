@@ -1,6 +1,6 @@
 # A140. A killed job's writes are dropped where nobody else wrote
 
-State: partly mended
+State: mended, but for a limit
 
 **How it showed.** Two nodes wrote alternate records of 1,000 bytes. One job was killed after its last write had returned, while its rank paused. 872 of its 1,000 records were zeros, and a later `fsync` succeeded.
 
@@ -34,3 +34,19 @@ A killed job's records of 100 bytes between stores of 1,000 are still dropped, 1
 **Second mend.** See [journal 166](166-a-late-write-is-kept-or-reported.md). A late commit that is cut into too many parts is now split by its client, and loses nothing.
 
 **What is left.** The other three ways of dropping bytes, but no longer in silence: the mount logs an error, and the file's next `fsync` there gives EIO. `killed_jobs_short_records_are_dropped_between_anothers_stores` is expected to fail, and `killed_jobs_short_records_are_not_dropped_in_silence` passes.
+
+**Third mend.** A joined write-back now names the ranges that were stored to (`WriteKind::Rewrite`), so stores through a mapping count as writes do, and the rule that sent long parts one by one is gone. `killed_jobs_short_records_are_dropped_between_anothers_stores` passes.
+It names up to 1,024, and none if the gaps average under 4 bytes: a fill of random data leaves one byte in 256 as it was, and would give every chunk the longest list.
+
+**Why the rest cannot be mended.** What is left is the history's bound: 128 commits or 6,144 ranges in a chunk, or eight cuts, between a job's last write and a commit that came over 200 ms after its kill. Each byte of that commit must go on top if nobody has written it since, and beneath if somebody has.
+Others can write any subset of a chunk meanwhile, with any values, the old ones too. So no comparison of contents tells, and an exact answer takes a version for each byte, for as long as any client might be away, which is ten minutes. The ways round each break a promise:
+
+| Candidate | What it breaks |
+|---|---|
+| Keep the killed job until its commit | A killed job goes in 200 ms, whatever is down |
+| Have the others wait before the rank forgets | A dead writer would stall the file's live ones until its eviction, for 45 s. No rank knows who has uncommitted writes |
+| In doubt, go on top | It destroys the rerun's synced bytes for a dead job's unsynced ones |
+| No bound | Each commit journals its chunk's whole row, which could reach 56 MB. A task's record has a hard limit |
+| Join only ranges that touch | It moves the bound, does nothing for a file that was filled beforehand, and makes scattered writes journal 86 KB each |
+
+So unsynced bytes of a killed job give way, and that is reported. `killed_jobs_short_records_are_not_dropped_in_silence` shows it with 7,000 records.

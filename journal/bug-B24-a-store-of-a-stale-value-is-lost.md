@@ -1,6 +1,6 @@
 # B24. A store of the value that a stale page already has is lost
 
-State: partly mended
+State: mended, but for a limit
 
 **How it showed.** It came with the mend of [B2](bug-B2-write-back-commits-whole-pages.md). One node had a flag mapped, and another set it and synced. With no lock or
 `open` between, the first cleared it and synced. It stayed set.
@@ -36,3 +36,12 @@ A third found that this is no proof. The attempt failed for two reasons of its o
 go before the change. A mount that was stopped or cut off could then fail the write-back of a page that has gone stale, so that the loss is reported. That would be a change of the protocol, and slow for nodes that share a page. Nobody has tried it.
 
 **With the lease on pages.** A commit now recalls other nodes' pages first ([172](172-a-lease-on-pages.md)), as the third reviewer proposed. The case and the race `flag` pass. What is left is forced by FUSE: the kernel serves a mapped page without its mount, so a store can still meet a stale page on a node that has not answered a recall for a second.
+
+**While a node's own stores are written back.** A recall was given up early whenever a write-back took over 20 ms, also if that was only uploading, which waits for no other node. That time no longer counts. `a_store_meets_no_stale_page_while_others_are_uploaded` lost its store before.
+
+**Why the rest cannot be mended.** A store meets a stale page in two ways. In both, the write-back cannot tell afterwards (above).
+- *The mount is silent for a second.* A load or store on a mapped page sends no request (`fuse_page_mkwrite`), and only the mount can drop the page. So the other node would have to wait without bound. `a_store_meets_a_stale_page_while_its_mount_is_paused` is expected to fail.
+- *Two nodes write back at once.* `invalidate_inode_pages2_range` waits for a page's write-back (`folio_wait_writeback`, `fuse_launder_folio`), so a page goes only after its answer. That answer needs the commit, or `munmap` and `msync` would return before the stores can be seen (B382). The commit needs the other node's pages gone, and that node is in the same place. So one of them must commit past the other's pages.
+  A build that never gave a lease back early ended each such circle by the lapse, which leaves the same stale pages: B382's case made 3 rounds in 5 s, against 52.
+
+Failing the write-back of every page that has been stale would report it. But it would lose the stores of nodes that use different bytes of one page, which are promised to be kept.

@@ -1,6 +1,6 @@
 # B44. An `O_DIRECT` read from another file system into a shared mapping can be lost
 
-State: partly mended
+State: mended, but for a limit
 
 **How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md). A job read a local scratch file with `O_DIRECT`, straight into its mapped
 output, while another process kept mapping that. From 128 to 320 KiB of 32 MiB stayed zeros.
@@ -28,3 +28,18 @@ Keeping the pages at an `open`, where only this mount has changed the file, was 
 opening of a mapped file through the cache, and kept its pages at an `open`, has not been built.
 
 **With the lease on pages.** A file that is open for reading and writing is now cached, so neither an `open` nor an `mmap` drops its pages ([172](172-a-lease-on-pages.md)), and the case passes. What is left is forced by FUSE, which cannot tell that a page is pinned: its bytes are lost if it must be dropped just then, for another node's change, an unlock, or the bound on originals.
+
+**No drop for an unlock.** An unlock, a `link`, a `rename` and a new mtime only need the stores written back, and the helper now has that done with the pages left in place. The device's read makes them dirty again when it ends (`set_page_dirty_lock`). The two cases in `cases/stores.py` lost all 256 KiB before.
+They are still dropped if the helper cannot open the file or gets nowhere for a second. Before Linux 6.16 they also are for all but the unlock, since only `fsync` waits for a write-back there, and it needs the lock that those calls hold.
+
+**Why the rest cannot be mended.** The mount's one way to drop a page is `invalidate_inode_pages2_range`, and `invalidate_complete_folio2` tests only whether it is dirty, not who has it pinned. No request, notice or file in `/proc` shows a pin. So a drop is safe only if it never happens.
+
+| Drop | Candidate | Why it fails |
+|---|---|---|
+| For another node's change | Keep the pages | An `open` or a lock would show old bytes |
+| | Put the new bytes in by `FUSE_NOTIFY_STORE` | `fuse_notify_store` overwrites stores that the mount has not heard of, even those made after the change. After a lapse nobody knows which came first |
+| | `POSIX_FADV_DONTNEED`, which respects pins | `mapping_evict_folio` spares every mapped page too |
+| Beyond 256 MiB | Keep all originals | The mount's memory would have no bound, and the kernel does not say when it has reclaimed a page |
+| | Forget the original and keep the page | Its write-back would undo other nodes' bytes after a lapse (B2) |
+
+`a_direct_read_into_a_mapping_is_lost_to_anothers_change` is expected to fail.

@@ -1,6 +1,6 @@
 # B5. Appends by `RWF_APPEND` overwrite each other
 
-State: partly mended
+State: mended, but for a limit
 
 **How it showed.** Two mounts appended with `pwritev2` and synced each line. Three of six were lost.
 
@@ -29,3 +29,13 @@ Reading io_uring's entries from the program's rings, which show them until their
 Another saw the case of that rule fail without it, and lost no line to a flagged append that followed a neighbour's `O_APPEND`. The look takes the process's memory lock only for a call with several buffers, and by reading alone they found
 no holder of that lock that waits for the write. Beside two threads that kept mapping the file, the slowest of 516 such writes with its `fsync` took 0.12 s.
 A file's first write of 100 bytes took 356 µs with the look and 173 without, and making, writing and closing the file took 8.2 and 8.1 ms. Those are medians of 1,500, in a lightly optimised build on an overloaded machine.
+
+**Third mend, for io_uring.** The flag still cannot be seen, but the harm can be refused (`write_over_nothing`). A write by io_uring at the kernel's end is committed before it is answered, on condition that nobody has changed those bytes. If another node's bytes are there, it gives EAGAIN, and after an `fstat` it succeeds.
+A hole that another node has left is simply filled. So a plain write is refused only if it begins exactly at a stale end, and would replace bytes that its node has never seen.
+`appends_by_flag_through_io_uring_lose_nothing_to_a_race` kept 454 of 600 lines on two nodes before, and now keeps all on three.
+
+It makes io_uring slow at lengthening a file without `O_APPEND`: 2.2 ms for 4 KiB from 0.39, 5.5 for 64 KiB from 0.51, and 10.5 for 1 MiB from 1.5 (one run, a debug build, a load of 30). Writes inside the size pay nothing.
+
+**Why the rest cannot be mended.**
+- *A caller that the mount cannot trace.* `fuse_write_flags` makes its flagged append and its plain `write` the same request, and `/proc` shows nothing. The rule above would therefore give EAGAIN to ordinary blocking writes, as when a job and its rerun both write an output from the start, and make all output on such a mount 6 to 11 times slower.
+- *An append that follows its own node's plain, uncommitted write at the end.* That write has been accepted for its offset, and covers whatever another node appends there before its commit. Only a writer's lease would order them, and it must lapse after a second. The file is by then being overwritten with no lock.

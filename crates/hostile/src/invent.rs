@@ -434,6 +434,7 @@ impl Inventor {
             1 => (WriteKind::Erase(version..size), Vec::new()),
             2 => (WriteKind::Compact { read: extents.iter().take(8).cloned().collect() }, extents),
             _ if extents.is_empty() => (WriteKind::Begin, extents),
+            3 => (WriteKind::Rewrite { changed: vec![0..first, version..size] }, extents),
             _ => (WriteKind::Place, extents),
         };
         let seen = Seen { version, size, late: self.rng.random() };

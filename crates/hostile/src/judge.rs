@@ -51,7 +51,7 @@ impl Judge {
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
             | Query::IsSealed { node: ino }
-            | Query::IsRunning { file: ino }
+            | Query::IsRunning { file: ino, .. }
             | Query::Extents { file: ino, .. }
             | Query::AwaitLock { file: ino, .. }
             | Query::TestOtherClients { file: ino, .. }

@@ -13,6 +13,8 @@ pub const MAX_FILE_BYTES: u64 = 1 << 50;
 pub const MAX_CHUNKS_WRITTEN: usize = 32;
 /// The most ranges that one write may call superseded.
 pub const MAX_SUPERSEDED: usize = 1024;
+/// The most changed ranges that one rewrite can name.
+pub const MAX_REWRITTEN: usize = 1024;
 /// A file of up to this size keeps its bytes at its rank, which packs them with its neighbours'.
 pub const SMALL_FILE_BYTES: u32 = 64 << 10;
 /// Inline extents that touch are joined, up to this length.

@@ -67,7 +67,7 @@ pub enum Errno {
     /// A file lock that the request rests on is no longer its client's. Only the client's machine ever sees this.
     #[error("a file lock has been lost")]
     LockLost = 67,
-    #[error("another node is running this program")]
+    #[error("another node is running or writing this program")]
     TextBusy = 26,
     /// A late write might lose bytes that nobody has replaced. Only the client's machine for contents ever sees this.
     #[error("the order of changes to these bytes is no longer known exactly")]

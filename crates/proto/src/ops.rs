@@ -125,9 +125,10 @@ pub enum Query {
     IsSealed {
         node: Ino,
     },
-    /// Whether another client may be running the file. Those that have only run it lately soon say so, so ask again.
+    /// Whether another client may be using the file in this way. Those that have only done so lately soon say that, so ask again.
     IsRunning {
         file: Ino,
+        how: ProgramUse,
     },
     /// A `TestLock` that passes over all of this client's locks, whoever owns them.
     TestOtherClients {
@@ -192,7 +193,15 @@ pub struct Layout {
     pub extents: Vec<Extent>,
 }
 
-/// What a rank knows of other clients' runs of a program.
+/// The two uses of an executable file that exclude each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ProgramUse {
+    Run,
+    /// Having it open for writing.
+    Write,
+}
+
+/// What a rank knows of other clients' runs of a program, or likewise of their openings of it for writing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Running {
     No,
@@ -370,7 +379,7 @@ impl Query {
             Extents { file, .. }
             | TestLock { file, .. }
             | TestOtherClients { file, .. }
-            | IsRunning { file } => Some(file),
+            | IsRunning { file, .. } => Some(file),
             NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),
             _ => None,
@@ -553,6 +562,8 @@ pub enum WriteKind {
     /// An opening is about to write. It only raises the version, which puts those writes after all that a killed job has
     /// left with another client. So it overtakes every placed write that has not seen it.
     Begin,
+    /// Like `Place`, but only these ranges have changed, which are sorted and apart. The other bytes are copies of what the file had.
+    Rewrite { changed: Vec<Range<u64>> },
 }
 
 /// What a writer knew of its file. Another client that has changed the same bytes since, or truncated them away, has *overtaken* it.

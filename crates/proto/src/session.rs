@@ -28,7 +28,7 @@ use smallvec::SmallVec;
 use crate::{
     Caller, Epoch, Ino, Instant, RankId, Resource, Timestamp,
     lock::{FileLock, WaitMark},
-    ops::{Answer, Change, Outcome, Query},
+    ops::{Answer, Change, Outcome, ProgramUse, Query},
     snapshot::SnapshotId,
     token::{OpenToken, Receipt},
 };
@@ -40,7 +40,7 @@ pub const MAX_RESOURCES: usize = 16 << 10;
 /// A rank gives a session no more capabilities than this.
 pub const MAX_CAPABILITIES: usize = 1 << 20;
 
-/// A rank believes a session of no more running programs than this.
+/// A rank believes a session of no more running programs than this, and as many that it writes.
 pub const MAX_PROGRAMS: usize = 1024;
 
 /// The most inodes that one question of a census names.
@@ -236,12 +236,13 @@ pub enum ToRank {
     },
     /// If this change is still waiting at the rank, it is refused as if it had come [abandoned](Proviso::Abandoned).
     Withdraw(RequestId),
-    /// The client runs this file as a program, or has lately. Each connection begins with none.
-    Runs {
+    /// The client uses this program, or has lately. Each connection begins with none.
+    Uses {
         file: Ino,
+        how: ProgramUse,
         token: Option<OpenToken>,
     },
-    RunsNoMore(Ino),
+    UsesNoMore(Ino, ProgramUse),
     /// It gets no answer unless it has been stored.
     Deposit(Deposit),
     /// Claims leases on these files' pages: the client has their cores cached, or had the leases on its last connection.
@@ -328,8 +329,8 @@ pub enum ToClient {
     },
     /// Whether the store has room only for the writes that clients have accepted already. A `Welcome` says that it has more.
     StoreFull(bool),
-    /// Somebody wants to write to this program. Send `Runs` again if it runs now, and `RunsNoMore` once it does not.
-    ProgramWanted(Ino),
+    /// This use of a program is in somebody's way. Send `Uses` again if it goes on, and `UsesNoMore` once it has ended.
+    ProgramWanted(Ino, ProgramUse),
     /// The deposit is in the store.
     Deposited {
         rank: RankId,

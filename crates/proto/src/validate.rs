@@ -9,7 +9,7 @@
 use crate::{
     Caller, Errno, Handle, Name,
     atime::MAX_NOTES,
-    content::{Extent, MAX_SUPERSEDED, Room, inline_bytes},
+    content::{Extent, MAX_REWRITTEN, MAX_SUPERSEDED, Room, inline_bytes},
     ids::MAX_RANKS,
     lock::MAX_LOCKS_NAMED,
     name::MAX_NAME,
@@ -76,8 +76,8 @@ impl ToRank {
             | ToRank::LocksKept { .. }
             | ToRank::LockGivenUp { .. }
             | ToRank::Withdraw(_)
-            | ToRank::Runs { .. }
-            | ToRank::RunsNoMore(_)
+            | ToRank::Uses { .. }
+            | ToRank::UsesNoMore(..)
             | ToRank::Goodbye
             | ToRank::Flush => Ok(0),
         }
@@ -168,7 +168,10 @@ impl Change {
             Change::Write { write, .. } => {
                 let read = if let WriteKind::Compact { read } = &write.kind { &read[..] } else { &[] };
                 at_most(read, 4 * usize::from(Room::MOST.extents), Errno::TooBig)?;
+                let changed =
+                    if let WriteKind::Rewrite { changed } = &write.kind { &changed[..] } else { &[] };
                 extents(&write.extents)
+                    + at_most(changed, MAX_REWRITTEN, Errno::TooBig)?
                     + extents(read)
                     + at_most(&write.superseded, MAX_SUPERSEDED, Errno::TooBig)?
             }

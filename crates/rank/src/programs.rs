@@ -1,25 +1,37 @@
-//! Which sessions run which programs, so that a writer can be refused as Linux would refuse it.
+//! Which sessions run which programs, and which have one open for writing, so that each can be refused beside the other, as
+//! Linux would refuse it.
 //!
-//! This is only in memory. A session announces its programs on each connection, so a successor has them from its hello.
-//! A client withdraws a program only some time after its last run, unless it is told that somebody wants to write.
+//! This is only in memory. A session announces its uses on each connection, so a successor has them from its hello.
+//! A client announces a use and then asks for its rivals, so of two that begin at once, at least one sees the other.
+//! It withdraws a run only some time after its end, unless it is told that somebody wants to write.
+//!
+//! A writer does neither if the file is not executable as it opens it. So the rank also guards each change of contents.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Ino,
-    ops::Running,
+    Ino, Instant,
+    lock::HOLDERS_TIME,
+    ops::{Change, ProgramUse, Running},
     session::{MAX_PROGRAMS, ToClient},
     time::EVICT_AFTER,
     token::{Access, OpenToken},
 };
 
-use crate::{context::Context, sessions::Sessions};
+use crate::{
+    coherence::alters_contents,
+    context::Context,
+    sessions::Sessions,
+    tasks::{Progress, Wait},
+};
+
+const LOOK_AGAIN_AFTER: std::time::Duration = std::time::Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Programs {
-    runners: BTreeMap<(Ino, SessionNo), Stage>,
-    by_session: BTreeMap<SessionNo, BTreeSet<Ino>>,
+    users: BTreeMap<(Ino, ProgramUse, SessionNo), Stage>,
+    by_session: BTreeMap<(SessionNo, ProgramUse), BTreeSet<Ino>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,66 +39,67 @@ enum Stage {
     Announced,
     /// It has been told that its program is wanted.
     Asked,
-    /// It has answered that the program runs, and will withdraw it as soon as it does not.
+    /// It has answered that the use goes on, and will withdraw it as soon as it has ended.
     Confirmed,
 }
 
 impl Programs {
-    /// A limited credential is believed only of the files that it could read, so it cannot block a stranger's.
+    /// A limited credential is believed only of what it could do, so it cannot block a stranger's file.
     pub fn add(
         &mut self,
         cx: &Context,
         sessions: &Sessions,
         no: SessionNo,
-        file: Ino,
+        (file, how): (Ino, ProgramUse),
         token: Option<OpenToken>,
     ) {
+        let needed = if how == ProgramUse::Run { Access::Read } else { Access::Write };
         let is_believed = sessions.identity(no).is_some_and(|identity| {
             let proves = |it: OpenToken| {
-                it.file == file && it.access >= Access::Read && cx.key.has_signed(&identity.name, &it)
+                it.file == file && it.access >= needed && cx.key.has_signed(&identity.name, &it)
             };
-            !identity.needs_tokens() || token.is_some_and(proves)
+            (!identity.needs_tokens() || token.is_some_and(proves))
+                && (how == ProgramUse::Run || !identity.read_only)
         });
-        let files = self.by_session.entry(no).or_default();
+        let files = self.by_session.entry((no, how)).or_default();
         if is_believed && files.len() < MAX_PROGRAMS && files.insert(file) {
-            self.runners.insert((file, no), Stage::Announced);
-        } else if let Some(stage @ Stage::Asked) = self.runners.get_mut(&(file, no)) {
+            self.users.insert((file, how, no), Stage::Announced);
+        } else if let Some(stage @ Stage::Asked) = self.users.get_mut(&(file, how, no)) {
             *stage = Stage::Confirmed;
         }
     }
 
-    pub fn remove(&mut self, no: SessionNo, file: Ino) {
-        self.runners.remove(&(file, no));
-        self.by_session.entry(no).and_modify(|files| _ = files.remove(&file));
+    pub fn remove(&mut self, no: SessionNo, (file, how): (Ino, ProgramUse)) {
+        self.users.remove(&(file, how, no));
+        self.by_session.entry((no, how)).and_modify(|files| _ = files.remove(&file));
     }
 
     /// For a session that is about to announce all its programs again, or has ended.
     pub fn forget(&mut self, no: SessionNo) {
-        for file in self.by_session.remove(&no).unwrap_or_default() {
-            self.runners.remove(&(file, no));
+        for how in [ProgramUse::Run, ProgramUse::Write] {
+            for file in self.by_session.remove(&(no, how)).unwrap_or_default() {
+                self.users.remove(&(file, how, no));
+            }
         }
     }
 
-    /// Whether another session than the asker may be running the file. Each is told once that it is wanted.
-    /// One that has been silent for long enough to be evicted does not count, so a dead node blocks no file for good.
-    pub fn is_running(
+    /// Whether another session than the asker may be using the file in this way. Each is told once that it is wanted.
+    pub fn is_used(
         &mut self,
         cx: &mut Context,
         sessions: &Sessions,
-        file: Ino,
+        (file, how): (Ino, ProgramUse),
         asker: SessionNo,
     ) -> Running {
         let mut running = Running::No;
-        for (&(_, no), stage) in self.runners.range_mut((file, 0)..=(file, SessionNo::MAX)) {
-            if no == asker
-                || sessions.contact(no, cx.now.instant).is_none_or(|(_, silence)| silence >= EVICT_AFTER)
-            {
+        for (&(.., no), stage) in self.users.range_mut((file, how, 0)..=(file, how, SessionNo::MAX)) {
+            if no == asker || !counts(cx, sessions, no) {
                 continue;
             }
             running = running.max(if *stage == Stage::Confirmed { Running::Yes } else { Running::Perhaps });
             if let Some(conn) = sessions.welcomed_conn(no).filter(|_| *stage == Stage::Announced) {
                 *stage = Stage::Asked;
-                cx.send_without_lease(conn, ToClient::ProgramWanted(file));
+                cx.send_without_lease(conn, ToClient::ProgramWanted(file, how));
                 // Short runs end before the writer asks again, and show only as one new announcement after another.
                 running = Running::Yes;
             }
@@ -94,8 +107,36 @@ impl Programs {
         running
     }
 
-    pub fn sweep(&mut self, cx: &Context) {
-        let ended = self.by_session.keys().filter(|no| !cx.db.ledger().sessions.contains_key(no));
-        ended.copied().collect::<Vec<_>>().into_iter().for_each(|no| self.forget(no));
+    /// Whether a change must be refused, since it would alter a program that another session runs. It waits until that is
+    /// known, and then a while for the run to end. `met_at` is kept with the change.
+    pub fn bars(
+        &mut self,
+        cx: &mut Context,
+        sessions: &Sessions,
+        (no, change): (SessionNo, &Change),
+        met_at: &mut Option<Instant>,
+    ) -> Progress<bool> {
+        let file = match change {
+            Change::Write { file, .. } | Change::SetAttr { node: file, .. } if alters_contents(change) => {
+                file.ino
+            }
+            _ => return Ok(false),
+        };
+        let now = cx.now.instant;
+        match self.is_used(cx, sessions, (file, ProgramUse::Run), no) {
+            Running::No => Ok(false),
+            Running::Yes if *met_at.get_or_insert(now) + HOLDERS_TIME <= now => Ok(true),
+            _ => Err(Wait::Until(now + LOOK_AGAIN_AFTER).into()),
+        }
     }
+
+    pub fn sweep(&mut self, cx: &Context) {
+        let ended = self.by_session.keys().filter(|(no, _)| !cx.db.ledger().sessions.contains_key(no));
+        ended.copied().collect::<Vec<_>>().into_iter().for_each(|(no, _)| self.forget(no));
+    }
+}
+
+/// A session that has been silent for long enough to be evicted does not count, so a dead node blocks no file for good.
+pub fn counts(cx: &Context, sessions: &Sessions, no: SessionNo) -> bool {
+    sessions.contact(no, cx.now.instant).is_some_and(|(_, silence)| silence < EVICT_AFTER)
 }

@@ -1,4 +1,5 @@
-//! Keeps a program from being written while another client runs it. A node's own kernel sees to the programs that run there.
+//! Keeps a program from being written while another client runs it, and from being started while another writes it.
+//! A node's own kernel sees to its own processes.
 
 use std::{
     sync::{Arc, Weak},
@@ -6,7 +7,10 @@ use std::{
 };
 
 use rankfs_proto::{
-    Caller, Core, Errno, Handle, Ino, Kind, lock::HOLDERS_TIME, ops::Running, time::EVICT_AFTER,
+    Caller, Errno, Handle, Ino,
+    lock::HOLDERS_TIME,
+    ops::{ProgramUse, Running},
+    time::{EVICT_AFTER, RECALL_PATIENCE},
 };
 use tokio::time::{Instant, sleep};
 
@@ -17,57 +21,78 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// A silent runner is passed over long before this. It is for one that stays in touch and never answers.
 const LONGEST_WAIT: Duration = EVICT_AFTER.saturating_mul(2);
 
-/// The file counts as running for as long as this is kept.
-pub(crate) struct Run {
+/// The file counts as run, or as open for writing, for as long as this is kept.
+pub(crate) struct Use {
     client: Weak<Inner>,
-    file: Ino,
+    key: (Ino, ProgramUse),
 }
 
 impl Client {
-    pub(crate) fn begin_run(&self, file: Ino) -> Run {
-        self.0.driver.with(|shell, _, out| shell.machine.begin_run(file, out));
-        Run { client: Arc::downgrade(&self.0), file }
+    /// Announces a use, without asking for its rivals.
+    pub(crate) fn announce_use(&self, file: Ino, how: ProgramUse) -> Result<Use, Errno> {
+        self.0.driver.with(|shell, _, out| shell.machine.begin_use((file, how), out))?;
+        Ok(Use { client: Arc::downgrade(&self.0), key: (file, how) })
     }
 
-    /// Fails with `TextBusy` if another client runs the file. It asks only about one that could be run.
-    ///
-    /// A script counts as running only for a moment at each start, but among many nodes those moments have no gaps.
-    /// So scripts are not guarded. `is_script` is awaited only if somebody has run the file lately.
-    pub(crate) async fn check_not_running(
+    /// Whether the file runs here, or has lately, and so has no writers elsewhere.
+    pub fn has_run_lately(&self, file: Ino) -> bool {
+        self.0.driver.with(|shell, _, _| shell.machine.is_unrivalled((file, ProgramUse::Run)))
+    }
+
+    /// Fails with `TextBusy` if another client uses the file in the opposite way. `is_script` is awaited only if that seems so.
+    pub(crate) async fn begin_use(
         &self,
         caller: &Caller,
         file: Handle,
-        core: &Core,
+        how: ProgramUse,
         is_script: impl Future<Output = bool>,
-    ) -> Result<(), Errno> {
-        if core.kind != Kind::File || core.mode & 0o111 == 0 || core.size == 0 {
-            return Ok(());
+    ) -> Result<Use, Errno> {
+        let mut announced = Some(self.announce_use(file.ino, how)?);
+        if let Some(run) = announced.take_if(|_| how == ProgramUse::Run && self.has_run_lately(file.ino)) {
+            return Ok(run);
         }
-        if self.is_running_elsewhere(caller, file).await? == Running::No || Box::pin(is_script).await {
-            return Ok(());
-        }
-        // The first question made the rank ask its runners. One that is paused or dead may have ended its run long ago,
-        // so it is waited for. Even one that says yes gets a moment, since a mount hears of an end after the parent does.
-        let (mut pause, mut first_perhaps, mut first_yes) = (FIRST_PAUSE, None, None);
+        let opposite = if how == ProgramUse::Run { ProgramUse::Write } else { ProgramUse::Run };
+        let (mut is_script, mut pause) = (Some(Box::pin(is_script)), FIRST_PAUSE);
+        let (mut first_perhaps, mut first_yes) = (None, None);
+        let waited = |since: &mut Option<Instant>| since.get_or_insert_with(Instant::now).elapsed();
         loop {
-            let (since, patience) = match self.is_running_elsewhere(caller, file).await? {
-                Running::No => return Ok(()),
-                Running::Perhaps => (&mut first_perhaps, LONGEST_WAIT),
-                Running::Yes => (&mut first_yes, HOLDERS_TIME),
-            };
-            if since.get_or_insert_with(Instant::now).elapsed() > patience {
-                return Err(Errno::TextBusy);
+            let mut rival = self.is_used_elsewhere(caller, file, opposite).await?;
+            if let Some(is_script) = is_script.take_if(|_| rival != Running::No)
+                && is_script.await
+            {
+                rival = Running::No;
             }
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            // The first question made the rank ask the rivals. A runner that is paused or dead may have ended long ago, so it
+            // is waited for. A silent writer need not be, since its commits will be refused. Even a rival that says yes gets a
+            // moment, since a mount hears of an end or a `close` after the parent does.
+            let is_free = match rival {
+                Running::No => true,
+                Running::Perhaps if how == ProgramUse::Run => waited(&mut first_perhaps) > RECALL_PATIENCE,
+                Running::Perhaps if waited(&mut first_perhaps) <= LONGEST_WAIT => false,
+                Running::Yes if waited(&mut first_yes) <= HOLDERS_TIME => false,
+                _ => return Err(Errno::TextBusy),
+            };
+            // Only an answer that follows our announcement counts. But while we wait, we must be in nobody's way.
+            match (is_free, announced.take()) {
+                (true, Some(announced)) => {
+                    self.0.driver.with(|shell, _, _| shell.machine.note_unrivalled(announced.key));
+                    return Ok(announced);
+                }
+                (true, None) => announced = Some(self.announce_use(file.ino, how)?),
+                (false, announced) => {
+                    drop(announced);
+                    sleep(pause).await;
+                    pause = LONGEST_PAUSE.min(pause * 2);
+                }
+            }
         }
     }
 }
 
-impl Drop for Run {
+impl Drop for Use {
     fn drop(&mut self) {
         if let Some(client) = self.client.upgrade() {
-            client.driver.with(|shell, now, _| shell.machine.end_run(now, self.file));
+            client.driver.with(|shell, now, out| shell.machine.end_use(now, self.key, out));
         }
     }
 }

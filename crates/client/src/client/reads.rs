@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Core, Entry, Errno, Handle, Name, RankId,
     lock::FileLock,
-    ops::{Answer, MAX_PAGE_ENTRIES, Query, Running},
+    ops::{Answer, MAX_PAGE_ENTRIES, ProgramUse, Query, Running},
 };
 
 use super::Client;
@@ -125,8 +125,8 @@ impl Client {
         read!(self, caller, Read::IsSealed { node }, IsSealed)
     }
 
-    pub async fn is_running_elsewhere(&self, caller: &Caller, file: Handle) -> Result<Running> {
-        read!(self, caller, Read::IsRunning { file }, IsRunning)
+    pub async fn is_used_elsewhere(&self, caller: &Caller, file: Handle, how: ProgramUse) -> Result<Running> {
+        read!(self, caller, Read::IsRunning { file, how }, IsRunning)
     }
 
     pub async fn extents(&self, caller: &Caller, file: Handle, first_chunk: u64) -> Result<Extents> {

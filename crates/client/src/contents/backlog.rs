@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     access::Job,
     block::BlockName,
-    content::{CHUNK_BYTES, Data, Extent, MAX_SUPERSEDED, by_chunk, inline_bytes, within},
+    content::{CHUNK_BYTES, Data, Extent, MAX_REWRITTEN, MAX_SUPERSEDED, by_chunk, inline_bytes, within},
     mark,
     ops::Seen,
 };
@@ -74,6 +74,8 @@ pub struct Piece {
     /// Its writer has gone, and this is the last that was known of the file by then. If this is not itself `late`, the piece
     /// was never acknowledged, and is withdrawn if it is overtaken.
     late: Option<Seen>,
+    /// If it is a rewrite: those of its ranges that are known to be no mere copies.
+    changed: Vec<Range<u64>>,
 }
 
 impl Piece {
@@ -333,6 +335,7 @@ impl Backlog {
                 is_told: false,
                 cost,
                 late: None,
+                changed: Vec::new(),
             });
         }
     }
@@ -412,6 +415,30 @@ impl Backlog {
     pub fn make_conditional(&mut self, serials: impl RangeBounds<u64>, seen: Seen) {
         let meant = self.pieces.iter_mut().filter(|piece| serials.contains(&piece.serial));
         meant.for_each(|piece| piece.late = Some(Seen { late: false, ..seen }));
+    }
+
+    /// The pieces from this one on differ from the file only in these ranges.
+    pub fn note_changed(&mut self, first: u64, changed: &[Range<u64>]) {
+        for piece in self.pieces.iter_mut().filter(|piece| piece.serial >= first) {
+            let parts = changed.iter().flat_map(|bytes| within(&piece.extents, bytes.clone()));
+            piece.changed = parts.map(|part| part.offset..part.end()).collect();
+        }
+    }
+
+    /// The same for the commit that has been begun, if that is known of all its pieces.
+    pub fn changed_by_commit(&self) -> Option<Vec<Range<u64>>> {
+        let lists = self.pieces.range(..self.committing).map(|piece| &piece.changed);
+        let changed: Vec<_> = lists.clone().flatten().cloned().collect();
+        let can_be_named =
+            changed.len() <= MAX_REWRITTEN && changed.is_sorted_by(|one, next| one.end <= next.start);
+        (can_be_named && !lists.clone().any(Vec::is_empty)).then_some(changed)
+    }
+
+    /// Whether the first piece's blocks have yet to be stored.
+    pub fn awaits_upload(&self) -> bool {
+        self.pieces
+            .front()
+            .is_some_and(|piece| matches!(piece.stage, Stage::Sealed { .. } | Stage::Uploading(..)))
     }
 
     /// Where the commit's placed bytes are replaced by late pieces after it, and the versions that those saw.

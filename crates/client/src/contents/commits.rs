@@ -92,18 +92,23 @@ impl Contents {
         let seen = commit.late.unwrap_or(file.seen());
         let must_be_next = commit.appends()
             && commit.late.map_or(self.now.instant >= file.is_shared_until, |seen| !seen.late);
+        let kind = match file.backlog.changed_by_commit() {
+            _ if commit.appends() => WriteKind::Append,
+            Some(changed) => WriteKind::Rewrite { changed },
+            None => WriteKind::Place,
+        };
         let write = Write {
             // A killed job's times must not land on what its rerun has written, at whatever offset.
             if_version: (then_times.is_some() || must_be_next).then_some(seen.version),
             then_times,
             extents,
-            kind: if commit.appends() { WriteKind::Append } else { WriteKind::Place },
+            is_rough: kind == WriteKind::Place && commit.late.is_some_and(|seen| !seen.late),
+            kind,
             mtime: Some(SetTime::To(time)),
             seen: Some(seen),
             superseded: file.backlog.superseded(&commit),
             is_awaited: file.waiting.iter().any(|op| self.ops.get(op).is_some_and(Running::syncs)),
             must_be_exact: !file.is_inexact,
-            is_rough: !commit.appends() && commit.late.is_some_and(|seen| !seen.late),
             is_bulky: commit.is_bulky,
             room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()

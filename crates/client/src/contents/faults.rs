@@ -13,7 +13,7 @@ use crate::machine::ClientMachine;
 pub fn as_loss(errno: Errno) -> Errno {
     // The kernel would take ESTALE as a reason to look the name up again.
     match errno {
-        Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig => errno,
+        Errno::NoSpace | Errno::ReadOnly | Errno::FileTooBig | Errno::TextBusy => errno,
         _ => Errno::Io,
     }
 }

@@ -350,7 +350,12 @@ impl Contents {
         self.files.get(&ino).is_some_and(|file| !file.backlog.is_empty())
     }
 
-    /// The files that have any.
+    /// Whether the file's next commit is waiting for the store, and so not for any other client.
+    pub fn awaits_upload(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| file.backlog.awaits_upload())
+    }
+
+    /// The files that have a backlog.
     pub fn written(&self) -> impl Iterator<Item = Ino> {
         self.written.iter().copied()
     }

@@ -34,7 +34,8 @@ pub enum Op {
     /// A write and a flush, for bytes that were made from what the file held when it was as `seen`, or later. It fails with
     /// `Again` if another client has changed any of them since. Those of another chunk may have been written by then.
     /// Only its caller can make them anew, so it waits for as long as they are held.
-    Rewrite { opening: OpeningId, seen: Seen, offset: u64, data: Bytes },
+    /// `changed` has the ranges of the file that differ, unless it is empty.
+    Rewrite { opening: OpeningId, seen: Seen, offset: u64, data: Bytes, changed: Vec<Range<u64>> },
     /// Gives [`Done::Bytes`], which are fewer than `length` only at the end of the file. It reads a chunk's
     /// worth at most.
     Read { opening: OpeningId, offset: u64, length: usize },

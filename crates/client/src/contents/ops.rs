@@ -214,8 +214,8 @@ impl Contents {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
             Op::Append { opening, caller, data } => self.append(client, run, (opening, &caller), &data),
-            Op::Rewrite { opening, seen, offset, data } => {
-                self.rewrite(client, run, opening, seen, offset, &data).map(nothing)
+            Op::Rewrite { opening, seen, offset, data, changed } => {
+                self.rewrite(client, run, opening, seen, (offset, &data), changed).map(nothing)
             }
             Op::Read { opening, offset, length } => {
                 self.read(client, run, opening, offset, length).map(Done::Bytes)
@@ -334,8 +334,8 @@ impl Contents {
         run: &mut Running,
         opening: OpeningId,
         seen: Seen,
-        offset: u64,
-        data: &Bytes,
+        (offset, data): (u64, &Bytes),
+        changed: Vec<Range<u64>>,
     ) -> Step<()> {
         let (ino, caller) = (run.file().ino, &run.caller().clone());
         let Progress::Offered(before) = run.progress else {
@@ -344,8 +344,9 @@ impl Contents {
             self.buffer(run, (opening, caller), Some(offset), data);
             self.hurry(ino);
             self.woken(ino).backlog.make_conditional(before + 1.., seen);
+            self.woken(ino).backlog.note_changed(before + 1, &changed);
             (run.progress, run.barriers) = (Progress::Offered(before), None);
-            return self.rewrite(client, run, opening, seen, offset, data);
+            return self.rewrite(client, run, opening, seen, (offset, data), changed);
         };
         if !self.committed_unless_held(run)? {
             return Err(self.drop_stores(ino));

@@ -9,6 +9,7 @@ mod holes;
 mod inode;
 mod locks;
 mod opening;
+mod programs;
 mod xattrs;
 
 use std::{
@@ -78,6 +79,7 @@ struct Shared {
     /// From its first lock on.
     follows_drains: Once,
     atimes: Atimes,
+    scripts: programs::Scripts,
 }
 
 impl Files {
@@ -87,6 +89,7 @@ impl Files {
             open: Mutex::default(),
             follows_drains: Once::new(),
             atimes: Atimes::default(),
+            scripts: <_>::default(),
         }))
     }
 
@@ -111,9 +114,9 @@ impl Files {
             self.0.client.seal_step(caller, handle, SealStep::OpenForWriting).await?;
         }
         if access.write || access.truncate {
-            self.0.client.check_not_running(caller, handle, &core, self.is_script(caller, handle)).await?;
+            file.program = self.begin_writing(caller, handle, &core).await?.filter(|_| access.write);
         } else if access.execute {
-            file.run = Some(self.0.client.begin_run(handle.ino));
+            file.program = self.begin_running(caller, handle, &core).await?;
         }
         if access.truncate {
             let empty =
@@ -143,12 +146,6 @@ impl Files {
         self.share(caller, handle, Access::default())
     }
 
-    /// Linux itself runs only ELF files, and hands any other to an interpreter. One that cannot be read may be either.
-    async fn is_script(&self, caller: &Caller, handle: Handle) -> bool {
-        const ELF: &[u8] = b"\x7fELF";
-        self.share(caller, handle, Access::default()).read(0, ELF.len()).await.is_ok_and(|start| start != ELF)
-    }
-
     fn may_open(&self, caller: &Caller, core: &Core, access: Access) -> Result<()> {
         match core.kind {
             Kind::File => self.0.client.may(caller, access.wanted(), core),
@@ -172,7 +169,10 @@ impl Files {
             let missed_holds = self.0.client.missed_holds();
             match self.0.client.create(caller, dir, name, mode).await.map_err(Errno::from) {
                 Ok(made) => {
-                    let file = self.share(caller, made.outcome.handle, access).begun();
+                    let mut file = self.share(caller, made.outcome.handle, access).begun();
+                    if access.write {
+                        file.program = self.begin_writing(caller, file.handle(), &made.outcome.core).await?;
+                    }
                     // Somebody may have removed or marked the file since, and a census have found it closed.
                     if self.0.client.missed_holds() != missed_holds {
                         let core = self.0.client.core(caller, file.handle()).await?;
@@ -198,6 +198,11 @@ impl Files {
                 opened => return opened,
             }
         }
+    }
+
+    /// See [`Contents::awaits_upload`].
+    pub fn awaits_upload(&self, ino: Ino) -> bool {
+        self.0.client.contents(|contents| contents.awaits_upload(ino))
     }
 
     pub fn is_open(&self, ino: Ino) -> bool {
@@ -294,7 +299,7 @@ impl Files {
         if set.size.is_some() && !set.opened {
             let core = client.core(caller, handle).await?;
             if client.may(caller, WRITE, &core).is_ok() {
-                client.check_not_running(caller, handle, &core, self.is_script(caller, handle)).await?;
+                self.begin_writing(caller, handle, &core).await?;
             }
         }
         match client.perform(Op::SetAttr { caller: caller.clone(), file: handle, set }).await? {

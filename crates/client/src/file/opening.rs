@@ -8,7 +8,7 @@ use rankfs_proto::{Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops::Seen}
 use super::{Result, holes::Survey, inode::Inode, locks::Locker};
 use crate::{
     Client, Held, StatFs,
-    client::programs::Run,
+    client::programs::Use,
     contents::{Done, IfHeld, Op, OpeningId, Settings},
 };
 
@@ -21,8 +21,8 @@ pub struct File {
     opening: OpeningId,
     /// If it is open for writing.
     writing: Option<Held>,
-    /// If it is being run as a program.
-    pub(super) run: Option<Run>,
+    /// If it is a program that is being run or written.
+    pub(super) program: Option<Use>,
 }
 
 impl File {
@@ -36,7 +36,7 @@ impl File {
             survey: Survey::default(),
             opening,
             writing,
-            run: None,
+            program: None,
         }
     }
 
@@ -145,10 +145,17 @@ impl File {
     }
 
     /// Writes and flushes bytes that were made from what the file held at `basis` or later. It fails with `Again`, having
-    /// written some of them or none, if another client has changed any since.
-    pub async fn rewrite(&self, basis: Core, offset: u64, data: Bytes) -> Result<()> {
+    /// written some of them or none, if another client has changed any since. `changed` has the ranges of the file that
+    /// differ, if that is worth knowing.
+    pub async fn rewrite(
+        &self,
+        basis: Core,
+        offset: u64,
+        data: Bytes,
+        changed: Vec<Range<u64>>,
+    ) -> Result<()> {
         let seen = Seen { version: basis.version, size: basis.size, late: false };
-        self.run(Op::Rewrite { opening: self.opening, seen, offset, data }).await
+        self.run(Op::Rewrite { opening: self.opening, seen, offset, data, changed }).await
     }
 
     /// Fails if the store has no room just now for what the file lacks of this range. Nothing is set aside.

@@ -5,7 +5,7 @@ use rankfs_proto::{
     Attr, Caller, Core, Entry, Handle, Name, RankId,
     content::Extent,
     lock::FileLock,
-    ops::{Answer, Change, Outcome, Query, Running},
+    ops::{Answer, Change, Outcome, ProgramUse, Query, Running},
     snapshot::SnapshotId,
 };
 
@@ -114,7 +114,7 @@ pub enum Read {
     /// `IsSealed`. Never cached, since publishing a seal recalls only its top.
     IsSealed { node: Handle },
     /// `IsRunning`. Never cached.
-    IsRunning { file: Handle },
+    IsRunning { file: Handle, how: ProgramUse },
     /// `Extents`. Never cached here: they hold for as long as the file's version does.
     Extents { file: Handle, first_chunk: u64 },
     /// `Lock`.

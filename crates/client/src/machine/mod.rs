@@ -443,7 +443,7 @@ impl ClientMachine {
             ToClient::LockWanted { file, number } => self.on_lock_wanted(conn, file, number),
             ToClient::LockAwaited { file, held, mark, hops } => self.on_lock_awaited(file, held, mark, hops),
             ToClient::StoreFull(is_full) => session.is_store_full = is_full,
-            ToClient::ProgramWanted(file) => self.on_program_wanted(conn, file),
+            ToClient::ProgramWanted(file, how) => self.on_program_wanted(conn, (file, how)),
             ToClient::Leave => {
                 session.leaving = true;
                 env.wake_by(env.now);

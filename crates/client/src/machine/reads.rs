@@ -66,7 +66,7 @@ impl OpenRead {
             Read::GetXattr { node, name } => (node, Query::GetXattr { node: node.ino, name }),
             Read::ListXattrs { node } => (node, Query::ListXattrs { node: node.ino }),
             Read::IsSealed { node } => (node, Query::IsSealed { node: node.ino }),
-            Read::IsRunning { file } => (file, Query::IsRunning { file: file.ino }),
+            Read::IsRunning { file, how } => (file, Query::IsRunning { file: file.ino, how }),
             Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
             Read::TestLock { file, lock } => (file, Query::TestLock { file: file.ino, lock }),
             Read::TestOtherClients { file, lock } => (file, Query::TestOtherClients { file: file.ino, lock }),

@@ -137,7 +137,10 @@ impl ClientMachine {
     }
 
     pub(super) fn take_other_writers(&mut self, caller: &Caller, change: &Change) -> Authors {
-        let Change::Write { file, write: Write { kind: WriteKind::Place | WriteKind::Append, .. } } = change
+        let Change::Write {
+            file,
+            write: Write { kind: WriteKind::Place | WriteKind::Append | WriteKind::Rewrite { .. }, .. },
+        } = change
         else {
             return Authors::default();
         };

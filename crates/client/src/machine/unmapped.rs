@@ -66,7 +66,7 @@ fn highest_rank(call: &Call) -> RankId {
             | Read::ReadLink { node }
             | Read::GetXattr { node, .. }
             | Read::IsSealed { node }
-            | Read::IsRunning { file: node }
+            | Read::IsRunning { file: node, .. }
             | Read::ListXattrs { node } => node.rank,
             Read::Extents { file, .. }
             | Read::Pages { file, .. }

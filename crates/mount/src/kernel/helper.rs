@@ -69,6 +69,7 @@ const TOUCH: &str = "touch";
 const LOOK_UP: &str = "look-up";
 const OUTWAIT: &str = "outwait";
 const NO_ATTRIBUTE: &str = "system.rankfs.none";
+const FSYNC: &str = "fsync";
 const WALK: &str = "walk";
 const DIRTY: &str = "dirty";
 const SYNC: &str = "sync";
@@ -235,6 +236,11 @@ impl Helper {
     /// The same for writing the file's dirty pages back, from this offset on. It needs none of the file's locks.
     pub fn write_back(&self, id: INodeNo, from: u64) -> impl Future<Output = io::Result<()>> + use<> {
         self.send(&format!("{WRITE_BACK_FROM}{from}"), &format!("{UNHEEDED}{}", id.0)).map_ok(drop)
+    }
+
+    /// The same by `fsync`, which takes the file's lock. Before Linux 6.16, only that waits for the write-backs' answers.
+    pub fn fsync(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
+        self.send(FSYNC, &format!("{UNHEEDED}{}", id.0)).map_ok(drop)
     }
 
     /// Has it find its directory, which the first time needs the lock of the mount's top. A later `rename` may hold that.
@@ -422,6 +428,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let write_back_from = errand.strip_prefix(WRITE_BACK_FROM).and_then(|from| from.parse().ok());
         let number = id.trim_start_matches(UNHEEDED).to_owned();
         let (outwaits, dirties, syncs) = (errand == OUTWAIT, errand == DIRTY, errand == SYNC);
+        let fsyncs = errand == FSYNC;
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let run_at = move |top: &Path| {
             if let Some(path) = &walk {
@@ -430,7 +437,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                     .map(|_| 0);
             }
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
-            if write_back_from.is_some() && may_be_leased(&number) {
+            if (fsyncs || write_back_from.is_some()) && may_be_leased(&number) {
                 Err(rustix::io::Errno::WOULDBLOCK)
             } else if let Some(from) = write_back_from {
                 write_back(&open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?, from).map(|()| 0)
@@ -438,6 +445,10 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 rustix::fs::syncfs(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?).map(|()| 0)
             } else if dirties {
                 dirty(&path).map(|()| 0)
+            } else if fsyncs {
+                // The mount refuses the request itself, which comes after the write-backs.
+                _ = rustix::fs::fsync(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?);
+                Ok(0)
             } else if outwaits {
                 match lremovexattr(&path, NO_ATTRIBUTE) {
                     Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(0),

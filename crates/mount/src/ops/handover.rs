@@ -143,12 +143,12 @@ impl Job for Leaving {
         // The kernel tells of an opening's end in nobody's name.
         let caller = Some(self.call.process()).filter(|caller| caller.id().is_some());
         let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).chain(caller.clone()).collect();
-        // Stores through a mapping are in the kernel alone, which writes a page back before it drops it.
-        let drops = mount.mapped_by(&holders).await.into_iter().map(async |id| {
-            mount.kernel.drop_all_pages(id).await?;
+        // Stores through a mapping are in the kernel alone.
+        let write_backs = mount.mapped_by(&holders).await.into_iter().map(async |id| {
+            mount.kernel.write_back_unlocked(id).await?;
             self.call.hand_over_stores(id).await
         });
-        let written_back: Result<()> = join_all(drops).await.into_iter().collect();
+        let written_back: Result<()> = join_all(write_backs).await.into_iter().collect();
 
         let since = tenures.iter().map(|tenure| tenure.since).min();
         let is_under_lock = |writing: &Writing| since.is_some_and(|since| since <= writing.last_at);

@@ -7,6 +7,7 @@ use rankfs_client::file::CAPABILITIES;
 use rankfs_client::file::File;
 use rankfs_proto::{
     Caller, Core, Errno,
+    content::MAX_REWRITTEN,
     ops::{SetAttr, SetTime},
 };
 
@@ -19,9 +20,10 @@ use crate::{
 /// Each part becomes an extent. An array of small numbers would make one for each, so beyond this many in one
 /// write-back they are joined, with what the file has between them.
 const MAX_SEPARATE_PARTS: usize = 64;
-/// Unless they and their gaps are this long on average. What lies between joined parts counts as written, and so hides
-/// a killed job's last bytes there. A chunk can remember all its ranges of this length.
-const LONG_PART_BYTES: usize = 700;
+/// The rank is told which bytes of a joined write were stored to, so that the others hide none of a killed job's last writes.
+/// But it keeps each range, and gaps that are shorter than this on average are mostly bytes that were stored to with the value that
+/// they had, as one in 256 is in a fill of random data.
+const SHORTEST_TRUE_GAP: usize = 4;
 /// Then the parts go separately after all, which is slow, but which no other writer can hold up.
 const MAX_JOININGS: usize = 32;
 
@@ -75,10 +77,7 @@ impl Call {
         let room = self.pages(open.id).limit_of_stores().await?.saturating_sub(offset) as usize;
         stored.iter_mut().for_each(|part| part.end = part.end.min(room));
         stored.retain(|part| !part.is_empty());
-        let stored_bytes = stored.iter().map(Range::len).sum::<usize>();
-        let are_long = stored_bytes.min(pages.len() - stored_bytes) >= stored.len() * LONG_PART_BYTES;
         if stored.len() <= MAX_SEPARATE_PARTS
-            || are_long
             || !self.write_joined(&open.file, offset, &pages, &stored).await?
         {
             for part in stored {
@@ -106,6 +105,11 @@ impl Call {
         parts: &[Range<usize>],
     ) -> Result<bool> {
         let start = offset + parts[0].start as u64;
+        let gaps: usize = parts.windows(2).map(|pair| pair[1].start - pair[0].end).sum();
+        let are_named = parts.len() <= MAX_REWRITTEN && gaps >= (parts.len() - 1) * SHORTEST_TRUE_GAP;
+        let changed = parts.iter().filter(|_| are_named);
+        let changed: Vec<_> =
+            changed.map(|part| offset + part.start as u64..offset + part.end as u64).collect();
         for _ in 0..MAX_JOININGS {
             let basis = self.mount.client.core(&Caller::root(), file.handle()).await?;
             let bytes = match joined(file, start, pages, parts).await {
@@ -113,7 +117,7 @@ impl Call {
                 Err(Errno::NoSpace) => break,
                 read => read?,
             };
-            match file.rewrite(basis, start, bytes).await {
+            match file.rewrite(basis, start, bytes, changed.clone()).await {
                 Err(Errno::Again) => {}
                 written => return written.map(|()| true),
             }

@@ -3,6 +3,9 @@
 //! A request has only the descriptor's flags, and the offset at which the kernel believes that the file ends. It lacks
 //! `RWF_APPEND` and `RWF_NOAPPEND`, and the kernel cuts a call at 256 pages or buffers with no sign of that. So where
 //! any of this could matter, the mount looks at the [call itself](Transfer).
+//!
+//! io_uring's flags cannot be seen at all. Its write at the kernel's end is carried out only where an append and a plain write
+//! come to the same, and is otherwise refused.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -27,6 +30,8 @@ const LOOK_FOR_THE_REST_EVERY: Duration = Duration::from_millis(100);
 pub struct Writes {
     /// One of them was by a call that can have flags.
     has_used_flags: bool,
+    /// The last that was looked at came from io_uring, with no `O_APPEND`.
+    may_hide_flag: bool,
     unfinished: Option<Unfinished>,
     /// Parts that were acknowledged could not be written after all.
     failure: Option<Errno>,
@@ -103,7 +108,11 @@ impl Call {
             tokio::spawn(self.clone().watch_unfinished(open.clone()));
             return Ok(Placement::Kept);
         }
+        let may_hide_flag = mem::take(&mut writes.may_hide_flag);
         drop(writes);
+        if may_hide_flag {
+            return self.write_over_nothing(open, offset, data).await.map(|()| Placement::AtOffset);
+        }
         self.buffer(open, (!appends).then_some(offset), data).await?;
         Ok(if appends { Placement::Appended { length } } else { Placement::AtOffset })
     }
@@ -138,8 +147,36 @@ impl Call {
         };
         let call = Transfer::write_of(self.pid, (open.id.0, offset), data.clone(), appends).await;
         let flags = call.as_ref().and_then(|call| call.flags);
-        writes.has_used_flags |= flags.is_some();
+        writes.may_hide_flag = call.is_none() && !has_flag && Transfer::is_by_ring(self.pid);
+        writes.has_used_flags |= flags.is_some() || writes.may_hide_flag;
         (appends(flags), call)
+    }
+
+    /// For a write at the kernel's end that may or may not be an append. It is committed at once, so that no other node's append
+    /// can take its place. If that has happened already it gives `Again`, and the kernel learns the size at the caller's next `fstat`.
+    async fn write_over_nothing(&self, open: &OpenFile, offset: u64, data: Bytes) -> Result<()> {
+        // A rewrite is let past a full store.
+        self.buffer(open, Some(offset), Bytes::new()).await?;
+        let _turn = self.mount.kernel.turn_to_write(open.id).await;
+        let range = offset..offset + data.len() as u64;
+        loop {
+            let basis = self.mount.client.core(&self.caller, open.file.handle()).await?;
+            // Writers of separate regions leave a hole for each other.
+            if basis.size > offset
+                && (basis.holes == 0
+                    || open.file.read(offset, data.len()).await?.iter().any(|&byte| byte != 0))
+            {
+                let path = self.mount.kernel.path(open.id);
+                tracing::warn!(
+                    "refused a write by io_uring at the end of {path}: another node has written there"
+                );
+                return Err(Errno::Again);
+            }
+            match open.file.rewrite(basis, offset, data.clone(), vec![range.clone()]).await {
+                Err(Errno::Again) => {}
+                written => return written,
+            }
+        }
     }
 
     async fn buffer(&self, open: &OpenFile, offset: Option<u64>, data: Bytes) -> Result<()> {

@@ -62,7 +62,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node }
         | Query::IsSealed { node }
-        | Query::IsRunning { file: node }
+        | Query::IsRunning { file: node, .. }
         | Query::Extents { file: node, .. }
         | Query::Pages { file: node, .. }
         | Query::AwaitLock { file: node, .. }

@@ -55,6 +55,10 @@ pub fn write(view: &mut View, author: &Author, file: Handle, write: &Write) -> S
     file.inode.core.version += 1;
     match &write.kind {
         WriteKind::Place => place(view, author, &mut file, write)?,
+        WriteKind::Rewrite { changed } => {
+            require(changed.iter().flat_map(|bytes| [bytes.start, bytes.end]).is_sorted(), Errno::Invalid)?;
+            place(view, author, &mut file, write)?
+        }
         WriteKind::Append => append(view, author, &mut file, write)?,
         WriteKind::Erase(bytes) => {
             require(write.extents.is_empty(), Errno::Invalid)?;
@@ -159,13 +163,22 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         check_work(view, nth, 0)?;
         // A hole beyond the end changes nothing.
         let laid: Vec<_> = laid.iter().filter_map(|extent| extent.clip(0, size)).collect();
-        open.chunk.note_changes(laid.iter().map(|extent| extent.offset..extent.end()), origin);
+        open.chunk.note_changes(laid.iter().flat_map(|extent| changed_in(extent, write)), origin);
         gained += open.lay(&offered, laid, write.room)?;
         view.save_chunk(file, open)?;
     }
     file.inode.core.resize(size, gained);
     view.budget.count_for_turn(pieces);
     Ok(())
+}
+
+/// The copies between a rewrite's changed bytes must hide nothing of a late write.
+fn changed_in(extent: &Extent, write: &Write) -> impl Iterator<Item = Range<u64>> {
+    const ALL: &[Range<u64>] = std::slice::from_ref(&(0..u64::MAX));
+    let changed = if let WriteKind::Rewrite { changed } = &write.kind { changed } else { ALL };
+    let from = changed[changed.partition_point(|bytes| bytes.end <= extent.offset)..].iter();
+    from.take_while(|bytes| bytes.start < extent.end())
+        .map(|bytes| bytes.start.max(extent.offset)..bytes.end.min(extent.end()))
 }
 
 /// No two of these extents overlap, so their order does not matter.

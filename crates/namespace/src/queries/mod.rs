@@ -52,7 +52,7 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::Sealed { dir, span } => sealed::read(view, ready, caller, *dir, span),
         Query::IsSealed { node } => sealed::is_sealed(view, *node),
         // Only the rank knows who runs it, and this finds out whether it is the right one to ask.
-        Query::IsRunning { file } => view.home(*file).map(|_| Answer::IsRunning(Running::No)),
+        Query::IsRunning { file, .. } => view.home(*file).map(|_| Answer::IsRunning(Running::No)),
         Query::Writers { .. }
         | Query::NoteReads(_)
         | Query::Usage

@@ -40,7 +40,7 @@ pub use self::{
     atimes::AtimeNews,
     intents::Late,
     lessor::{Lessor, Offer},
-    pages::Cause,
+    pages::{Cause, alters_contents},
     unclaimed::Unclaimed,
 };
 use crate::context::Context;

@@ -228,7 +228,7 @@ impl Coherence {
     }
 }
 
-fn alters_contents(change: &Change) -> bool {
+pub fn alters_contents(change: &Change) -> bool {
     match change {
         Change::Write { write, .. } => !matches!(write.kind, WriteKind::Begin | WriteKind::Compact { .. }),
         Change::SetAttr { set: SetAttr { size, .. }, .. } => size.is_some(),

@@ -88,6 +88,14 @@ impl Rank {
             self.overtaken.give_way(&mut self.cx, (no, &request.change), began)?;
             let others_wait = self.sessions.waiters.any_besides(no, self.cx.now.instant);
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
+            if self.programs.bars(
+                &mut self.cx,
+                &self.sessions,
+                (no, &request.change),
+                &mut task.met_lock_at,
+            )? {
+                room = Err(Errno::TextBusy.into());
+            }
             let space = self.cx.db.room_for_changes();
             match request.change {
                 // As on a disk, a name that is taken gives EEXIST first, which `mkdir -p` counts on.

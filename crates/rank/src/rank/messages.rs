@@ -198,8 +198,8 @@ impl Rank {
             }
             ToRank::LocksKept { file, number } => self.lock_holders.note_kept(file, no, number),
             ToRank::LockGivenUp { file, request } => self.lock_holders.note_given_up(file, no, request),
-            ToRank::Runs { file, token } => self.programs.add(cx, sessions, no, file, token),
-            ToRank::RunsNoMore(file) => self.programs.remove(no, file),
+            ToRank::Uses { file, how, token } => self.programs.add(cx, sessions, no, (file, how), token),
+            ToRank::UsesNoMore(file, how) => self.programs.remove(no, (file, how)),
             ToRank::Withdraw(request) => sessions.withdraw(no, request),
             ToRank::Flush => sessions.hurry(cx, no),
             ToRank::Goodbye => {

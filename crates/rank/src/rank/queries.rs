@@ -14,7 +14,7 @@ use rankfs_proto::{
     control::Service,
     manage::Manage,
     mark,
-    ops::{Answer, Leased, Query},
+    ops::{Answer, Leased, ProgramUse, Query, Running},
     probe::Breach,
     seal::{Span, WriterSearch},
     session::ToClient,
@@ -25,6 +25,7 @@ use crate::{
     coherence::Lessor,
     host::{Actor, operate},
     ledger::Edit,
+    programs,
     sessions::tokens,
     snapshot_host::read_snapshot,
     tasks::{Progress, QueryTask, Work},
@@ -84,8 +85,13 @@ impl Rank {
             self.await_other_client((*file, client, lock), remote)?;
         }
         let cx = &mut self.cx;
-        if let (&Query::IsRunning { file }, Answer::IsRunning(is_running)) = (&task.query, &mut answer) {
-            *is_running = self.programs.is_running(cx, &self.sessions, file, task.session);
+        if let (&Query::IsRunning { file, how }, Answer::IsRunning(is_used)) = (&task.query, &mut answer) {
+            *is_used = self.programs.is_used(cx, &self.sessions, (file, how), task.session);
+            // A session that has yet to come back after a takeover has not said what it runs.
+            let mut absent = self.coherence.absent().sessions().iter();
+            if how == ProgramUse::Run && absent.any(|&no| programs::counts(cx, &self.sessions, no)) {
+                *is_used = Running::Perhaps.max(*is_used);
+            }
         }
         if let (&Query::TestLock { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
             && let Some(record) = cx.db.ledger().sessions.get(&task.session)

@@ -47,7 +47,7 @@ pub struct ChangeTask {
     pub replay: Option<Timestamp>,
     /// An earlier attempt needed a row that cannot be read, or it has been set aside, so the next one ends it.
     pub met_damage: bool,
-    /// When it first found another client's file lock in its way.
+    /// When it first found another client's file lock, or running program, in its way.
     pub met_lock_at: Option<Instant>,
     pub charge: Charge,
 }

@@ -3,7 +3,7 @@
 use rankfs_proto::{
     Caller, Identity, Ino, Role,
     machine::Conn,
-    ops::{Answer, Query, Running},
+    ops::{Answer, ProgramUse::Run, Query, Running},
     session::{MAX_PROGRAMS, ToClient, ToRank},
     time::EVICT_AFTER,
     token::{Access, ClusterKey},
@@ -14,7 +14,7 @@ use crate::rig::Rig;
 
 /// The rank does not care what kind of inode it is.
 const FILE: Ino = Ino::ROOT;
-const RUNS: ToRank = ToRank::Runs { file: FILE, token: None };
+const RUNS: ToRank = ToRank::Uses { file: FILE, how: Run, token: None };
 
 fn rig() -> (Rig, Conn, Conn) {
     let mut rig = Rig::holder(&MemoryStore::new());
@@ -29,7 +29,7 @@ fn is_running(rig: &mut Rig, asker: Conn) -> bool {
 
 fn ask(rig: &mut Rig, asker: Conn) -> Running {
     rig.told.remove(&asker);
-    let query = Query::IsRunning { file: FILE };
+    let query = Query::IsRunning { file: FILE, how: Run };
     rig.say(asker, ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
     rig.run(100);
     let answer = rig.told[&asker].iter().find_map(|told| match *told {
@@ -45,8 +45,11 @@ fn a_runner_is_told_once_and_does_not_block_itself() {
     rig.say(runner, RUNS);
     assert!(!is_running(&mut rig, runner));
     assert!(is_running(&mut rig, writer) && is_running(&mut rig, writer));
-    assert_eq!(rig.told[&runner].iter().filter(|it| matches!(it, ToClient::ProgramWanted(FILE))).count(), 1);
-    rig.say(runner, ToRank::RunsNoMore(FILE));
+    assert_eq!(
+        rig.told[&runner].iter().filter(|it| matches!(it, ToClient::ProgramWanted(FILE, Run))).count(),
+        1
+    );
+    rig.say(runner, ToRank::UsesNoMore(FILE, Run));
     assert!(!is_running(&mut rig, writer));
 }
 
@@ -83,7 +86,7 @@ fn a_run_ends_with_a_new_connection_or_a_long_silence() {
 fn a_session_is_believed_only_of_so_many_programs() {
     let (mut rig, writer, runner) = rig();
     for file in (1000..).take(MAX_PROGRAMS).map(Ino).chain([FILE]) {
-        rig.say(runner, ToRank::Runs { file, token: None });
+        rig.say(runner, ToRank::Uses { file, how: Run, token: None });
     }
     assert!(!is_running(&mut rig, writer));
 }
@@ -102,7 +105,7 @@ fn a_confined_credential_blocks_only_what_it_could_read() {
         (token("lab", FILE, Access::Attributes), false),
         (token("lab", FILE, Access::Read), true),
     ] {
-        rig.say(lab, ToRank::Runs { file: FILE, token });
+        rig.say(lab, ToRank::Uses { file: FILE, how: Run, token });
         assert_eq!(is_running(&mut rig, writer), is_believed, "{token:?}");
     }
 }

@@ -115,9 +115,45 @@ impl Kernel {
         self.originals.lock().files.get(&id).is_some_and(|file| !file.pages.is_empty())
     }
 
-    /// Returns once all that was stored through the file's mappings so far has been written back.
+    /// Returns once all that was stored through the file's mappings so far has been written back. The caller may hold the
+    /// file's lock.
     pub async fn write_back(&self, id: INodeNo) -> Result<(), rankfs_proto::Errno> {
-        if self.may_have_stores(id) { self.drop_all_pages(id).await } else { Ok(()) }
+        self.write_back_by(id, || DROPS_WAIT_FOR_WRITE_BACKS.then(|| self.helper.write_back(id, 0))).await
+    }
+
+    /// The same for a caller that does not hold it, for whom the pages can stay on older kernels too.
+    pub async fn write_back_unlocked(&self, id: INodeNo) -> Result<(), rankfs_proto::Errno> {
+        if *DROPS_WAIT_FOR_WRITE_BACKS {
+            self.write_back(id).await
+        } else {
+            self.write_back_by(id, || Some(self.helper.fsync(id))).await
+        }
+    }
+
+    /// A device may be filling one of the pages, and what it puts in a dropped one is lost. So they are dropped only if the
+    /// helper cannot have them written back, or gets nowhere with that.
+    async fn write_back_by<F>(
+        &self,
+        id: INodeNo,
+        errand: impl FnOnce() -> Option<F>,
+    ) -> Result<(), rankfs_proto::Errno>
+    where
+        F: Future<Output = std::io::Result<()>>,
+    {
+        if !self.may_have_stores(id) {
+            return Ok(());
+        }
+        if let Some(errand) = errand() {
+            let mut errand = std::pin::pin!(errand);
+            loop {
+                match tokio::time::timeout(PATIENCE_UNDER_A_LOCK, &mut errand).await {
+                    Ok(Ok(())) => return Ok(()),
+                    Err(_) if self.inodes.with(id, |known| known.pages.writes.awaited_write_backs > 0) => {}
+                    _ => break,
+                }
+            }
+        }
+        self.drop_all_pages(id).await
     }
 
     /// [Writes back](Kernel::write_back) every file, for a sync of the whole mount. The pages stay, unless the helper cannot reach them.
@@ -126,7 +162,7 @@ impl Kernel {
         for id in files.into_iter().filter(|&id| self.may_have_stores(id)) {
             if self.helper.write_back(id, 0).await.is_err() {
                 // Writes that are lost go on record, for the sync to report.
-                _ = self.write_back(id).await;
+                _ = self.drop_all_pages(id).await;
             }
         }
     }

@@ -19,7 +19,7 @@ use std::{
 use bytes::Bytes;
 use fuser::INodeNo;
 use rankfs_proto::time::RECALL_PATIENCE;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{
     Guard, Kernel, Pages, Result,
@@ -29,6 +29,7 @@ use crate::process::UNSEEN;
 
 /// Far longer than a commit takes that recalls nothing.
 const SLOW_WRITE_BACK: Duration = Duration::from_millis(20);
+const LOOKS_AT_A_WRITE_BACK: u32 = 4;
 /// For a thread to run and unlock the page that it has been sent.
 const PATIENCE_WITH_A_READER: Duration = Duration::from_millis(50);
 
@@ -187,11 +188,10 @@ impl Pages {
     {
         let _awaited = self.count(|state| &mut state.writes.awaited_write_backs);
         let mut committing = pin!(commit(self.kernel().stored_parts(self.id, offset, pages)));
-        let committed = if let Ok(committed) = timeout(SLOW_WRITE_BACK, &mut committing).await {
-            committed
-        } else {
-            let _slow = self.count(|state| &mut state.writes.slow_write_backs);
-            committing.await
+        let committed = tokio::select! {
+            biased;
+            committed = &mut committing => committed,
+            _slow = self.count_once_slow() => committing.await,
         };
         // After an error the stores are held, and will land, or else their opening has failed for good. So a later store of
         // the old value must count as one.
@@ -204,6 +204,17 @@ impl Pages {
 
     pub fn ended_write_backs(&self) -> u64 {
         self.with(|state| state.writes.ended_write_backs)
+    }
+
+    /// An upload waits for no other node, so its time is no reason to leave stale pages in use.
+    async fn count_once_slow(&self) -> Guard {
+        let mut looks_since_upload = 0;
+        while looks_since_upload < LOOKS_AT_A_WRITE_BACK {
+            sleep(SLOW_WRITE_BACK / LOOKS_AT_A_WRITE_BACK).await;
+            let uploads = self.handle().is_ok_and(|file| self.cache.files.awaits_upload(file.ino));
+            looks_since_upload = if uploads { 0 } else { looks_since_upload + 1 };
+        }
+        self.count(|state| &mut state.writes.slow_write_backs)
     }
 
     /// How far a write-back may reach: a store never makes a file longer, though another node may have shortened it.

@@ -1,0 +1,130 @@
+"""Stores through mappings, and writes whose calls the mount cannot see, beside other nodes' changes."""
+
+import errno
+import fcntl
+import mmap
+import multiprocessing
+import os
+import signal
+import subprocess
+import threading
+import time
+
+from pages import WRITE, by_io_uring
+from rig import MIB, by_hand, case, create, expected_to_fail, on
+
+
+def read_into_a_mapping_while(cluster, a, b, act):
+    """A direct read has pinned the mapping's pages, and its device, which is a paused mount, fills them only after `act`."""
+    size, device = MIB // 4, cluster.mount("device")
+    (b / "input").write_bytes(b"i" * size), (b / "output").write_bytes(bytes(size + 1))
+    source, mapping = os.open(device / "input", os.O_RDONLY | os.O_DIRECT), mmap.mmap(create(a / "output"), size)
+    cluster.mounts[device].send_signal(signal.SIGSTOP)
+    (reading := threading.Thread(target=os.preadv, args=(source, [mapping], 0))).start()
+    time.sleep(1)
+    act()
+    cluster.mounts[device].send_signal(signal.SIGCONT)
+    reading.join(), mapping.flush()
+    lost = size - (b / "output").read_bytes().count(b"i")
+    return not lost, f"{lost} bytes were lost"
+
+
+@case("B44")
+def a_direct_read_into_a_mapping_outlives_an_unlock(cluster, a, b):
+    fcntl.flock(lock := create(a / "lock"), fcntl.LOCK_EX)
+    return read_into_a_mapping_while(cluster, a, b, lambda: fcntl.flock(lock, fcntl.LOCK_UN))
+
+
+@case("B44")
+def a_direct_read_into_a_mapping_outlives_a_link_and_a_touch(cluster, a, b):
+    return read_into_a_mapping_while(cluster, a, b, lambda: (os.link(a / "output", a / "link"), os.utime(a / "link")))
+
+
+@case("B44")
+@expected_to_fail
+def a_direct_read_into_a_mapping_is_lost_to_anothers_change(cluster, a, b):
+    def change():
+        os.pwrite(file := create(b / "output"), b"x", MIB // 4), os.close(file)
+
+    return read_into_a_mapping_while(cluster, a, b, change)
+
+
+@case("B5")
+def appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b):
+    def append(mount, flags):
+        file = os.open(mount / "log", flags)
+        for number in range(300):
+            line = bytearray(b"%s%d\n" % (mount.name.encode(), number))
+            while line:
+                count = by_io_uring(WRITE, file, line, 0, os.RWF_APPEND)
+                assert count > 0 or count == -errno.EAGAIN
+                line = line[max(count, 0) :]
+                os.fstat(file)
+
+    (a / "log").touch()
+    ways = [(a, os.O_WRONLY), (b, os.O_RDWR), (cluster.mount("c"), os.O_WRONLY | os.O_DIRECT)]
+    jobs = [multiprocessing.Process(target=append, args=it) for it in ways]
+    [job.start() for job in jobs], [job.join() for job in jobs]
+    lines = (a / "log").read_bytes().split()
+    wanted = [b"%s%d" % (node, number) for node in (b"a", b"b", b"c") for number in range(300)]
+    return sorted(lines) == sorted(wanted), f"the log has {len(lines)} of 900 lines"
+
+
+@case("B5")
+def io_uring_fills_its_own_region_beside_anothers(cluster, a, b):
+    ours, theirs = os.open(a / "f", os.O_WRONLY | os.O_CREAT), create(b / "f")
+    os.pwrite(theirs, b"b" * 3000, 3000), os.fsync(theirs)
+    counts = [by_io_uring(WRITE, ours, bytearray(b"a" * 1000), at) for at in (0, 1000, 2000)]
+    os.close(ours)
+    return (b / "f").read_bytes() == b"a" * 3000 + b"b" * 3000, counts
+
+
+def clear_a_flag_after(mapping, b, set_it):
+    """The flag is the last byte. It is cleared once another node has set it."""
+    other = os.open(b / "f", os.O_WRONLY)
+    set_it(lambda: (os.pwrite(other, b"1", len(mapping) - 1), os.fsync(other)))
+    mapping[-1:] = b"0"
+
+
+def data_on_its_own_disk(cluster):
+    image, pool = cluster.folder / "image", cluster.folder / "cluster/store/data"
+    pool.mkdir(parents=True)
+    subprocess.run(["mkfs.ext4", "-q", image, "1G"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(["mount", "-o", "loop", image, pool], check=True)
+    (pool / "lost+found").rmdir()
+    cluster.undo.append(["umount", "-l", pool])
+    return []
+
+
+@case("B24")
+@by_hand
+@on(data_on_its_own_disk)
+def a_store_meets_no_stale_page_while_others_are_uploaded(cluster, a, b):
+    """The data pool stands still for 0.3 s."""
+
+    def set_it(write):
+        subprocess.run(["fsfreeze", "--freeze", pool := cluster.folder / "cluster/store/data"], check=True)
+        subprocess.Popen(["sh", "-c", 'sleep 0.3; fsfreeze --unfreeze "$0"', pool])
+        mapping[: MIB // 4] = b"x" * (MIB // 4)
+        assert mapping[-1:] == b"0"
+        threading.Thread(target=os.fsync, args=[file]).start()
+        time.sleep(0.05)
+        write()
+
+    (a / "f").write_bytes(b"0" * MIB)
+    clear_a_flag_after(mapping := mmap.mmap(file := create(a / "f"), 0), b, set_it)
+    mapping.flush()
+    return (flag := (b / "f").read_bytes()[-1:]) == b"0", f"the flag is {flag}"
+
+
+@case("B24")
+@expected_to_fail
+def a_store_meets_a_stale_page_while_its_mount_is_paused(cluster, a, b):
+    (a / "f").write_bytes(b"0")
+    mapping = mmap.mmap(create(a / "f"), 0)
+    assert mapping[:] == b"0"
+    cluster.mounts[a].send_signal(signal.SIGSTOP)
+    clear_a_flag_after(mapping, b, lambda write: write())
+    cluster.mounts[a].send_signal(signal.SIGCONT)
+    mapping.flush()
+    return (flag := (b / "f").read_bytes()) == b"0", f"the flag is {flag}"
