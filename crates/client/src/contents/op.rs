@@ -34,8 +34,15 @@ pub enum Op {
     /// A write and a flush, for bytes that were made from what the file held when it was as `seen`, or later. It fails with
     /// `Again` if another client has changed any of them since. Those of another chunk may have been written by then.
     /// Only its caller can make them anew, so it waits for as long as they are held.
-    /// `changed` has the ranges of the file that differ, unless it is empty.
-    Rewrite { opening: OpeningId, seen: Seen, offset: u64, data: Bytes, changed: Vec<Range<u64>> },
+    /// `changed` has the ranges of the file that differ, unless it is empty. With `stores`, they are as in a `WriteBack`.
+    Rewrite {
+        opening: OpeningId,
+        seen: Seen,
+        offset: u64,
+        data: Bytes,
+        changed: Vec<Range<u64>>,
+        stores: bool,
+    },
     /// Gives [`Done::Bytes`], which are fewer than `length` only at the end of the file. It reads a chunk's
     /// worth at most.
     Read { opening: OpeningId, offset: u64, length: usize },

@@ -160,7 +160,7 @@ impl Running {
 
     /// Whether its bytes are stores through a mapping.
     pub fn writes_back(&self) -> bool {
-        matches!(self.op, Op::WriteBack { .. } | Op::Rewrite { .. })
+        matches!(self.op, Op::WriteBack { .. } | Op::Rewrite { stores: true, .. })
     }
 
     pub fn syncs(&self) -> bool {
@@ -214,7 +214,7 @@ impl Contents {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
             Op::Append { opening, caller, data } => self.append(client, run, (opening, &caller), &data),
-            Op::Rewrite { opening, seen, offset, data, changed } => {
+            Op::Rewrite { opening, seen, offset, data, changed, .. } => {
                 self.rewrite(client, run, opening, seen, (offset, &data), changed).map(nothing)
             }
             Op::Read { opening, offset, length } => {

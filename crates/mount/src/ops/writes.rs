@@ -158,7 +158,6 @@ impl Call {
         // A rewrite is let past a full store.
         self.buffer(open, Some(offset), Bytes::new()).await?;
         let _turn = self.mount.kernel.turn_to_write(open.id).await;
-        let range = offset..offset + data.len() as u64;
         loop {
             let basis = self.mount.client.core(&self.caller, open.file.handle()).await?;
             // Writers of separate regions leave a hole for each other.
@@ -172,7 +171,7 @@ impl Call {
                 );
                 return Err(Errno::Again);
             }
-            match open.file.rewrite(basis, offset, data.clone(), vec![range.clone()]).await {
+            match open.file.write_unless_changed(basis, offset, data.clone()).await {
                 Err(Errno::Again) => {}
                 written => return written,
             }
