@@ -16,7 +16,7 @@ def case(defect):
 
 
 def expected_to_fail(function):
-    """The defect is still open. Whatever such a case does, it fails no run."""
+    """The defect is still open. Such a case fails a run only by giving no verdict."""
     function.is_open = True
     return function
 
