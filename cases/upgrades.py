@@ -11,6 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from full import soon
 from rig import case, fails, on
 
 FIXTURES = sorted((Path(__file__).resolve().parent.parent / "fixtures").glob("*.tar.xz"))
@@ -202,3 +203,11 @@ def add_cases(archive):
 
 for fixture in FIXTURES:
     add_cases(fixture)
+
+
+@case("E260")
+def status_names_the_build_of_mounts_while_there_are_any(cluster, a, b):
+    builds, version = lambda: [it["build"] for it in cluster.status()["mounts"]], cluster.run("--version").stdout
+    is_named = soon(lambda: len(builds()) == 1 and builds()[0] in version)
+    cluster.unmount()
+    return is_named and soon(lambda: not builds()), f"named: {is_named}; afterwards: {builds()}"

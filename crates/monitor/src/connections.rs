@@ -61,6 +61,7 @@ impl Monitor {
             (Role::Server, Control::Orders(newer)) => self.map_store.hear_of(now, Record::from_orders(newer)),
             (_, Control::Waiting(wait)) => self.waits.hear(now, conn, role == Role::Server, wait),
             (Role::Client | Role::Admin, Control::FallenBack(it)) => self.waits.hear_of_fallback(conn, it),
+            (Role::Client | Role::Admin, Control::Mounted(it)) => self.waits.hear_of_mount(conn, it),
             (Role::Client | Role::Admin, Control::Appeal { seats, secret, settled }) => {
                 if self.accepted.get(&conn).is_some_and(|peer| self.appeals.admit(now, conn, peer)) {
                     self.appeals.hear(now, conn, &seats, secret, &settled);

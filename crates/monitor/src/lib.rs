@@ -143,6 +143,7 @@ impl Monitor {
             waiting: self.waits.summary(),
             stopped: self.waits.stopped(),
             fallen_back: self.waits.fallen_back(),
+            mounts: self.waits.mounts(),
             sightings: self.watch.sightings(now),
         }
     }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant, Role,
-    control::{ClientWaits, Control, Fallback, StoppedClient},
+    control::{ClientWaits, Control, Fallback, MountsBuild, StoppedClient},
     machine::{Conn, Effect},
     mark,
 };
@@ -39,6 +39,7 @@ pub struct View {
     pub waiting: Option<ClientWaits>,
     pub stopped: Vec<StoppedClient>,
     pub fallen_back: Vec<Fallback>,
+    pub mounts: Vec<MountsBuild>,
     pub sightings: Vec<Sighting>,
 }
 

@@ -29,11 +29,15 @@ impl Monitor {
         stopped.dedup_by(|one, other| one.client == other.client);
         let fallen_back = self.quorum.views(now, &view).flat_map(|view| view.fallen_back.clone());
         let fallen_back = std::collections::BTreeSet::from_iter(fallen_back).into_iter().collect();
+        let mut mounts: Vec<_> = self.quorum.views(now, &view).flat_map(|view| view.mounts.clone()).collect();
+        mounts.sort();
+        mounts.dedup_by(|one, other| one.build == other.build);
         let status = ClusterStatus {
             monitors: monitors.collect(),
             waiting,
             stopped,
             fallen_back,
+            mounts,
             ..ClusterStatus::default()
         };
         let Some(record) = self.map_store.record() else { return status };

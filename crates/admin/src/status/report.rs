@@ -150,13 +150,17 @@ fn monitors(status: &ClusterStatus) -> String {
     table(["MONITOR", "PID", "ADDRESS", "STATE"], rows)
 }
 
-/// A line for each build, with the daemons that run it.
+/// A line for each build, with the daemons that run it, and another if mounts do.
 fn builds(status: &ClusterStatus) -> String {
     let monitors = status.monitors.iter().filter_map(|it| Some((it.build.as_ref()?, &it.name)));
     let holders = status.living_ranks().filter_map(|it| it.build.as_ref().zip(it.server.as_ref()));
     let standbys = status.standbys.iter().map(|it| (&it.build, &it.server));
     let by_build = monitors.chain(holders).chain(standbys).into_group_map().into_iter().sorted();
-    by_build.map(|(build, names)| format!("build {build}: {}", names.iter().sorted().join(", "))).join("\n")
+    let daemons =
+        by_build.map(|(build, names)| format!("build {build}: {}", names.iter().sorted().join(", ")));
+    let mounts =
+        status.mounts.iter().map(|it| format!("build {}: mounts, such as on {}", it.build, it.client));
+    daemons.chain(mounts).join("\n")
 }
 
 fn takeovers(status: &ClusterStatus) -> String {

@@ -2,7 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use rankfs_proto::{Caller, Handle};
+use rankfs_proto::{
+    Caller, Handle,
+    control::{Control, Fallback, MountsBuild},
+};
 
 use super::Client;
 use crate::{Result, contents::OpeningId, machine::Call};
@@ -28,9 +31,17 @@ impl Client {
         self.0.is_synchronous.store(true, Relaxed);
     }
 
-    /// See [`ClientMachine::report_fallback`](crate::machine::ClientMachine::report_fallback).
+    /// For `status`, as is [`report_build`](Self::report_build).
     pub fn report_fallback(&self, effect: String) {
-        self.0.driver.with(|shell, _, out| shell.machine.report_fallback(effect, out));
+        self.introduce(Control::FallenBack(Fallback { client: super::label(), effect }.printable()));
+    }
+
+    pub fn report_build(&self, build: String) {
+        self.introduce(Control::Mounted(MountsBuild { client: super::label(), build }));
+    }
+
+    fn introduce(&self, news: Control) {
+        self.0.driver.with(|shell, _, out| shell.machine.introduce(news, out));
     }
 
     pub fn is_synchronous(&self) -> bool {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use rankfs_proto::{
     Instant,
-    control::{ClientWait, Control, Fallback, MonitorList, RankMap},
+    control::{ClientWait, Control, MonitorList, RankMap},
     machine::Conn,
     mark,
 };
@@ -81,7 +81,8 @@ pub(super) struct Monitors {
     relay_turn: usize,
     /// What the monitors were last told.
     waiting: Option<ClientWait>,
-    fallback: Option<Fallback>,
+    /// What each monitor is told as soon as it answers.
+    introductions: Vec<Control>,
 }
 
 impl Monitors {
@@ -98,7 +99,7 @@ impl Monitors {
             relay: None,
             relay_turn: env.rng.random::<u16>().into(),
             waiting: None,
-            fallback: None,
+            introductions: Vec::new(),
         }
     }
 
@@ -109,8 +110,8 @@ impl Monitors {
             if subscription.version.is_none() && self.waiting.is_some() {
                 env.send(conn, Control::Waiting(self.waiting.clone()));
             }
-            if let Some(fallback) = self.fallback.as_ref().filter(|_| subscription.version.is_none()) {
-                env.send(conn, Control::FallenBack(fallback.clone()));
+            if subscription.version.is_none() {
+                self.introductions.iter().for_each(|it| env.send(conn, it.clone()));
             }
             (subscription.at, subscription.version) = (env.now, Some(version));
             (subscription.failures, subscription.silences) = (0, 0);
@@ -152,10 +153,9 @@ impl Monitors {
         self.waiting = wait;
     }
 
-    pub fn report_fallback(&mut self, effect: String, env: &mut Env) {
-        let fallback = Fallback { client: env.config.label.clone(), effect }.printable();
-        self.tell(&Control::FallenBack(fallback.clone()), env);
-        self.fallback = Some(fallback);
+    pub fn introduce(&mut self, news: Control, env: &mut Env) {
+        self.tell(&news, env);
+        self.introductions.push(news);
     }
 
     /// Each monitor that has answered.

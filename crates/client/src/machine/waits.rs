@@ -67,9 +67,9 @@ impl ClientMachine {
         self.env.waits.outside = wait;
     }
 
-    /// Has `rankfs status` show that this client's mount has had to fall back.
-    pub fn report_fallback(&mut self, effect: String, out: &mut super::Out) {
-        self.monitors.report_fallback(effect, &mut self.env);
+    /// Tells the monitors, now and whenever it connects to one, something that `status` shows of this client.
+    pub fn introduce(&mut self, news: rankfs_proto::control::Control, out: &mut super::Out) {
+        self.monitors.introduce(news, &mut self.env);
         out.append(&mut self.env.out);
     }
 

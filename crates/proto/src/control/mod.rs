@@ -78,6 +78,8 @@ pub enum Control {
     Lull(Lull),
     /// From a mount to each monitor that it subscribes to. It stands for as long as that connection does.
     FallenBack(Fallback),
+    /// From a mount, to each monitor that it listens to.
+    Mounted(MountsBuild),
 }
 
 /// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.

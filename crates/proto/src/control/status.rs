@@ -24,6 +24,8 @@ pub struct ClusterStatus {
     pub stopped: Vec<StoppedClient>,
     /// Likewise.
     pub fallen_back: Vec<Fallback>,
+    /// One mount of each build that any mount runs.
+    pub mounts: Vec<MountsBuild>,
 }
 
 pub const MAX_STOPPED_NAMED: usize = 32;
@@ -58,6 +60,18 @@ pub struct ClientWait {
     pub cause: String,
     /// The wait is for somebody to mount or connect again, and the cause is what the client has lost.
     pub has_stopped: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MountsBuild {
+    pub build: String,
+    pub client: String,
+}
+
+impl MountsBuild {
+    pub fn printable(self) -> MountsBuild {
+        MountsBuild { build: printable(self.build), client: printable(self.client) }
+    }
 }
 
 impl ClientWait {

@@ -212,6 +212,7 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
         }
         let mount = mount?;
         tracing::info!("rankfs {} serves {}", crate::BUILD, path.display());
+        client.report_build(crate::BUILD.into());
         tokio::spawn(unmount_when_asked(stop, mount.entry()));
         let is_detached = args.detached;
         let on_ready = move |fallback| {
