@@ -23,7 +23,7 @@ from durable import (
     start_again,
 )
 from order import PATIENCE, fail_the_power
-from rig import case, expected_to_fail, sync
+from rig import case, sync
 
 NOBODY = 65534
 
@@ -139,12 +139,26 @@ def check_names_damaged_deposits(cluster, a, b):
     return check.returncode != 0 and "deposits of rank 1" in said, f"it ended with {check.returncode}: {said.strip()}"
 
 
-@case("A351")
-@expected_to_fail
-def copy_under_timeout_is_kept_if_its_original_is_removed(cluster, a, b):
-    """`timeout` puts its command in a process group of its own."""
-    mend = stall_rank_one(cluster, a)
-    run_job("timeout 60 cp zero/old one/copy; rm zero/old; sync zero", a)
+def copy_is_kept_if_its_original_is_removed(wrapper, cluster, a, b):
+    mend = stall_rank_one(cluster, a, lambda: (a / "one").chmod(0o777))
+    run_job(f"{wrapper} cp zero/old one/copy; rm zero/old; sync zero", a)
     fail_the_power(cluster, a, mend)
     seen = read(b / "zero/old"), read(b / "one/copy")
     return b"safe\n" in seen, f"the original and the copy hold {seen}"
+
+
+@case("A351")
+def copy_under_timeout_is_kept_if_its_original_is_removed(cluster, a, b):
+    """`timeout` puts its command in a process group of its own."""
+    return copy_is_kept_if_its_original_is_removed("timeout 60", cluster, a, b)
+
+
+@case("A351")
+def copy_in_another_session_is_kept_if_its_original_is_removed(cluster, a, b):
+    return copy_is_kept_if_its_original_is_removed("setsid -w", cluster, a, b)
+
+
+@case("A351")
+def copy_by_another_user_is_kept_if_its_original_is_removed(cluster, a, b):
+    as_nobody = f"setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups"
+    return copy_is_kept_if_its_original_is_removed(as_nobody, cluster, a, b)

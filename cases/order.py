@@ -64,8 +64,9 @@ def sync_of_another_file_keeps_a_step_through_a_loss_of_power(cluster, a, b):
 
 
 @case("A1")
-def sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it(cluster, a, b):
-    """No deposit can be stored. The job's sync of a file on rank 0 must then wait, and another job's must not."""
+def steps_after_one_at_a_stalled_rank_wait_only_until_that_is_deposited(cluster, a, b):
+    """No deposit can be stored. The job's sync of a file on rank 0 must then wait, and so must the next step of another
+    process group, which may be the same script's. Reads must not. Both go on once it can, while the rank still stalls."""
     mend = stall_rank_one(cluster, a)
 
     def start(script):
@@ -76,13 +77,14 @@ def sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it(cluster, a, b):
     thaw = freeze(cluster, [it for it in cluster.folder.glob("cluster/store/metadata/*/deposits.1*") if it.is_dir()])
     user = start("mkdir one/made; sync zero/old")
     waits = outcome(user.wait, within=3) == "waits"
-    bystander = start("echo data > zero/other; sync zero/other zero").wait(PATIENCE)
-    waits = waits and user.poll() is None
+    reader = start("cat zero/old >/dev/null; ls zero >/dev/null").wait(PATIENCE)
+    follower = start("echo data > zero/other; sync zero/other zero")
+    waits = waits and outcome(follower.wait, within=3) == "waits" and user.poll() is None
+    waits = waits and not (b / "zero/other").exists()
     thaw()
-    status = user.wait(PATIENCE)
+    statuses = reader, user.wait(PATIENCE), follower.wait(PATIENCE)
     mend()
-    seen = f"the bystander ended with {bystander}, and the job {'waited' if waits else 'did not wait'}"
-    return waits and bystander == status == 0, seen
+    return waits and statuses == (0, 0, 0), f"they {'waited' if waits else 'did not wait'}, and ended with {statuses}"
 
 
 @case("A7")

@@ -1,12 +1,12 @@
 # A351. A script's steps lose their order if one runs in a process group of its own
 
-State: open
+State: mended
 
-**How it shows.** `timeout 60 cp zero/old one/copy; rm zero/old` runs while the journal of the copy's rank stalls, and the power then fails. Neither file is left.
-`copy_under_timeout_is_kept_if_its_original_is_removed` stages that, and is expected to fail. The same script loses both on `44879182`, so deposits did not bring it.
+**How it showed.** `timeout 60 cp zero/old one/copy; rm zero/old` ran while the journal of the copy's rank stalled, and the power then failed. Neither file was left.
+The same script loses both on `44879182`.
 
-**Cause.** A job is one user's process group, and only a job's steps are ordered. `timeout`, `setsid` and an interactive shell start a new group, and `sudo` changes the user. The documents say so, but nothing in such a script does.
+**Cause.** Only the steps of one user's process group were ordered. `timeout`, `setsid` and an interactive shell start a new group, and `sudo` changes the user.
 
-**Leads.** Neither was built, since each changes what unrelated jobs cost each other, and that must be measured first.
-- A job could be a terminal session. That covers `timeout` and interactive shells, and not `setsid`.
-- A removal, rename or overwrite could wait for all of its mount's earlier steps at other ranks. With deposits that is one write to a journal, or 100 ms past a dead rank. It guesses nothing, and leaves only markers unordered.
+**Mend.** All the steps of a mount, or of a connection of the C library, have one order ([journal 215](215-one-order-for-a-client.md)).
+
+**Tests.** The three cases of A351 in `cases/deposits.py` copy under `timeout`, under `setsid` and as another user. Each lost both files before. The simulator's judge now orders all of a client's steps.

@@ -133,7 +133,7 @@ pub struct Caller {
     pub process: Option<u32>,
 }
 
-/// One user's processes in one process group. A sync covers all of its job's changes.
+/// One user's processes in one process group. A file's failed commit is reported once to each job that wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Job {
     pub uid: u32,
@@ -143,6 +143,12 @@ pub struct Job {
 impl Caller {
     pub fn job(&self) -> Option<Job> {
         Some(Job { uid: self.uid, process_group: self.process_group? })
+    }
+
+    /// Whether its changes and syncs come after all of its client's earlier changes, at whatever rank. A program that knows
+    /// only system calls cannot see which of those are safe yet.
+    pub fn is_ordered(&self) -> bool {
+        self.process_group.is_some()
     }
 
     pub fn root() -> Caller {

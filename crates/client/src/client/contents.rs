@@ -109,14 +109,6 @@ impl Client {
         self.0.driver.read(|shell, _| shell.contents.machine.note_begun(opening));
     }
 
-    pub(crate) fn begin_shared_write_back(&self, ino: Ino) {
-        self.0.driver.read(|shell, _| shell.contents.machine.begin_shared_write_back(ino));
-    }
-
-    pub(crate) fn end_shared_write_back(&self, ino: Ino) {
-        self.0.driver.read(|shell, _| shell.contents.machine.end_shared_write_back(ino));
-    }
-
     pub(crate) fn note_listing(&self, dir: Handle, files: impl Iterator<Item = Handle>) {
         self.0.driver.read(|shell, _| shell.contents.machine.note_listing(dir.rank, files));
     }

@@ -228,11 +228,6 @@ impl Backlog {
         self.pieces.len() > self.committing || !self.buffers.is_empty()
     }
 
-    /// Who wrote the commit that has been begun.
-    pub fn committers(&self) -> impl Iterator<Item = Writer> {
-        self.pieces.iter().take(self.committing).map(|piece| piece.writer)
-    }
-
     pub fn is_full(&self, settings: &Settings) -> bool {
         self.pieces.len() + self.buffers.len() >= settings.file_pieces
     }

@@ -44,15 +44,6 @@ impl Contents {
         self.wake_waiters(ino);
     }
 
-    /// Until the matching end, each commit of this open file counts as a step of every job.
-    pub fn begin_shared_write_back(&mut self, ino: Ino) {
-        self.woken(ino).shared_write_backs += 1;
-    }
-
-    pub fn end_shared_write_back(&mut self, ino: Ino) {
-        self.woken(ino).shared_write_backs -= 1;
-    }
-
     /// Sends the file's next commit, if it is time.
     pub(super) fn commit(&mut self, client: &mut ClientMachine, ino: Ino) {
         let settings = self.settings;
@@ -113,8 +104,6 @@ impl Contents {
             room: settings.room_for(is_small_file, file.has_compacted),
             ..Write::default()
         };
-        let jobs = file.backlog.committers().filter_map(|writer| writer.job).collect();
-        client.note_writers(ino, jobs, file.shared_write_backs > 0);
         let change = Change::Write { file: file.handle, write };
         self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
         file.committer = Committer::Sent(commit, file.seen());

@@ -32,8 +32,6 @@ pub struct File {
     /// For whom the backlog is committed, and who pays for it.
     pub writer: Caller,
     pub share: Share,
-    /// How many write-backs of unknown authors are under way.
-    pub shared_write_backs: usize,
     /// When the last write was acknowledged.
     pub written: Timestamp,
     /// When the backlog is committed if nobody asks sooner.
@@ -94,7 +92,6 @@ impl File {
         File {
             handle,
             openings: BTreeSet::new(),
-            shared_write_backs: 0,
             backlog,
             hold: None,
             is_removed: false,

@@ -31,7 +31,7 @@ pub use self::{
     directory::{Directory, Listing, ListingShare},
     holes::Region,
     locks::Job,
-    opening::{File, SharedWriteBack},
+    opening::File,
     xattrs::CAPABILITIES,
 };
 use crate::{

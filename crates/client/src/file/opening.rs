@@ -69,12 +69,6 @@ impl File {
         &self.caller
     }
 
-    /// For a mapping's pages, to which anybody may have stored. While the result is kept, the file's commits are steps of every job.
-    pub fn write_back_for_every_job(&self) -> SharedWriteBack<'_> {
-        self.client().begin_shared_write_back(self.handle().ino);
-        SharedWriteBack(self)
-    }
-
     /// Up to `length` bytes; fewer only at the end of the file.
     pub async fn read(&self, offset: u64, length: usize) -> Result<Bytes> {
         let (mut parts, mut done) = (Vec::new(), 0);
@@ -240,14 +234,6 @@ impl File {
 
     pub(super) fn client(&self) -> &Client {
         &self.inode.shared.client
-    }
-}
-
-pub struct SharedWriteBack<'a>(&'a File);
-
-impl Drop for SharedWriteBack<'_> {
-    fn drop(&mut self) {
-        self.0.client().end_shared_write_back(self.0.handle().ino);
     }
 }
 

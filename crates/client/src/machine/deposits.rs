@@ -1,6 +1,6 @@
 //! Handing a late rank's unsafe requests to another rank, which stores them where no eviction can pass them by.
 //!
-//! They stay in the window, and are replayed as ever. A deposit only lets their jobs go on [elsewhere](super::sequences).
+//! They stay in the window, and are replayed as ever. A deposit only lets the client go on [elsewhere](super::sequences).
 //! It has *all* of the session's early replies that come before, whoever made them, since a later one may build on any.
 
 use std::time::Duration;

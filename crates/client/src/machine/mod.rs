@@ -13,7 +13,7 @@
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `stop` | fails every call, once an eviction has robbed the client of something |
-//! | `sequences`, `deposits` | keep a job's steps in their order across ranks, even past a dead one |
+//! | `sequences`, `deposits` | keep the client's steps in their order across ranks, even past a dead one |
 //! | `versions` | keeps a change from naming a version of a file that an eviction may yet take back |
 //! | `censuses` | tells the ranks what is open |
 //! | `programs` | tells the ranks which programs run here |
@@ -120,8 +120,6 @@ pub struct ClientMachine {
     /// Since the held changes were last placed, an early reply has become safe or been deposited.
     steps_have_settled: bool,
     syncs: Vec<Sync>,
-    /// For a file whose commit is about to be asked for, the jobs that wrote it.
-    writers: BTreeMap<Ino, syncs::Authors>,
     locks: Locks,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
@@ -154,7 +152,6 @@ impl ClientMachine {
             resting: Vec::new(),
             steps_have_settled: false,
             syncs: Vec::new(),
-            writers: BTreeMap::new(),
             locks: Locks::default(),
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
@@ -197,13 +194,10 @@ impl ClientMachine {
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
-                let others = self.take_other_writers(&caller, &change);
                 self.place(Order {
                     ticket,
                     serial,
                     named,
-                    other_jobs: others.jobs.into_iter().collect(),
-                    is_of_every_job: others.is_every_job,
                     is_held: false,
                     caller,
                     grounds: Box::default(),

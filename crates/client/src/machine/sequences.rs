@@ -1,9 +1,12 @@
-//! Keeping a job's steps in their order across ranks, so that whatever survives of a job is a prefix of its steps.
+//! Keeping a client's steps in their order across ranks, so that no step survives a fault unless all before it do.
 //!
 //! One session's changes are kept or lost in their order, but two ranks know nothing of each other's. So a change leaves
-//! only when nothing that its job was told before by another rank can still be lost: each such step is safe, or has been
-//! [deposited](super::deposits). The rule has no exception, and asks nothing about a job's processes. With every rank well it
-//! costs one write to a journal whenever a job changes ranks.
+//! only when nothing that the client was told before by another rank can still be lost: each such step is safe, or has been
+//! [deposited](super::deposits). With every rank well that costs one write to a journal whenever the client changes ranks.
+//!
+//! The rule does not ask whose steps they are. Any process of a node can tell any other that it has done something, by a
+//! pipe, a signal or its exit, and the file system sees none of that. It holds for the callers that know only system calls.
+//! A program on the Rust library is told when each change is safe, and orders them itself.
 
 use std::time::Duration;
 
@@ -34,7 +37,7 @@ impl ClientMachine {
         None
     }
 
-    /// A timer would add milliseconds each time that a job changes ranks.
+    /// A timer would add milliseconds each time that the client changes ranks.
     pub(super) fn place_held_changes(&mut self) {
         if std::mem::take(&mut self.steps_have_settled) {
             let held: Vec<_> = self.resting.extract_if(.., |(_, order)| order.is_held).collect();
@@ -43,14 +46,13 @@ impl ClientMachine {
     }
 
     fn ranks_of_steps_before(&self, order: &Order, own: RankId) -> Vec<RankId> {
-        if !order.alters_files() || !order.has_job() || Breach::UnorderedSteps.planted() {
+        if !order.alters_files() || !order.caller.is_ordered() || Breach::UnorderedSteps.planted() {
             return Vec::new();
         }
         let others = self.sessions.iter().filter(|(rank, _)| **rank != own);
         let with_steps = others.filter(|(_, session)| {
             let mut before = session.window.early().take_while(|(_, _, early)| early.serial < order.serial);
-            before
-                .any(|(_, sent, early)| is_step_at_risk(&sent.order, early) && sent.order.shares_a_job(order))
+            before.any(|(_, sent, early)| is_step_at_risk(&sent.order, early))
         });
         with_steps.map(|(&rank, _)| rank).collect()
     }

@@ -1,20 +1,13 @@
 //! Waiting for early replies to be safe.
 //!
 //! A sync of an inode covers three kinds of early reply: those that touched the inode, at whatever rank it was then;
-//! those of its caller's job, at any rank, since programs such as git count on a sync to save the names that they
-//! made before it; and all those of the inode's own rank, which cost no further wait. So it never waits for a rank
-//! that neither the inode nor the job has used. For the second kind a [deposit](super::deposits) is enough, so it does
-//! not wait long for a dead rank that only the job has used.
+//! all those of the inode's own rank, which cost no further wait; and all of the client's other [steps](super::sequences), at
+//! any rank, since programs such as git count on a sync to save the names that were made before it. For the last kind a
+//! [deposit](super::deposits) is enough, so a sync does not wait long for a dead rank that its inode was never on.
 
 use std::collections::BTreeSet;
 
-use rankfs_proto::{
-    Caller, Handle, Ino, RankId,
-    access::Job,
-    ops::{Change, Write, WriteKind},
-    probe::Breach,
-    session::ToRank,
-};
+use rankfs_proto::{Caller, Handle, Ino, RankId, probe::Breach, session::ToRank};
 
 use super::{
     ClientMachine, Ticket, Value,
@@ -27,7 +20,8 @@ type Target = Option<(Ino, RankId)>;
 
 pub(super) struct Sync {
     ticket: Ticket,
-    caller: Caller,
+    /// See [`Caller::is_ordered`].
+    is_ordered: bool,
     target: Target,
     /// It covers no early reply with a higher serial.
     serial: u64,
@@ -56,24 +50,17 @@ impl Sync {
             Some((_, home)) if home == rank => Some(Need::Safe),
             Some(_) if Breach::OneRankSync.planted() => None,
             Some((ino, _)) if order.touched(Some(early.outcome.clone())).all(|touched| touched != ino) => {
-                self.caller.job().filter(|&job| order.is_step_of(job)).map(|_| Need::SafeOrDeposited)
+                self.is_ordered.then_some(Need::SafeOrDeposited)
             }
             _ => Some(Need::Safe),
         }
     }
 }
 
-/// Those whose writes are in a commit.
-#[derive(Default)]
-pub(super) struct Authors {
-    pub jobs: BTreeSet<Job>,
-    pub is_every_job: bool,
-}
-
 impl ClientMachine {
     pub(super) fn start_sync(&mut self, ticket: Ticket, caller: &Caller, of: Option<Handle>) {
         let (target, serial) = (self.target(of), self.env.next_serial());
-        let mut sync = Sync { ticket, caller: caller.clone(), target, serial, awaited: Vec::new() };
+        let mut sync = Sync { ticket, is_ordered: caller.is_ordered(), target, serial, awaited: Vec::new() };
         sync.awaited = self.awaited_by(&sync);
         sync.awaited.iter().for_each(|awaited| self.flush(awaited.rank));
         self.syncs.push(sync);
@@ -129,24 +116,6 @@ impl ClientMachine {
     /// Says whether the call was a sync that waited.
     pub(super) fn abandon_sync(&mut self, ticket: Ticket) -> bool {
         self.syncs.extract_if(.., |sync| sync.ticket == ticket).count() > 0
-    }
-
-    /// Says that the commit of this file which is about to be asked for has writes of all these jobs, or perhaps of any.
-    pub fn note_writers(&mut self, file: Ino, jobs: BTreeSet<Job>, is_every_job: bool) {
-        self.writers.insert(file, Authors { jobs, is_every_job });
-    }
-
-    pub(super) fn take_other_writers(&mut self, caller: &Caller, change: &Change) -> Authors {
-        let Change::Write {
-            file,
-            write: Write { kind: WriteKind::Place | WriteKind::Append | WriteKind::Rewrite { .. }, .. },
-        } = change
-        else {
-            return Authors::default();
-        };
-        let mut authors = self.writers.remove(&file.ino).unwrap_or_default();
-        authors.jobs.retain(|&job| Some(job) != caller.job());
-        authors
     }
 }
 

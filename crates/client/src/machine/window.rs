@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{
     Caller, Ino, Instant,
-    access::Job,
     lock::FileLock,
     ops::{Change, Outcome, Write, WriteKind},
     session::{Acked, Proviso, Request, RequestId, WINDOW},
@@ -27,10 +26,6 @@ pub(super) struct Order {
     /// It was asked for after the early replies with a lower one.
     pub serial: u64,
     pub caller: Caller,
-    /// A commit has one caller, and may also carry the writes of these.
-    pub other_jobs: Vec<Job>,
-    /// It writes back a mapping's pages, and nothing says who has stored to those.
-    pub is_of_every_job: bool,
     /// It rests until an earlier step at another rank can no longer be lost.
     pub is_held: bool,
     pub change: Change,
@@ -76,23 +71,6 @@ impl Order {
                 | Change::ReleaseBlocks { .. }
                 | Change::Write { write: Write { kind: WriteKind::Compact { .. }, .. }, .. }
         )
-    }
-
-    /// Those whose change it is.
-    pub fn jobs(&self) -> impl Iterator<Item = Job> {
-        self.caller.job().into_iter().chain(self.other_jobs.iter().copied())
-    }
-
-    pub fn has_job(&self) -> bool {
-        self.is_of_every_job || self.jobs().next().is_some()
-    }
-
-    pub fn is_step_of(&self, job: Job) -> bool {
-        self.is_of_every_job || self.jobs().any(|its| its == job)
-    }
-
-    pub fn shares_a_job(&self, other: &Order) -> bool {
-        if other.is_of_every_job { self.has_job() } else { other.jobs().any(|job| self.is_step_of(job)) }
     }
 
     /// Whether it is this call's, and may be left undone. Locks and blocks have state here that rests on the answer.

@@ -1,8 +1,8 @@
-//! A job's steps keep their order across ranks, and deposits let it pass a rank that is late.
+//! A client's steps keep their order across ranks, and deposits let it pass a rank that is late.
 
 use rankfs_client::{Ticket, Value, machine::Call};
 use rankfs_proto::{
-    Caller, Ino, RankId,
+    Caller, RankId,
     ops::{Change, Write, WriteKind},
     session::{Deposit, ToClient, ToRank},
 };
@@ -44,7 +44,6 @@ fn a_removal_or_a_marker_leaves_only_once_its_jobs_step_at_another_rank_is_safe(
     {
         let (mut stage, own) = (Stage::new(2).joined(&[0, 1]), job(1, 1));
         stage.answered_early(1, &own, output("copy"));
-        stage.answered_early(0, &job(1, 2), unlink("a stranger's"));
         let next = stage.begin_as(&own, change.clone());
         // A later step must not keep it waiting for ever.
         stage.answered_early(1, &own, output("later"));
@@ -102,23 +101,26 @@ fn a_deposit_is_enough_for_a_sync_of_another_file_and_not_for_the_files_own() {
 }
 
 #[test]
-fn a_write_back_is_a_step_of_every_job() {
-    let write_back = |stage: &mut Stage, rank| {
-        stage.machine.note_writers(Ino(5), [].into(), true);
-        Change::Write { file: handle(5, rank), write: Write { kind: WriteKind::Place, ..Write::default() } }
+fn a_step_comes_after_those_of_every_user_and_process_group() {
+    let write_back = |rank| Change::Write {
+        file: handle(5, rank),
+        write: Write { kind: WriteKind::Place, ..Write::default() },
     };
-    let (mapper, storer) = (job(1, 1), job(2, 2));
+    for next in [job(1, 2), job(2, 1), job(2, 2)] {
+        for (first, second) in [(write_back(1), unlink("in")), (create(handle(6, 1), "copy"), write_back(0))]
+        {
+            let mut stage = Stage::new(2).joined(&[0, 1]);
+            stage.answered_early(1, &job(1, 1), first);
+            stage.begin_as(&next, second);
+            let sync = stage.call(Call::Sync { caller: next.clone(), of: Some(ROOT) });
+            stage.pass(110);
+            let deposit = stage.deposits(0).remove(0);
+            assert_eq!(stage.result(sync), None);
 
-    let mut stage = Stage::new(2).joined(&[0, 1]);
-    let change = write_back(&mut stage, 1);
-    stage.answered_early(1, &mapper, change);
-    stage.begin_as(&storer, unlink("in"));
-    let sync = stage.call(Call::Sync { caller: storer.clone(), of: Some(ROOT) });
-    assert!(!stage.has_sent_a_change(0) && stage.result(sync).is_none());
-
-    let mut stage = Stage::new(2).joined(&[0, 1]);
-    stage.answered_early(1, &storer, create(handle(6, 1), "copy"));
-    let change = write_back(&mut stage, 0);
-    stage.begin_as(&mapper, change);
-    assert!(!stage.has_sent_a_change(0));
+            // Rank 1 stays silent, and holds up nobody any longer.
+            stage.confirm(&deposit);
+            assert!(stage.has_sent_a_change(0));
+            assert_eq!(stage.result(sync), Some(Ok(Value::Done)));
+        }
+    }
 }

@@ -33,12 +33,13 @@ impl Stage {
 }
 
 #[test]
-fn a_sync_waits_for_its_inode_and_its_job_at_any_rank_and_for_no_other_jobs() {
+fn a_sync_waits_for_its_inode_and_for_all_earlier_steps_at_any_rank() {
     let mut stage = Stage::new(2).joined(&[0, 1]);
     let (own, elsewhere) = (job(1, 1), handle(6, 0));
     stage.answered_early(1, &own, truncation(handle(5, 1)));
     assert!(stage.sync_waits(&job(2, 2), handle(5, 0)), "the handle is from before a move");
-    assert!(!stage.sync_waits(&job(1, 2), elsewhere) && !stage.sync_waits(&job(2, 1), elsewhere));
+    assert!(stage.sync_waits(&job(1, 2), elsewhere) && stage.sync_waits(&job(2, 1), elsewhere));
+    assert!(stage.sync_waits(&Caller::root(), handle(5, 0)) && !stage.sync_waits(&Caller::root(), elsewhere));
 
     let sync = stage.call(Call::Sync { caller: own, of: Some(elsewhere) });
     assert_eq!(stage.result(sync), None);

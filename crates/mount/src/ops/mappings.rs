@@ -68,7 +68,6 @@ impl Call {
         mut stored: Vec<Range<usize>>,
     ) -> Result<()> {
         let turn = self.mount.kernel.turn_to_write(open.id).await;
-        let _shared = open.file.write_back_for_every_job();
         if stored.is_empty() {
             // Storing what was there already is still a write, and `make` goes by its time.
             let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };

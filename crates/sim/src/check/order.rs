@@ -1,4 +1,4 @@
-//! What survives of a job is a prefix of its steps.
+//! What survives of a client's steps is a prefix of them, whoever took each.
 //!
 //! A step is a change that alters files. One comes *after* another if its call began once the other had been answered.
 
@@ -63,12 +63,12 @@ impl Record {
             && !matches!(self.call, Call::Change { change: Lock { .. } | ReserveBlocks { .. }, .. })
     }
 
-    /// Whether both are steps of one job, and this one came after the other.
+    /// Whether both are steps of one client, and this one came after the other.
     fn follows(&self, earlier: &Record) -> bool {
         self.client == earlier.client
             && earlier.reply.as_ref().is_some_and(|(answered, _)| answered.tick < self.began.tick)
             && self.is_step()
             && earlier.is_step()
-            && self.caller().job().is_some_and(|job| earlier.caller().job() == Some(job))
+            && self.caller().is_ordered()
     }
 }

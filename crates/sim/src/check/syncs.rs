@@ -19,13 +19,12 @@ impl History {
             record.client == client && record.reply.as_ref().is_some_and(|reply| reply.0.tick < began.tick)
         };
         let touches = |record: &Record| of.is_none_or(|node| record.touches(node.ino));
-        let is_of_its_job =
-            |record: &Record| caller.job().is_some_and(|job| record.caller().job() == Some(job));
+        let is_before_it = |record: &Record| caller.is_ordered() && record.caller().is_ordered();
         let story = |id| format!("{}\n{}", self.describe(sync), self.describe(id));
         for &id in self.unfinished().iter().filter(came_before) {
             let record = &self.records[id];
             promise!(
-                !touches(record) && (record.is_deposited || !is_of_its_job(record)),
+                !touches(record) && (record.is_deposited || !is_before_it(record)),
                 "a sync returned before a change was safe:\n{}",
                 story(id)
             );

@@ -63,6 +63,8 @@ pub struct Wiretap {
     pub deleted: BTreeMap<String, Instant>,
     /// In bytes, of the kinds that tasks send.
     pub largest_message: usize,
+    /// When anything last arrived from a client for a rank: a message of its session, or an appeal that names the rank.
+    pub signs_of_life: FxHashMap<(NodeId, RankId), Instant>,
     /// For each rank, the newest epoch that has written its journal or manifest.
     writers: FxHashMap<RankId, Epoch>,
     /// By connection.
@@ -83,6 +85,20 @@ impl Wiretap {
             original == outcome,
             "rank {rank} answered request {id} with {original:?}, then {outcome:?}"
         );
+    }
+
+    fn note_signs_of_life(&mut self, time: Instant, (from, _, link): Route, message: &Message) {
+        match message {
+            Message::ToRank(_) => {
+                self.signs_of_life.extend(self.sessions.get(&link).map(|&(rank, _)| ((from, rank), time)))
+            }
+            Message::Control(control) => {
+                if let Control::Appeal { seats, .. } = &**control {
+                    self.signs_of_life.extend(seats.iter().map(|&(rank, _)| ((from, rank), time)));
+                }
+            }
+            _ => {}
+        }
     }
 
     fn see_map(&mut self, map: &Arc<RankMap>) {
@@ -127,7 +143,8 @@ impl Watcher for Wiretap {
         }
     }
 
-    fn arrived(&mut self, _: Instant, route: Route, message: &Message) {
+    fn arrived(&mut self, time: Instant, route: Route, message: &Message) {
+        self.note_signs_of_life(time, route, message);
         match message {
             Message::ToRank(ToRank::Change(_)) => self.cue(CueKind::ChangeArrives, route),
             Message::ToRank(ToRank::Replay { .. }) => self.cue(CueKind::ReplayArrives, route),

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use rankfs_proto::{Instant, RankId};
+use rankfs_proto::{
+    Instant, RankId,
+    time::{DRIFT_PERCENT, EVICT_AFTER, PATH_TIMEOUT, RENEW_EVERY},
+};
 use rankfs_store::{Guard, Store};
 
 use super::Cluster;
@@ -319,7 +322,25 @@ impl Cluster {
         }
     }
 
-    pub(super) fn may_evict(&self, client: NodeId, rank: RankId) -> bool {
+    /// A cut at the holder harms no client, since that appeals. But it cannot before it has noticed, and a fault of its own may
+    /// strike first. This is how much of the client's silence such a cut explains. It is nothing unless the wire shows that the
+    /// rank has had no sign of the client for all the time that an eviction takes.
+    fn unnoticed_cut(&self, client: NodeId, holder: NodeId, rank: RankId) -> Duration {
+        let Some(&last_sign) = self.world.watcher.signs_of_life.get(&(client, rank)) else {
+            return Duration::ZERO;
+        };
+        if self.now() - last_sign < EVICT_AFTER * 100 / (100 + DRIFT_PERCENT) {
+            return Duration::ZERO;
+        }
+        let noticed = last_sign + RENEW_EVERY + PATH_TIMEOUT;
+        let cuts =
+            self.faults.estrangements.values().filter(|cut| cut.node == holder && cut.from.contains(&client));
+        let spans = cuts.map(|cut| (cut.began.max(last_sign), cut.ended.min(noticed)));
+        spans.filter(|(from, to)| from < to).map(|(from, to)| to - from).max().unwrap_or_default()
+    }
+
+    pub fn may_evict(&self, client: NodeId, holder: NodeId, rank: RankId) -> bool {
+        let unnoticed = self.unnoticed_cut(client, holder, rank);
         let (now, harm) = (self.now(), self.faults.harm.get(&client));
         let absent = |harm: &ActiveFault| {
             harm.before + if harm.faults > 0 { now - harm.since } else { Duration::ZERO }
@@ -338,7 +359,7 @@ impl Cluster {
                 && self.map().resolve(from) == self.map().resolve(rank)
                 && order.is_none_or(|order| !is_spent(from, order))
         };
-        (!self.faults.is_calm(now) && harm.is_some_and(|harm| absent(harm) > CLIENT_GRACE))
+        (!self.faults.is_calm(now) && harm.is_some_and(|harm| absent(harm) + unnoticed > CLIENT_GRACE))
             || self.faults.expelled.iter().any(expelled)
     }
 

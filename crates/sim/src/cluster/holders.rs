@@ -135,14 +135,14 @@ impl Cluster {
         }
     }
 
-    fn judge_evictions(&mut self, node: NodeId, rank: RankId, evicted: Vec<u64>) {
+    fn judge_evictions(&mut self, holder: NodeId, rank: RankId, evicted: Vec<u64>) {
         for (client, &node) in self.clients.iter().enumerate() {
             let id = self.client_id(node);
-            if id.is_some_and(|id| evicted.contains(&id)) && self.may_evict(node, rank) {
+            if id.is_some_and(|id| evicted.contains(&id)) && self.may_evict(node, holder, rank) {
                 self.history.note_just_eviction(client, rank);
             }
         }
-        self.world.watcher.cues.push(Cue { kind: CueKind::Evicts, from: node, to: node });
+        self.world.watcher.cues.push(Cue { kind: CueKind::Evicts, from: holder, to: holder });
     }
 
     fn count_prepared(&mut self, rank: RankId, epoch: Epoch, count: u32) {

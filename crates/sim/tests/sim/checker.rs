@@ -86,8 +86,10 @@ fn what_survives_of_a_job_must_be_a_prefix_of_its_steps() {
         });
         verdict.inspect_err(|failure| assert!(failure.contains("outlived"), "{failure}")).is_ok()
     };
-    assert!(is_accepted(1, [true, false]) && is_accepted(1, [false, false]) && is_accepted(2, [false, true]));
-    assert!(!is_accepted(1, [false, true]));
+    for second_job in [1, 2] {
+        assert!(is_accepted(second_job, [true, false]) && is_accepted(second_job, [false, false]));
+        assert!(!is_accepted(second_job, [false, true]));
+    }
 }
 
 #[test]

@@ -92,6 +92,36 @@ fn a_dead_client_that_nobody_waits_for_is_evicted_in_the_end_whatever_the_takeov
     assert_eq!(evictions(&scene, 1), 1);
 }
 
+/// Nothing of `A`'s reaches rank 1's holder, by a fault of the holder's. After `awake` it is paused too.
+fn cut_and_then_paused(awake: u64) -> (Scene, impl Fn(&Scene) -> bool) {
+    let mut scene = Scene::new(2, 0);
+    let (dir, client, holder) = (scene.dirs[1], scene.clients[A], scene.server(1));
+    let file = scene.by(A).make(dir, "f", Kind::File);
+    scene.by(A).open(file);
+    scene.inflict(Fault::Isolate { node: holder, from: vec![client], ways: Ways::In });
+    scene.run_for(seconds(awake));
+    scene.inflict(Fault::Pause(client));
+    (scene, move |scene: &Scene| scene.may_evict(client, holder, 1))
+}
+
+#[test]
+fn the_judge_counts_a_cut_that_a_client_had_no_time_to_notice_before_its_pause() {
+    let (mut scene, may_evict) = cut_and_then_paused(7);
+    scene.run_for(seconds(35));
+    assert!(!may_evict(&scene), "42 s of silence are too few");
+    scene.run_for(millis(4900));
+    assert_eq!(evictions(&scene, 1), 1);
+    scene.end();
+}
+
+#[test]
+fn the_judge_counts_no_cut_that_a_client_has_appealed_against() {
+    let (mut scene, may_evict) = cut_and_then_paused(20);
+    scene.run_for(millis(39_900));
+    assert!(!may_evict(&scene));
+    scene.end();
+}
+
 #[test]
 fn a_drain_does_not_wait_out_a_dead_client() {
     let (mut scene, _) = locked();
