@@ -88,7 +88,7 @@ pub struct Options {
     #[arg(long, help_heading = "Sizes", value_enum, value_delimiter = ',')]
     pub only: Vec<Sharing>,
 
-    /// The stages for which the command scenario runs its program, in turn
+    /// The stages for which the command scenario runs its program, in turn. For trees, some of software, scan, conda and workflow
     #[arg(long, help_heading = "Sizes", value_delimiter = ',', default_value = "run")]
     pub stages: Vec<String>,
     /// The command scenario's program, and its first arguments

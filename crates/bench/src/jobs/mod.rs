@@ -1,17 +1,19 @@
 //! Real programs, run through mounts, with contents. Work is handed from mount to mount, as a scheduler hands it
 //! from node to node, so no mount's cache answers for what another wrote.
 
+mod conda;
 mod software;
+mod task_tree;
 pub mod workflow;
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 
-pub use self::software::Software;
+pub use self::{conda::CondaPackage, software::Software, task_tree::TaskTree};
 use super::{layout::Place, session::Access};
 
 /// The mounts of the file system under test. Each stands for a compute node.
@@ -26,6 +28,11 @@ impl Nodes {
             );
         };
         Ok(Nodes(mounts))
+    }
+
+    /// One local directory stands for them all.
+    pub fn local(dir: &Path) -> Nodes {
+        Nodes(vec![dir.into()])
     }
 
     pub fn count(&self) -> usize {

@@ -74,7 +74,7 @@ enum Update {
 
 impl Workflow {
     pub fn make_references(&self) -> Result<()> {
-        fs::create_dir(self.on_driver(&self.folder(1, "references")))?;
+        fs::create_dir_all(self.on_driver(&self.folder(1, "references")))?;
         (0..REFERENCES).try_for_each(|n| self.write_noise(&self.reference(n), REFERENCE_BYTES))
     }
 

@@ -24,6 +24,7 @@ mod silent;
 mod slow_store;
 mod small_files;
 mod storm;
+mod trees;
 mod workflow;
 mod worst_day;
 
@@ -46,6 +47,8 @@ pub enum Scenario {
     Workflow,
     /// Through mounts: unpack, read, start, hard-link and delete a real software tree
     Programs,
+    /// Through mounts, beside the local disk: software trees, task directories, conda and a workflow, each at two sizes
+    Trees,
     /// Through mounts: pages of a large file are written at random, each with fsync, and then read at random
     RandomIo,
     /// Through mounts: time a program of your own, named after --. It is given a stage and a directory on each mount
@@ -106,6 +109,7 @@ impl Scenario {
         let (shape, script): (Shape, Script) = match self {
             Scenario::Workflow => (warm(4), workflow::run),
             Scenario::Programs => (warm(4), programs::run),
+            Scenario::Trees => (warm(4), trees::run),
             Scenario::RandomIo => (warm(1), random_io::run),
             Scenario::Command => (warm(4), command::run),
             Scenario::Pipeline => (warm(4), pipeline::run),
@@ -133,8 +137,14 @@ impl Scenario {
             Scenario::Flood => (warm(3), small_files::flood),
         };
         let usual_files = matches!(self, Scenario::Archive).then(|| options.scaled(archive::FILES));
-        let needs_mounts =
-            matches!(self, Scenario::Workflow | Scenario::Programs | Scenario::RandomIo | Scenario::Command);
+        let needs_mounts = matches!(
+            self,
+            Scenario::Workflow
+                | Scenario::Programs
+                | Scenario::Trees
+                | Scenario::RandomIo
+                | Scenario::Command
+        );
         let target = match &options.target {
             Target::Rankfs if needs_mounts => Target::RankfsMount,
             Target::Cephfs if needs_mounts => Target::CephFuse,
