@@ -65,3 +65,7 @@ A reader who wrote none of it attacked real mounts on the local store, for about
 **The changed tests** are as strict, given the rule, and so are the reversed verdicts. Two gaps were closed. No test of the machine still showed that a client which *goes on* after an eviction drops its cache and refuses
 changes that are tied to the old session. And the test that a file which has lost writes gets no new name had gone, though its rule had not.
 `rankfs chaos` accepts any stop that an eviction could explain, so only the simulator and the cases find a needless one.
+
+**A second reader** had 22 minutes on the local store, for this and for [held bytes](164-a-full-store-drops-no-byte.md#review). Six scripts moved 40 files at a time to another rank, by `cp`, `cat`, `dd` and `mv`, `tee -a`, `rsync` and a mapping.
+In two rounds of three they held a lock, and removed each input whatever the copy's status. Their mount was evicted at a random moment, in every fourth round just after a takeover. In 56 rounds it stopped 38 times, and no input went without its whole copy.
+A stop also ended an exit that waited for room, with the input kept, and a write-back that waited.

@@ -34,7 +34,7 @@ A run of `rankfs chaos` on RADOS, with four full pools and 42 killed holders, th
 records such a close apart, and the judge lets it land later. A second run broke only the limit on bystanders' waits, as the first had too, on a machine with a load of 116.
 
 ## What is left
-Stores through a mapping cannot be refused up front. Those beyond the buffers, 96 MiB for one user on one rank, are lost with an error. Waiting there would stop the kernel's write-back, and `msync` could not be killed.
+Stores through a mapping cannot be refused up front. Those beyond the buffers were at first lost with an error, and [now wait](bug-A313-stores-beyond-the-buffers-are-lost.md).
 An exit that waits cannot be killed either: make room, or remove the file.
 
 ## Review
@@ -45,3 +45,12 @@ Four users stalled on a stopped rank, and two others still wrote 100 MiB each to
 
 The change to the judge of names was too lax in one way: it let a client read its once held value for ever, even after others had replaced it. That now ends when another client has seen the value.
 It does not demand that held bytes land, which the simulator and the cases do. `rankfs chaos --faults fill-store,kill-holder` on RADOS, with two full pools and 47 killed holders, broke only the limit on bystanders' waits, by up to 628 ms at a load of about 100.
+
+**A second reader** attacked the mends of A310, A311, A312 and A315, and `contents/faults.rs`, for 22 minutes on the local store, beside [the stop](160-a-client-that-has-lost-something-stops.md#review). Ceph was not tried.
+All that broke had to do with mappings, but for A310's `rename`: [A420](bug-A420-held-close-stores-are-withdrawn.md), [A421](bug-A421-a-store-that-undoes-a-held-one-is-lost.md), [A422](bug-A422-an-exit-does-not-wait-for-held-stores.md),
+[B420](bug-B420-held-stores-undo-a-truncation.md) and [B421](bug-B421-a-refused-write-over-a-dirty-page-lands.md). After their mends, four runs of 200 s of random stores, writes and reads matched a model, through full pools and takeovers: 39,637 steps, 1,519 of them refused.
+
+- **Bytes that were refused for a damaged pack** kept their script waiting, and landed, when their writer was a thread, slept, unlocked, called `execve` or `close_range`, or had a child that closed, read or ran a program.
+  A stranger's `cat`, `stat`, `chmod`, `mv`, syncs, lock, append, `fallocate` and truncation to the same size did not end the hold.
+- **A pool that turned read-only** made writes, appends and mappings wait, and `status` named it.
+- **A seal** stayed refused through a takeover and an eviction. A312's and A315's cases passed, the first in a stricter form. Nothing new was tried against those two.
