@@ -165,10 +165,11 @@ def a_program_is_started_while_another_node_writes_it(cluster, a, b):
 @case("B252")
 def a_program_can_be_started_as_soon_as_its_maker_has_closed_it(cluster, a, b):
     file = os.open(a / "cat", os.O_WRONLY | os.O_CREAT, 0o755)
-    os.write(file, Path("/bin/cat").read_bytes()), os.fsync(file)
     seen = [outcome(start, b / "cat")]
+    os.write(file, Path("/bin/cat").read_bytes()), os.fsync(file)
+    seen.append(outcome(start, b / "cat"))
     os.close(file)
-    return [*seen, is_unharmed(start(b / "cat"))] == ["ETXTBSY", True], seen
+    return [*seen, is_unharmed(start(b / "cat"))] == ["ETXTBSY", "ETXTBSY", True], seen
 
 
 @case("B252")

@@ -20,6 +20,7 @@ State: mended, but for a limit
 | Over 1,024 programs at once | The next start fails with EAGAIN |
 
 Scripts are no longer announced, or the rank would refuse their writers. So a first start reads four bytes, which the kernel is about to read anyway.
+At first an empty file counted as a script, and beside a loop of `cp` one start in ten got ENOEXEC, which a shell turns into success.
 
 **What cannot be mended.** A job can still crash if its node has been silent for 45 s, or if the writer comes in the moment between a move and the node's arrival at the new rank, or was itself unannounced during a takeover.
 A silent node cannot be told from a dead one, and a dead node must not block a file for good. Keeping the old blocks for it has the same bound. Ending the job on its own node after 45 s is the crash itself.

@@ -54,14 +54,14 @@ impl Files {
         }
     }
 
-    /// One that cannot be read may be either.
+    /// One that is still empty, or cannot be read, may be either.
     async fn is_script(&self, caller: &Caller, file: Handle, core: &Core) -> bool {
         let (known, key) = (&self.0.scripts.0, (file.ino, core.version));
         if known.lock().get(&key).is_some() {
             return true;
         }
         let start = self.share(caller, file, Access::default()).read(0, ELF.len()).await;
-        let is_script = start.is_ok_and(|start| start != ELF);
+        let is_script = start.is_ok_and(|start| !ELF.starts_with(&start));
         if is_script {
             known.lock().put(key, ());
         }
