@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from access import issue, local_disk, mount_with
-from rig import become, case, expected_to_fail, fails, on, sync
+from rig import become, case, fails, on, sync
 
 ACCESS, DEFAULT = "system.posix_acl_access", "system.posix_acl_default"
 OWNER, MEMBER, FRIEND, STRANGER, GROUP = 7001, 7002, 7003, 7004, 7000
@@ -355,7 +355,6 @@ def noacl_lets_in_whom_a_list_shuts_out(cluster, a, b):
 
 
 @case("H281")
-@expected_to_fail
 def descriptor_shows_an_old_list(cluster, a, b):
     """Another node changes the lists of a file and a directory that are open here."""
     shared_with_a_friend(a / "file")

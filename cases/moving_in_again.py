@@ -145,7 +145,6 @@ def rsync_by_size_does_not_skip_a_file_without_contents(cluster, a, b):
 
 
 @case("C360")
-@expected_to_fail
 def an_opening_that_reads_nothing_moves_no_atime(cluster, a, b):
     aged(a / "f")
     os.close(os.open(a / "f", os.O_RDONLY))

@@ -22,3 +22,5 @@ No such kernel was at hand. The case `bound_file_vanishes_on_an_older_kernel` gi
 
 **Review.** Of older kernels, with a mount that was given an older version. The case failed on the old program and passed on the new. Of 302 removed files that the kernel had, only the two that were bound in other namespaces were left after 35 s.
 Those could be read, though their names had a space, a backslash, a newline or ` (deleted)`, and they were freed once their binds had gone.
+
+**Checked in the kernel's source.** `fuse_notify_prune` is the only notice that drops an unused inode by its number.

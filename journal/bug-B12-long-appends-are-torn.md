@@ -24,3 +24,5 @@ would have to return before its commit, which is [B46](bug-B46-appends-by-io-uri
 
 **With the lease on pages.** That other way is now built ([172](172-a-lease-on-pages.md)). An append of 256 bytes or more whose call cannot be seen takes the lease for its node alone, and a recall of that waits until the helper has had the file's lock.
 The case with io_uring went from 125 broken runs to none, and the race `long-appends` from failing every round to none. What is left is a recall that lapses. Each change of hands costs a recall and an errand of the helper's.
+
+**Checked in the kernel's source.** The loop of `fuse_get_user_pages` ends at `max_pages`.

@@ -28,3 +28,5 @@ It could hold that lock only while another node has the rank's. That would refus
 Two hangs with no fault were found and mended: [C53](bug-C53-directories-locked-in-one-order-deadlock.md) and [C54](bug-C54-stranger-waits-for-a-directorys-lock.md). One is left: jobs that each have a directory and try for the other's with `LOCK_NB` wait for ever, since neither is refused.
 `job_that_would_back_off_waits_for_ever` shows that, and is expected to fail. The mount also misses an unlock if the same descriptor is locked again within 20 ms, and keeps the rank's lock through it.
 A later review staged that: a job that lets go of one directory to take two in the agreed order waits for ever. `/proc` shows it just as it shows a job that kept the first, which must not lose it. `job_that_lets_go_to_keep_the_order_waits_for_ever` is expected to fail.
+
+**Checked in the kernel's source.** `fuse_dir_operations` still has neither operation.

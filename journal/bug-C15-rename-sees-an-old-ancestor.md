@@ -20,3 +20,5 @@ While the kernel has a directory twice, a rename of it into its own subtree that
 **Tried and failed.** To wait only 50 ms for the names above, and then rest: on a loaded machine the differential test found a wrong `..`. To take it for granted that the kernel had moved an entry, unless the next look-up showed otherwise: that race then gave an ESTALE. A place now stays in doubt until the kernel has asked about the directory there.
 
 **Review.** Somebody else killed rank 0, and then a rank in the middle, for two minutes with no standby, and stopped rank 0 for one. Jobs that used relative paths on a healthy rank, busy or idle until then, got no error and waited no longer than one that used whole paths: 1.3 s at most, on a loaded machine. `relative_paths_go_on_while_the_ranks_above_are_down` keeps that. A job whose directory had been moved from or to the dead rank waited 5 s once, and by the code does so again every ten minutes. 300 relative paths cost under ten requests, on a squashed or a confined mount too. An alias is not listed, and a closed parent closes it. But it could be forged ([C40](bug-C40-an-alias-moves-a-strangers-directory.md)), and changes missed it ([C42](bug-C42-changes-of-an-alias-miss-its-directory.md)). It means nothing on another node, as the old path did not. pjdfstest passed its 8,798 tests afterwards.
+
+**Checked in the kernel's source.** `getcwd` calls only `d_unlinked` and `prepend_path`, and `fuse_notify` has no notice that moves an entry.

@@ -20,3 +20,5 @@ A tester's run of the outside check (seed 901014) gave ESTALE after one move, a 
 **Review.** On real processes, both cases fail on the old program and pass on the new. The mend as it was at `2a08049` brought a defect. A thread that called `stat` from one buffer every 2.5 s was taken to be on its second walk in all its later calls. It got EINTR four times in four where directories with mounts inside had been replaced, and three of three directories that it then found moved got aliases. The old program, and a new process for each call, had neither. That is [C185](bug-C185-a-slow-poller-has-no-second-walk.md).
 
 **What is left.** In a run of all the cases at `5d603c9`, on a busy machine, `a_slow_walk_through_a_move_and_a_new_owner_gives_estale` still got ESTALE for 1 of its 200 listings, where it had got 179. That was not traced. That case is unchanged, and must still pass when it is run by hand. `a_slow_walk_still_gives_estale_now_and_then` repeats it, and is expected to fail.
+
+**Checked in the kernel's source.** `__d_unalias` uses `mutex_trylock` and `inode_trylock_shared`, and gives ESTALE if either fails.

@@ -22,3 +22,5 @@ Nothing would end that but a lack of memory or the unmount, so it was undone. Th
 **Cost.** None.
 
 **Review.** On real processes, the case fails on the old program and passes on the new. No living directory lost its extended attribute in the trials of [C82](bug-C82-confined-mount-loses-a-removed-directory.md).
+
+**Checked in the kernel's source.** The kernel does not force this one. It is a clear error for a directory that has gone, and stays because the mend above kept such directories from being purged.

@@ -20,3 +20,5 @@ such a call the truth (`mount/src/process/paths.rs`). `a_trailing_slash_finds_an
 **Cost.** These calls now pay what C184 lists, and each look-up of such a name reads one more file of `/proc`.
 
 **Review.** On real processes, both cases fail before the mend and pass with it. C184's case makes the same calls and demands the same as before. Of 22 more calls, 19 gave ENOENT. As the mend was at `7c23973`, `stat`, `open` and `chmod` of a file's old name with a trailing slash still gave ENOTDIR, as on the old program.
+
+**Checked in the kernel's source.** `fuse_dentry_revalidate` leaves two answers: the old entry, which gives ENOTDIR, or its loss, which is C63. An attack on the mend found [C440](bug-C440-a-stranger-is-refused-at-an-old-name.md).

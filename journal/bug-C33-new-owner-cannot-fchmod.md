@@ -15,3 +15,5 @@ State: open
 **Cost.** None.
 
 **Review.** Somebody else stopped the mount's process, and `fchmod` gave EPERM all the same. So it makes no request, and a node that cannot be reached will give the old answer whatever is built, unless the `chown` waits for its eviction.
+
+**Checked in the kernel's source.** `fuse_do_setattr` begins with `setattr_prepare`, which only a mount without `default_permissions` overrides.

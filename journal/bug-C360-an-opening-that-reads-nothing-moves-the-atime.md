@@ -1,6 +1,6 @@
 # C360. An opening that reads nothing moves the time of access
 
-State: open
+State: mended, but for a limit
 
 **How it shows.** After `rsync -aU` into a mount, the copies had the present as their time of access: that rsync sets the times, and then opens the file for `fchmod`. `tar --atime-preserve` moved the time of a file with two names. A local disk and `44879182` keep both. The time is only ever too new, so a purge takes too little.
 
@@ -8,6 +8,19 @@ State: open
 
 **Cause.** Reads from the kernel's pages never reach a mount, so the `open` counts as the read ([journal 192](192-times-of-access.md)).
 
-**Why it is open.** A file with no pages could wait for its first read. But rsync's copy has just been written, and may have them. Dropping a file's pages whenever a read is due would be exact, and would empty the caches once a day. `-o noatime` avoids it.
+**Mend.** The mount arranges to see the first read (`mount/src/ops/atimes.rs`). If the kernel has no pages of the file, that read is a request, or for an empty file a request for the size.
+If it has some and the time is due to move, the `open` drops them first. That is the case of rsync's copy, and of a file whose time `tar` has just restored.
 
-**Test.** The case of C360, in `cases/moving_in_again.py`, is expected to fail.
+**What is left.** The pages stay, and the `open` counts, if the file is in use on that node: another opening reads it, or a read there has counted within a day, and the time has not been set back since.
+No mend can keep both promises here, that no read is missed and that reading again fetches nothing. With the pages in place, `fuse_cache_read_iter` sends no request for a read within the size, nor does a fault in a mapping, and the kernel keeps no time of its own for FUSE (`S_NOATIME`).
+Also, an opening that reads back only what it has itself written through the cache does not move the time.
+
+| Other mend, on paper | Why not |
+|---|---|
+| Drop the pages whenever the time is due | Each `link` moves the ctime and so makes it due. A reference genome that every job links would be fetched for every job |
+| Send that one opening round the cache | It fetches as much, and an `mmap` of it drops the pages too |
+| Watch the file with inotify | A mapping makes no event, so a purge could take a file that is in use |
+
+**Test.** The three cases of C360, which all fail without the mend.
+
+**Cost.** A file is fetched again if it was written through the cache and is then opened to read, or if no node has read it for a day. The `open` of a file with pages asks for its times if they are not cached. Neither was timed.

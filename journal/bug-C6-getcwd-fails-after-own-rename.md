@@ -18,3 +18,8 @@ After an exchange, or if the old name is taken again at once, the entry can stil
 
 **Review.** Someone who did not write it tried renames that fail or are undone, and found [C32](bug-C32-removed-directory-is-still-found.md), which is mended. They took the answer of C184 for one that a disk could give, which it is not.
 The case of the helper's walk fails on real processes just before that mend, and passes with it. After 25 s of renames and exchanges beside look-ups, `getcwd` was true in all four directories, no call had taken over 0.1 s, and the mount fell idle. The old program passed that race too.
+
+**A failure of the helper's case at a load of 100.** No record of it was kept, and reading found two ways in which a dropped entry was not brought back. The mount forgot which directory had left a name one second after the rename,
+counted up to the thread's *second* look-up, so any stall between the two lost it. It now counts up to the one before the first, since a request can wait in the kernel too. And it did nothing if that first look-up had found nothing, as between a rename and a `mkdir` of the old name.
+A third way: a look-up from before the rename that is answered after it puts the old place back into the mount's table, and the helper then gave up. It now finds the directory's true path.
+With the mount stopped at random for 1.1 s, the case failed 3 runs of 4 before these mends, 2 of 9 with the first two, and none of 9 with all three.

@@ -22,3 +22,5 @@ thread's memory, and gives a stand-in only for that path's last name (`mount/src
 
 **Review.** Somebody else ran both cases again after the mend of [C15](bug-C15-rename-sees-an-old-ancestor.md), with the same results.
 Another checked each place that notes that a directory has been locked. All run before the answer to a request for which the kernel holds that lock, so none can fall between a rename's two look-ups.
+
+**Checked in the kernel's source.** `fuse_lookup_init` sends the directory and the name, and none of the flags that would mark a rename. A rename that keeps its name could be told apart only by resolving both of its paths a second time. An attack with slashes, `.` and `..` in those paths found nothing.

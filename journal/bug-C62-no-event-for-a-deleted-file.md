@@ -20,3 +20,5 @@ If this mount has removed the file, it waits for no census. It does the same onc
 **Cost.** A timer for each removal of a file. One look-up at each census for a deleted file that a bind mount or an `O_PATH` descriptor still uses. Not measured.
 
 **Review.** Somebody else removed a second name of a running program, a bound socket, an open pipe, a mapped file, a watched one, one with an `O_PATH` descriptor, and both ends of a bind mount. Then they removed the last name of the program and of the bound file. All went on working, and the watcher was told of no deletion.
+
+**Checked in the kernel's source.** It is not quite true that no notice makes an event: `fuse_notify_delete` reaches `d_delete`. But no request tells of a watch, so each node would need a live lease on every inode that its kernel has. A watch on the directory hears only its own node.

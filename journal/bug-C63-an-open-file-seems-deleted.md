@@ -17,3 +17,5 @@ then has the new name.
 **Cost.** A look in the client's cache for each rename, and at `/proc` for a look-up that overlaps one of an open file. Not measured.
 
 **Review.** Somebody else ran the case for changes of the old name again. None of its 400 renames left the file looking deleted.
+
+**Under load** the case for changes of the old name failed in 2 of 16 runs, each time at one rename. The mount asked the client's cache whether the old name was an open file, and a change of that file or a lapse of the lease empties that. It now goes by what the rename's own look-up was given.

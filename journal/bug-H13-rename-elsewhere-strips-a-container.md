@@ -15,3 +15,5 @@ State: partly mended
 **What is left.** The EINTR, from a first `mkdir`, `chmod`, `rename` or the like of the old name: by the source above, the only other answers detach the mounts or let the call act on the moved directory. `old_name_of_a_directory_with_mounts_gives_eintr` is expected to fail. And by the code, mounts are still detached if they are newer than the search, or in a namespace with no process that the mount can see; if the new place is outside the mount or closed to a squashed root; or if the entry cannot be moved within 30 s, as when two such directories are exchanged.
 
 **Review.** Somebody else renamed a directory with a job but no mounts inside from another node, 60 times, and made and moved the old name here. No call failed, so the EINTR is only for directories with mounts inside, and is better than a bind that goes in silence.
+
+**Checked in the kernel's source.** `fuse_dentry_revalidate` spares the entry after EINTR and also after ENOMEM, which would be no better an answer.

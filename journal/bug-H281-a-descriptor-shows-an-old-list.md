@@ -1,6 +1,6 @@
 # H281. A descriptor can show an access list that another node has changed
 
-State: open
+State: mended
 
 **How it showed.** A file or a directory is open, and the kernel has fetched its list. Another node changes that. `fgetxattr` and `acl_get_fd` then give the old list, until an `fstat`, a look-up or a check of permission on this node.
 The same goes for the default list of a directory whose name is permanent. Nobody is *judged* by the old list: each check fetches it anew. `getfacl`, `cp`, `tar` and `rsync` call `stat` first.
@@ -9,9 +9,11 @@ The same goes for the default list of a directory whose name is permanent. Nobod
 
 **Cause.** With `FUSE_POSIX_ACL` the kernel answers such a call from its own copy, which has no lifetime. A mount with `nodefault_permissions` or `noacl` does not have the fault.
 
-**Why it is open.** Only a notice makes the kernel drop its copy, and the same notice makes it discard every answer about that inode's attributes that is on its way. One with each list would leave checks going by old modes ([H8](bug-H8-kernel-judges-by-the-old-mode.md)), and
-readers by old sizes, which is worse. One with each change would need a lease on everything that is open. Neither was built. It is of one kind with [C33](bug-C33-new-owner-cannot-fchmod.md).
+**Mend.** The kernel keeps no list (`mount/src/kernel/acls.rs`). `__get_acl` puts a sentinel in the inode before it asks, and caches the answer only if that is still there. A notice removes it, so the mount sends one before each answer. No pause can spoil that.
 
-**Test.** The case `descriptor_shows_an_old_list`, which is expected to fail. The differential test calls `fstat` first.
+Two readers had rejected this, because the notice also makes the kernel discard the attributes that are on their way, and checks would go by old modes ([H8](bug-H8-kernel-judges-by-the-old-mode.md)). But a discarded answer matters only if it has news.
+So after a new mode or owner the notices wait, until a thread that was told it has come back, or for a second at most. A notice then spoils one answer, as a late one always could. Sizes were safe already, since writes discard answers in the same way.
 
-**Review.** A second reader found no sound mend either. The kernel keeps every answer but an error, and a program's request looks just like that of a check, which must not fail.
+**Test.** `descriptor_shows_an_old_list` and `a_path_with_no_look_up_shows_the_new_list`, which fail without the mend. `a_new_mode_counts_at_once_beside_readers_of_the_list` guards against H8's return, and passed before too.
+
+**Cost.** One more system call for each list that the kernel asks for, and no more trips. `fstat` and then `fgetxattr`, within a second of another node's `chmod` of an inode in use, can wait for the rest of that second.

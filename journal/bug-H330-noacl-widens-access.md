@@ -15,3 +15,5 @@ The kernel keeps no attributes there for a sealed inode that has a list. Answeri
 **Test.** The case `noacl_lets_in_whom_a_list_shuts_out`. Before the mend the member could do all that the owner could. It passes on Linux 6.1 too.
 
 **Cost.** The request does not say which right is wanted. So on such a mount that caller also loses the rights that the list does give it. Nothing changes for inodes with no list, or on other mounts.
+
+**Review.** Forty random lists on pipes and directories were tried by each kind of user, by path and through an older `O_PATH` descriptor. Nobody could do more than on ext4.

@@ -15,3 +15,6 @@ As before, a kernel older than Linux 6.18 cannot be asked, and forgets inodes on
 **Test.** `inodes_with_long_access_lists_are_pruned_before_they_take_more_memory_than_plain_ones`. The trial above ran with and without the mend.
 
 **Cost.** Eight bytes for each known inode. Inodes with long lists lose their cached pages sooner.
+
+**Review.** An inode was weighed only at a look-up. Files that got their lists through the descriptor that made them, as with `cp -a`, were never weighed: the mount grew steadily, to 1,189 MiB at 150,000.
+It is now weighed after every change of what is known of it (`a_list_that_comes_after_the_look_up_is_weighed_too`).

@@ -18,6 +18,7 @@ use std::{
 };
 
 use nix::unistd::getpgid;
+use rankfs_proto::{Caller, Core, Kind};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
@@ -374,9 +375,12 @@ impl Stack {
             || self.0.contains("vfs_statx") && !is_statx_from_memory(call)
     }
 
-    /// It means to change the attributes of what its look-up finds, and walks again if that gives ESTALE.
-    pub fn sets_attributes_next(&self, is_directory: bool) -> bool {
-        self.is_in_any(&["utime", "chmod", "chown"]) || !is_directory && self.0.contains("truncate")
+    /// It means to change the attributes of what its look-up finds, and walks again if that gives ESTALE. False if the kernel
+    /// may refuse the caller by itself, with no request.
+    pub fn sets_attributes_next(&self, caller: &Caller, found: &Core) -> bool {
+        caller.owns(found) && self.is_in_any(&["utime", "chmod"])
+            || caller.is_root() && self.0.contains("chown")
+            || found.kind != Kind::Directory && self.0.contains("truncate")
     }
 
     pub fn is_in_any(&self, functions: &[&str]) -> bool {

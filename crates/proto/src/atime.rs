@@ -10,7 +10,8 @@ use crate::{Counts, Ino, Timestamp};
 
 /// In one message.
 pub const MAX_NOTES: usize = 256;
-const A_DAY: i64 = 86_400;
+/// In seconds.
+pub const A_DAY: i64 = 86_400;
 
 /// Says that an inode has been read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::{Mutex, Once};
 use rankfs_proto::{
-    Attr, Caller, Handle, Ino, RankId, Timestamp,
+    Attr, Caller, Counts, Handle, Ino, RankId, Timestamp,
     atime::{MAX_NOTES, ReadNote},
     ops::{Answer, Query},
 };
@@ -77,6 +77,26 @@ impl File {
         self.inode.is_being_read.store(true, Relaxed);
         self.inode.files().note(self.handle(), Some(thread));
     }
+
+    /// For an opening whose first read will be seen, or else the read by another opening that fetches those bytes for it.
+    pub fn await_first_read(&self) {
+        self.inode.awaits_read.store(true, Relaxed);
+    }
+
+    /// For any read that is seen. Says whether it was awaited. Later ones may not be seen, so it counts for as long as the
+    /// file stays open.
+    pub fn note_first_read(&self) -> bool {
+        let is_first = self.inode.awaits_read.swap(false, Relaxed);
+        if is_first {
+            self.inode.is_being_read.store(true, Relaxed);
+            self.inode.files().note_read(self.handle());
+        }
+        is_first
+    }
+
+    pub fn cached_counts(&self) -> Option<Counts> {
+        self.inode.files().cached_counts(self.handle())
+    }
 }
 
 impl Files {
@@ -85,12 +105,16 @@ impl Files {
         self.note(node, None);
     }
 
-    fn note(&self, node: Handle, opener: Option<u32>) {
-        let Shared { client, atimes, .. } = &*self.0;
-        let counts = match client.cached(&Caller::root(), &Read::GetAttr { node }) {
+    fn cached_counts(&self, node: Handle) -> Option<Counts> {
+        match self.0.client.cached(&Caller::root(), &Read::GetAttr { node }) {
             Some(Ok(Value::Attr(attr))) => Some(attr.counts),
             _ => None,
-        };
+        }
+    }
+
+    fn note(&self, node: Handle, opener: Option<u32>) {
+        let Shared { client, atimes, .. } = &*self.0;
+        let counts = self.cached_counts(node);
         let (at, replaces) = (rankfs_net::clock::now().wall, counts.map(|counts| counts.atime));
         let note = ReadNote { node: node.ino, at, replaces };
         if client.snapshot().is_none()

@@ -13,13 +13,22 @@ pub struct Inode {
     pub locks: Locks,
     /// One of its openings has been for reading, and moves its time of access.
     pub is_being_read: AtomicBool,
+    /// The next read that is seen counts for its time of access.
+    pub awaits_read: AtomicBool,
     _held: Held,
 }
 
 impl Inode {
     pub fn new(shared: Arc<Shared>, handle: Handle) -> Inode {
         let _held = shared.client.hold(handle.ino);
-        Inode { shared, handle, locks: Locks::default(), is_being_read: false.into(), _held }
+        Inode {
+            shared,
+            handle,
+            locks: Locks::default(),
+            is_being_read: false.into(),
+            awaits_read: false.into(),
+            _held,
+        }
     }
 
     pub fn files(&self) -> Files {

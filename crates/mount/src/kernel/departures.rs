@@ -6,7 +6,7 @@
 //! from the next request, in which a kernel that checks permissions asks for the attributes. A call that makes no such
 //! request must hear the truth at once, and the helper then brings a directory's entry back.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
@@ -16,6 +16,8 @@ use rustc_hash::FxHashMap;
 use super::{Found, Kernel, Node, stale::NEXT_REQUEST_WITHIN};
 
 const SWEEP_EVERY: usize = 256;
+/// For a thread that is held up between the look-up that drops an entry and its next one.
+const OCCUPANTS_KEPT_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Departures(Mutex<FxHashMap<(INodeNo, Name), Renamed>>);
@@ -29,13 +31,16 @@ impl LastOccupants {
     pub fn note(&self, place: (INodeNo, Name), id: INodeNo) {
         let mut occupants = self.0.lock();
         if occupants.len().is_multiple_of(SWEEP_EVERY) {
-            occupants.retain(|_, (_, left_at)| is_recent(Some(*left_at)));
+            occupants.retain(|_, (_, left_at)| left_at.elapsed() < OCCUPANTS_KEPT_FOR);
         }
         occupants.insert(place, (id, Instant::now()));
     }
 
-    pub fn of(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
-        self.0.lock().get(place).filter(|(_, left_at)| is_recent(Some(*left_at))).map(|&(id, _)| id)
+    /// The one whose entry a look-up may have been about, if the kernel sent that after this time.
+    pub fn of(&self, place: &(INodeNo, Name), sent_after: Option<Instant>) -> Option<INodeNo> {
+        let (id, left_at) = *self.0.lock().get(place)?;
+        (sent_after < Some(left_at + NEXT_REQUEST_WITHIN) && left_at.elapsed() < OCCUPANTS_KEPT_FOR)
+            .then_some(id)
     }
 }
 

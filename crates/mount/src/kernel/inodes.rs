@@ -5,7 +5,7 @@ use std::{collections::hash_map::Entry, sync::Arc, time::Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name};
+use rankfs_proto::{Attr, Core, Counts, Errno, Handle, Ino, Kind, Name, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
@@ -80,6 +80,8 @@ pub(super) struct Known {
     pub pages: pages::State,
     /// How many open file descriptions it has.
     pub openings: u32,
+    /// When a read on this node last counted, unless the time of access has been set here since.
+    last_read: Option<Timestamp>,
     pub truncations: Truncations,
     pub programs: Programs,
     pub links: Links,
@@ -88,7 +90,6 @@ pub(super) struct Known {
     /// The sealed tree that it is known to lie in.
     pub tree: Option<Arc<Tree>>,
     lookups: u64,
-    /// As of the last look-up.
     weight: usize,
     writing: Option<Arc<tokio::sync::Mutex<()>>>,
 }
@@ -202,7 +203,10 @@ impl Kernel {
 
     /// Notes the attributes that the kernel has asked for on behalf of the thread `pid`, which may be shown them.
     pub fn answer_stat(&self, id: INodeNo, pid: u32, attr: Attr) -> Attr {
-        self.inodes.with(id, |known| known.offer(attr.clone()));
+        self.inodes.with(id, |known| {
+            known.offer(attr.clone());
+            known.permissions.note_told(pid);
+        });
         self.offer_size(id, attr.core.size, false);
         if attr.counts.links == 1 {
             self.note_one_link(id, pid);
@@ -242,6 +246,18 @@ impl Kernel {
         self.inodes.with(id, |known| known.openings = known.openings.saturating_sub(1));
     }
 
+    pub fn last_counts(&self, id: INodeNo) -> Counts {
+        self.inodes.with(id, |known| known.attr.counts)
+    }
+
+    pub fn last_read(&self, id: INodeNo) -> Option<Timestamp> {
+        self.inodes.with(id, |known| known.last_read)
+    }
+
+    pub fn set_last_read(&self, id: INodeNo, at: Option<Timestamp>) {
+        self.inodes.with(id, |known| known.last_read = at);
+    }
+
     pub fn note_write(&self, id: INodeNo, pid: u32) {
         self.inodes.with(id, |known| known.links.note_write(pid));
     }
@@ -278,6 +294,13 @@ impl Known {
         }
     }
 
+    /// Brings its shard's sums up to date, since any answer may bring longer lists.
+    fn weigh(&mut self, weight: &mut usize, added: &mut usize) {
+        let old = std::mem::replace(&mut self.weight, weight_of(&self.attr.core));
+        *weight = *weight - old + self.weight;
+        *added += self.weight.saturating_sub(old);
+    }
+
     fn offer(&mut self, attr: Attr) {
         self.permissions.offer(&attr.core);
         self.attr = attr.clone();
@@ -303,7 +326,11 @@ impl Inodes {
 
     /// Gives the default if the kernel has forgotten the inode. It forgets none that is open, or that it is asking about.
     pub fn with<T: Default>(&self, id: INodeNo, act: impl FnOnce(&mut Known) -> T) -> T {
-        self.shard(id).lock().known.get_mut(&id).map(act).unwrap_or_default()
+        let Shard { known, weight, added } = &mut *self.shard(id).lock();
+        let Some(known) = known.get_mut(&id) else { return T::default() };
+        let outcome = act(known);
+        known.weigh(weight, added);
+        outcome
     }
 
     /// The inodes that are wanted, each with the directory and name by which it was last found.
@@ -351,6 +378,7 @@ impl Inodes {
             other_places: FxHashSet::default(),
             pages: pages::State::new(core.size),
             openings: 0,
+            last_read: None,
             truncations: Truncations::default(),
             programs: Programs::default(),
             links: Links::default(),
@@ -362,9 +390,6 @@ impl Inodes {
             writing: None,
         });
         known.lookups += 1;
-        let old_weight = std::mem::replace(&mut known.weight, weight_of(&core));
-        shard.weight = shard.weight - old_weight + known.weight;
-        shard.added += known.weight.saturating_sub(old_weight);
         if found_as.0 != helper::DIRECTORY {
             if known.found_as != found_as {
                 known.note_other_place(known.found_as.clone());
@@ -373,6 +398,7 @@ impl Inodes {
             (known.found_at, known.found_as) = (now, found_as);
         }
         known.offer(Attr { handle, core, counts: counts.unwrap_or(known.attr.counts) });
+        known.weigh(&mut shard.weight, &mut shard.added);
         known.attr.counts
     }
 
@@ -413,4 +439,18 @@ fn inodes_with_long_access_lists_are_pruned_before_they_take_more_memory_than_pl
     let times_the_limit =
         (shard.known.len() * core.acls.bytes()) as f64 / (MAX_KNOWN_IN_A_SHARD * size_of::<Known>()) as f64;
     assert!((0.5..1.5).contains(&times_the_limit), "{times_the_limit}");
+}
+
+#[test]
+fn a_list_that_comes_after_the_look_up_is_weighed_too() {
+    use rankfs_proto::acl::{Acl, Which, Who};
+    let (kernel, mut core) = (Kernel::new(Handle::ROOT, "/".into()), Core::new(Kind::Directory, 0));
+    let list = [Who::Owner].into_iter().chain((0..500).map(Who::User)).chain([
+        Who::OwningGroup,
+        Who::Mask,
+        Who::Others,
+    ]);
+    core.set_acl(Which::Default, Some(Acl::new(list.map(|who| (who, 4)).collect()).unwrap()));
+    kernel.answer_check(INodeNo::ROOT, 7, core.clone());
+    assert!(weight_of(&core) > 1 && kernel.inodes.shard(INodeNo::ROOT).lock().weight == weight_of(&core));
 }

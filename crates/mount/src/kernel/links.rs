@@ -169,10 +169,15 @@ impl Links {
     }
 
     /// For what makes the kernel drop the answers that it is waiting for, and leaves the count as it is.
-    pub fn note_write(&mut self, pid: u32) {
+    pub fn note_notice(&mut self, pid: u32) {
         if self.latest.is_some() {
             self.note_lowering(pid);
         }
+    }
+
+    /// A write does the same, but only when its thread next runs.
+    pub fn note_write(&mut self, pid: u32) {
+        self.note_notice(pid);
         self.last_write = Some((pid, Instant::now() + WRITER_RUNS_WITHIN));
     }
 

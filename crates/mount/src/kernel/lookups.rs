@@ -9,7 +9,7 @@ use std::{mem, time::Instant};
 
 use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
-use rankfs_proto::{Entry, Errno, Kind, Name};
+use rankfs_proto::{Entry, Errno, Ino, Kind, Name};
 use rustc_hash::FxHashMap;
 
 use super::{Found, Kernel, Node, Place, stale::NEXT_REQUEST_WITHIN};
@@ -32,6 +32,8 @@ struct LastLookup {
     /// None if the kernel was given nothing, or a stand-in.
     found: Option<Entry>,
     asked_at: Instant,
+    /// When its previous look-up came. This one may have waited in the kernel ever since.
+    sent_after: Option<Instant>,
     since: Since,
     /// The node ids that the thread was given at its last two names, the later first.
     given: [Option<((INodeNo, Name), INodeNo)>; 2],
@@ -94,9 +96,18 @@ impl LastLookups {
         }
         let last = shard.by_thread.get_mut(&pid);
         let since = Since::Nothing(last.as_ref().and_then(|last| last.source_for((place.0, place.1))));
+        let sent_after = last.as_ref().map(|last| last.asked_at);
         let (given, doubted) =
             last.map(|last| (mem::take(&mut last.given), last.doubted.take())).unwrap_or_default();
-        let lookup = LastLookup { place: (place.0, place.1.clone()), found, asked_at, since, given, doubted };
+        let lookup = LastLookup {
+            place: (place.0, place.1.clone()),
+            found,
+            asked_at,
+            sent_after,
+            since,
+            given,
+            doubted,
+        };
         let previous = shard.by_thread.insert(pid, lookup)?;
         previous.found.filter(|_| matches!(previous.since, Since::Removal))
     }
@@ -127,8 +138,15 @@ impl Kernel {
         (there.handle.ino == found.handle.ino && !has_ended()).then_some(source)
     }
 
+    /// The file that the thread was last given at one of the two names of its rename.
+    pub fn file_given_at(&self, pid: u32, place: &(INodeNo, Name)) -> Option<Ino> {
+        let id = self.last_lookups.given_at(pid, place).filter(|&id| self.directory(id).is_none())?;
+        Some(self.handle(id).ok()?.ino)
+    }
+
     /// For the answer to a look-up, before the kernel has it.
     pub fn note_given(&self, pid: u32, place: (INodeNo, Name), id: INodeNo) {
+        self.inodes.with(id, |known| known.permissions.note_told(pid));
         let mut shard = self.last_lookups.shard(pid);
         if let Some(LastLookup { given, .. }) = shard.by_thread.get_mut(&pid).filter(|_| pid != UNSEEN) {
             if given[0].as_ref().is_some_and(|(last, _)| *last != place) {
@@ -218,7 +236,7 @@ impl Kernel {
                 last.since = Since::Other;
                 Some(id)
             }
-            Since::Nothing(_) if last.found.is_some() => self.last_occupants.of(&last.place),
+            Since::Nothing(_) => self.last_occupants.of(&last.place, last.sent_after),
             _ => None,
         }
     }
@@ -247,7 +265,7 @@ impl Kernel {
 
 #[cfg(test)]
 mod tests {
-    use rankfs_proto::{Handle, Ino};
+    use rankfs_proto::Handle;
 
     use super::*;
 

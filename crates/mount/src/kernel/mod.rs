@@ -11,6 +11,7 @@
 //! | A file's link count | ENOENT from `link` | [`links`] and [`stand_ins`] |
 //! | What a change's look-ups found | Two renames that both succeed, or a living directory that is dead | [`lookups`], [`unseen`] and [`stand_ins`] |
 //! | A mode and an owner | A call that is judged by the old ones | [`permissions`] |
+//! | An access control list | `fgetxattr` shows the old one | [`acls`] |
 //! | An entry, while it is renamed | ENOENT from `getcwd`, or an open file that seems deleted | [`departures`] |
 //! | One place for each directory | An old `..`, a refused `rename`, or mounts that are detached | [`directories`] and [`moves`] |
 //! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
@@ -19,6 +20,7 @@
 //!
 //! No workaround grants access, and none makes a caller wait for what another process does in its own time.
 
+mod acls;
 mod departures;
 mod directories;
 mod helper;

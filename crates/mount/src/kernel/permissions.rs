@@ -1,18 +1,19 @@
 //! The mode and owner by which the kernel judges callers, if the mount has `default_permissions`.
 //!
 //! It asks for them before each check. But it drops the answer if anything has touched the inode meanwhile, and then
-//! judges by the old ones. Two things do that.
+//! judges by the old ones. Three things do that.
 //!
 //! - **An older answer that it takes in late.** Only one can, because it then drops all the rest. So a look-up and
 //!   the check that follows it are enough. A walk's first directory has no look-up, and is walked twice instead.
 //! - **A write.** Those can come without end, so the [`helper`](super::helper) touches a file that is open.
+//! - **The notice before an [access list](super::acls).** Those pause while there is news, so they count as one late answer.
 
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use rankfs_proto::{Attr, Core};
 
-use super::{Kernel, links::TAKEN_IN_WITHIN};
+use super::{Kernel, acls::News, links::TAKEN_IN_WITHIN};
 
 /// A touch needs the file's lock, and may need one that the caller holds.
 const TOUCH_PATIENCE: Duration = Duration::from_secs(2);
@@ -25,6 +26,8 @@ pub(super) struct Permissions {
     /// When it was last told others, unless it has surely taken these since.
     told_others_at: Option<Instant>,
     asked_at: Option<Instant>,
+    pub news: Option<Box<News>>,
+    last_notice: Option<Instant>,
 }
 
 type Rights = (u16, u32, u32);
@@ -35,7 +38,7 @@ fn rights(core: &Core) -> Rights {
 
 impl Permissions {
     pub fn new(core: &Core) -> Permissions {
-        Permissions { told: Some((rights(core), Instant::now())), told_others_at: None, asked_at: None }
+        Permissions { told: Some((rights(core), Instant::now())), ..Permissions::default() }
     }
 
     /// For an answer that the kernel may drop.
@@ -44,12 +47,26 @@ impl Permissions {
             && old != rights(core)
         {
             self.told_others_at = Some(at);
+            self.news = Some(News::new(self.last_notice).into());
         }
+    }
+
+    /// The latest offer goes to this thread.
+    pub fn note_told(&mut self, thread: u32) {
+        self.news.iter_mut().for_each(|news| news.note_told(thread));
+    }
+
+    /// It can spoil a newer answer, just as one with the old rights can.
+    pub fn note_notice(&mut self) {
+        let now = Instant::now();
+        self.told.iter_mut().for_each(|(_, at)| *at = now);
+        self.last_notice = Some(now);
     }
 
     /// For one that it always keeps.
     pub fn set(&mut self, core: &Core) {
         (self.told, self.told_others_at) = (Some((rights(core), Instant::now())), None);
+        self.news = None;
     }
 }
 
@@ -81,10 +98,11 @@ impl Kernel {
     }
 
     /// The attributes with which to answer a check. It shows them to nobody, so the counts may be old.
-    pub fn answer_check(&self, id: INodeNo, core: Core) -> Option<Attr> {
+    pub fn answer_check(&self, id: INodeNo, pid: u32, core: Core) -> Option<Attr> {
         self.inodes.with(id, |known| {
             known.attr.core = core.clone();
             known.permissions.offer(&core);
+            known.permissions.note_told(pid);
             Some(known.attr.clone())
         })
     }

@@ -27,7 +27,11 @@ pub struct MaybeAcl(Option<Xattr>);
 impl Call {
     pub async fn get_acl(self, id: INodeNo, which: Which, room: u32) -> Result<MaybeAcl> {
         let Shared { client, kernel, .. } = &*self.mount;
-        let core = match kernel.sealed(id) {
+        let sealed = kernel.sealed(id);
+        if self.mount.kernel_checks_acls && sealed.is_none() {
+            kernel.forbid_keeping_acl(id, self.pid).await;
+        }
+        let core = match sealed {
             _ if id == HELPER_DIRECTORY => return Ok(MaybeAcl(None)),
             Some(node) => node.attr.core.clone(),
             None => match client.core(&self.caller, self.handle(id)?).await.map_err(Errno::from) {

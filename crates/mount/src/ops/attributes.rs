@@ -105,6 +105,9 @@ impl Call {
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         kernel.check_not_misled(self.pid, id).await?;
+        if set.atime.is_some() {
+            kernel.set_last_read(id, None);
+        }
         // A later write-back would move the time again, and take the set-id bits. During a truncation the kernel writes
         // nothing back.
         let sets_id = set.mode.is_some_and(|mode| mode & (SET_UID | SET_GID) != 0);

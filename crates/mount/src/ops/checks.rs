@@ -35,11 +35,12 @@ impl Call {
         kernel.check_not_misled(pid, id).await?;
         let Some(known) = kernel.directory(id).filter(|_| self.mount.kernel_checks_permissions) else {
             let attr = self.clone().getattr(id, file.is_some()).await?;
-            // A read through the cache that begins beyond this size would find the end, and never reach us.
-            if file.is_some_and(|file| {
-                self.mount.open_files.get(file).is_ok_and(|open| open.file.is_unreadable())
-            }) {
-                return Err(Errno::Io);
+            if let Some(open) = file.and_then(|file| self.mount.open_files.get(file).ok()) {
+                // A read through the cache that begins beyond this size would find the end, and never reach us.
+                if open.file.is_unreadable() {
+                    return Err(Errno::Io);
+                }
+                self.note_size_asked(&open, &attr);
             }
             if file.is_none() {
                 self.check_not_asked_to_write(&attr).await?;
@@ -101,7 +102,7 @@ impl Call {
         }
         if process::waits_in(self.pid, CHECK).await
             && let Ok(core) = client.core(&self.caller, node).await
-            && let Some(attr) = kernel.answer_check(id, core)
+            && let Some(attr) = kernel.answer_check(id, self.pid, core)
         {
             return Ok(attr);
         }

@@ -141,16 +141,17 @@ impl Call {
             return Err(Errno::Stale);
         }
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        // Its reads may all come from the kernel's pages.
-        if access.read && flags & libc::O_NOATIME == 0 && self.mount.atimes.files {
-            file.note_opened_to_read(self.pid);
-        }
+        let moves_atime = access.read && flags & libc::O_NOATIME == 0 && self.mount.atimes.files;
+        let pages_hide_reads = moves_atime && self.watch_for_reads(id, &file).await;
         let mut open = OpenFile::new(&self, file, flags);
         if access.execute {
             let program = self.as_program(&open.file, &core).await?;
             open.program = self.mount.kernel.begin_program(id, program).await?;
         }
-        open.pages = self.pages(id).open(flags, self.pid, open.program.is_some()).await?;
+        open.pages = self.pages(id).open(flags, self.pid, open.program.is_some() || pages_hide_reads).await?;
+        if moves_atime {
+            self.count_unseen_reads(&open);
+        }
         Ok(open)
     }
 
@@ -163,6 +164,7 @@ impl Call {
         fills_cache: bool,
     ) -> Result<Option<Bytes>> {
         let open = self.mount.open_files.get(file)?;
+        self.note_read(&open);
         if open.is_sealed {
             self.read_file(open.id, &open.file, offset, length).await.map(Some)
         } else if fills_cache {

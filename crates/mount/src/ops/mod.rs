@@ -1,6 +1,7 @@
 //! The operations. The rank checks permissions, except for `open` and `access`, which never reach it.
 
 mod acls;
+mod atimes;
 mod attributes;
 mod checks;
 mod contents;

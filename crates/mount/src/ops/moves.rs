@@ -245,7 +245,10 @@ impl Call {
         tokio::spawn(async move {
             let (kernel, position) = (&mount.kernel, mount.kernel.position(id)?);
             kernel.note_dropped(id, (position.parent, &position.name));
-            if mount.has_left(id, &position).await? || !mount.is_way_to(position.parent).await {
+            // A look-up from before the rename may have been answered after it, and have put the old place back.
+            if mount.has_left(id, &position).await? {
+                return mount.clone().follow(id, position).await.then_some(());
+            } else if !mount.is_way_to(position.parent).await {
                 return None;
             }
             kernel.walk(kernel.directory_path(id)?).await.ok()

@@ -103,7 +103,7 @@ impl Call {
         let (found, stack) = self.asks_again_about(dir, name).await?;
         let is_directory = found.core.kind == Kind::Directory;
         // Any other call would be done with the old name before it could be put right.
-        if !(stack.sets_attributes_next(is_directory)
+        if !(stack.sets_attributes_next(&self.caller, &found.core)
             || self.asks_for_attributes_next(Some(&stack), is_directory).await)
         {
             return None;

@@ -73,7 +73,7 @@ impl Call {
         // An exchange leaves neither name empty.
         let leaves = mode != RenameMode::Exchange;
         let departure = leaves
-            .then(|| self.mount.kernel.begin_departure(from.clone(), self.open_file_at(source)))
+            .then(|| self.mount.kernel.begin_departure(from.clone(), self.open_file_at(&from, source)))
             .flatten();
         let rename = |replaced| Change::Rename {
             from_dir: source.0,
@@ -108,9 +108,14 @@ impl Call {
         }
     }
 
-    fn open_file_at(&self, place: (Handle, &[u8])) -> Option<INodeNo> {
+    /// The cache may have lost what the rename's own look-up found.
+    fn open_file_at(&self, asked: &(INodeNo, Name), place: (Handle, &[u8])) -> Option<INodeNo> {
         let Shared { files, kernel, .. } = &*self.mount;
-        self.file_at(place).filter(|&file| files.is_open(file)).map(|file| kernel.id(file))
+        kernel
+            .file_given_at(self.pid, asked)
+            .or_else(|| self.file_at(place))
+            .filter(|&file| files.is_open(file))
+            .map(|file| kernel.id(file))
     }
 
     /// So that the file is whole when it appears under another name. It fails while a full store keeps it from that.
