@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from atimes import A_WHILE, LONG_AGO, aged, atime
+from atimes import A_WHILE, LONG_AGO, aged, atime, has_moved
 from moving_in import LISTING, differences, imports
 from rig import case, expected_to_fail
 
@@ -150,3 +150,14 @@ def an_opening_that_reads_nothing_moves_no_atime(cluster, a, b):
     os.close(os.open(a / "f", os.O_RDONLY))
     time.sleep(A_WHILE)
     return atime(b / "f") == LONG_AGO, f"its atime is {atime(b / 'f')}"
+
+
+@case("C450")
+def a_second_read_counts_after_another_node_has_set_the_atime_back(cluster, a, b):
+    aged(a / "f")
+    os.link(a / "f", a / "second")
+    (b / "f").read_bytes()
+    has_moved(a / "f")
+    aged(a / "f")
+    (b / "f").read_bytes()
+    return has_moved(a / "f"), f"its atime is {atime(a / 'f')}"

@@ -473,6 +473,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C202 | [Three errors of the C library differ from Linux's](bug-C202-three-errors-of-the-library.md) | mended |
 | C282 | [Inode numbers collide in programs that keep them as doubles](bug-C282-inode-numbers-collide-as-doubles.md) | mended |
 | C290 | [Copies fill a file's holes, and the store](bug-C290-copies-fill-holes.md) | mended |
+| C450 | [A read moves no time of access, if another node has just set that back](bug-C450-a-second-read-moves-no-atime.md) | mended |
 | C332 | [Clients that only read use up a rank's inode numbers](bug-C332-readers-use-up-inode-numbers.md) | **open** |
 | C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | mended, but for a limit |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |

@@ -54,6 +54,8 @@ struct Notes {
     to_send: Vec<Handle>,
     /// They may have changed nothing, or nothing that the cache shows.
     answered: FxHashMap<Ino, Noted>,
+    /// The last read of each file that has got no note, though the cache could not show that it needs none.
+    in_doubt: FxHashMap<Ino, Timestamp>,
 }
 
 #[derive(Clone, Copy)]
@@ -113,17 +115,27 @@ impl Files {
     }
 
     fn note(&self, node: Handle, opener: Option<u32>) {
-        let Shared { client, atimes, .. } = &*self.0;
         let counts = self.cached_counts(node);
-        let (at, replaces) = (rankfs_net::clock::now().wall, counts.map(|counts| counts.atime));
-        let note = ReadNote { node: node.ino, at, replaces };
-        if client.snapshot().is_none()
-            && counts.is_none_or(|counts| note.is_due(&counts))
-            && atimes.notes.lock().add(node, note, counts.map(|counts| counts.ctime), opener)
-        {
+        self.note_if_due(node, rankfs_net::clock::now().wall, counts, opener);
+    }
+
+    fn note_if_due(&self, node: Handle, at: Timestamp, counts: Option<Counts>, opener: Option<u32>) {
+        let Shared { client, atimes, .. } = &*self.0;
+        let note = ReadNote { node: node.ino, at, replaces: counts.map(|counts| counts.atime) };
+        if client.snapshot().is_some() || counts.is_some_and(|counts| !note.is_due(&counts)) {
+            return;
+        }
+        let mut notes = atimes.notes.lock();
+        if notes.add(node, note, counts.map(|counts| counts.ctime), opener) {
             let sender = || send_in_turns(Arc::downgrade(&self.0), atimes.has_news.clone());
             atimes.sender.call_once(|| _ = tokio::spawn(sender()));
             atimes.has_news.notify_one();
+        } else if counts.is_none()
+            && notes.in_doubt.len() < MAX_KEPT
+            && notes.in_doubt.insert(node.ino, at).is_none()
+        {
+            let quiet = notes.answered.get(&node.ino).map_or(OPENER_LOOKS_WITHIN, |last| last.quiet);
+            tokio::spawn(settle_doubt(Arc::downgrade(&self.0), node, quiet));
         }
     }
 
@@ -192,6 +204,18 @@ impl Files {
         let being_read =
             open.iter().filter_map(Weak::upgrade).filter(|inode| inode.is_being_read.load(Relaxed));
         being_read.for_each(|inode| self.note_read(inode.handle));
+    }
+}
+
+/// Another node may have changed the file, or set its times back, between the last note and a read that got none.
+async fn settle_doubt(shared: Weak<Shared>, node: Handle, after: Duration) {
+    sleep(after).await;
+    let Some(files) = shared.upgrade().map(Files) else { return };
+    let Some(at) = files.0.atimes.notes.lock().in_doubt.remove(&node.ino) else { return };
+    if let Ok(Attr { counts, .. }) = files.0.client.getattr(&Caller::root(), node).await
+        && counts.ctime < at
+    {
+        files.note_if_due(node, at, Some(counts), None);
     }
 }
 
