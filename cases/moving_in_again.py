@@ -128,6 +128,16 @@ def a_second_import_replaces_exactly_the_files_that_nobody_has_changed_here(clus
     return new == replaced and totals["failed"] == len(spared), f"it replaced {new}; {totals}"
 
 
+@case("A360")
+def a_second_import_reports_an_edit_that_kept_size_and_time(cluster, a, b):
+    source = source_with(cluster, "echo old > f")
+    imports(cluster, source)
+    # A source that has changed in the last two seconds is compared anyway.
+    shell(f"sleep 3; echo new 1<> f; touch -r {source}/f f", a / "new")
+    totals = imports(cluster, source)[0]
+    return totals["failed"] == 1 and (b / "new/f").read_text() == "new\n", str(totals)
+
+
 @case("A361")
 def rsync_by_size_does_not_skip_a_file_without_contents(cluster, a, b):
     source, listing, lost = source_with(cluster, ":"), cluster.folder / "listing", []

@@ -67,7 +67,7 @@ impl Importer {
     async fn keep_or_copy(&self, original: &Arc<Original>, place: &Place) -> Result<(Shared, Done)> {
         let xattrs = self.xattrs.wanted_of(original)?;
         if let Some(found) = &place.found
-            && self.has_contents_of(original, found).await?
+            && self.has_contents_of(original, found, place.stamp).await?
             && self.links.may_keep(found, original)
         {
             let times =
@@ -118,7 +118,7 @@ impl Importer {
         Ok(applied.await?.unwrap_or(made))
     }
 
-    async fn has_contents_of(&self, original: &Arc<Original>, found: &Attr) -> Result<bool> {
+    async fn has_contents_of(&self, original: &Arc<Original>, found: &Attr, stamp: Stamp) -> Result<bool> {
         let (root, core) = (&Caller::root(), &original.core);
         match found.core.kind {
             kind if kind != core.kind => Ok(false),
@@ -130,10 +130,11 @@ impl Importer {
                     return Ok(false);
                 }
                 // A size and a time can be given to any file. So they must not be enough to open one to another user,
-                // nor to pass over an original that has been touched since.
+                // nor to pass over an original or a copy that has been touched since.
                 let is_in_doubt = may_let_more_in(original, &found.core)
                     || original.ctime().seconds.saturating_add(CLOCK_SLACK_SECONDS)
-                        >= found.counts.ctime.seconds;
+                        >= found.counts.ctime.seconds
+                    || stamp.is_broken_on(&self.client, found).await?;
                 if !(is_in_doubt || self.options.checksum) {
                     return Ok(true);
                 }

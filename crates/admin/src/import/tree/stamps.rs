@@ -50,6 +50,11 @@ impl Stamp {
         Ok(notes.chunks(NOTE_BYTES).any(|note| note == self.note(found.core.version)))
     }
 
+    /// Whether an import brought the file, and it has been written or moved since.
+    pub async fn is_broken_on(self, client: &Client, found: &Attr) -> Result<bool> {
+        Ok(found.core.version > MAX_RAISED_VERSION / 2 && !self.is_on(client, found).await?)
+    }
+
     /// Before a copy that was stamped with `version` gets this path too. Only one call at a time may be about one file.
     pub async fn add_to(self, client: &Client, copy: Handle, version: u64) -> Result<()> {
         let notes = note_of(client, copy).await?;
