@@ -21,6 +21,7 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
         jobs: JOBS_OF_A_GREEDY_CLIENT,
         first: modest,
     })?;
+    conductor.run(modest_pool, Stage::Create)?;
     let pools = [modest_pool, greedy_pool];
     for (name, stage) in [("changes", Stage::Load), ("reads", Stage::Stat)] {
         let mut requests_of_the_modest = |name: &str, joining: PoolId| {

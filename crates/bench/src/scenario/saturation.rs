@@ -18,6 +18,7 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     let churn = Churn { clients: options.clients(2000), rank: conductor.layout.busiest() };
     let pool = conductor.start_workers(Workload::Churn(churn))?;
     conductor.measure_stage("safe_changes", pool, Stage::Load, Some(options.seconds(600.0)))?;
+    conductor.run(pool, Stage::Create)?;
     conductor.measure_stage("reads", pool, Stage::Stat, Some(options.seconds(60.0)))?;
 
     let rivals = options.scaled(conductor.record.cores as u64);

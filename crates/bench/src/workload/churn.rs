@@ -1,5 +1,5 @@
 //! As much as one rank will take. Each client makes two files for every one that it removes, so the
-//! rank grows and has to compact.
+//! rank grows and has to compact. Reads go to shelves of files that other clients have made.
 
 use std::ops::Range;
 
@@ -14,6 +14,10 @@ use crate::{
     probe::Probe,
 };
 
+const MOST_SHELVES: usize = 64;
+/// Too many for a client's cache, and for a lease on the whole directory.
+const FILES_ON_A_SHELF: u64 = 2048;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Churn {
     pub clients: usize,
@@ -25,7 +29,11 @@ impl Churn {
     pub(super) const CACHE: usize = 64;
 
     pub(super) fn client(self, layout: Layout, number: usize) -> Client {
+        let shelves = self.clients.min(MOST_SHELVES);
+        let shelf = |number: usize| layout.subtree(self.rank).join(format_args!("shelf{}", number % shelves));
         Client {
+            own_shelf: (number < shelves).then(|| shelf(number)),
+            shelf: shelf(number + 1),
             dir: layout.subtree(self.rank).join(format_args!("churn{number}")),
             rank: self.rank,
             live: 0..0,
@@ -37,6 +45,9 @@ pub struct Client {
     dir: Place,
     rank: RankId,
     live: Range<u64>,
+    /// The one that it fills, and the one that it reads.
+    own_shelf: Option<Place>,
+    shelf: Place,
 }
 
 impl Client {
@@ -48,6 +59,7 @@ impl Client {
             }
             Stage::Load => self.changes(1, probe).await,
             Stage::Fill => self.changes(256, probe).await,
+            Stage::Create => self.fill_shelf(probe).await,
             Stage::Stat => self.reads(probe).await,
             Stage::Audit => probe.expect_names(&self.dir, self.live.clone().map(name)).await,
             _ => Ok(()),
@@ -75,15 +87,23 @@ impl Client {
         Ok(())
     }
 
-    /// The newest files are the most popular, and one read in four is for a name that never was.
+    async fn fill_shelf(&self, probe: &mut Probe) -> Result<()> {
+        let Some(shelf) = &self.own_shelf else { return Ok(()) };
+        probe.mkdir(shelf).await?;
+        for number in 0..FILES_ON_A_SHELF {
+            probe.create(&shelf.join(name(number))).await?;
+        }
+        probe.make_safe(shelf, self.rank).await
+    }
+
+    /// No file is more popular than another, or it would be a cache hit. One read in four is for a name that never was.
     async fn reads(&self, probe: &mut Probe) -> Result<()> {
         while !probe.stopping() {
             for _ in 0..3 {
-                let age = probe.zipf((self.live.end - self.live.start) as usize) as u64;
-                let file = self.dir.join(name(self.live.end - 1 - age));
+                let file = self.shelf.join(name(probe.rng.random_range(0..FILES_ON_A_SHELF)));
                 probe.expect_file(&file, &file).await?;
             }
-            let absent = self.dir.join(name(self.live.end + probe.rng.random_range(0..1 << 30)));
+            let absent = self.shelf.join(name(probe.rng.random_range(FILES_ON_A_SHELF..1 << 30)));
             probe.expect_absent(&absent).await?;
         }
         Ok(())
