@@ -39,6 +39,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: There is no standby, so the next server that dies takes its rank down. Start another.
+      - alert: RankfsServerLimps
+        expr: max(rankfs_warnings{code="server_limping"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A server keeps standing still. `rankfs status` names it. See whether its machine swaps or lacks cores.
+      - alert: RankfsRackIsVital
+        expr: max(rankfs_warnings{code="rack_is_vital"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of one rack would stop jobs. `rankfs status` says which, and why.
       - alert: RankfsRankKeepsMoving
         expr: max by (rank) (delta(rankfs_rank_epoch[15m])) > 5
         labels: {severity: warning}

@@ -11,6 +11,8 @@
 pub mod backup;
 mod connections;
 mod map_store;
+mod pace;
+mod placement;
 mod plan;
 mod quorum;
 mod record;
@@ -26,7 +28,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Identity, Instant, Now,
-    control::{Appeals, Control, RankMap},
+    control::{Appeals, Control, Rack, RankMap},
     machine::{Conn, Effect, Event, Machine},
     token::ClusterKey,
 };
@@ -60,6 +62,7 @@ fn send(out: &mut Out, conn: Conn, control: Control) {
 pub struct MonitorConfig {
     /// This monitor's place in `monitors`.
     pub index: usize,
+    pub rack: Option<Rack>,
     /// Every monitor's address, in the same order everywhere.
     pub monitors: Vec<String>,
     /// Used only if the store has no rank map yet.
@@ -133,6 +136,7 @@ impl Monitor {
 
     fn view(&self, now: Instant) -> View {
         View {
+            rack: self.config.rack.clone(),
             pid: self.config.pid,
             build: self.config.build.clone(),
             monitors: self.config.monitors.clone(),

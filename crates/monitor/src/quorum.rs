@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     Instant, Role,
-    control::{ClientWaits, Control, Fallback, MountsBuild, StoppedClient},
+    control::{ClientWaits, Control, Fallback, MountsBuild, Rack, StoppedClient},
     machine::{Conn, Effect},
     mark,
 };
@@ -26,6 +26,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// What one monitor sees for itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct View {
+    pub rack: Option<Rack>,
     pub pid: u32,
     pub build: String,
     /// As its configuration lists them.

@@ -10,8 +10,8 @@ use itertools::Itertools;
 use rankfs_proto::{
     RankId,
     control::{
-        Cause, MAP_FORMAT, MAP_MAGIC, MAP_OBJECT, Orders, RankMap, RankMap4, RankSlot, Reached, ServerId,
-        Service, Takeover,
+        Cause, MAP_FORMAT, MAP_MAGIC, MAP_OBJECT, Orders, Rack, RankMap, RankMap4, RankSlot, Reached,
+        ServerId, Service, Takeover,
     },
     ids::{Generation, MAX_RANKS},
     token::ClusterKey,
@@ -21,9 +21,9 @@ use serde::{Deserialize, Serialize};
 /// A holder uses the first one or two that answer.
 const MAX_WITNESSES_OFFERED: usize = 6;
 
-/// Servers read its first three fields too, by [`RankMap::from_object`].
+/// Servers read its first three fields too, by [`RankMap::from_object`]. The parameters are for older formats.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record<Map = RankMap> {
+pub struct Record<Map = RankMap, Racks = BTreeMap<ServerId, Rack>> {
     /// Rises with each record. The map has a version of its own, since most records leave it alone.
     pub version: u64,
     /// The object's epoch and position while it holds this record. What the object itself says here is ignored.
@@ -39,6 +39,8 @@ pub struct Record<Map = RankMap> {
     pub reached: BTreeMap<RankId, Reached>,
     /// How many monitors the last leader's list had. A map of format 4 does not have the list itself.
     pub monitors: usize,
+    /// Of the holders and followers that have one. They are here so that all monitors offer a holder the same witnesses.
+    pub racks: Racks,
 }
 
 /// What clients need not know of a rank. Each new holder starts with a fresh one.
@@ -98,9 +100,12 @@ impl Record {
 
     /// Whether it takes a rank from a holder that may yet turn out to be well.
     pub fn deposes_since(&self, before: &Record) -> bool {
-        use Cause::{CutFromPeers, Deaf, Exited, Silent, StoreUnreachable, Unreachable};
+        use Cause::{CutFromPeers, Deaf, Exited, Limping, Silent, SlowReplay, StoreUnreachable, Unreachable};
         self.takeovers_since(Some(before)).any(|it| {
-            matches!(it.cause, Exited | Silent | StoreUnreachable | Deaf | Unreachable | CutFromPeers)
+            matches!(
+                it.cause,
+                Exited | Silent | StoreUnreachable | Deaf | Unreachable | CutFromPeers | Limping | SlowReplay
+            )
         })
     }
 
@@ -130,7 +135,7 @@ impl Record {
         others.rotate_left(turn);
         others.sort_by_key(|&other| {
             let follows = self.follows.get(other);
-            (other.host() == holder.host(), follows != Some(&rank), follows.is_none())
+            (self.nearness(holder, other), follows != Some(&rank), follows.is_none())
         });
         let addresses = others.into_iter().map(|other| other.address.clone());
         addresses.filter(|address| *address != holder.address).unique().take(MAX_WITNESSES_OFFERED).collect()
@@ -161,7 +166,8 @@ impl Record {
         let header = body.strip_prefix(MAP_MAGIC).and_then(<[u8]>::split_first_chunk);
         let (format, fields) = header.ok_or_else(|| damaged("not a rank map"))?;
         let record = match u16::from_le_bytes(*format) {
-            4 => postcard::from_bytes(fields).ok().and_then(Record::<RankMap4>::upgraded),
+            4 => postcard::from_bytes(fields).ok().and_then(Record::<RankMap4, ()>::upgraded),
+            5 => postcard::from_bytes(fields).ok().and_then(Record::<RankMap, ()>::upgraded),
             MAP_FORMAT => postcard::from_bytes(fields).ok(),
             format => {
                 return Err(format!(
@@ -173,11 +179,23 @@ impl Record {
     }
 }
 
-impl Record<RankMap4> {
+impl<Map: Into<RankMap>> Record<Map, ()> {
     fn upgraded(self) -> Option<Record> {
-        let Record { version, guard, map, key, notes, follows, takeovers, reached, monitors } = self;
+        let Record { version, guard, map, key, notes, follows, takeovers, reached, monitors, racks: () } =
+            self;
         let map = Arc::new(Arc::into_inner(map)?.into());
-        Some(Record { version, guard, map, key, notes, follows, takeovers, reached, monitors })
+        Some(Record {
+            version,
+            guard,
+            map,
+            key,
+            notes,
+            follows,
+            takeovers,
+            reached,
+            monitors,
+            racks: BTreeMap::new(),
+        })
     }
 }
 
@@ -232,6 +250,16 @@ mod tests {
             harm(&mut record);
             assert!(Record::decode(&record.encode()).unwrap_err().contains("malformed"));
         }
+    }
+
+    #[test]
+    fn a_record_from_before_racks_is_read() {
+        let record = Record { monitors: 3, ..Record::first(3, ClusterKey([7; 32])) };
+        let mut bytes =
+            postcard::to_extend(&record, [MAP_MAGIC.as_slice(), &5u16.to_le_bytes()].concat()).unwrap();
+        assert_eq!(bytes.pop(), Some(0), "the number of racks comes last");
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        assert_eq!(Record::decode(&bytes), Ok(record));
     }
 
     #[test]

@@ -74,6 +74,7 @@ impl Monitor {
         let settled = view.filter(|view| view.is_settled);
         MonitorInfo {
             name: monitor_name(index),
+            rack: view.and_then(|view| view.rack.clone()),
             leader: self.quorum.leader(now) == Some(index),
             pid: view.map(|view| view.pid),
             build: view.map(|view| view.build.clone()),
@@ -123,6 +124,8 @@ fn rank_info(rank: RankId, record: &Record, survey: &Survey) -> RankInfo {
         epoch: slot.epoch,
         phase: status.as_ref().map(|status| status.phase),
         server: holder.map(|holder| holder.name.clone()),
+        rack: holder.and_then(|holder| record.racks.get(holder).cloned()),
+        limps: holder.is_some_and(|holder| survey.limps(holder)),
         pid: last_word.map(|beacon| beacon.pid),
         build: last_word.map(|beacon| beacon.build.clone()),
         address: holder.map(|holder| holder.address.clone()),
@@ -142,6 +145,8 @@ fn standby_info(beacon: &Beacon, survey: &Survey) -> Option<StandbyInfo> {
     let Duty::Standby { following, warm } = beacon.standing.duty else { return None };
     (!beacon.standing.stopping).then(|| StandbyInfo {
         server: beacon.server.name.clone(),
+        rack: beacon.rack.clone(),
+        limps: survey.limps(&beacon.server),
         pid: beacon.pid,
         build: beacon.build.clone(),
         address: beacon.server.address.clone(),

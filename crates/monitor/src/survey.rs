@@ -1,10 +1,10 @@
 //! What the monitors know of the servers, taken together. The leader needs no link of its own to any.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::control::{Beacon, Cause, Path, ServerId};
 
-use crate::{quorum::View, watch::Health};
+use crate::{pace::Pace, quorum::View, watch::Health};
 
 #[derive(Default)]
 struct Tally<'a> {
@@ -14,6 +14,8 @@ struct Tally<'a> {
     deaf: bool,
     silent: usize,
     exited: usize,
+    paces: Vec<Pace>,
+    silences: Vec<Duration>,
 }
 
 pub struct Survey<'a> {
@@ -28,6 +30,8 @@ impl<'a> Survey<'a> {
             let tally = servers.entry(&sighting.server).or_default();
             let beacons = tally.latest.into_iter().chain(sighting.beacon.as_deref());
             tally.latest = beacons.max_by_key(|beacon| beacon.serial);
+            tally.paces.push(sighting.pace);
+            tally.silences.push(sighting.silence);
             match sighting.health {
                 Health::Alive => tally.alive += 1,
                 Health::Stranded => tally.stranded += 1,
@@ -44,6 +48,23 @@ impl<'a> Survey<'a> {
     pub fn death(&self, server: &ServerId) -> Option<Cause> {
         let tally = self.servers.get(server).filter(|tally| tally.silent + tally.exited >= self.majority)?;
         Some(if tally.exited > 0 { Cause::Exited } else { Cause::Silent })
+    }
+
+    /// The worst that a majority of the monitors have seen. One that limps itself finds everybody late.
+    pub fn pace(&self, server: &ServerId) -> Pace {
+        let paces = self.servers.get(server).map_or(&[][..], |tally| &tally.paces);
+        let is_agreed = |pace: &Pace| paces.iter().filter(|seen| *seen >= pace).count() >= self.majority;
+        paces.iter().copied().filter(is_agreed).max().unwrap_or(Pace::Punctual)
+    }
+
+    pub fn limps(&self, server: &ServerId) -> bool {
+        self.pace(server) >= Pace::Limping
+    }
+
+    /// For how long no monitor has heard it.
+    pub fn silence(&self, server: &ServerId) -> Duration {
+        let shortest = self.servers.get(server).and_then(|tally| tally.silences.iter().min());
+        shortest.copied().unwrap_or(Duration::MAX)
     }
 
     pub fn is_stranded(&self, server: &ServerId) -> bool {

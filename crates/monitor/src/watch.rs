@@ -18,13 +18,16 @@ use rankfs_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Out, record::Record, send};
+use crate::{
+    Out,
+    pace::{Gaps, LATE, Pace},
+    record::Record,
+    send,
+};
 
 /// Five missed beacons and a half.
 const SILENCE: Duration = Duration::from_millis(1100);
-/// A gap between two beacons shows that the second was late if it is this long.
-const LATE: Duration = Duration::from_millis(350);
-/// A server counts as late for this long afterwards.
+/// A server counts as late for this long after a late beacon.
 const LATE_FOR: Duration = Duration::from_secs(30);
 /// The allowed silence is this many times the gap that most servers have had. Starved holders were seen to have over twice it.
 const SILENCE_PER_GAP: u32 = 4;
@@ -66,6 +69,9 @@ pub enum Health {
 pub struct Sighting {
     pub server: ServerId,
     pub health: Health,
+    pub pace: Pace,
+    /// Since its last beacon, on the listening clock.
+    pub silence: Duration,
     /// None for a holder that this monitor has never heard.
     pub beacon: Option<Arc<Beacon>>,
 }
@@ -78,6 +84,7 @@ struct Watched {
     heard_after: Duration,
     /// Its longest gap of late, and when that ended, both on the listening clock.
     worst_gap: (Duration, Duration),
+    gaps: Gaps,
     connections: usize,
     /// When the last connection closed, unless the monitor has had an outage since.
     closed_at: Option<Instant>,
@@ -257,6 +264,8 @@ impl Watch {
         let sight = |(server, watched): (&ServerId, &Watched)| Sighting {
             server: server.clone(),
             health: self.health(now, server, watched, silence),
+            pace: watched.gaps.pace(self.clock(now)),
+            silence: self.clock(now) - watched.heard_after,
             beacon: watched.beacon.clone(),
         };
         self.servers.iter().map(sight).collect()
@@ -304,8 +313,10 @@ impl Watched {
         self.connections > 0 && now - self.heard_at < DOUBT
     }
 
-    /// A gap that would have cost a holder its rank is a failure, and must not slow the takeovers that follow.
     fn note_gap(&mut self, clock: Duration) {
+        let duty = self.beacon.as_ref().map(|last| &last.standing.duty);
+        self.gaps.note(self.heard_after..clock, matches!(duty, Some(Duty::Holding { active: true, .. })));
+        // A gap that would have cost a holder its rank is a failure, and must not slow the takeovers that follow.
         let gap = clock - self.heard_after;
         if (LATE..SILENCE).contains(&gap) && gap >= self.gap_of_late(clock) {
             self.worst_gap = (gap, clock);

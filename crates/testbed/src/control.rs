@@ -32,13 +32,15 @@ impl LocalCluster {
         if node.pid().is_some() {
             return Ok(());
         }
+        let rack = self.rack_of(name).map(|rack| format!("--rack={rack}"));
+        let start = |words: &[&str]| node.start(&self.launch, &[words, rack.as_deref().as_slice()].concat());
         if MONITORS.contains(&name) {
-            return node.start(&self.launch, &["mon", "--name", name]);
+            return start(&["mon", "--name", name]);
         }
         let index = self.servers().iter().position(|server| server == name);
         let address =
             self.layout.lock().servers[index.with_context(|| format!("no node is named {name}"))?].clone();
-        node.start(&self.launch, &["server", "--name", name, "--listen", &address])
+        start(&["server", "--name", name, "--listen", &address])
     }
 
     /// Starts one more standby, and returns its name.

@@ -37,6 +37,7 @@ impl LocalCluster {
         let servers = (0..plan.ranks + plan.standbys).map(|index| address(&server_name(index.into())));
         Layout {
             own_ceph: matches!(plan.store, StoreChoice::OwnCeph { .. }),
+            racks: plan.racks,
             mounts: Default::default(),
             servers: servers.collect::<Result<_>>()?,
         }

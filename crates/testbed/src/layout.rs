@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
     pub own_ceph: bool,
+    #[serde(default)]
+    pub racks: u16,
     /// The addresses of `s0`, `s1` and so on.
     pub servers: Vec<String>,
     /// By the name of the process.

@@ -27,6 +27,7 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rankfs_net::ClusterConfig;
+use rankfs_proto::control::Rack;
 use rustix::fs::{FlockOperation, flock};
 pub use rustix::process::Signal;
 
@@ -105,6 +106,15 @@ impl LocalCluster {
     /// The names of all monitors and servers, running or not.
     pub fn nodes(&self) -> Vec<String> {
         node_names(self.layout.lock().servers.len()).collect()
+    }
+
+    pub fn racks(&self) -> u16 {
+        self.layout.lock().racks
+    }
+
+    pub fn rack_of(&self, name: &str) -> Option<Rack> {
+        let place = |names: Vec<String>| names.iter().position(|it| it == name);
+        Rack::dealt(place(self.monitors()).or_else(|| place(self.servers()))?, self.racks())
     }
 
     /// None if the node is down.

@@ -14,13 +14,15 @@ use rankfs_store::StoreConfig;
 pub struct Plan {
     pub ranks: u16,
     pub standbys: u16,
+    /// The monitors are dealt out over so many, and so are the servers. With 0 they have no rack.
+    pub racks: u16,
     pub store: StoreChoice,
     pub tuning: Tuning,
 }
 
 impl Default for Plan {
     fn default() -> Plan {
-        Plan { ranks: 1, standbys: 2, store: StoreChoice::Folder, tuning: Tuning::default() }
+        Plan { ranks: 1, standbys: 2, racks: 0, store: StoreChoice::Folder, tuning: Tuning::default() }
     }
 }
 

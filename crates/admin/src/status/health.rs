@@ -6,6 +6,11 @@ use rankfs_proto::control::{
 };
 use serde::Serialize;
 
+use super::racks::{RackReport, racks};
+
+/// With fewer, one of them is bound to have half of the monitors, and a warning could never be heeded.
+const RACKS_TO_SURVIVE_ONE: usize = 3;
+
 #[derive(Debug, Serialize)]
 pub struct Warning {
     /// For scripts and alerts.
@@ -19,13 +24,14 @@ pub struct Warning {
 pub struct Overview<'a> {
     #[serde(flatten)]
     status: &'a ClusterStatus,
+    racks: Vec<RackReport<'a>>,
     warnings: Vec<Warning>,
     web: Option<String>,
 }
 
 impl Overview<'_> {
     pub fn new(status: &ClusterStatus, web: Option<String>) -> Overview<'_> {
-        Overview { status, warnings: warnings(status), web }
+        Overview { status, racks: racks(status), warnings: warnings(status), web }
     }
 }
 
@@ -43,7 +49,9 @@ pub fn warnings(status: &ClusterStatus) -> Vec<Warning> {
     warnings.extend(status.stopped.iter().map(of_stopped));
     warnings.extend(of_room(status));
     warnings.extend(of_standbys(status));
+    warnings.extend(of_limping(status));
     warnings.extend(of_monitors(status));
+    warnings.extend(of_racks(status));
     warnings
 }
 
@@ -144,6 +152,32 @@ fn of_standbys(status: &ClusterStatus) -> Vec<Warning> {
     troubled.collect()
 }
 
+fn of_limping(status: &ClusterStatus) -> impl Iterator<Item = Warning> {
+    let holders = status.living_ranks().filter(|it| it.limps).filter_map(|it| it.server.as_ref());
+    holders.chain(status.standbys.iter().filter(|it| it.limps).map(|it| &it.server)).map(|server| {
+        warning(
+            "server_limping",
+            format!("server {server} keeps standing still, for half of the time or more"),
+            "See whether its machine swaps, is throttled or lacks cores. A rank moves off it once a standby is sound.",
+        )
+    })
+}
+
+fn of_racks(status: &ClusterStatus) -> Vec<Warning> {
+    let racks = racks(status);
+    let vital = racks.iter().filter(|it| racks.len() >= RACKS_TO_SURVIVE_ONE && it.is_vital);
+    let describe = |it: &RackReport| {
+        let cause =
+            format!("the loss of rack {} would leave {}", it.rack, it.loss_would_leave.join("; and "));
+        warning(
+            "rack_is_vital",
+            cause,
+            "Spread the monitors over the racks, and start standbys in the others.",
+        )
+    };
+    vital.map(describe).collect()
+}
+
 fn of_monitors(status: &ClusterStatus) -> Vec<Warning> {
     let leaderless = (!status.monitors.iter().any(|monitor| monitor.leader)).then(|| {
         let cause = "no monitor leads, so no rank can be taken over".to_owned();
@@ -202,6 +236,8 @@ mod tests {
             epoch: 1,
             phase: Some(Phase::Active),
             server: None,
+            rack: None,
+            limps: false,
             pid: None,
             build: None,
             address: None,

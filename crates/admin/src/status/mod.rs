@@ -1,4 +1,5 @@
 //! The cluster's status: as warnings and as text.
 
 pub mod health;
+pub mod racks;
 pub mod report;

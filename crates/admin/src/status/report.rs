@@ -8,7 +8,10 @@ use rankfs_proto::control::{ClusterStatus, Phase, RankCounters, RankInfo, Servic
 
 use crate::{
     output::{or_dash, table},
-    status::health::{self, Warning},
+    status::{
+        health::{self, Warning},
+        racks,
+    },
 };
 
 const TAKEOVERS_SHOWN: usize = 3;
@@ -24,6 +27,7 @@ impl Display for Report<'_> {
             packs(status),
             standbys(status),
             monitors(status),
+            racks(status),
             builds(status),
             takeovers(status),
             fallbacks(status),
@@ -148,6 +152,23 @@ fn monitors(status: &ClusterStatus) -> String {
         [monitor.name.clone(), or_dash(monitor.pid), monitor.address.clone(), format!("{state}{trouble}")]
     });
     table(["MONITOR", "PID", "ADDRESS", "STATE"], rows)
+}
+
+fn racks(status: &ClusterStatus) -> String {
+    let list = |names: &[&str]| or_dash(Some(names.join(",")).filter(|names| !names.is_empty()));
+    let row = |it: racks::RackReport| {
+        let harm = Some(it.loss_would_leave.join("; ")).filter(|harm| !harm.is_empty());
+        [it.rack.to_string(), list(&it.monitors), list(&it.servers), harm.unwrap_or("all served".into())]
+    };
+    let mut rows: Vec<_> = racks::racks(status).into_iter().map(row).collect();
+    if rows.is_empty() {
+        return String::new();
+    }
+    let (monitors, servers) = racks::unlabelled(status);
+    if monitors.len() + servers.len() > 0 {
+        rows.push(["-".into(), list(&monitors), list(&servers), "unknown: start these with --rack".into()]);
+    }
+    table(["RACK", "MONITORS", "SERVERS", "ITS LOSS WOULD LEAVE"], rows.into_iter())
 }
 
 /// A line for each build, with the daemons that run it, and another if mounts do.

@@ -245,9 +245,15 @@ fn tuple(shapes: &[String]) -> String {
     }
 }
 
+/// A field of `()` takes no bytes. It stands for one that an older format lacks.
 fn record(fields: &[&str], shapes: &[String]) -> String {
     format!(
         "{{ {} }}",
-        fields.iter().zip(shapes).map(|(field, shape)| format!("{field}: {shape}")).join(", ")
+        fields
+            .iter()
+            .zip(shapes)
+            .filter(|(_, shape)| *shape != "()")
+            .map(|(field, shape)| format!("{field}: {shape}"))
+            .join(", ")
     )
 }

@@ -14,15 +14,19 @@ use rankfs_admin::backup::BackupIndex;
 use rankfs_database::{FrameLabel, PackPointer};
 use rankfs_monitor::backup::Record;
 use rankfs_namespace::rows::{self, Key};
-use rankfs_proto::{Entry, Ino, Name, TxnId, control::RankMap4};
+use rankfs_proto::{
+    Entry, Ino, Name, TxnId,
+    control::{RankMap, RankMap4},
+};
 use rankfs_rank::{Deposited, DepositsDocument, Edit, Ledger};
 
 use self::layout::Layouts;
 
 fn present_layouts() -> BTreeSet<String> {
     let mut layouts = Layouts::new();
-    layouts.add::<Record<RankMap4>>("rank map 4");
-    layouts.add::<Record>("rank map 5");
+    layouts.add::<Record<RankMap4, ()>>("rank map 4");
+    layouts.add::<Record<RankMap, ()>>("rank map 5");
+    layouts.add::<Record>("rank map 6");
     layouts.add::<BackupIndex<RankMap4, ()>>("backup index 3");
     layouts.add::<BackupIndex>("backup index 4");
     layouts.add::<FrameLabel>("journal frame");

@@ -57,7 +57,7 @@ impl Rankfs {
             ..Tuning::default()
         };
         let tuning = Tuning { witnesses, ..if shape.hold_checkpoints { held } else { Tuning::default() } };
-        let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, store, tuning };
+        let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, racks: 0, store, tuning };
         let local = wait(LocalCluster::start(&dir, plan, Launch::tied(env::current_exe()?)))?;
         Rankfs::new(dir, Some(local), scratch, mounts)
     }

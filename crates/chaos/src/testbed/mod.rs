@@ -67,6 +67,7 @@ impl Testbed {
         let plan = Plan {
             ranks: layout.ranks,
             standbys: STANDBYS,
+            racks: 0,
             store,
             tuning: Tuning { witnesses, ..restless() },
         };

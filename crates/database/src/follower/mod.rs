@@ -5,6 +5,8 @@
 
 mod replay;
 
+use std::ops::Range;
+
 use futures::future::join;
 use rankfs_proto::{Epoch, Instant, RankId, control::Reached, ids::Generation, machine::Job, mark};
 use rankfs_store::{Guard, SharedStore};
@@ -169,6 +171,12 @@ impl<L: Ledger> Follower<L> {
             _ => "reading the manifest".to_owned(),
         };
         self.backoff.error().map_or_else(|| doing.clone(), |error| format!("{doing}; {error}"))
+    }
+
+    /// The bytes of the journal that it has read, from the checkpoint on. Empty until it has the manifest.
+    pub fn replayed(&self) -> Range<u64> {
+        let Some((replay, manifest)) = self.replay.as_ref().zip(self.manifest.as_ref()) else { return 0..0 };
+        manifest.contents.checkpoint.position.volume..replay.chain.at.volume
     }
 
     pub fn trouble(&self) -> Option<String> {

@@ -1,5 +1,5 @@
-//! Which standby tails which journal: one for each rank, and the rest spread evenly. A standby
-//! loses its warmth when it is moved, so as few as possible are.
+//! Which standby tails which journal: one for each rank, and the rest spread evenly. As many ranks as possible get one
+//! that would outlive their holder. A standby loses its warmth when it is moved, so as few as possible are.
 
 use std::cmp::Reverse;
 
@@ -9,6 +9,7 @@ use rankfs_proto::{
 };
 
 use super::Draft;
+use crate::placement::Nearness;
 
 impl Draft<'_> {
     pub(super) fn assign_followers(&mut self) {
@@ -27,6 +28,32 @@ impl Draft<'_> {
         while let Some((server, rank)) = self.next_move(&ranks) {
             self.record.follows.insert(server, rank);
         }
+        let staying: Vec<_> = ranks.into_iter().filter(|rank| !self.is_moving(*rank)).collect();
+        for &rank in &staying {
+            if !self.followers(rank).any(|server| self.protects(rank, server)) {
+                let exchange = self.exchange_to_protect(rank, &staying);
+                self.record.follows.extend(exchange.into_iter().flatten());
+            }
+        }
+    }
+
+    /// Whether the standby would be there, and of use, if the holder's machine or rack failed.
+    fn protects(&self, rank: RankId, server: &ServerId) -> bool {
+        self.nearness_to_holder(rank, server) < Nearness::SameRack && !self.survey.limps(server)
+    }
+
+    /// Finds a standby that would protect `rank`, and that one of `donors` can give up and be no worse off. That gets one
+    /// of the rank's own in return, if there is any, so the counts stay even.
+    fn exchange_to_protect(&self, rank: RankId, donors: &[RankId]) -> Option<Vec<(ServerId, RankId)>> {
+        let mut suitable = self.standbys().map(|it| &it.server).filter(|it| self.protects(rank, it));
+        suitable.find_map(|server| {
+            let donor = *self.record.follows.get(server).filter(|donor| donors.contains(donor))?;
+            let returned = self.followers(rank).max_by_key(|it| self.protects(donor, it));
+            let mut left = self.followers(donor).filter(|it| *it != server).chain(returned);
+            let can_spare = !self.protects(donor, server) || left.any(|it| self.protects(donor, it));
+            let moves = [(server, rank)].into_iter().chain(returned.map(|it| (it, donor)));
+            can_spare.then(|| moves.map(|(server, rank)| (server.clone(), rank)).collect())
+        })
     }
 
     pub(super) fn followers(&self, rank: RankId) -> impl Iterator<Item = &ServerId> {
@@ -54,11 +81,7 @@ impl Draft<'_> {
 
     fn neediest(&self, ranks: &[RankId], server: &ServerId) -> Option<RankId> {
         ranks.iter().copied().min_by_key(|rank| {
-            (
-                self.followers(*rank).count(),
-                !self.is_moving(*rank),
-                self.shares_host_with_holder(*rank, server),
-            )
+            (self.followers(*rank).count(), !self.is_moving(*rank), self.nearness_to_holder(*rank, server))
         })
     }
 
@@ -74,10 +97,7 @@ impl Draft<'_> {
             return None;
         }
         let server = self.followers(richest).min_by_key(|server| {
-            (
-                self.shares_host_with_holder(poorest, server),
-                Reverse(self.shares_host_with_holder(richest, server)),
-            )
+            (self.nearness_to_holder(poorest, server), Reverse(self.nearness_to_holder(richest, server)))
         })?;
         Some((server.clone(), poorest))
     }

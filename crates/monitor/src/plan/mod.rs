@@ -6,17 +6,19 @@ mod follow;
 mod handover;
 mod paths;
 mod reached;
+mod service;
 mod takeover;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rankfs_proto::{
     RankId, Timestamp,
-    control::{Beacon, Duty, RankMap, RankSlot, Reach, ServerId, Service},
+    control::{Beacon, Cause, Duty, RankMap, RankSlot, Reach, ServerId, Service},
     mark,
 };
 
 use crate::{
+    placement::Nearness,
     record::{RankDetails, Record},
     survey::Survey,
 };
@@ -45,11 +47,13 @@ impl<'a> Draft<'a> {
         for rank in self.wanted_ranks() {
             self.note_progress(rank);
         }
+        self.learn_racks();
         self.replace_holders();
         for rank in self.wanted_ranks() {
             self.advance_handover(rank);
         }
         self.assign_followers();
+        self.forget_racks();
         let standbys = self.record.follows.keys().map(|server| &server.address);
         if !standbys.clone().eq(&self.record.map.standbys) {
             self.map_mut().standbys = standbys.cloned().collect();
@@ -80,6 +84,16 @@ impl<'a> Draft<'a> {
         }
     }
 
+    fn learn_racks(&mut self) {
+        let racks = self.survey.last_words().filter_map(|it| Some((it.server.clone(), it.rack.clone()?)));
+        self.record.racks.extend(racks);
+    }
+
+    fn forget_racks(&mut self) {
+        let Record { racks, follows, map, .. } = &mut self.record;
+        racks.retain(|server, _| follows.contains_key(server) || map.held_by(server).is_some());
+    }
+
     /// The ranks that should have a holder.
     fn wanted_ranks(&self) -> Vec<RankId> {
         let wanted =
@@ -108,8 +122,16 @@ impl<'a> Draft<'a> {
         })
     }
 
-    fn shares_host_with_holder(&self, rank: RankId, server: &ServerId) -> bool {
-        self.slot(rank).holder.as_ref().is_some_and(|holder| holder.host() == server.host())
+    /// How long ago the server lost a rank for this cause, for each time that is on record.
+    fn deposals(&self, beacon: &Beacon, cause: Cause) -> impl Iterator<Item = Duration> {
+        let its = self.record.takeovers.iter().filter(|past| past.from.as_ref() == Some(&beacon.server.name));
+        its.filter(move |past| past.cause == cause)
+            .map(|past| Duration::from_secs(past.at.seconds.abs_diff(self.wall.seconds)))
+    }
+
+    fn nearness_to_holder(&self, rank: RankId, server: &ServerId) -> Nearness {
+        let holder = self.slot(rank).holder.as_ref();
+        holder.map_or(Nearness::OtherHost, |holder| self.record.nearness(holder, server))
     }
 
     fn slot(&self, rank: RankId) -> &RankSlot {
@@ -136,6 +158,10 @@ impl<'a> Draft<'a> {
 fn is_fit(beacon: &Beacon) -> bool {
     let standing = &beacon.standing;
     !standing.stopping && standing.hears_monitors && standing.store <= Reach::Recovering
+}
+
+fn has_the_store(standby: &Beacon) -> bool {
+    standby.standing.store == Reach::Steady && !standby.standing.is_stranded()
 }
 
 fn is_warm(beacon: &Beacon, rank: RankId) -> bool {

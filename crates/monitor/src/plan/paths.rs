@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use rankfs_proto::{
     RankId,
-    control::{Beacon, Cause, Duty, Path, Reach, Takeover},
+    control::{Beacon, Cause, Duty, Path},
 };
 
-use super::Draft;
+use super::{Draft, has_the_store};
 
 /// For this long, a server that has lost a rank for its clients' sake is given one only if clients ask for it, or in need.
 const SHUNNED_FOR: Duration = Duration::from_secs(600);
@@ -87,11 +87,7 @@ impl<'a> Draft<'a> {
 
     /// How long ago it lost a rank for its clients' sake, for each time that is on record.
     pub(super) fn ousted(&self, standby: &Beacon) -> impl Iterator<Item = Duration> {
-        let is_it = |past: &&Takeover| {
-            past.cause == Cause::Unreachable && past.from.as_ref() == Some(&standby.server.name)
-        };
-        let times = self.record.takeovers.iter().filter(is_it);
-        times.map(|past| Duration::from_secs(past.at.seconds.abs_diff(self.wall.seconds)))
+        self.deposals(standby, Cause::Unreachable)
     }
 
     /// How many holders have lost their path to the standby. The last word of one that has just died counts too.
@@ -105,10 +101,6 @@ impl<'a> Draft<'a> {
         let Some(holder) = self.working_holder(rank) else { return 0 };
         self.survey.all_living().filter(|other| between(holder, other) != Path::Steady).count()
     }
-}
-
-fn has_the_store(standby: &Beacon) -> bool {
-    standby.standing.store == Reach::Steady && !standby.standing.is_stranded()
 }
 
 /// The worse of the two directions, since each dials the other.

@@ -40,6 +40,11 @@ impl<'a> Draft<'a> {
                 }
             }
         }
+        for rank in self.wanted_ranks() {
+            if let Some(cause) = self.poor_service(rank) {
+                self.replace(rank, cause);
+            }
+        }
     }
 
     fn failure(&self, rank: RankId) -> Option<Cause> {
@@ -100,21 +105,25 @@ impl<'a> Draft<'a> {
         let stranded = holder.filter(|_| *cause == Cause::StoreUnreachable);
         let credible = |beacon: &&Beacon| match cause {
             Cause::Unreachable | Cause::CutFromPeers => self.does_better(rank, cause, beacon),
+            Cause::Limping => self.would_not_limp(rank, beacon),
+            Cause::SlowReplay => self.has_overtaken(rank, beacon),
+            Cause::Silent => !self.is_worse_than_waiting(rank, beacon),
             _ => stranded.is_none_or(|it| beacon.standing.reaches_all_that_strands(&it.standing)),
         };
         let best = self.standbys().filter(credible).min_by_key(|beacon| {
             let follows = self.record.follows.get(&beacon.server).copied();
             let needed_elsewhere =
                 follows.is_some_and(|other| other != rank && self.followers(other).count() == 1);
-            let same_host = self.shares_host_with_holder(rank, &beacon.server);
             (
                 beacon.standing.is_stranded(),
                 self.holders_cut_from(beacon),
                 self.is_shunned(beacon),
+                self.survey.limps(&beacon.server),
                 !is_warm(beacon, rank),
                 self.ousted(beacon).count(),
+                self.survey.pace(&beacon.server),
                 follows != Some(rank),
-                same_host,
+                self.nearness_to_holder(rank, &beacon.server),
                 needed_elsewhere,
             )
         });

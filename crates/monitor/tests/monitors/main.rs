@@ -3,6 +3,8 @@
 mod administration;
 mod false_alarms;
 mod puppet;
+mod racks;
+mod service;
 mod subscribers;
 mod takeover;
 mod world;

@@ -1,15 +1,22 @@
 //! A server that does at once whatever its orders say, and has no rank inside.
 
+use std::ops::Range;
+
 use rankfs_proto::{
     Instant,
     control::{
-        BEACON_EVERY, Beacon, Duty, Orders, Phase, RankCounters, RankStatus, Reach, Release, ServerId,
+        BEACON_EVERY, Beacon, Duty, Orders, Phase, Rack, RankCounters, RankStatus, Reach, Release, ServerId,
         Standing,
     },
 };
 
 pub struct Puppet {
     pub id: ServerId,
+    pub rack: Option<Rack>,
+    /// What it says that it has read, while it follows or replays.
+    pub replayed: Range<u64>,
+    /// How long it says that its replay has taken.
+    pub replay_micros: u64,
     pub standing: Standing,
     /// It never finishes reading a journal, as a standby or as a holder.
     pub slow: bool,
@@ -18,7 +25,7 @@ pub struct Puppet {
     /// What it says that its rank waits for.
     pub waiting_for: Vec<String>,
     pub next_beacon: Instant,
-    orders: Option<Orders>,
+    pub orders: Option<Orders>,
     announced: Option<Standing>,
     serial: u64,
 }
@@ -37,6 +44,9 @@ impl Puppet {
         let next_beacon = Instant(0);
         Puppet {
             id,
+            rack: None,
+            replayed: 0..0,
+            replay_micros: 7,
             standing,
             slow: false,
             damage: None,
@@ -81,7 +91,7 @@ impl Puppet {
             witnesses: Vec::new(),
             hot_subtrees: Vec::new(),
             phase,
-            phase_micros: vec![(Phase::Replay, 7)],
+            phase_micros: vec![(Phase::Replay, self.replay_micros)],
             waiting_for: self.waiting_for.clone(),
             counters: RankCounters::default(),
         };
@@ -90,8 +100,11 @@ impl Puppet {
             _ => None,
         };
         let (server, standing) = (self.id.clone(), self.standing.clone());
+        let is_active = matches!(standing.duty, Duty::Holding { active: true, .. });
         Some(Beacon {
             server,
+            rack: self.rack.clone(),
+            replayed: (!is_active).then(|| self.replayed.clone()),
             build: String::new(),
             pid: 1,
             serial: self.serial,

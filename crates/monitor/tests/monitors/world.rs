@@ -65,10 +65,16 @@ pub struct World {
 impl World {
     /// A settled cluster. Servers are on hosts 0, 1, 0, 1 and so on.
     pub fn new(ranks: u16, servers: usize) -> World {
+        World::in_racks(ranks, &vec![""; servers])
+    }
+
+    /// The same, with a rack's name for each server.
+    pub fn in_racks(ranks: u16, racks: &[&str]) -> World {
         let mut world = World { ranks, ..World::default() };
         MONITORS.into_iter().for_each(|index| world.start_monitor(index));
-        for index in 0..servers {
+        for (index, rack) in racks.iter().enumerate() {
             world.start_server(index);
+            world.server(index).rack = rack.parse().ok();
             world.run(13);
         }
         world.run(5000);
@@ -88,6 +94,7 @@ impl World {
         let monitors = among.iter().map(usize::to_string).collect();
         let config = MonitorConfig {
             index: among.iter().position(|other| *other == index).unwrap(),
+            rack: None,
             monitors,
             initial_ranks: self.ranks,
             initial_key: Default::default(),

@@ -1,10 +1,10 @@
 //! The conversation between a server and a monitor.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Paths, RankMap, RankStatus, ServerId};
+use super::{Paths, Rack, RankMap, RankStatus, ServerId};
 use crate::{Epoch, RankId, token::ClusterKey};
 
 /// A server also sends a beacon at once when its [`Standing`] changes.
@@ -24,6 +24,7 @@ const MAX_TEXTS: usize = 2;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beacon {
     pub server: ServerId,
+    pub rack: Option<Rack>,
     pub pid: u32,
     /// Of its program.
     pub build: String,
@@ -37,6 +38,8 @@ pub struct Beacon {
     pub status: Option<RankStatus>,
     /// From a standby: how far it has read.
     pub progress: String,
+    /// From a standby, or a holder in replay: the bytes of the journal that it has read, from the checkpoint on.
+    pub replayed: Option<Range<u64>>,
     pub trouble: Option<String>,
     /// For the rank that it last held or followed.
     pub reached: Option<(RankId, Reached)>,

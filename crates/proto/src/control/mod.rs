@@ -5,6 +5,7 @@ mod beacon;
 mod map;
 mod monitor_list;
 mod paths;
+mod rack;
 mod rank;
 mod status;
 
@@ -13,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::{admin::*, beacon::*, map::*, monitor_list::*, paths::*, rank::*, status::*};
+pub use self::{admin::*, beacon::*, map::*, monitor_list::*, paths::*, rack::*, rank::*, status::*};
 use crate::{Epoch, Instant, RankId};
 
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);

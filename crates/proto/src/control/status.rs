@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Phase, RankStatus, Reach, Service, beacon::shorten};
+use super::{Phase, Rack, RankStatus, Reach, Service, beacon::shorten};
 use crate::{Epoch, RankId, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +132,9 @@ pub struct RankInfo {
     /// None while no live server works on the rank.
     pub phase: Option<Phase>,
     pub server: Option<String>,
+    pub rack: Option<Rack>,
+    /// The holder has lately stood still for half of the time or more.
+    pub limps: bool,
     pub pid: Option<u32>,
     pub build: Option<String>,
     pub address: Option<String>,
@@ -148,6 +151,8 @@ pub struct RankInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StandbyInfo {
     pub server: String,
+    pub rack: Option<Rack>,
+    pub limps: bool,
     pub pid: u32,
     pub build: String,
     pub address: String,
@@ -163,6 +168,7 @@ pub struct StandbyInfo {
 pub struct MonitorInfo {
     /// "a", "b" and so on, in the order of the configuration.
     pub name: String,
+    pub rack: Option<Rack>,
     pub leader: bool,
     /// None if the monitor that answered does not hear it.
     pub pid: Option<u32>,
@@ -230,6 +236,8 @@ pub enum Cause {
     Failed,
     Unreachable,
     CutFromPeers,
+    Limping,
+    SlowReplay,
 }
 
 impl fmt::Display for Cause {
@@ -246,6 +254,8 @@ impl fmt::Display for Cause {
             Cause::Failed => "an administrator failed the holder",
             Cause::Unreachable => "clients could reach a standby, and not the holder",
             Cause::CutFromPeers => "other holders could reach a standby, and not the holder",
+            Cause::Limping => "the holder kept standing still, and a standby did not",
+            Cause::SlowReplay => "a standby had read the journal long before the holder would have",
         })
     }
 }

@@ -19,7 +19,7 @@ use rankfs_database::Tuning;
 use rankfs_proto::{
     Epoch, Instant, Message, Now, RankId, Role,
     control::{
-        Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed,
+        Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed, Rack,
         RankMap, Seat, ServerId, Standing, Vouched,
     },
     machine::{Conn, Effect, Event, Machine},
@@ -50,6 +50,7 @@ const REPORT_AFTER: Duration = Duration::from_secs(6);
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
     pub id: ServerId,
+    pub rack: Option<Rack>,
     pub pid: u32,
     /// Of its program.
     pub build: String,
@@ -87,6 +88,7 @@ enum Life {
 
 pub struct Server {
     id: ServerId,
+    rack: Option<Rack>,
     pid: u32,
     build: String,
     life: Life,
@@ -115,6 +117,7 @@ impl Server {
         let (metadata_watch, data_watch) = (Watch::default(), Watch::default());
         Server {
             id: config.id,
+            rack: config.rack,
             pid: config.pid,
             build: config.build,
             life: Life::Running,
@@ -164,6 +167,7 @@ impl Server {
         let trouble = self.post.trouble().or_else(|| self.probes.trouble(self.now));
         let mut beacon = Beacon {
             server: self.id.clone(),
+            rack: self.rack.clone(),
             pid: self.pid,
             build: self.build.clone(),
             serial: self.serial,
@@ -172,6 +176,7 @@ impl Server {
             paths: self.paths(),
             status: self.post.status(self.now.real),
             progress: self.post.progress(),
+            replayed: self.post.replayed(),
             trouble: trouble.or_else(|| self.unanswered.clone()),
             reached: self.post.reached(),
             counts_silence: self.rank().is_some_and(Rank::counts_silence),

@@ -1,7 +1,7 @@
 //! The server's present job, and the moves from one to the next:
 //! standby → replaying → adopting → holding → released → standby. A newer map can cut any of them short.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, ops::Range, sync::Arc, time::Duration};
 
 use rankfs_database::{Follower, Halt, Packing, Tuning};
 use rankfs_namespace::rows::head_length;
@@ -417,6 +417,15 @@ impl Post {
             following.follower.progress()
         } else {
             String::new()
+        }
+    }
+
+    pub fn replayed(&self) -> Option<Range<u64>> {
+        match &self.state {
+            State::Following(Following { follower, .. }) | State::Replaying { follower, .. } => {
+                Some(follower.replayed())
+            }
+            _ => None,
         }
     }
 

@@ -36,6 +36,7 @@ pub struct Rig {
 impl Rig {
     pub fn new(name: &str, store: &MemoryStore) -> Rig {
         let config = ServerConfig {
+            rack: None,
             id: id(name),
             pid: 1,
             build: String::new(),

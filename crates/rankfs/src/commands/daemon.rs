@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rankfs_admin::log::{self, Log};
 use rankfs_net::Credential;
-use rankfs_proto::{Identity, Role};
+use rankfs_proto::{Identity, Role, control::Rack};
 use rankfs_store::{SetupError, SharedStore};
 
 /// Enough to read and write for one machine at its fastest.
@@ -24,6 +24,13 @@ pub struct DaemonArgs {
     /// Exit when standard input ends, so as not to outlive a test
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Location {
+    /// The rack that this machine is in, or whatever else fails as one
+    #[arg(long, value_name = "NAME", env = "RANKFS_RACK")]
+    pub rack: Option<Rack>,
 }
 
 impl DaemonArgs {

@@ -8,7 +8,7 @@ use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_net::{ClusterConfig, Driver, Threads};
 use rankfs_proto::Role;
 
-use super::daemon::{self, DaemonArgs};
+use super::daemon::{self, DaemonArgs, Location};
 use crate::web;
 
 #[derive(clap::Args)]
@@ -19,6 +19,8 @@ pub struct Args {
     /// Listen here instead of on the monitor's address in rankfs.toml
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
+    #[command(flatten)]
+    location: Location,
     #[command(flatten)]
     daemon: DaemonArgs,
 }
@@ -41,6 +43,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let config = MonitorConfig {
         initial_key: rankfs_proto::token::ClusterKey(rand::random()),
         index,
+        rack: args.location.rack,
         monitors,
         initial_ranks,
         credential: credential.identity().name.clone(),

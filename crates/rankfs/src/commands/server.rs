@@ -12,7 +12,7 @@ use rankfs_proto::{Role, control::ServerId};
 use rankfs_rank::server::{Server, ServerConfig};
 use tokio::{select, time::sleep};
 
-use super::daemon::{self, DaemonArgs};
+use super::daemon::{self, DaemonArgs, Location};
 
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 /// Each further one slows every early reply, and helps only if the holder and a witness are lost at the same moment.
@@ -29,6 +29,8 @@ pub struct Args {
     /// The address by which they reach it, if that is not the one that it listens on
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    #[command(flatten)]
+    location: Location,
     #[command(flatten)]
     daemon: DaemonArgs,
 }
@@ -64,6 +66,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
 
     let config = ServerConfig {
         id,
+        rack: args.location.rack,
         pid: std::process::id(),
         build: crate::BUILD.to_owned(),
         monitors,

@@ -27,6 +27,9 @@ pub struct Args {
     /// How many servers wait to take a rank over [default: 2]
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u16).range(0..=256))]
     standbys: Option<u16>,
+    /// Deal a new cluster's monitors and servers out over this many racks, named r0, r1 and so on
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    racks: Option<u16>,
     /// Mount the file system on this directory
     #[arg(long, value_name = "PATH")]
     mount: Option<PathBuf>,
@@ -40,11 +43,18 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let cluster = if ClusterConfig::path(dir).exists() {
         let cluster = LocalCluster::open(dir, Launch::lasting()?)?;
         check_store(&cluster, store)?;
+        ensure!(
+            args.racks.is_none_or(|racks| racks == cluster.racks()),
+            "the cluster in {} was made with {} racks: choose a new folder with --cluster",
+            dir.display(),
+            cluster.racks()
+        );
         cluster
     } else {
         let usual = Plan::default();
         let (ranks, standbys) = (args.ranks.unwrap_or(usual.ranks), args.standbys.unwrap_or(usual.standbys));
-        let plan = Plan { ranks, standbys, store: store.unwrap_or_default(), ..usual };
+        let racks = args.racks.unwrap_or(usual.racks);
+        let plan = Plan { ranks, standbys, racks, store: store.unwrap_or_default(), ..usual };
         LocalCluster::create(dir, plan, Launch::lasting()?).await?
     };
     cluster.start_missing().await?;

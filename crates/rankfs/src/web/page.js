@@ -7,6 +7,7 @@ const CAUSES = {
   store_unreachable: "holder lost the store", deaf: "holder never heard", fenced: "holder was fenced",
   handed_over: "handed over", failed: "failed by an administrator",
   unreachable: "clients lost the holder", cut_from_peers: "other holders lost the holder",
+  limping: "holder limped", slow_replay: "replay was overtaken",
 };
 const REFRESH_MS = 1000, SAMPLES = 60, ROWS = 8;
 

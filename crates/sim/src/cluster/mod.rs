@@ -215,6 +215,7 @@ impl Cluster {
         if let Some(index) = self.monitors.iter().position(|&monitor| monitor == node) {
             let config = MonitorConfig {
                 index,
+                rack: None,
                 monitors,
                 credential: self.world.name(node).to_owned(),
                 initial_ranks: self.shape.ranks,
@@ -229,6 +230,7 @@ impl Cluster {
             let id = ServerId { address: name.clone(), name, incarnation };
             let config = ServerConfig {
                 id,
+                rack: None,
                 pid,
                 build: String::new(),
                 monitors,

@@ -272,6 +272,8 @@ async fn nobody_takes_anothers_session_or_role(cluster: &mut Harness) {
 fn beacon() -> Control {
     let duty = Duty::Standby { following: Some(0), warm: true };
     Control::Beacon(Box::new(Beacon {
+        rack: None,
+        replayed: None,
         reached: None,
         counts_silence: false,
         paths: Default::default(),

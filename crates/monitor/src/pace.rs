@@ -1,0 +1,68 @@
+//! How steadily a server runs, by the gaps between its beacons.
+//!
+//! Beacons come from the thread that serves requests, so a gap is a time in which nobody was served. A machine that swaps,
+//! or is throttled or starved, may never be silent for long enough to count as dead, and yet do a few percent of its work.
+
+use std::{collections::VecDeque, ops::Range, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+/// A gap between two beacons shows that the second was late if it is this long.
+pub const LATE: Duration = Duration::from_millis(350);
+/// A server is judged by this much of its past. So one that all but stops is found out in half of it.
+const WINDOW: Duration = Duration::from_secs(8);
+/// Fewer gaps are pauses, which may well be over.
+const GAPS_OF_A_LIMP: usize = 3;
+/// A holder that is punctual for this long has shown that its rank's load is not too much for it.
+const PROOF: Duration = Duration::from_secs(3);
+
+/// The better comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pace {
+    /// None of its beacons has been late.
+    Punctual,
+    Uneven,
+    /// It has spent half of its time in gaps.
+    Limping,
+    /// It once held its rank with ease, and now hardly a beacon is on time.
+    Collapsed,
+}
+
+/// All times are on the watch's listening clock.
+#[derive(Default)]
+pub struct Gaps {
+    /// Those that ended within the window.
+    late: VecDeque<Range<Duration>>,
+    /// Since when it has served a rank with no late beacon.
+    serves_punctually_since: Duration,
+    has_carried_its_load: bool,
+}
+
+impl Gaps {
+    /// Takes the time between two beacons, and whether the server had an active rank then.
+    pub fn note(&mut self, gap: Range<Duration>, serves: bool) {
+        let (now, is_late) = (gap.end, gap.end - gap.start >= LATE);
+        self.late.retain(|old| now - old.end < WINDOW);
+        self.late.extend(is_late.then_some(gap));
+        if is_late || !serves {
+            self.serves_punctually_since = now;
+        }
+        self.has_carried_its_load =
+            serves && (self.has_carried_its_load || now - self.serves_punctually_since >= PROOF);
+    }
+
+    pub fn pace(&self, now: Duration) -> Pace {
+        let since = now.saturating_sub(WINDOW);
+        let gaps = self.late.iter().filter(|gap| gap.end > since).map(|gap| gap.end - gap.start.max(since));
+        let (count, lost) = (gaps.clone().count(), gaps.sum::<Duration>());
+        if count == 0 {
+            Pace::Punctual
+        } else if count < GAPS_OF_A_LIMP || lost < WINDOW / 2 {
+            Pace::Uneven
+        } else if self.has_carried_its_load && lost >= WINDOW * 4 / 5 {
+            Pace::Collapsed
+        } else {
+            Pace::Limping
+        }
+    }
+}

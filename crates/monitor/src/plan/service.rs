@@ -1,0 +1,80 @@
+//! A holder that lives and can be reached, but that serves far worse than a standby would.
+//!
+//! The danger is a cause that moves with the rank, such as too much load: each successor would then look as bad, and each
+//! deposed holder as good. So every move here needs a standby that is shown to do better.
+
+use std::time::Duration;
+
+use rankfs_proto::{
+    RankId,
+    control::{Beacon, Cause, Phase},
+};
+
+use super::{Draft, has_the_store, is_warm};
+use crate::pace::Pace;
+
+/// For this long, a server that has lost a rank for limping is not taken to be sound just because it is punctual when idle.
+const DOUBTED_FOR: Duration = Duration::from_secs(3600);
+/// A replay is left alone until it has lasted this long, and if it should end within as much again.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(2);
+/// A holder that lacks less of the journal than this is waiting for the store's seals, as any other would have to.
+const REPLAY_LEAD_BYTES: u64 = 4 << 20;
+/// How long a holder that falls silent in its replay is waited for, if no standby is either warm or punctual.
+const SILENT_REPLAY_PATIENCE: Duration = Duration::from_secs(8);
+
+impl Draft<'_> {
+    pub(super) fn poor_service(&self, rank: RankId) -> Option<Cause> {
+        let holder = self.working_holder(rank)?;
+        if holder.replayed.is_some() && self.standbys().any(|standby| self.has_overtaken(rank, standby)) {
+            Some(Cause::SlowReplay)
+        } else {
+            self.survey.limps(&holder.server).then_some(Cause::Limping)
+        }
+    }
+
+    /// A rank goes back to a server that limped under it only if the present holder's trouble is plainly not the load.
+    pub(super) fn would_not_limp(&self, rank: RankId, standby: &Beacon) -> bool {
+        let has_limped = self.deposals(standby, Cause::Limping).any(|ago| ago < DOUBTED_FOR);
+        let has_collapsed = |holder: &Beacon| self.survey.pace(&holder.server) == Pace::Collapsed;
+        self.survey.pace(&standby.server) == Pace::Punctual
+            && self.is_within_reach(standby)
+            && (!has_limped || self.working_holder(rank).is_some_and(has_collapsed))
+    }
+
+    /// Whether the standby has read the journal to its end, while the holder at its rate so far is still long from there.
+    /// Each such move is to a server that has come further, so they end.
+    pub(super) fn has_overtaken(&self, rank: RankId, standby: &Beacon) -> bool {
+        let is_far_ahead = || {
+            let holder = self.working_holder(rank)?;
+            let (read, ahead) = holder.replayed.as_ref().zip(standby.replayed.as_ref())?;
+            let &(Phase::Replay, micros) = holder.status.as_ref()?.phase_micros.first()? else { return None };
+            let (done, left) = (read.end.saturating_sub(read.start), ahead.end.saturating_sub(read.end));
+            let (taken, patience) = (u128::from(micros), REPLAY_PATIENCE.as_micros());
+            let would_take_long = taken * u128::from(left) >= patience * u128::from(done);
+            Some(taken >= patience && left >= REPLAY_LEAD_BYTES && would_take_long)
+        };
+        is_warm(standby, rank)
+            && is_far_ahead() == Some(true)
+            && !self.survey.limps(&standby.server)
+            && self.is_within_reach(standby)
+    }
+
+    /// A cold standby would throw the holder's replay away and begin again. If it has been standing still itself, that
+    /// is likely to take longer than the holder's pause, and to end in another takeover.
+    pub(super) fn is_worse_than_waiting(&self, rank: RankId, standby: &Beacon) -> bool {
+        let slot = self.slot(rank);
+        let Some(holder) = slot.holder.as_ref().and_then(|it| self.survey.last_word(it)) else {
+            return false;
+        };
+        let has_replayed = holder.standing.duty.holds(rank, slot.epoch) && holder.replayed.is_none();
+        !has_replayed
+            && !is_warm(standby, rank)
+            && self.survey.pace(&standby.server) != Pace::Punctual
+            && self.survey.silence(&holder.server) < SILENT_REPLAY_PATIENCE
+    }
+
+    /// Nothing says that the store, the clients or the other holders would miss it.
+    fn is_within_reach(&self, standby: &Beacon) -> bool {
+        has_the_store(standby) && !self.is_shunned(standby) && self.holders_cut_from(standby) == 0
+    }
+}

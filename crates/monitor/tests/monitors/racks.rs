@@ -1,0 +1,47 @@
+//! Standbys and witnesses are placed where they outlive their holder.
+
+use itertools::Itertools;
+
+use crate::world::{Node::Server, World};
+
+fn assert_protected(world: &World, racks: &[&str], ranks: u16) {
+    for rank in 0..ranks {
+        let holder = world.holder(rank);
+        let orders = world.servers[&holder].orders.as_ref().unwrap();
+        let witness: usize = orders.witnesses[0].rsplit_once(':').unwrap().1.parse().unwrap();
+        assert_ne!(racks[witness], racks[holder], "rank {rank} in {racks:?}");
+        assert!(world.followers(rank).contains(&witness), "rank {rank} in {racks:?}");
+    }
+}
+
+#[test]
+fn in_every_layout_that_allows_it_each_rank_has_its_standby_and_witness_in_another_rack() {
+    let layouts =
+        (0..5).map(|_| ["a", "b", "c"]).multi_cartesian_product().map(|rest| [vec!["a"], rest].concat());
+    for racks in layouts.filter(|racks| racks.iter().counts().values().all(|count| *count <= 3)) {
+        let mut world = World::in_racks(3, &racks);
+        assert_protected(&world, &racks, 3);
+        let version = |world: &World| world.servers[&0].orders.as_ref().unwrap().version;
+        let settled = version(&world);
+        world.run(500);
+        assert_eq!(version(&world), settled, "standbys keep moving in {racks:?}");
+    }
+}
+
+#[test]
+fn racks_fall_silent_in_turn_and_each_rank_goes_to_its_own_standby() {
+    let racks = ["a", "b", "c", "a", "b", "c", "a", "b"];
+    let mut world = World::in_racks(4, &racks);
+    for silent in ["a", "b", "c", "b", "a", "c"] {
+        let heir = |rank| {
+            Some(world.holder(rank)).filter(|it| racks[*it] != silent).unwrap_or(world.followers(rank)[0])
+        };
+        let expected = (0..4).map(heir).collect_vec();
+        world.paused.extend(racks.iter().positions(|rack| *rack == silent).map(Server));
+        world.run(1500);
+        assert_eq!((0..4).map(|rank| world.holder(rank)).collect_vec(), expected);
+        world.paused.clear();
+        world.run(2000);
+        assert_protected(&world, &racks, 4);
+    }
+}

@@ -1,0 +1,115 @@
+//! Servers that live, and serve badly.
+
+use rankfs_proto::control::Cause;
+
+use crate::world::{
+    Node::{self, Monitor, Server},
+    World,
+};
+
+/// Stops the nodes and lets them run, in turn, for about `millis`.
+fn limp(world: &mut World, nodes: &[Node], (stopped, running): (u64, u64), millis: u64) {
+    for _ in 0..millis / (stopped + running) {
+        world.paused.extend(nodes);
+        world.run(stopped);
+        world.paused.retain(|node| !nodes.contains(node));
+        world.run(running);
+    }
+}
+
+const BADLY: (u64, u64) = (700, 7);
+const BY_HALF: (u64, u64) = (700, 700);
+
+#[test]
+fn a_limping_holder_is_replaced_within_ten_seconds() {
+    for gait in [BADLY, BY_HALF, (700, 80), (850, 100), (400, 40)] {
+        let mut world = World::new(1, 2);
+        limp(&mut world, &[Server(0)], gait, 10_000);
+        assert_eq!((world.epochs(), world.last_cause()), (vec![2], Cause::Limping), "{gait:?}");
+        assert!(world.status().standbys[0].limps);
+    }
+}
+
+#[test]
+fn a_limping_holder_stays_unless_a_standby_is_punctual() {
+    let mut world = World::new(2, 3);
+    limp(&mut world, &[Server(0), Server(2)], BADLY, 60_000);
+    assert_eq!(world.epochs(), [1, 1]);
+    assert!(world.status().ranks[0].limps);
+}
+
+#[test]
+fn neither_pauses_now_and_then_nor_a_limping_monitor_move_a_rank() {
+    let mut world = World::new(1, 2);
+    limp(&mut world, &[Server(0)], (800, 2000), 60_000);
+    (0..3).for_each(|monitor| limp(&mut world, &[Monitor(monitor)], BADLY, 20_000));
+    assert_eq!(world.epochs(), [1]);
+}
+
+#[test]
+fn a_load_under_which_any_holder_limps_never_sends_the_rank_back() {
+    for gait in [BADLY, BY_HALF] {
+        let mut world = World::new(1, 3);
+        for _ in 0..100 {
+            let holder = Server(world.holder(0));
+            limp(&mut world, &[holder], gait, 1500);
+        }
+        assert_eq!(world.epochs(), [3], "each server is tried once");
+    }
+}
+
+#[test]
+fn a_server_that_has_limped_still_relieves_a_holder_that_collapses() {
+    let mut world = World::new(1, 2);
+    for epoch in 2..8 {
+        let holder = Server(world.holder(0));
+        limp(&mut world, &[holder], BADLY, 9000);
+        assert_eq!(world.epochs(), [epoch]);
+        world.run(5000);
+    }
+}
+
+#[test]
+fn a_sound_standby_is_preferred_to_a_warm_one_that_limps() {
+    let mut world = World::new(2, 4);
+    let (ill, sound) = (world.followers(1)[0], world.followers(0)[0]);
+    limp(&mut world, &[Server(ill)], BADLY, 6000);
+    world.kill(Server(1));
+    world.await_holder(1, 2);
+    assert_eq!(world.holder(1), sound);
+}
+
+#[test]
+fn a_replay_goes_to_a_warm_standby_only_if_it_is_far_from_its_end() {
+    for (mebibytes, seconds, moves) in
+        [(100, 3, true), (0, 3, true), (100, 1, false), (900, 9, false), (999, 9000, false)]
+    {
+        let mut world = World::new(1, 2);
+        world.server(1).slow = true;
+        world.kill(Server(0));
+        world.await_holder(0, 2);
+        world.server(1).replayed = 0..mebibytes << 20;
+        world.server(1).replay_micros = seconds * 1_000_000;
+        world.start_server(2);
+        world.server(2).replayed = 0..1000 << 20;
+        world.run(3000);
+        assert_eq!(world.last_cause() == Cause::SlowReplay, moves, "{mebibytes} MiB in {seconds} s");
+        assert_eq!(world.epochs(), [2 + u64::from(moves)]);
+    }
+}
+
+#[test]
+fn a_pause_in_a_replay_is_waited_out_for_a_while_if_the_only_standby_is_cold_and_stutters() {
+    for (pause, epoch) in [(4000, 2), (10_000, 3)] {
+        let mut world = World::new(2, 4);
+        let (successor, ill) = (world.followers(0)[0], world.followers(1)[0]);
+        [successor, ill].into_iter().for_each(|server| world.server(server).slow = true);
+        world.kill(Server(0));
+        world.await_holder(0, 2);
+        world.paused.insert(Server(successor));
+        limp(&mut world, &[Server(ill)], (400, 100), pause);
+        world.paused.clear();
+        world.run(1000);
+        assert_eq!(world.epochs(), [epoch, 1]);
+    }
+}
