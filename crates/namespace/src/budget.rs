@@ -22,7 +22,7 @@ pub struct WorkLimits {
     pub small_file: usize,
     /// A directory is leased whole only if nothing in it has changed for about this long.
     pub quiet_seconds: u64,
-    /// A session that has lacked intents in this many branches of a directory gets one for all of it.
+    /// A session that has lacked intents in this many branches of a directory gets them sooner there.
     pub branches: usize,
     /// A session that reads in this many new directories within a second may cache at once in further ones.
     pub new_directories: usize,

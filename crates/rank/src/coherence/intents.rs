@@ -5,19 +5,25 @@
 //! have lost the session's early changes, it keeps others out until the session has replayed them (`absent.rs`).
 //!
 //! Each intent is a place that a dead client could block, so it is given late and dropped soon: with a session's second
-//! change in a directory, or when it keeps coming to new branches of one.
+//! change in a directory, or with its first if it keeps coming to new ones.
+//!
+//! An intent for a subtree also covers directories that its session has not used yet. So it is only for a **sweep**, as
+//! by `rm -r`, `cp -al` or `chown -R`, which is on its way to all of them and would otherwise wait for the store in each.
+//! It lasts no longer than the sweep. Jobs that work in many directories of their own never earn one.
 //!
 //! The holder drops an idle intent without asking, because
 //! the edit that drops it follows every early change in the journal.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_database::{Database, Miss};
 use rankfs_namespace::{
     Mode, Plan,
-    rows::{self, Key, Place, SessionNo},
+    rows::{self, Key, Place, SessionNo, StoredCounts},
 };
-use rankfs_proto::{Identity, Ino, Instant, Name, Resource, hash::HashMap, mark, probe::Breach};
+use rankfs_proto::{
+    Counts, Identity, Ino, Instant, Name, Resource, hash::HashMap, mark, ops::Change, probe::Breach,
+};
 use smallvec::SmallVec;
 
 use super::{Coherence, undurable::Grant};
@@ -33,13 +39,20 @@ const MAX_INTENTS: usize = 4096;
 /// How far below its directory an intent for a subtree reaches. It bounds each look for one.
 const LEVELS: usize = 8;
 const BRANCHES_COUNT_FOR: Duration = Duration::from_secs(10);
+/// A sweep is taken to be of a whole directory once it has come to one in so many of its branches. A node that clears
+/// away a few of its own among thousands has not.
+const SWEPT_ONE_IN: usize = 4;
+/// So many are enough in any case.
+const MAX_BRANCHES: usize = 256;
 
 /// What this holder knows of intents beyond the ledger. It only guides which are given and dropped.
 #[derive(Default)]
 pub struct Intents {
     /// For each intent, and for each directory in which a session has made one change without one.
     idle_at: HashMap<(SessionNo, Ino), Instant>,
-    branches: HashMap<(SessionNo, Ino), Branches>,
+    branches: HashMap<(SessionNo, Ino, Visit), Branches>,
+    /// Until when a session counts as working in a directory, whatever it does there next.
+    works_until: HashMap<(SessionNo, Ino), Instant>,
     /// By directory, who last linked or unlinked one of its files that have several names.
     linkers: HashMap<Ino, Linker>,
 }
@@ -47,8 +60,16 @@ pub struct Intents {
 /// The subdirectories of one directory below which one session has lately lacked an intent.
 #[derive(Default)]
 struct Branches {
-    branches: SmallVec<[Ino; 4]>,
+    branches: BTreeSet<Ino>,
     until: Instant,
+}
+
+/// What a session does in a directory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Visit {
+    /// It only removes, links or hands over what it has found there.
+    Sweep,
+    Work,
 }
 
 struct Linker {
@@ -87,6 +108,12 @@ pub fn level_of(db: &mut Database<Ledger>, dir: Ino) -> Result<Option<Level>, Mi
     })
 }
 
+/// How many subdirectories it has, if that is in memory.
+fn branches_of(db: &mut Database<Ledger>, dir: Ino) -> Option<usize> {
+    let counts: StoredCounts = db.get(&Key::Counts(dir).encode()).ok()?.and_then(rows::decode)?;
+    Some(Counts::from(counts).links.saturating_sub(2) as usize)
+}
+
 /// Offers `visit` each directory whose intent could cover `dir`, from the bottom up, with the reach that it would need.
 /// Stops at the first answer.
 pub fn search_upwards<T>(
@@ -117,15 +144,15 @@ impl Coherence {
         locks: &Locks,
         session: SessionNo,
         dir: Ino,
-    ) -> Result<Option<Ino>, Miss> {
+    ) -> Result<Option<(Ino, Reach)>, Miss> {
         let durable = db.durable();
         let found = search_upwards(db, dir, |ledger, top, needed| {
             let reach = ledger.sessions.get(&session)?.intents.get(&top);
             let is_durable = || {
                 !self.undurable.includes(Grant::Intent(session, top)) || Breach::UndurableIntents.planted()
             };
-            if reach.is_some_and(|&reach| reach >= needed) && is_durable() {
-                return Some(Some(top));
+            if let Some(&reach) = reach.filter(|&&reach| reach >= needed && is_durable()) {
+                return Some(Some((top, reach)));
             }
             // A successor might find this directory under another parent: the one that it has just left, or the one
             // that a prepared transaction gives it.
@@ -157,7 +184,7 @@ impl Coherence {
         cx: &mut Context,
         locks: &Locks,
         session: SessionNo,
-        plan: &Plan,
+        (change, plan): (&Change, &Plan),
     ) -> Uncovered {
         let mut uncovered = Uncovered::new();
         if plan.safe_only || !plan.remote.is_empty() {
@@ -167,7 +194,13 @@ impl Coherence {
         for dir in plan.scopes() {
             let deserves = can_earn(plan) && !self.intents.is_linked_by_many(dir, session, plan, now);
             match self.covering(&mut cx.db, locks, session, dir) {
-                Ok(Some(top)) if deserves => _ = self.intents.idle_at.insert((session, top), now + IDLE),
+                Ok(Some((top, reach))) if deserves => {
+                    if reach == Reach::Directory
+                        || self.intents.visit(now, session, dir, change) == Visit::Sweep
+                    {
+                        self.intents.idle_at.insert((session, top), now + IDLE);
+                    }
+                }
                 Ok(Some(_)) => {}
                 Ok(None) | Err(_) => uncovered.push(dir),
             }
@@ -210,7 +243,7 @@ impl Coherence {
         &mut self,
         cx: &mut Context,
         (session, identity): (SessionNo, &Identity),
-        plan: &Plan,
+        (change, plan): (&Change, &Plan),
         uncovered: Uncovered,
         edits: &mut Edits,
     ) {
@@ -224,8 +257,9 @@ impl Coherence {
             }
             let is_second =
                 self.intents.idle_at.insert((session, dir), now + IDLE).is_some_and(|idle_at| now < idle_at);
-            let (dir, reach) = match self.intents.widen(cx, session, identity, dir) {
-                Some(top) => (top, Reach::Subtree),
+            let visit = self.intents.visit(now, session, dir, change);
+            let (dir, reach) = match self.intents.count_branch(cx, (session, identity), dir, visit) {
+                Some(earned) => earned,
                 None if is_second => (dir, Reach::Directory),
                 None => continue,
             };
@@ -258,6 +292,7 @@ impl Coherence {
         let (now, intents) = (cx.now.instant, &mut self.intents);
         intents.idle_at.retain(|_, idle_at| now < *idle_at);
         intents.branches.retain(|_, branches| now < branches.until);
+        intents.works_until.retain(|_, until| now < *until);
         intents.linkers.retain(|_, linker| now < linker.idle_at);
         let ledger = cx.db.ledger();
         let present = ledger.sessions.iter().filter(|(session, _)| !ledger.owe_replays.contains(session));
@@ -274,40 +309,61 @@ impl Coherence {
 }
 
 impl Intents {
-    /// Counts a directory in which the session lacked an intent. Returns a directory above it that deserves one for its
-    /// whole subtree, because the session keeps coming to new branches of it, as `rm -r` and a pipeline's tasks do.
+    fn visit(&mut self, now: Instant, session: SessionNo, dir: Ino, change: &Change) -> Visit {
+        let could_sweep = match change {
+            Change::Unlink { .. } | Change::Rmdir { .. } => true,
+            Change::Link { dir: target, .. } => target.ino != dir,
+            Change::SetAttr { set, .. } => set.mode.is_some() || set.uid.is_some() || set.gid.is_some(),
+            _ => false,
+        };
+        if !could_sweep {
+            self.works_until.insert((session, dir), now + BRANCHES_COUNT_FOR);
+        }
+        if self.works_until.contains_key(&(session, dir)) { Visit::Work } else { Visit::Sweep }
+    }
+
+    /// Counts a directory in which the session lacked an intent. Returns the one that it earns if it keeps coming to new
+    /// branches of a directory above: for this one at once, as a pipeline's tasks do, or for all of that, if it sweeps it.
     ///
     /// It looks no further up than the directories have one owner, so a node that works for three users does not get
     /// an intent for everybody's files. Nor does it look above a directory that could be the top of the credential's
     /// path: those that have had that name in turn would pass for branches.
-    fn widen(
+    fn count_branch(
         &mut self,
         cx: &mut Context,
-        session: SessionNo,
-        identity: &Identity,
-        mut dir: Ino,
-    ) -> Option<Ino> {
+        (session, identity): (SessionNo, &Identity),
+        visited: Ino,
+        visit: Visit,
+    ) -> Option<(Ino, Reach)> {
         let top = identity.path.as_ref().and_then(|path| path.rsplit('/').find(|name| !name.is_empty()));
         let enough = cx.budget.limits().branches;
+        let (mut dir, mut earned) = (visited, None);
         let mut level = level_of(&mut cx.db, dir).ok()??;
         for _ in 0..LEVELS {
             if top.is_some_and(|top| *level.name == *top.as_bytes()) {
                 break;
             }
-            let above =
-                level_of(&mut cx.db, level.parent).ok()?.filter(|above| above.owner == level.owner)?;
-            let Branches { branches, until } = self.branches.entry((session, level.parent)).or_default();
-            *until = cx.now.instant + BRANCHES_COUNT_FOR;
-            if !branches.contains(&dir) && branches.len() < enough {
-                branches.push(dir);
+            let Ok(Some(above)) = level_of(&mut cx.db, level.parent) else { break };
+            if above.owner != level.owner {
+                break;
             }
-            if branches.len() == enough {
-                mark!("rank: gives an intent for a subtree");
-                return Some(level.parent);
+            let Branches { branches, until } =
+                self.branches.entry((session, level.parent, visit)).or_default();
+            *until = cx.now.instant + BRANCHES_COUNT_FOR;
+            if branches.len() < if visit == Visit::Sweep { MAX_BRANCHES } else { enough } {
+                branches.insert(dir);
+            }
+            if branches.len() >= enough {
+                earned.get_or_insert((visited, Reach::Directory));
+                let is_much = |all: usize| branches.len() >= all.div_ceil(SWEPT_ONE_IN).min(MAX_BRANCHES);
+                if visit == Visit::Sweep && branches_of(&mut cx.db, level.parent).is_some_and(is_much) {
+                    mark!("rank: gives an intent for a subtree");
+                    return Some((level.parent, Reach::Subtree));
+                }
             }
             (dir, level) = (level.parent, above);
         }
-        None
+        earned
     }
 
     /// Whether all that the plan does in `dir` is to count the links of a file that has several, as others lately have

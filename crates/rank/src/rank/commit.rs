@@ -82,7 +82,8 @@ impl Rank {
         let id = request.id;
         let conn = self.sessions.change_ended(no, id);
         let made_directory = directory_made_at(self.cx.id, &request.change, outcome.clone());
-        let uncovered = self.coherence.use_intents(&mut self.cx, self.txns.locks(), no, &plan);
+        let planned = (&request.change, &plan);
+        let uncovered = self.coherence.use_intents(&mut self.cx, self.txns.locks(), no, planned);
         let has_its_range = self.sessions.range_journaled(no) <= self.cx.db.durable();
         let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
         let late = late.or((!has_its_range).then_some(Late::NoIntent));
@@ -92,7 +93,7 @@ impl Rank {
             self.sessions.waiters.note(no, self.cx.now.instant);
         }
 
-        self.coherence.earn_intents(&mut self.cx, (no, &identity), &plan, uncovered, &mut edits);
+        self.coherence.earn_intents(&mut self.cx, (no, &identity), planned, uncovered, &mut edits);
         if let Some(dir) = made_directory {
             self.coherence.grant_new_directory(&mut self.cx, no, dir, &mut edits);
         }

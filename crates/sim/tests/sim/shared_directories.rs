@@ -184,16 +184,19 @@ fn an_intent_counts_only_once_it_is_durable() {
     crash_before_an_intent_is_durable();
 }
 
-/// A works in three of C's directories, and so earns an intent for the one above them.
+/// A removes a file of C's from each, and so earns an intent for the directory above them.
+fn sweep(scene: &mut Scene, branches: &[Handle]) {
+    branches.iter().for_each(|&branch| _ = scene.by(C).make(branch, "old", Kind::File));
+    branches.iter().for_each(|&branch| _ = scene.by(A).change(unlink(branch, "old")));
+}
+
 pub fn lose_a_change_deep_in_a_subtree() {
     let mut scene = Scene::new(1, 1);
     let top = scene.own_dir(C, 0);
     let branches = ["1", "2", "3", "4"].map(|name| scene.by(C).make(top, name, Kind::Directory));
     let deep = scene.by(C).make(branches[3], "deep", Kind::Directory);
     let file = scene.by(C).make(deep, "of C", Kind::File);
-    for &branch in &branches[..3] {
-        scene.by(A).make(branch, "f", Kind::File);
-    }
+    sweep(&mut scene, &branches[..3]);
     scene.stall_journal(0);
     scene.early(A, link(file, branches[3], "linked"));
     scene.early(A, unlink(deep, "of C"));
@@ -219,9 +222,9 @@ pub fn lose_a_change_below_a_prepared_move() {
     let branches = ["1", "2", "3", "4"].map(|name| scene.by(C).make(top, name, Kind::Directory));
     let deep = scene.by(C).make(branches[3], "deep", Kind::Directory);
     scene.by(C).make(far, "other", Kind::File);
-    for &branch in &branches[..3] {
-        scene.by(A).make(branch, "f", Kind::File);
-    }
+    sweep(&mut scene, &branches[..3]);
+    // A session's first create waits for its inode numbers.
+    scene.by(A).make(branches[0], "f", Kind::File);
     let (from_name, to_name, mode) = (Name::new("other"), Name::new("4"), RenameMode::Exchange);
     scene.begin(C, Change::rename((far, from_name), (top, to_name), mode));
     let [participant, coordinator] = [0, 1].map(|rank| scene.server(rank));
@@ -248,6 +251,47 @@ fn an_intent_does_not_reach_through_a_directory_that_a_prepared_transaction_move
     lose_a_change_below_a_prepared_move();
 }
 
+/// A does something in some of a directory's branches, and dies with the holder. B then works in the last one.
+fn stranger_goes_on(width: usize, deed: impl Fn(&mut Scene, &[Handle])) {
+    let mut scene = Scene::new(1, 1);
+    let top = scene.own_dir(C, 0);
+    let branches = Vec::from_iter((0..width).map(|n| scene.by(C).make(top, &n.to_string(), Kind::Directory)));
+    deed(&mut scene, &branches[..4]);
+    let node = scene.clients[A];
+    scene.inflict(Fault::Death(node));
+    scene.fail_over(0);
+    scene.promptly(B, create(branches[width - 1], "f"), seconds(3));
+    scene.end();
+}
+
+fn work_in_each(scene: &mut Scene, branches: &[Handle]) {
+    for &branch in branches {
+        scene.by(A).make(branch, "scratch", Kind::File);
+        scene.by(A).change(unlink(branch, "scratch"));
+    }
+}
+
+#[test]
+fn a_dead_client_that_worked_in_many_branches_locks_no_others() {
+    stranger_goes_on(5, work_in_each);
+}
+
+#[test]
+fn a_dead_client_that_swept_a_few_branches_of_many_locks_no_others() {
+    stranger_goes_on(20, sweep);
+}
+
+#[test]
+fn work_does_not_keep_the_intent_that_a_sweep_has_earned() {
+    stranger_goes_on(5, |scene, branches| {
+        sweep(scene, branches);
+        for _ in 0..8 {
+            work_in_each(scene, branches);
+            scene.run_for(millis(500));
+        }
+    });
+}
+
 /// To the rank, the directories that have had the path in turn look like branches of the one above it.
 #[test]
 fn a_confined_client_earns_no_intent_above_its_path_however_often_that_is_replaced() {
@@ -257,6 +301,8 @@ fn a_confined_client_earns_no_intent_above_its_path_however_often_that_is_replac
     let tenant = scene.add_client_as(Identity { path, ..Identity::unrestricted(Role::Client, "tenant") }, 0);
     for run in 0..4 {
         let dir = scene.by(C).make(above, "job", Kind::Directory);
+        scene.by(C).make(dir, "old", Kind::File);
+        scene.by(tenant).change(unlink(dir, "old"));
         scene.by(tenant).make(dir, "f", Kind::File);
         scene.by(C).change(rename((above, "job"), (above, &format!("job.{run}"))));
     }
