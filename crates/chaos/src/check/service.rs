@@ -65,7 +65,7 @@ fn false_health(Evidence { history, timeline, clock, calls }: &Evidence<'_>) -> 
     // A client that is stopped or killed waits for nothing.
     let was_paused = |call: &Call<'_>| {
         timeline.felt(call.sent, call.answered).any(|span| {
-            matches!(span.fault.kind, Kind::PauseClient | Kind::EvictClient)
+            matches!(span.fault.kind, Kind::PauseClient | Kind::EvictClient | Kind::SilentRack)
                 && call.log.seat().is_some_and(|seat| span.fault.silenced.contains(&seat))
         })
     };

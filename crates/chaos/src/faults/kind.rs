@@ -78,6 +78,12 @@ pub enum Kind {
     RefusingPartition,
     /// Like zombie, with connections refused
     RefusingZombie,
+    /// Stop all that is in one rack: its servers, its monitor, its clients and its OSD
+    SilentRack,
+    /// Let a holder run only in short turns, with no pause so long that it counts as silent
+    LimpHolder,
+    LimpStandby,
+    LimpMonitor,
 }
 
 impl Kind {
@@ -92,7 +98,8 @@ impl Kind {
         match self {
             PauseStore | FillStore | EvictClient => 1,
             WipeOsd | PauseOsd | SlowStore | CutFromOsd | ShunHolder | KillEverything | KillWithStandbys => 2,
-            KillOsd | KillClient | EvictByHand | AddAndDrain => 4,
+            LimpStandby | LimpMonitor => 2,
+            KillOsd | KillClient | EvictByHand | AddAndDrain | SilentRack | LimpHolder => 4,
             KillHolder | Partition | Zombie => 16,
             _ => 8,
         }

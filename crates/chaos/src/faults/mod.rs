@@ -6,6 +6,7 @@
 
 mod clients;
 mod kind;
+mod machines;
 mod nodes;
 mod partitions;
 mod ranks;
@@ -80,6 +81,10 @@ impl Injector<'_> {
             Kind::PauseHolder => self.pause(kind, Role::Holder).await,
             Kind::PauseStandby => self.pause(kind, Role::Standby).await,
             Kind::PauseMonitor => self.pause(kind, Role::Monitor).await,
+            Kind::SilentRack => self.silence_rack().await,
+            Kind::LimpHolder => self.limp(kind, Role::Holder).await,
+            Kind::LimpStandby => self.limp(kind, Role::Standby).await,
+            Kind::LimpMonitor => self.limp(kind, Role::Monitor).await,
             Kind::KillClient => self.kill_client().await,
             Kind::MissRevokes => self.miss_revokes().await,
             Kind::PauseClient => self.pause_client().await,

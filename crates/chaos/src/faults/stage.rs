@@ -70,7 +70,11 @@ impl<'a> Stage<'a> {
     pub async fn watch(&self) -> Infallible {
         loop {
             let (asked, status) = (now(), self.testbed.cluster.status().await);
-            if status.as_ref().is_ok_and(|status| warnings(status).is_empty()) {
+            // A warning of what might happen explains no wait.
+            if status
+                .as_ref()
+                .is_ok_and(|status| warnings(status).iter().all(|it| it.code == "rack_is_vital"))
+            {
                 self.recorder.record(Event::Healthy { asked });
             }
             if let Ok(status) = status

@@ -14,6 +14,8 @@ use tokio::{task::spawn_blocking, time::sleep};
 use super::{Injector, Kind};
 use crate::history::Fault;
 
+/// What a fault claims, to have its turn.
+pub(super) const CEPH: &str = "Ceph";
 const STORE_PAUSE: Duration = Duration::from_secs(30);
 const SLOW_FOR: Duration = Duration::from_secs(25);
 /// Enough for an OSD to answer what has piled up.
@@ -31,7 +33,7 @@ impl Injector<'_> {
             _ => format!("osd.{osd}"),
         };
         let fault = Fault { kind, what, servers: Vec::new(), silenced: Vec::new() };
-        let Some(_harm) = self.stage.begin(fault, &["Ceph".into()]) else { return Ok(false) };
+        let Some(_harm) = self.stage.begin(fault, &[CEPH.into()]) else { return Ok(false) };
         match kind {
             Kind::PauseStore => pause(&self.ceph(|ceph| Ok(ceph.pids())).await?, STORE_PAUSE).await,
             Kind::PauseOsd => {
@@ -70,7 +72,7 @@ impl Injector<'_> {
     }
 }
 
-async fn pause(pids: &[u32], time: Duration) {
+pub(super) async fn pause(pids: &[u32], time: Duration) {
     let send = |signal| pids.iter().for_each(|&pid| _ = send_signal(pid, signal));
     send(Signal::STOP);
     sleep(time).await;

@@ -67,7 +67,8 @@ impl Testbed {
         let plan = Plan {
             ranks: layout.ranks,
             standbys: STANDBYS,
-            racks: 0,
+            // So that the standbys and the monitors outside any one are enough.
+            racks: (layout.ranks + STANDBYS).div_ceil(STANDBYS).max(3),
             store,
             tuning: Tuning { witnesses, ..restless() },
         };

@@ -17,7 +17,7 @@ use rankfs_database::Tuning;
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_proto::{
     Caller, Handle, Identity, Instant, RankId, Role,
-    control::{Action, ServerId},
+    control::{Action, Rack, ServerId},
     manage::Manage,
     ops::Query,
     snapshot::SnapshotId,
@@ -53,6 +53,8 @@ const TINY_LARGEST_OBJECT: u64 = 16 << 10;
 pub struct Shape {
     pub ranks: RankId,
     pub standbys: usize,
+    /// Monitors, servers and clients are each dealt out over so many. With 0 they have no rack.
+    pub racks: u16,
     /// How many each holder wants.
     pub witnesses: usize,
     pub tuning: Tuning,
@@ -65,6 +67,7 @@ impl Shape {
         Shape {
             ranks,
             standbys,
+            racks: 0,
             witnesses: 0,
             tuning: Tuning::tiny(),
             // Scripts stage an eviction by silence alone.
@@ -207,6 +210,17 @@ impl Cluster {
         client
     }
 
+    pub fn rack_of(&self, node: NodeId) -> Option<Rack> {
+        let mut kinds = [&self.monitors, &self.servers, &self.clients].into_iter();
+        Rack::dealt(kinds.find_map(|kind| kind.iter().position(|it| *it == node))?, self.shape.racks)
+    }
+
+    /// The monitors, servers and clients in the same rack as this one, which is among them.
+    pub fn rack_mates(&self, node: NodeId) -> Vec<NodeId> {
+        let all = self.monitors.iter().chain(&self.servers).chain(&self.clients).copied();
+        all.filter(|&other| self.rack_of(other) == self.rack_of(node)).collect()
+    }
+
     /// Starts a new monitor or server process.
     fn boot(&mut self, node: NodeId) {
         let (monitors, pid, incarnation) = (MONITORS.map(String::from).into(), node as u32, self.dice.any());
@@ -215,7 +229,7 @@ impl Cluster {
         if let Some(index) = self.monitors.iter().position(|&monitor| monitor == node) {
             let config = MonitorConfig {
                 index,
-                rack: None,
+                rack: self.rack_of(node),
                 monitors,
                 credential: self.world.name(node).to_owned(),
                 initial_ranks: self.shape.ranks,
@@ -230,7 +244,7 @@ impl Cluster {
             let id = ServerId { address: name.clone(), name, incarnation };
             let config = ServerConfig {
                 id,
-                rack: None,
+                rack: self.rack_of(node),
                 pid,
                 build: String::new(),
                 monitors,

@@ -54,6 +54,8 @@ pub enum Jobs {
     Acls,
     /// Each worker is a job that uses several ranks, while holders lose their tails and clients die before they replay
     Order,
+    /// Any call, while whole racks fall silent, and servers, monitors and clients limp
+    Racks,
 }
 
 #[derive(Clone, Debug)]
@@ -110,6 +112,7 @@ impl Plan {
             Jobs::Acls if dice.chance(0.5) => plan.intents(dice).acls(),
             Jobs::Acls => plan.acls(),
             Jobs::Order => plan.order(dice),
+            Jobs::Racks => plan.racks(dice),
         };
         // No outage here lasts ten minutes, so with the default only a client that somebody waits for would be evicted.
         if plan.episodes % 2 == 0 {
@@ -131,6 +134,14 @@ impl Plan {
         self.shape.witnesses = dice.one_of(&[1, 2]);
         self.calls.push((Kind::Create, dice.one_of(&[10, 100])));
         Plan { spared: None, burst: 50, read_back: dice.one_of(&[0.2, 1.0]), ..self }
+    }
+
+    fn racks(mut self, dice: &mut Dice) -> Plan {
+        self.blows.extend(Blow::FOR_RACKS);
+        self.shape.racks = dice.one_of(&[2, 3, 3, 3]);
+        self.shape.standbys = dice.one_of(&[1, 2, 3, 3]);
+        self.shape.witnesses = dice.one_of(&[1, 1, 2]);
+        Plan { spared: None, burst: 50, think: dice.one_of(&[millis(30), millis(400)]), ..self }
     }
 
     fn snapshots(mut self, dice: &mut Dice) -> Plan {
@@ -255,6 +266,7 @@ impl Plan {
         let shape = Shape {
             ranks,
             standbys: dice.one_of(&[0, 1, 1, 2, 2, 3]),
+            racks: 0,
             witnesses: dice.one_of(&[0, 0, 1, 1, 1, 2]),
             tuning,
             limits,

@@ -204,6 +204,12 @@ fn sixty_seeds_with_failing_witnesses_pass() {
 }
 
 #[test]
+fn forty_seeds_with_silent_racks_and_limping_pass() {
+    let total = all_pass(0..40, Jobs::Racks);
+    assert!(total.takeovers > 60 && total.early_replies > 1000, "too tame: {total:?}");
+}
+
+#[test]
 fn forty_seeds_with_snapshots_pass() {
     let total = all_pass(0..40, Jobs::Snapshots);
     assert!(total.takeovers > 40, "too tame: {total:?}");

@@ -29,6 +29,8 @@ pub enum Blow {
     Monitor(ToMonitor),
     Client(ToClient),
     Admin(ByAdmin),
+    SilentRack,
+    Limp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,6 +180,9 @@ impl Blow {
         (Blow::Witnesses(ToWitnesses::OutliveTwoHolders), 100),
     ];
 
+    /// Besides the first.
+    pub const FOR_RACKS: &[(Blow, u32)] = &[(Blow::SilentRack, 300), (Blow::Limp, 300)];
+
     /// Only a drain moves a large file.
     pub const AMONG_LARGE_THINGS: &[(Blow, u32)] = &[(Blow::Admin(ByAdmin::Drain), 100)];
 
@@ -265,6 +270,8 @@ impl Storm {
             Blow::Monitor(blow) => self.strike_monitor(cluster, blow, target),
             Blow::Client(blow) => self.strike_client(cluster, blow, target),
             Blow::Admin(blow) => self.administer(cluster, blow, target),
+            Blow::SilentRack => self.silence_rack(cluster, target),
+            Blow::Limp => self.limp(cluster, target),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Aims faults. Each lies in wait for some step of a protocol, and hits a node that has just taken part in it.
 
 mod blows;
+mod machines;
 mod replays;
 mod witnesses;
 
