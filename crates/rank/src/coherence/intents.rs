@@ -61,6 +61,8 @@ pub struct Intents {
 #[derive(Default)]
 struct Branches {
     branches: BTreeSet<Ino>,
+    /// How many there are in all. Only a sweep asks, and the row may be cold at first.
+    out_of: Option<usize>,
     until: Instant,
 }
 
@@ -347,16 +349,19 @@ impl Intents {
             if above.owner != level.owner {
                 break;
             }
-            let Branches { branches, until } =
+            let Branches { branches, out_of, until } =
                 self.branches.entry((session, level.parent, visit)).or_default();
             *until = cx.now.instant + BRANCHES_COUNT_FOR;
             if branches.len() < if visit == Visit::Sweep { MAX_BRANCHES } else { enough } {
                 branches.insert(dir);
             }
+            if visit == Visit::Sweep {
+                *out_of = branches_of(&mut cx.db, level.parent).or(*out_of);
+            }
             if branches.len() >= enough {
                 earned.get_or_insert((visited, Reach::Directory));
                 let is_much = |all: usize| branches.len() >= all.div_ceil(SWEPT_ONE_IN).min(MAX_BRANCHES);
-                if visit == Visit::Sweep && branches_of(&mut cx.db, level.parent).is_some_and(is_much) {
+                if out_of.is_some_and(is_much) {
                     mark!("rank: gives an intent for a subtree");
                     return Some((level.parent, Reach::Subtree));
                 }

@@ -7,7 +7,7 @@ use rankfs_proto::{
 };
 use rankfs_sim::{
     check::wire::CueKind,
-    cluster::Fault,
+    cluster::{Fault, Shape},
     dice::{millis, seconds},
     world::Objects,
 };
@@ -217,14 +217,15 @@ fn an_intent_for_a_subtree_covers_links_and_anothers_files_and_locks_all_below_i
 
 /// A successor learns the outcome before it serves anybody, and then finds the directory outside the intent.
 pub fn lose_a_change_below_a_prepared_move() {
-    let mut scene = Scene::new(2, 1);
+    // A branch whose rows are cold does not count, so this needs more than a tiny cache.
+    let mut scene = Scene::with(Shape { tuning: Default::default(), ..Shape::new(2, 1) }, 0);
     let (top, far) = (scene.own_dir(C, 0), scene.dirs[1]);
     let branches = ["1", "2", "3", "4"].map(|name| scene.by(C).make(top, name, Kind::Directory));
     let deep = scene.by(C).make(branches[3], "deep", Kind::Directory);
     scene.by(C).make(far, "other", Kind::File);
     sweep(&mut scene, &branches[..3]);
-    // A session's first create waits for its inode numbers.
-    scene.by(A).make(branches[0], "f", Kind::File);
+    let covered = scene.early(A, create(deep, "before"));
+    scene.finish(covered);
     let (from_name, to_name, mode) = (Name::new("other"), Name::new("4"), RenameMode::Exchange);
     scene.begin(C, Change::rename((far, from_name), (top, to_name), mode));
     let [participant, coordinator] = [0, 1].map(|rank| scene.server(rank));
