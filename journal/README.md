@@ -172,6 +172,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 199 [What the stop, the lease on pages and access lists cost together](199-what-these-mends-cost.md)
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
 - 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
+- 230 [Racks](230-racks.md)
+- 231 [Judging servers by their service](231-judging-by-service.md)
+- 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -628,13 +631,15 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G42 | [`rankfs rank drain` says that there is no such rank, while the monitors restart](bug-G42-a-drain-is-told-that-there-is-no-rank.md) | mended |
 | G43 | [An interrupted `up` leaves a daemon that no command knows of](bug-G43-an-interrupted-up-leaves-a-daemon.md) | mended |
 | G44 | [The administrator's own folder cannot list snapshots](bug-G44-the-administrator-cannot-list-snapshots.md) | mended |
-| G45 | [On an overloaded machine, the worst day took 85 s and cost a healthy server its rank](bug-G45-worst-day-took-85-s.md) | **open** |
+| G45 | [On an overloaded machine, the worst day took 85 s and cost a healthy server its rank](bug-G45-worst-day-took-85-s.md) | mended |
 | G50 | [`rank handover` waits two minutes for a handover that was called off](bug-G50-a-handover-that-is-called-off-waits-on.md) | mended |
 | G220 | [A holder that alone gets ENOSPC keeps its rank](bug-G220-a-holder-alone-finds-no-room.md) | mended |
 | G266 | [A moved monitor leaves `status` healthy, and then no takeover comes](bug-G266-a-moved-monitor-stops-takeovers.md) | mended |
 | G268 | [A server's unit cannot take an IPv6 address](bug-G268-the-unit-escapes-an-address.md) | mended |
 | G300 | [After a takeover, `status` warns of a dead client for ten minutes](bug-G300-status-warns-of-a-dead-client-for-ten-minutes.md) | **open** |
 | G320 | [A server of a copied site joins the original](bug-G320-a-copys-server-joins-the-original.md) | mended |
+| G460 | [One rack could have a rank's holder, its witness and its standby](bug-G460-a-rack-takes-holder-and-witness.md) | mended |
+| G461 | [A server that limps keeps its rank, or is given one](bug-G461-a-limping-server-keeps-its-rank.md) | mended |
 
 ### H. Access
 | | Bug | State |

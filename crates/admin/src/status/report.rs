@@ -168,7 +168,7 @@ fn racks(status: &ClusterStatus) -> String {
     if monitors.len() + servers.len() > 0 {
         rows.push(["-".into(), list(&monitors), list(&servers), "unknown: start these with --rack".into()]);
     }
-    table(["RACK", "MONITORS", "SERVERS", "ITS LOSS WOULD LEAVE"], rows.into_iter())
+    table(["RACK", "MONITORS", "SERVERS", "ITS LOSS WOULD LEAVE"], rows)
 }
 
 /// A line for each build, with the daemons that run it, and another if mounts do.

@@ -1,0 +1,41 @@
+# 231. Judging servers by their service
+
+**Problem.** The monitors knew only alive and dead. A holder that ran for 7 ms in every 707 was never silent for 1.1 s, and kept its rank at 3% of the rate.
+Such a standby was given a rank while a sound one was idle: twenty synced files took 17 s, against 0.4. And a successor that shared a core with 32 busy processes replayed 1 GiB for over 20 s,
+though another server was warm after 5.
+
+## What counts as limping
+Beacons come from the thread that serves, every 200 ms. A gap of 350 ms is late. A server limps if at least three late gaps fill half of its last 8 s, as a majority of the monitors see it (`monitor/src/pace.rs`).
+
+| Other measures | Why not |
+|---|---|
+| The longest gap, which was already recorded | One pause of 0.8 s looks just like a limp |
+| The rate of requests, or clients' waits | Both also follow the load and the store, and a standby has neither to compare with |
+| How far the server oversleeps its timers | It would see pauses of under 150 ms, which beacons miss. But a sound holder with long turns oversleeps too. Not built |
+
+## No moves back and forth
+An idle standby is punctual even on an overloaded machine, since the scheduler favours sleepers. So if the load is the cause, each deposed holder looks sound, and each successor ill.
+
+| Rule | |
+|---|---|
+| A pause after each move | The rank still goes round, only slower |
+| Never back to a server that limped, for an hour | Safe. But of two servers that really fall ill in turn, the second is never relieved |
+| The same, unless the holder **collapses**: it served punctually for 3 s, and now loses four fifths of its time | **Kept.** A load that is too much is so from the start |
+
+Under a load that makes any holder limp, each server is thus tried once.
+
+## Replays
+A replay runs on other threads than the beacons, so a starved one may be punctual. Beacons now say which bytes of the journal a server has read. The rank goes to a warm standby if the replay has taken 2 s,
+would take 2 s more at its rate so far, and is 4 MiB behind. "No progress for some seconds" would have been wrong both ways: a starved replay does progress, and one that waits for a silent OSD does not, though nobody would do better.
+
+A holder that falls silent in its replay is waited for up to 8 s if the only standby is cold and has had late beacons. That one would begin again, and probably be deposed in its turn.
+The cost: if that holder is really dead, the rank waits up to 7 s longer.
+
+## Measured
+Debug builds on four cores of a shared machine, at a load of 45 to 50, once each. "Before" is `44879182`, at higher loads.
+
+| | Before | After | By which rule |
+|---|---|---|---|
+| Twenty synced files, after a holder dies whose standby limps | 17 s | 0.9 s | The choice of successor |
+| A job's wait for a starved replay of 1 GiB | 20 and 23 s | 7.3 s, of which the sound server needed 5.0 | The overtaken replay |
+| Moves of a rank in `worst-day --scale 0.03`, with its successor stopped for 4 s | 3 | 1 | The wait for a silent replay |
