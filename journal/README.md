@@ -175,6 +175,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 230 [Racks](230-racks.md)
 - 231 [Judging servers by their service](231-judging-by-service.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
+- 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -637,6 +638,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G266 | [A moved monitor leaves `status` healthy, and then no takeover comes](bug-G266-a-moved-monitor-stops-takeovers.md) | mended |
 | G268 | [A server's unit cannot take an IPv6 address](bug-G268-the-unit-escapes-an-address.md) | mended |
 | G300 | [After a takeover, `status` warns of a dead client for ten minutes](bug-G300-status-warns-of-a-dead-client-for-ten-minutes.md) | **open** |
+| G470 | [A silent OSD stops jobs for 25 s](bug-G470-a-silent-osd-stops-jobs-for-25-s.md) | mended |
 | G320 | [A server of a copied site joins the original](bug-G320-a-copys-server-joins-the-original.md) | mended |
 | G460 | [One rack could have a rank's holder, its witness and its standby](bug-G460-a-rack-takes-holder-and-witness.md) | mended |
 | G461 | [A server that limps keeps its rank, or is given one](bug-G461-a-limping-server-keeps-its-rank.md) | mended |

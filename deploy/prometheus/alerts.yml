@@ -74,6 +74,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A pool is full or nearly so. Delete files, remove snapshots or add space.
+      - alert: RankfsOsdsUnwatched
+        expr: max(rankfs_warnings{code=~"osd_watch|osd_silent"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A silent OSD has not been marked down, or could not be quickly. `rankfs status` says why.
       - alert: RankfsInodeNumbersLow
         expr: max(rankfs_warnings{code="inode_numbers_low"}) > 0
         labels: {severity: warning}

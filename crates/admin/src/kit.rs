@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rankfs_net::{Authority, ClusterConfig, CredentialError};
 use rankfs_proto::{Identity, Role};
-use rankfs_store::{StoreConfig, replace_file, replace_secret};
+use rankfs_store::{CephOsds, StoreConfig, replace_file, replace_secret};
 
 use super::ceph_key::CephKey;
 
@@ -45,6 +45,10 @@ pub fn issue(
     if let Some(CephFiles { conf, keyring }) = files {
         replace_file(&out.join(CEPH_CONF), &conf)?;
         replace_secret(&out.join(KEYRING), &keyring)?;
+    }
+    let osd_key = dir.join(CephOsds::KEYRING);
+    if identity.role == Role::Monitor && osd_key.exists() {
+        replace_secret(&out.join(CephOsds::KEYRING), &read(&osd_key)?)?;
     }
     Ok(config.save(out)?)
 }

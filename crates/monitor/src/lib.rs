@@ -3,7 +3,7 @@
 //! Each monitor [`watch`]es the servers' beacons, and gossips what it sees to the others, which form
 //! a [`quorum`] behind one leader. The leader merges their views into a [`survey`], [`plan`]s the next
 //! [`record`], and has the [`map_store`] swap it into the store. Every monitor passes the result on to
-//! servers and [`subscribers`].
+//! servers and [`subscribers`]. On Ceph they also watch the [`osds`].
 //!
 //! None of this needs to be right for the file system to be safe: the swap keeps two leaders from
 //! issuing one epoch twice, and the store fences a deposed holder. A mistake here costs a takeover.
@@ -11,6 +11,7 @@
 pub mod backup;
 mod connections;
 mod map_store;
+mod osds;
 mod pace;
 mod placement;
 mod plan;
@@ -32,11 +33,11 @@ use rankfs_proto::{
     machine::{Conn, Effect, Event, Machine},
     token::ClusterKey,
 };
-use rankfs_store::SharedStore;
+use rankfs_store::{SharedStore, osds::Osds};
 
-pub use self::map_store::Done;
 use self::{
     map_store::MapStore,
+    osds::OsdWatch,
     quorum::{Quorum, View},
     record::Record,
     requests::Requests,
@@ -51,6 +52,14 @@ const TICK: Duration = Duration::from_millis(100);
 
 /// By then all who can have connected to a new monitor, or a new server to all monitors.
 const SETTLING: Duration = Duration::from_secs(5);
+
+/// What a monitor's jobs return.
+pub struct Done(Finished);
+
+enum Finished {
+    Map(map_store::Outcome),
+    Osds(osds::Answer),
+}
 
 type Out = Vec<Effect<Done>>;
 
@@ -88,6 +97,9 @@ pub struct Monitor {
     requests: Requests,
     waits: Waits,
     appeals: Appeals,
+    osds: OsdWatch,
+    /// None unless the store is Ceph.
+    ceph: Option<Box<dyn Osds>>,
     /// The version of the record that servers and subscribers have been told of.
     published: Option<u64>,
     /// Events that may call for a decision bring this forward. A flood of subscribers does not.
@@ -107,11 +119,23 @@ impl Monitor {
             requests: Requests::default(),
             waits: Waits::default(),
             appeals: Appeals::default(),
+            osds: OsdWatch::new(&config.monitors),
+            ceph: None,
             published: None,
             next_round: Instant(0),
             started: None,
             config,
         }
+    }
+
+    pub fn watch_osds(&mut self, ceph: impl Osds) {
+        self.ceph = Some(Box::new(ceph));
+    }
+
+    fn call_ceph(&self, calls: impl IntoIterator<Item = osds::Call>, out: &mut Out) {
+        let Some(ceph) = &self.ceph else { return };
+        let jobs = calls.into_iter().map(|call| call.job(&**ceph).map(|answer| Done(Finished::Osds(answer))));
+        out.extend(jobs.map(Effect::Run));
     }
 
     pub fn map(&self) -> Option<&Arc<RankMap>> {
@@ -149,6 +173,7 @@ impl Monitor {
             fallen_back: self.waits.fallen_back(),
             mounts: self.waits.mounts(),
             sightings: self.watch.sightings(now),
+            osds: self.osds.report(now),
         }
     }
 
@@ -168,6 +193,8 @@ impl Monitor {
                 }
             }
         }
+        let calls = self.osds.poll(now.instant);
+        self.call_ceph(calls, out);
         let view = self.view(now.instant);
         self.quorum.poll(now.instant, &view, self.map_store.record(), out);
         self.requests.poll(
@@ -177,6 +204,8 @@ impl Monitor {
             out,
         );
         if self.quorum.leads() {
+            let order = self.osds.decide(now.instant, &self.quorum.reporters(now.instant, &view));
+            self.call_ceph(order, out);
             self.lead(now, &view, out);
         }
         self.map_store.poll(now.instant, out);
@@ -221,7 +250,8 @@ impl Machine for Monitor {
             Event::Accepted { conn, peer } => self.accept(conn, peer, out),
             Event::Message { conn, message } => self.receive(now.instant, conn, message, out),
             Event::Closed { conn } => self.forget(now.instant, conn),
-            Event::Done(done) => {
+            Event::Done(Done(Finished::Osds(answer))) => self.osds.finish(now.instant, answer),
+            Event::Done(Done(Finished::Map(done))) => {
                 if let Some(written) = self.map_store.finish(now.instant, done) {
                     self.requests.settle(written);
                 }

@@ -18,7 +18,7 @@ use rankfs_proto::{
 };
 use rankfs_store::{Guard, SharedStore, StoreError};
 
-use crate::{Out, record::Record, second_copy};
+use crate::{Done, Finished, Out, record::Record, second_copy};
 
 pub const FIRST_EPOCH: u64 = 1;
 const READ_EVERY: Duration = Duration::from_millis(500);
@@ -29,10 +29,7 @@ const FAILURES: u32 = 3;
 const REPORT_FAILURES_FOR: Duration = Duration::from_secs(5);
 const BACK_OFF: Duration = Duration::from_millis(50);
 
-/// What a monitor's jobs return.
-pub struct Done(Outcome);
-
-enum Outcome {
+pub enum Outcome {
     /// No record if it has not changed.
     Read(Result<Option<Record>, String>),
     Wrote(Result<Record, StoreError>),
@@ -144,7 +141,7 @@ impl MapStore {
             swap.await?;
             second_copy::keep(&store, earlier.as_deref(), &next).await.map(|()| next)
         };
-        out.push(Effect::Run(Job::light(write).map(|result| Done(Outcome::Wrote(result)))));
+        out.push(Effect::Run(Job::light(write).map(|result| Done(Finished::Map(Outcome::Wrote(result))))));
         self.writing_since = Some(now);
     }
 
@@ -153,14 +150,14 @@ impl MapStore {
         if self.reading_since.is_none() && now >= self.next_read {
             let known = self.newest().cloned();
             let read = read(self.store.clone(), known.clone(), self.first.clone());
-            out.push(Effect::Run(Job::light(read).map(|result| Done(Outcome::Read(result)))));
+            out.push(Effect::Run(Job::light(read).map(|result| Done(Finished::Map(Outcome::Read(result))))));
             self.reading_since = Some(now);
             self.next_read = now + if known.is_some() { READ_EVERY } else { BACK_OFF };
         }
     }
 
     /// If it was a write that ended, says whether it is known to have taken effect.
-    pub fn finish(&mut self, now: Instant, Done(outcome): Done) -> Option<bool> {
+    pub fn finish(&mut self, now: Instant, outcome: Outcome) -> Option<bool> {
         match outcome {
             Outcome::Read(result) => {
                 self.reading_since.take().into_iter().for_each(|sent| self.reads.record(now - sent));

@@ -14,7 +14,13 @@ use rankfs_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{MonitorConfig, Out, record::Record, send, watch::Sighting};
+use crate::{
+    MonitorConfig, Out,
+    osds::{Report, Reporter},
+    record::Record,
+    send,
+    watch::Sighting,
+};
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(200);
 /// Shorter than a holder's allowed silence, so a leader that goes down with it delays nothing.
@@ -42,6 +48,7 @@ pub struct View {
     pub fallen_back: Vec<Fallback>,
     pub mounts: Vec<MountsBuild>,
     pub sightings: Vec<Sighting>,
+    pub osds: Report,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +146,14 @@ impl Quorum {
         self.all_fresh(now).map(|gossip| &*gossip.view).chain([own])
     }
 
+    pub fn reporters<'a>(&'a self, now: Instant, own: &'a View) -> Vec<Reporter<'a>> {
+        let others = self.all_fresh(now).map(|gossip| (gossip.from, &*gossip.view));
+        others
+            .chain([(self.index, own)])
+            .map(|(index, view)| Reporter { index, report: &view.osds })
+            .collect()
+    }
+
     pub fn leader(&self, now: Instant) -> Option<usize> {
         let other = || self.all_fresh(now).find(|gossip| gossip.ballot.leads).map(|gossip| gossip.from);
         self.leads().then_some(self.index).or_else(other)
@@ -186,7 +201,9 @@ impl Quorum {
             mark!("monitor: took the lead");
             tracing::info!("this monitor now leads");
         }
-        let news = ballot != self.ballot || !same_verdicts(&view.sightings, &self.told.sightings);
+        let news = ballot != self.ballot
+            || !same_verdicts(&view.sightings, &self.told.sightings)
+            || view.osds != self.told.osds;
         self.ballot = ballot;
         let own = self.index;
         for index in (0..self.peers.len()).filter(|index| *index != own) {

@@ -38,6 +38,7 @@ impl Monitor {
             stopped,
             fallen_back,
             mounts,
+            osd_watch: self.ceph.is_some().then(|| self.osds.status(&self.quorum.reporters(now, &view))),
             ..ClusterStatus::default()
         };
         let Some(record) = self.map_store.record() else { return status };
@@ -92,7 +93,7 @@ impl Monitor {
     }
 }
 
-fn monitor_name(index: usize) -> String {
+pub fn monitor_name(index: usize) -> String {
     ('a'..='z').nth(index).map_or_else(|| index.to_string(), String::from)
 }
 

@@ -182,6 +182,12 @@ pub enum Breach {
     UncheckedReplays,
     /// A dead holder is not replaced.
     NoTakeover,
+    /// An OSD is marked down on the word of one monitor.
+    OsdsOnOneReport,
+    /// Silent OSDs are marked down although a pool is then left with too few.
+    OsdsBelowMinSize,
+    /// An OSD is marked down however often it has come back.
+    OsdsWithoutBackOff,
     /// The ids that a session never used are looked for only once.
     NoSweep,
     /// The balancer's survey reads a whole tree in one turn, however deep.

@@ -9,6 +9,7 @@ pub mod conformance;
 mod layer;
 mod local;
 mod memory;
+pub mod osds;
 mod per_process;
 mod pools;
 mod rados;
@@ -28,7 +29,8 @@ pub use memory::MemoryStore;
 pub use per_process::PerProcess;
 pub use pools::{Places, Pools, create_exactly};
 pub use rados::{
-    Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, Service, has_shut_down, run_exit_helper,
+    CephOsds, Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, Service, has_shut_down,
+    run_exit_helper,
 };
 pub use settings::{replace_file, replace_secret};
 pub use watch::{OpenOperation, Unanswered, Watch};

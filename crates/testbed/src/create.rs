@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rankfs_admin::ceph_key::CephKey;
 use rankfs_net::{Authority, ClusterConfig};
 use rankfs_proto::{Identity, Role};
-use rankfs_store::{StoreConfig, replace_secret};
+use rankfs_store::{CephOsds, StoreConfig, replace_secret};
 
 use super::{
     Launch, Layout, LocalCluster, MONITORS, Plan, StoreChoice, ceph::Options, free_address, own_ceph,
@@ -35,9 +35,12 @@ impl LocalCluster {
 
         let address = |name: &str| free_address(&launch, name);
         let servers = (0..plan.ranks + plan.standbys).map(|index| address(&server_name(index.into())));
+        let has_own_ceph = matches!(plan.store, StoreChoice::OwnCeph { .. });
+        // Whoever has brought a Ceph, or a configuration for one, keeps its settings. `status` says what that costs.
+        let prepares_ceph = has_own_ceph && !own_ceph(dir).conf_path().exists();
         Layout {
-            own_ceph: matches!(plan.store, StoreChoice::OwnCeph { .. }),
             racks: plan.racks,
+            own_ceph: has_own_ceph,
             mounts: Default::default(),
             servers: servers.collect::<Result<_>>()?,
         }
@@ -56,6 +59,9 @@ impl LocalCluster {
         let folder = dir.clone();
         tokio::task::spawn_blocking(move || -> Result<()> {
             create_default_clients_key(&config.store)?;
+            if let Some(osds) = CephOsds::of(&folder, &config.store).filter(|_| prepares_ceph) {
+                osds.prepare()?;
+            }
             Ok(config.create(&folder)?)
         })
         .await??;

@@ -2,7 +2,7 @@
 //! all show these same warnings.
 
 use rankfs_proto::control::{
-    Apart, ClientWait, ClientWaits, ClusterStatus, Phase, RankInfo, Service, StoppedClient,
+    Apart, ClientWait, ClientWaits, ClusterStatus, OsdWatchStatus, Phase, RankInfo, Service, StoppedClient,
 };
 use serde::Serialize;
 
@@ -48,6 +48,7 @@ pub fn warnings(status: &ClusterStatus) -> Vec<Warning> {
     warnings.extend(status.waiting.as_ref().map(of_clients));
     warnings.extend(status.stopped.iter().map(of_stopped));
     warnings.extend(of_room(status));
+    warnings.extend(status.osd_watch.iter().flat_map(of_osds));
     warnings.extend(of_standbys(status));
     warnings.extend(of_limping(status));
     warnings.extend(of_monitors(status));
@@ -136,6 +137,20 @@ fn of_room(status: &ClusterStatus) -> Option<Warning> {
     let cause = status.living_ranks().filter_map(|rank| rank.status.as_ref()?.lack_of_room.clone());
     let remedy = "Delete files, remove snapshots that keep deleted ones, or add space, which may mean raising the pool's quota of bytes or of objects. A full store takes no new files.";
     Some(warning("store_full", cause.max_by_key(String::len)?, remedy))
+}
+
+fn of_osds(watch: &OsdWatchStatus) -> impl Iterator<Item = Warning> {
+    let silent = watch.silent.iter().map(|it| {
+        let remedy =
+            "Whatever needs it waits until it answers or is down. Check its machine, and `ceph status`.";
+        warning("osd_silent", format!("osd.{} is silent, and {}", it.osd, it.verdict), remedy)
+    });
+    let unready = (!watch.lacks.is_empty()).then(|| {
+        let cause = format!("a silent OSD may stop jobs for long: {}", watch.lacks.join("; "));
+        let remedy = "Run `rankfs prepare-ceph`, and copy the osd-watch.keyring that it makes into each monitor's folder.";
+        warning("osd_watch", cause, remedy)
+    });
+    silent.chain(unready)
 }
 
 fn of_standbys(status: &ClusterStatus) -> Vec<Warning> {

@@ -31,6 +31,7 @@ impl Display for Report<'_> {
             builds(status),
             takeovers(status),
             fallbacks(status),
+            unwatched_osds(status),
         ];
         sections.push(health(status));
         sections.retain(|section| !section.is_empty());
@@ -106,6 +107,14 @@ fn packs(status: &ClusterStatus) -> String {
 fn fallbacks(status: &ClusterStatus) -> String {
     let rows = status.fallen_back.iter().map(|mount| [mount.client.clone(), mount.effect.clone()]);
     if status.fallen_back.is_empty() { String::new() } else { table(["MOUNT", "HAS FALLEN BACK"], rows) }
+}
+
+/// A site may have chosen this, so it is no warning.
+fn unwatched_osds(status: &ClusterStatus) -> String {
+    let why = status.osd_watch.as_ref().and_then(|watch| watch.off.as_ref());
+    why.map_or(String::new(), |why| {
+        format!("note: a silent OSD stops jobs until Ceph gives up on it, by default for 25 s: {why}")
+    })
 }
 
 pub fn state(rank: &RankInfo) -> String {

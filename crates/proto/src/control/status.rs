@@ -26,6 +26,28 @@ pub struct ClusterStatus {
     pub fallen_back: Vec<Fallback>,
     /// One mount of each build that any mount runs.
     pub mounts: Vec<MountsBuild>,
+    /// None unless the store is Ceph.
+    pub osd_watch: Option<OsdWatchStatus>,
+}
+
+/// How the monitors fare at marking silent OSDs down.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OsdWatchStatus {
+    /// Why they leave all of that to Ceph, if they do.
+    pub off: Option<String>,
+    /// Each key, right or setting that is missing though it has been set up.
+    pub lacks: Vec<String>,
+    /// How many OSDs most monitors hear.
+    pub answering: usize,
+    /// Those that Ceph still counts as up.
+    pub silent: Vec<SilentOsd>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SilentOsd {
+    pub osd: u32,
+    /// What becomes of it, and why.
+    pub verdict: String,
 }
 
 pub const MAX_STOPPED_NAMED: usize = 32;

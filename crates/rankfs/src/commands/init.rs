@@ -33,6 +33,11 @@ pub struct Args {
     /// The Ceph user of monitors and servers, who may use both pools
     #[arg(long, default_value = "rankfs-server", value_name = "NAME")]
     server_user: String,
+    // Off by default, since a silent OSD then stops jobs for 25 s in place of 2. It gains only that rankfs changes
+    // nothing in Ceph. Turn it on if Ceph's other users must not be touched. See journal 235.
+    /// Do not run `prepare-ceph`, which lowers one of Ceph's cluster-wide settings
+    #[arg(long)]
+    no_prepare_ceph: bool,
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
@@ -65,6 +70,13 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let authority = Authority::open_or_create(dir, &config.id)?;
     config.create(dir)?;
     authority.issue_first(&Identity::unrestricted(Role::Admin, Role::Admin.name()))?;
+    if !args.no_prepare_ceph
+        && let Err(error) = super::prepare_ceph::run(dir)
+    {
+        eprintln!(
+            "rankfs: {error:#}\nrankfs: until `rankfs prepare-ceph` has run, a silent OSD stops jobs for about 25 s"
+        );
+    }
     say(format_args!(
         "{} is ready; keep it safe, and give each machine a `rankfs credential issue`",
         dir.display()

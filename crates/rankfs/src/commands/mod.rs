@@ -17,6 +17,7 @@ mod manuals;
 mod mon;
 mod mount;
 mod pin;
+mod prepare_ceph;
 mod rank;
 mod restore;
 mod seal;
@@ -103,6 +104,8 @@ enum Command {
     Journal(journal::Args),
     /// Prepare a cluster of several machines, on existing Ceph pools
     Init(init::Args),
+    /// Let the monitors mark a silent OSD down, as `init` does; it needs Ceph's admin key
+    PrepareCeph,
     /// Issue, list or revoke credentials
     #[command(subcommand)]
     Credential(credential::Args),
@@ -155,6 +158,7 @@ impl Cli {
             Command::Balancer(args) => block_on(balancer::run(dir, args)),
             Command::Journal(args) => block_on(journal::run(dir, args)),
             Command::Init(args) => init::run(dir, args),
+            Command::PrepareCeph => prepare_ceph::run(dir),
             Command::Credential(args) => block_on(credential::run(dir, args)),
             Command::Manuals(args) => manuals::run(args),
             Command::Bench(args) => rankfs_bench::run(*args, self.cluster.as_deref()),

@@ -28,6 +28,7 @@ pub struct Args {
 pub fn run(dir: &Path, args: Args) -> Result<()> {
     let config = ClusterConfig::load(dir)?;
     let pools = config.pools();
+    let osds = rankfs_store::CephOsds::of(dir, &config.store);
     let ClusterConfig { monitors, initial_ranks, tuning, web, .. } = config;
     let index = ('a'..).take(monitors.len()).position(|name| name == args.name).with_context(|| {
         format!("there is no monitor {}: rankfs.toml lists {}, named from `a` on", args.name, monitors.len())
@@ -51,9 +52,13 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         build: crate::BUILD.to_owned(),
         incarnation: rand::random(),
     };
+    let mut monitor = Monitor::new(config, metadata);
+    if let Some(osds) = osds {
+        monitor.watch_osds(osds);
+    }
     block_on(async {
         let mut stop = StopRequests::new()?;
-        let driver = Driver::start_on(threads, Monitor::new(config, metadata), credential, Some(listener));
+        let driver = Driver::start_on(threads, monitor, credential, Some(listener));
         let driver = Arc::new(driver);
         let watched = driver.clone();
         super::watchdog::watch_turns(move || watched.read(|_, _| ()));

@@ -1,7 +1,7 @@
 //! A connection to a Ceph cluster, and its blocking calls.
 
 use std::{
-    ffi::{CStr, CString, c_char},
+    ffi::{CStr, CString, c_char, c_int},
     io,
     os::unix::ffi::OsStrExt,
     path::PathBuf,
@@ -16,7 +16,7 @@ use super::{
     exit,
     ffi::{self, Api, Handle, check},
 };
-use crate::SetupError;
+use crate::{SetupError, osds::OsdId};
 
 const LOOK_UP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// These override the configuration file.
@@ -55,6 +55,7 @@ pub struct Login {
 pub enum Service {
     Monitor,
     Manager,
+    Osd(OsdId),
 }
 
 pub struct Cluster {
@@ -144,25 +145,23 @@ impl Cluster {
 
     /// Runs what the `ceph` program would send, such as `{"prefix": "df"}`, and returns its output.
     pub fn command(&self, service: Service, command: &Value) -> io::Result<String> {
-        let call = match service {
-            Service::Monitor => self.api.mon_command,
-            Service::Manager => self.api.mgr_command,
-        };
         let (_staying, text) = (exit::stay()?, CString::new(command.to_string())?);
         let (mut output, mut output_length, mut status, mut status_length) = (null_mut(), 0, null_mut(), 0);
+        macro_rules! send {
+            ($call:ident $(, $target:expr)?) => {
+                (self.api.$call)(
+                    self.handle, $($target,)? &text.as_ptr(), 1, null(), 0,
+                    &mut output, &mut output_length, &mut status, &mut status_length,
+                )
+            };
+        }
         // SAFETY: librados fills in two buffers and their lengths, and we free each once.
         let (code, output, status) = unsafe {
-            let code = call(
-                self.handle,
-                &text.as_ptr(),
-                1,
-                null(),
-                0,
-                &mut output,
-                &mut output_length,
-                &mut status,
-                &mut status_length,
-            );
+            let code = match service {
+                Service::Monitor => send!(mon_command),
+                Service::Manager => send!(mgr_command),
+                Service::Osd(id) => send!(osd_command, id as c_int),
+            };
             (code, self.take_text(output, output_length), self.take_text(status, status_length))
         };
         check(code)

@@ -11,6 +11,7 @@ mod exit;
 mod exit_helper;
 #[allow(unsafe_code, reason = "loads librados")]
 mod ffi;
+mod osds;
 #[allow(unsafe_code, reason = "calls librados")]
 mod pool;
 mod users;
@@ -32,6 +33,7 @@ pub use self::{
     cluster::{Cluster, Login, Service},
     exit::has_shut_down,
     exit_helper::{EXIT_HELPER_COMMAND, run_exit_helper},
+    osds::CephOsds,
     users::DataUser,
 };
 use self::{
