@@ -21,6 +21,7 @@ pub mod ops;
 pub mod probe;
 pub mod seal;
 pub mod session;
+mod set_attr_encoding;
 pub mod snapshot;
 pub mod time;
 pub mod token;

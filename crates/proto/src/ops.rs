@@ -479,6 +479,7 @@ pub enum SetTime {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "crate::set_attr_encoding::Encoded", into = "crate::set_attr_encoding::Encoded")]
 pub struct SetAttr {
     pub mode: Option<u16>,
     pub uid: Option<u32>,

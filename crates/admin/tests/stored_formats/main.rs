@@ -47,7 +47,7 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<rows::Purge>("Purge row");
     layouts.add::<Vec<rows::Mark>>("Marks row");
     layouts.add::<rows::Dismantle>("Dismantle row");
-    with_shorter_ledger(with_narrower_core(layouts.lines.into_iter().chain(keys()).collect()))
+    with_shorter_ledger(with_former_bools(layouts.lines.into_iter().chain(keys()).collect()))
 }
 
 /// A ledger may end before the fields that have been added to it.
@@ -61,11 +61,16 @@ fn with_shorter_ledger(mut lines: BTreeSet<String>) -> BTreeSet<String> {
     lines
 }
 
-/// A core's `bool` has become an enum. That reads the same bytes for as long as its first two variants have no fields.
-fn with_narrower_core(mut lines: BTreeSet<String>) -> BTreeSet<String> {
-    if lines.contains("Rest #00 Nothing") && lines.contains("Rest #01 OnlyXattrs") {
-        let core = lines.iter().find(|line| line.starts_with("Core {")).unwrap();
-        lines.insert(core.replace("rest: Rest", "has_xattrs: bool"));
+/// These `bool`s have become enums, which read the same bytes for as long as their first two variants have no fields.
+fn with_former_bools(mut lines: BTreeSet<String>) -> BTreeSet<String> {
+    for (owner, was, is, variants) in [
+        ("Core {", "has_xattrs: bool", "rest: Rest", ["Rest #00 Nothing", "Rest #01 OnlyXattrs"]),
+        ("SetAttr {", "opened: bool", "opened: Opened", ["Opened #00 No", "Opened #01 Yes"]),
+    ] {
+        if variants.iter().all(|variant| lines.contains(*variant)) {
+            let owner = lines.iter().find(|line| line.starts_with(owner)).unwrap();
+            lines.insert(owner.replace(is, was));
+        }
     }
     lines
 }

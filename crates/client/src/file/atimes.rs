@@ -201,8 +201,11 @@ impl Files {
 
     fn note_open_files(&self) {
         let open: Vec<_> = self.0.open.lock().values().cloned().collect();
-        let being_read =
-            open.iter().filter_map(Weak::upgrade).filter(|inode| inode.is_being_read.load(Relaxed));
+        // A program that reads only what it has written is never seen to read.
+        let being_read = open
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|inode| inode.is_being_read.load(Relaxed) || inode.awaits_read.load(Relaxed));
         being_read.for_each(|inode| self.note_read(inode.handle));
     }
 }
