@@ -6,12 +6,29 @@ import mmap
 import multiprocessing
 import os
 import random
+import signal
+import struct
 import subprocess
 import time
 
-from rig import by_hand, case, expected_to_fail
+from rig import by_hand, case
 
 SECONDS = 15
+LIBC = ctypes.CDLL(None)
+
+
+def is_misread(file, length=16384):
+    """Whether one read fails or has zeros. Python's own would repeat it after EINTR."""
+    buffer = ctypes.create_string_buffer(length)
+    length = LIBC.pread(file, buffer, len(buffer), ctypes.c_long(0))
+    return length < 0 or 0 in buffer.raw[:length]
+
+
+def kernels_size(file):
+    empty_path, dont_sync, size = 0x1000, 0x4000, 0x200
+    found = ctypes.create_string_buffer(256)
+    assert LIBC.statx(file, b"", empty_path | dont_sync, size, found) == 0
+    return struct.unpack_from("Q", found, 40)[0]
 
 
 def zeros_beside_truncations(reading, writing, also_appends=False, also_seeks=False):
@@ -22,10 +39,10 @@ def zeros_beside_truncations(reading, writing, also_appends=False, also_seeks=Fa
     def read(file):
         if also_seeks and file % 2:
             os.lseek(file, 0, os.SEEK_END)
-        has_zeros = 0 in os.pread(file, 16384, 0)
+        is_wrong = is_misread(file)
         with reads.get_lock():
             reads.value += 1
-            wrong.value += has_zeros
+            wrong.value += is_wrong
 
     def resize(file):
         os.write(file, b"x" * 3000)
@@ -53,14 +70,48 @@ def zeros_beside_truncations(reading, writing, also_appends=False, also_seeks=Fa
     for job in jobs:
         job.join()
     is_well = reads.value and not wrong.value and not any(job.exitcode for job in jobs)
-    return is_well, f"{wrong.value} of {reads.value} reads had zeros"
+    return is_well, f"{wrong.value} of {reads.value} reads failed or had zeros"
 
 
 @case("B380")
-@expected_to_fail
+def a_truncation_lowers_the_size_of_a_node_that_has_no_pages(cluster, a, b):
+    """Its reader asks for nothing meanwhile, so only the truncation itself can have told its kernel."""
+    (b / "f").write_bytes(b"x" * 3000)
+    os.pread(file := os.open(a / "f", os.O_RDONLY), 3000, 0)
+    with open(b / "f", "ab") as log:
+        log.write(b"y")
+    os.truncate(b / "f", 100)
+    end = time.monotonic() + 20
+    while kernels_size(file) != 100 and time.monotonic() < end:
+        time.sleep(0.01)
+    return kernels_size(file) == 100, f"the kernel's size is {kernels_size(file)}"
+
+
+@case("B380")
+def a_node_that_slept_through_a_truncation_reads_no_zeros(cluster, a, b):
+    """When it wakes, a read has the last page locked, and an append has the file locked and waits for that page."""
+    (b / "f").write_bytes(b"x" * 3000)
+    file, log = os.open(a / "f", os.O_RDONLY), os.open(a / "f", os.O_WRONLY | os.O_APPEND)
+    steps = [lambda: os._exit(is_misread(file, 3000)), lambda: os.write(log, b"y")]
+    jobs = [multiprocessing.Process(target=step) for step in steps]
+    cluster.mounts[a].send_signal(signal.SIGSTOP)
+    try:
+        os.truncate(b / "f", 100)
+        for job in jobs:
+            job.start()
+            time.sleep(0.5)
+    finally:
+        cluster.mounts[a].send_signal(signal.SIGCONT)
+    for job in jobs:
+        job.join()
+    codes, contents = [job.exitcode for job in jobs], (a / "f").read_bytes()
+    return codes == [0, 0] and contents == b"x" * 100 + b"y", f"the jobs gave {codes}, and left {len(contents)} bytes"
+
+
+@case("B380")
 @by_hand
 def a_read_that_cannot_get_the_smaller_size_shows_no_zeros(cluster, a, b):
-    """The readers' node appends too. What is left is a race, which a run often misses."""
+    """The readers' node appends too. It is by hand since a local disk can show zeros too."""
     return zeros_beside_truncations(a, b, also_appends=True)
 
 

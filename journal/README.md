@@ -376,17 +376,17 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B90 | [`close` moves the mtime of a fragmented file](bug-B90-close-moves-the-mtime-of-a-fragmented-file.md) | mended |
 | B91 | [The C library's `stat` misses a write that a full store has refused](bug-B91-the-librarys-stat-misses-a-refused-write.md) | mended |
 | B240 | [Each job fetches its own copy of a file, and one user's locks hold up all opens](bug-B240-each-job-fetches-its-own-copy.md) | mended |
-| B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | **open** |
+| B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | mended |
 | B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | mended |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
 | B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **mended, but for a limit** |
 | B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
-| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | **partly mended** |
+| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | mended |
 | B381 | [A read-only mount shows zeros beside truncations](bug-B381-a-read-only-mount-shows-zeros.md) | **partly mended** |
 | B382 | [`munmap` returns before its stores can be seen](bug-B382-munmap-returns-before-its-stores-are-seen.md) | mended |
-| B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | **partly mended** |
+| B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | mended |
 | B420 | [Held stores undo another node's truncation](bug-B420-held-stores-undo-a-truncation.md) | mended |
 | B421 | [A refused write lands, if a mapping has made its page dirty](bug-B421-a-refused-write-over-a-dirty-page-lands.md) | mended |
 

@@ -1,6 +1,6 @@
 # B380. A read that waits in vain for a smaller size shows zeros
 
-State: partly mended
+State: mended
 
 **How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). Four readers opened a file with no holes, and another node then kept lengthening and cutting it. With no fault, up to 2 of 128 plain reads had zeros, and 29 of 2,617 when the readers' node appended too.
 The build before the lease had none in 16,363, and ext4 had 5 in 30 million. Each such read had taken over a second.
@@ -8,13 +8,13 @@ The build before the lease had none in 16,363, and ext4 had 5 in 30 million. Eac
 **Cause.** A short fill waits a second for the helper to lower the kernel's size, and was then answered all the same. That second runs out if the holder of the file's lock is waiting for the very page, as an append or an earlier touch does ([B241](bug-B241-a-truncation-lets-a-recall-lapse.md)),
 or if the file changes again before each new reading.
 
-**Mend.** If its caller is in `read`, such a fill fails with EINTR. That unlocks the page too. After a read-ahead the kernel tries again by itself, so a program seldom sees the error, and most programs repeat the call.
+**A first mend.** If its caller is in `read`, such a fill fails with EINTR. That unlocks the page too. After a read-ahead the kernel tries again by itself, so a program seldom sees the error, and most programs repeat the call.
 
-**What is left.** The error: 3 of some 20,000 reads got it, beside 50 to 100 truncations a second. A fill for a mapping, for `sendfile` or for a caller whose call cannot be seen is still answered with zeros, and a `read` can find that page. An error would kill a mapper with SIGBUS.
+**What that left.** The error: 3 of some 20,000 reads got it, beside 50 to 100 truncations a second. A fill for a mapping, for `sendfile` or for a caller whose call cannot be seen is still answered with zeros, and a `read` can find that page. An error would kill a mapper with SIGBUS.
 
-**Zeros also remain if the readers' node appends,** by another way: 3 of 9,288 reads had them. In a run with a log line for it, no fill was answered with zeros knowingly. The cause is not known.
-One guess is that the fence gives up after a second, while a touch has yet to cut the pages. Sweeping the padding up to the kernel's guess of an append's end did not help: 18 of 28,568.
+**Zeros also remained if the readers' node appends,** by another way: 3 of 9,288 reads had them. In a run with a log line for it, no fill was answered with zeros knowingly. The cause was not known.
+One guess was that the fence gives up after a second, while a touch has yet to cut the pages. Sweeping the padding up to the kernel's guess of an append's end did not help: 18 of 28,568.
 
-**Not built.** Making the opening direct, since the kernel cannot be told that afterwards. Lowering the size by a look-up, which has the dangers of [B383](bug-B383-a-seek-leaves-zeros-in-the-pages.md).
+**Mend.** A truncation now waits until each reading node has locked the file, and the other zeros came from a fence that was skipped. [200](200-a-truncation-locks-the-file-on-every-node.md) has both, and what FUSE forces on a node that misses the recall.
 
-**Test.** Its case in `cases/cached_reads.py` had 0 of 1,608 in its first run with the mend, and is expected to fail now and then. The race tester now repeats a read that is interrupted.
+**Test.** Its cases in `cases/cached_reads.py`, of which the two steady ones fail without the mend. They and the race tester count EINTR as a failure.

@@ -1,6 +1,6 @@
 # B383. A seek to the end leaves zeros in the pages
 
-State: partly mended
+State: mended
 
 **How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). In the test of [B380](bug-B380-a-read-that-waits-in-vain-shows-zeros.md), half of the readers sought to the end first, as `tail` does. 51 of 6,654 reads had zeros, which stayed in the cache until the next change.
 
@@ -14,3 +14,5 @@ The mount also took the kernel's size for the smallest that had been offered, an
 **What is left.** By reading: the wait ends after a second, and this node's own lengthening truncation does not wait.
 
 **Test.** Its case in `cases/cached_reads.py` had 6 of 2,021 without the mend. The test above had 0 of 3,149 with it.
+
+**Since [200](200-a-truncation-locks-the-file-on-every-node.md)** the size is lowered before a seek can learn of the truncation, so a look-up is needed only on a node that has missed the recall.

@@ -24,3 +24,5 @@ Openings that only read or only write would have had to go the same way, which i
 **With the lease on pages.** `O_RDWR` descriptors, and `O_RDONLY` ones of a file that is not changing, now go through the cache whatever memory their opener has ([172](172-a-lease-on-pages.md)), and the open case passes. The others still give EFAULT. For `O_RDONLY` of a changing file and `O_WRONLY` before Linux 6.6, that is new.
 
 **Checked in the kernel's source.** `fuse_get_user_pages` calls `iov_iter_extract_pages` while it builds the request.
+
+**Why that stays.** The error comes before any byte has moved. Sending a changing file's readers through the cache would make them and its writer up to ten times slower ([200](200-a-truncation-locks-the-file-on-every-node.md)), and would give the logs that are most at risk what FUSE forces there.

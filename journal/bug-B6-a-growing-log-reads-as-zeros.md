@@ -38,3 +38,5 @@ right. They narrowed the mend for B21's sake.
 **Review of the later mend.** The two cases of a lengthening truncation fail without its rule and pass with it. Together with the mend of B77, at `8f45713`, that rule made one node's own lengthenings wait a second each.
 
 **With the lease on pages.** Reads go through the cache again, under the rules of [172](172-a-lease-on-pages.md). The mount now sweeps a padded page before it raises the size, with new reads held back. What is left is inside the kernel: `filemap_read` takes its page and then the size, under no lock.
+
+For `read`, a grace period now covers that ([200](200-a-truncation-locks-the-file-on-every-node.md)). `sendfile` and `splice` keep it.

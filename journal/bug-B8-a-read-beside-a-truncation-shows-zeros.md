@@ -17,3 +17,5 @@ two are on the writer's mount. 38 of 121,919 copies then had zeros, and none of 
 **Cost.** That of B6, and some trips to the helper for a short read into the cache once the file has shrunk. Not measured.
 
 **With the lease on pages.** Under the rules of [172](172-a-lease-on-pages.md) a short read waits until the kernel has the smaller size, for a late helper too. Both open cases pass: 0 of 94,502 copies by `sendfile` had zeros. What is left is B6's race in the kernel, a helper that is held up for 30 s, and a holder of the file's lock that waits a second for the very page.
+
+Since [200](200-a-truncation-locks-the-file-on-every-node.md), the last two need a node that has missed the recall.

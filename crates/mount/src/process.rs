@@ -166,6 +166,25 @@ pub fn is_runnable(pid: u32) -> bool {
     field(&read(pid, "status"), "State:").starts_with('R')
 }
 
+/// What a thread has done so far.
+pub struct Activity {
+    pub sleeps: u64,
+    /// Zero on a kernel that does not count it.
+    pub ran: Duration,
+}
+
+impl Activity {
+    /// None unless the thread has a core, or wants one. It never blocks.
+    pub fn if_runnable(pid: u32) -> Option<Activity> {
+        let status = Some(read(pid, "status")).filter(|status| field(status, "State:").starts_with('R'))?;
+        let nanoseconds = read(pid, "schedstat").split_whitespace().next().and_then(|it| it.parse().ok());
+        Some(Activity {
+            sleeps: field(&status, "voluntary_ctxt_switches:").parse().ok()?,
+            ran: Duration::from_nanos(nanoseconds.unwrap_or(0)),
+        })
+    }
+}
+
 /// The processor time that the thread has had, in hundredths of a second.
 pub fn ticks_used(pid: u32) -> u64 {
     let stat = read(pid, &format!("task/{pid}/stat"));
@@ -238,10 +257,22 @@ pub async fn seeks(pid: u32) -> bool {
     waiting_call_number(pid).await == Some(libc::SYS_lseek)
 }
 
-/// Whether it waits in `read` or one of its like.
+/// Whether it waits in `read`, `sendfile` or one of their like.
 pub async fn reads(pid: u32) -> bool {
-    use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv};
-    let calls = [SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2];
+    use libc::{
+        SYS_copy_file_range, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv, SYS_sendfile,
+        SYS_splice,
+    };
+    let calls = [
+        SYS_read,
+        SYS_readv,
+        SYS_pread64,
+        SYS_preadv,
+        SYS_preadv2,
+        SYS_sendfile,
+        SYS_splice,
+        SYS_copy_file_range,
+    ];
     waiting_call_number(pid).await.is_some_and(|number| calls.contains(&number))
 }
 

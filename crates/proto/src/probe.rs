@@ -92,6 +92,8 @@ pub enum Breach {
     EndlessCacheLease,
     /// A change of a file does not wait for other nodes to drop its pages.
     NoRecall,
+    /// A truncation does not wait for other nodes to lock the file.
+    UnfencedTruncation,
     /// A client trusts its leases on pages after it has lost the connection on which they would have been recalled.
     UndoubtedPages,
     /// A change goes past a silent client's cache, and no successor is told.

@@ -247,8 +247,10 @@ pub enum ToRank {
     Deposit(Deposit),
     /// Claims leases on these files' pages: the client has their cores cached, or had the leases on its last connection.
     HoldPages(Vec<Ino>),
-    /// Ends a lease on a file's pages, which also answers its recall.
+    /// Ends a lease on a file's pages and its size, which also answers a recall of either.
     ReleasePages(Ino),
+    /// The same for only the pages.
+    KeepOnlySize(Ino),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -338,8 +340,12 @@ pub enum ToClient {
     },
     /// New times of access, for inodes whose counts the client may have cached. It is not answered.
     Accessed(Vec<(Ino, Timestamp)>),
-    /// A change of this file waits for `ReleasePages`.
+    /// A change of this file waits for `KeepOnlySize` or `ReleasePages`.
     RecallPages(Ino),
+    /// A truncation of this file waits for `ReleasePages`.
+    RecallSize(Ino),
+    /// This file is leaving the rank, so the lease on its size has ended.
+    SizeUnleased(Ino),
     /// There is no room for the lease on this file's pages that the client has claimed, or is asking for.
     PagesRefused(Ino),
 }

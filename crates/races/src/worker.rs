@@ -15,7 +15,7 @@ use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use rustix::{
     fs::{FlockOperation, MemfdFlags, flock, memfd_create, sendfile},
-    io::{pread, retry_on_intr},
+    io::pread,
 };
 use serde::{Deserialize, Serialize};
 
@@ -264,7 +264,7 @@ impl Worker {
     fn look(&mut self, way: Way, range: Range<u64>) -> Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let length = match way {
-            Way::Read => retry_on_intr(|| pread(self.file(), &mut bytes[..], range.start))?,
+            Way::Read => pread(self.file(), &mut bytes[..], range.start)?,
             Way::Sendfile => {
                 let copy = File::from(memfd_create("copy", MemfdFlags::CLOEXEC)?);
                 sendfile(&copy, self.file(), Some(&mut range.start.clone()), bytes.len())?;

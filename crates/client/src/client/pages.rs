@@ -7,7 +7,7 @@ use super::Client;
 use crate::{Read, Result, Value, machine::PageNews};
 
 impl Client {
-    /// There is at most one piece of news for each lease.
+    /// There is at most one piece of news of each kind for each lease.
     pub fn page_news(&self) -> mpsc::UnboundedReceiver<PageNews> {
         self.0.driver.read(|shell, _| shell.refer_page_news())
     }
@@ -26,6 +26,14 @@ impl Client {
 
     pub fn are_pages_recalled(&self, file: Ino) -> bool {
         self.0.driver.read(|shell, _| shell.machine.are_pages_recalled(file))
+    }
+
+    pub fn is_size_recalled(&self, file: Ino) -> bool {
+        self.0.driver.read(|shell, _| shell.machine.is_size_recalled(file))
+    }
+
+    pub fn keep_only_size(&self, file: Ino) {
+        self.0.driver.with(|shell, _, out| shell.machine.keep_only_size(file, out));
     }
 
     pub fn release_pages(&self, file: Ino) {

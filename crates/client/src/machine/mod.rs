@@ -427,6 +427,8 @@ impl ClientMachine {
                 times.into_iter().for_each(|(ino, at)| session.cache.set_atime(ino, at))
             }
             ToClient::RecallPages(file) => self.on_recall(rank, file),
+            ToClient::RecallSize(file) => self.on_size_recall(rank, file),
+            ToClient::SizeUnleased(file) => self.on_size_unleased(rank, file),
             ToClient::PagesRefused(file) => self.on_pages_refused(file),
             ToClient::Candidates(candidates) => session.candidates = candidates,
             ToClient::Census(census) => self.on_census(rank, conn, census),

@@ -3,6 +3,9 @@
 //! The owner takes a lease by [`Read::Pages`](super::Read::Pages), one call at a time for each file. While
 //! [`has_page_lease`](ClientMachine::has_page_lease), no other client's change has reached the file, unless this client was out of
 //! touch for [`RECALL_PATIENCE`](rankfs_proto::time::RECALL_PATIENCE). Even then the lease has ended before any read shows that change.
+//!
+//! An owner that gives up its pages may [keep the size](ClientMachine::keep_only_size). With the same exception, no other client then
+//! shortens the file before the owner has released that too.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,8 +21,10 @@ use crate::Result;
 /// What the owner must do about a file's pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageNews {
-    /// A change is waiting. Drop them, and [release](ClientMachine::release_pages) the lease.
+    /// A change is waiting. Drop them, and [release](ClientMachine::release_pages) the lease, or keep only the size.
     Recalled(Ino),
+    /// A truncation is waiting. Keep programs from going by the size, and then release the lease. It lasts until then.
+    SizeRecalled(Ino),
     /// A recall may have been missed. Take the lease again, and keep them only if the file's version is the same.
     Doubted(Ino),
 }
@@ -27,6 +32,7 @@ pub enum PageNews {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     Held,
+    OnlySize,
     Doubted,
     Recalled,
 }
@@ -43,6 +49,8 @@ struct Meanwhile {
 pub(super) struct PageLeases {
     leases: BTreeMap<Ino, (RankId, State)>,
     asked_for: BTreeMap<Ino, Meanwhile>,
+    /// Each with the rank that waits.
+    size_recalls: BTreeMap<Ino, RankId>,
     news: VecDeque<PageNews>,
 }
 
@@ -59,7 +67,7 @@ impl PageLeases {
     pub fn doubt(&mut self, rank: RankId) -> Vec<Ino> {
         let mut files = Vec::new();
         for (&file, (_, state)) in self.leases.iter_mut().filter(|(_, (lessor, _))| *lessor == rank) {
-            if *state == State::Held && !Breach::UndoubtedPages.planted() {
+            if matches!(state, State::Held | State::OnlySize) && !Breach::UndoubtedPages.planted() {
                 mark!("client: doubts a lease on pages");
                 *state = State::Doubted;
                 self.news.push_back(PageNews::Doubted(file));
@@ -80,14 +88,28 @@ impl ClientMachine {
         matches!(self.env.pages.leases.get(&file), Some((_, State::Recalled)))
     }
 
+    pub fn is_size_recalled(&self, file: Ino) -> bool {
+        self.env.pages.size_recalls.contains_key(&file)
+    }
+
     pub fn next_page_news(&mut self) -> Option<PageNews> {
         self.env.pages.news.pop_front()
     }
 
-    /// Once nothing can read the file's pages any more.
+    /// Once nothing can read the file's pages any more, or go by its size.
     pub fn release_pages(&mut self, file: Ino, out: &mut Out) {
-        if let Some((rank, _)) = self.env.pages.leases.remove(&file) {
-            self.send_release(rank, file);
+        let lessor = self.env.pages.leases.remove(&file).map(|(rank, _)| rank);
+        let recaller = self.env.pages.size_recalls.remove(&file).filter(|&rank| Some(rank) != lessor);
+        lessor.into_iter().chain(recaller).for_each(|rank| self.send_release(rank, file));
+        out.append(&mut self.env.out);
+    }
+
+    /// Once nothing can read the file's pages any more.
+    pub fn keep_only_size(&mut self, file: Ino, out: &mut Out) {
+        let Some((rank, state)) = self.env.pages.leases.get_mut(&file) else { return };
+        *state = State::OnlySize;
+        if let Some(session) = self.sessions.get(rank) {
+            session.link.send(ToRank::KeepOnlySize(file), &mut self.env);
             out.append(&mut self.env.out);
         }
     }
@@ -95,7 +117,8 @@ impl ClientMachine {
     /// Returns the file's core if the lease needs no query. That is so if the core is cached: a change must revoke that, and
     /// our answer to the revoke travels behind our claim. A rank cannot check a claim, so it takes none from a confined client.
     pub(super) fn claim_pages(&mut self, file: Handle, alone: bool) -> Option<Core> {
-        let (rank, is_new) = (self.routes.rank_of(file), !self.env.pages.leases.contains_key(&file.ino));
+        let rank = self.routes.rank_of(file);
+        let is_new = self.env.pages.leases.get(&file.ino).is_none_or(|&it| it == (rank, State::OnlySize));
         let may_claim = is_new && !alone && !self.env.config.confined && self.env.config.snapshot.is_none();
         let core = self.table_of(file).filter(|_| may_claim).and_then(|table| table.core(file.ino));
         match self.sessions.get(&rank).filter(|_| core.is_some()) {
@@ -131,7 +154,7 @@ impl ClientMachine {
     }
 
     pub(super) fn on_recall(&mut self, rank: RankId, file: Ino) {
-        let PageLeases { leases, asked_for, news } = &mut self.env.pages;
+        let PageLeases { leases, asked_for, news, .. } = &mut self.env.pages;
         if let Some(meanwhile) = asked_for.get_mut(&file) {
             mark!("client: a recall of pages comes while their lease is asked for");
             meanwhile.recalled_by.push(rank);
@@ -141,6 +164,24 @@ impl ClientMachine {
             }
         } else {
             self.send_release(rank, file);
+        }
+    }
+
+    pub(super) fn on_size_recall(&mut self, rank: RankId, file: Ino) {
+        let PageLeases { leases, asked_for, size_recalls, news } = &mut self.env.pages;
+        if !asked_for.contains_key(&file) && leases.get(&file).is_none_or(|(lessor, _)| *lessor != rank) {
+            self.send_release(rank, file);
+        } else if size_recalls.insert(file, rank).is_none() {
+            news.push_back(PageNews::SizeRecalled(file));
+        }
+    }
+
+    pub(super) fn on_size_unleased(&mut self, rank: RankId, file: Ino) {
+        let PageLeases { leases, news, .. } = &mut self.env.pages;
+        if let Some((_, state)) = leases.get_mut(&file).filter(|it| **it == (rank, State::OnlySize)) {
+            mark!("client: follows a file with its lease on the size");
+            *state = State::Doubted;
+            news.push_back(PageNews::Doubted(file));
         }
     }
 

@@ -39,6 +39,9 @@ impl Call {
     /// nobody, and must keep them.
     pub async fn getattr(self, id: INodeNo, for_opening: bool) -> Result<Attr> {
         let (kernel, asked_at) = (&self.mount.kernel, Instant::now());
+        if for_opening {
+            self.pages(id).note_reader_at_the_end(self.pid);
+        }
         let purpose = if kernel.has_readers(id) { SizeFor::Reading } else { SizeFor::Showing };
         let found = self.mount.files.getattr_for(&self.caller, self.handle(id)?, purpose).await;
         let found = found
@@ -100,8 +103,8 @@ impl Call {
         }
         let (kernel, handle) = (&self.mount.kernel.clone(), self.handle(id)?);
         if kernel.is_touch(&set) {
-            let mut core = self.core_with_own_writes(handle).await?;
-            core.anticipate_size(self.pages(id).size_to_set(self.pid, core.size).await);
+            let (pages, core) = (self.pages(id), self.core_with_own_writes(handle));
+            let core = pages.answer_touch(self.pid, core).await?;
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         kernel.check_not_misled(self.pid, id).await?;

@@ -253,6 +253,7 @@ impl Call {
     /// Comes with every `close`. Even a read-only file needs it, for its `fcntl` locks end here.
     pub async fn flush(self, file: FileHandle, lock_owner: u64) -> Result<()> {
         let open = self.mount.open_files.get(file)?;
+        self.pages(open.id).note_close(self.pid);
         // If the caller is killed, its unlock and its flush must have begun, whatever the appends wait for.
         let flushing = async {
             let mut settling = pin!(self.settle_appends(&open));

@@ -7,6 +7,10 @@
 //! A recall that is not answered *lapses*. The client still gets it before it can learn of the change, or else it has a new
 //! connection, and doubts all its leases. So a lapse leaves a node with old pages only until it next opens or locks the file,
 //! and nothing here needs to be journaled.
+//!
+//! A lease also covers the file's [size](sizes), which only a truncation recalls.
+
+mod sizes;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -24,6 +28,7 @@ use rankfs_proto::{
     time::RECALL_PATIENCE,
 };
 
+use self::sizes::Truncation;
 use super::Coherence;
 use crate::{
     context::Context,
@@ -41,10 +46,13 @@ pub struct PageLeases {
     sessions: HashMap<SessionNo, Holder>,
     /// The files for which no lease is granted, since a change is waiting, each with the time at which that ends.
     recalls: HashMap<Ino, Instant>,
+    truncations: HashMap<Ino, Truncation>,
 }
 
 #[derive(Default)]
 struct Leases {
+    /// All that go by the file's size. Those that may have pages are also in one of the other sets.
+    holders: BTreeSet<SessionNo>,
     unrecalled: BTreeSet<SessionNo>,
     recalled: BTreeSet<SessionNo>,
 }
@@ -74,10 +82,11 @@ impl PageLeases {
     fn ended_by(&self, plan: &Plan, cause: Cause) -> Vec<(Ino, Option<SessionNo>)> {
         let ended = plan.local.writes.iter().filter_map(|(key, value)| {
             let &Key::Inode(file) = key else { return None };
-            if !self.files.contains_key(&file) && !self.recalls.contains_key(&file) {
+            let is_recalled = self.recalls.contains_key(&file) || self.truncations.contains_key(&file);
+            if !self.files.contains_key(&file) && !is_recalled {
                 return None;
             }
-            let stays = matches!(value.as_ref().and_then(|value| rows::decode(value)), Some(Place::Here(_)));
+            let stays = stays(value.as_deref());
             match cause {
                 Cause::Change(author, change) if stays => {
                     alters_contents(change).then_some((file, Some(author)))
@@ -89,8 +98,20 @@ impl PageLeases {
         ended.collect()
     }
 
+    fn holders(&self, file: Ino) -> impl Iterator<Item = SessionNo> {
+        self.files.get(&file).into_iter().flat_map(|leases| leases.holders.iter().copied())
+    }
+
     fn end(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
         self.sessions.entry(no).and_modify(|holder| _ = holder.files.remove(&file));
+        self.note_pages_dropped(cx, no, file);
+        self.note_size_answered(cx, no, file);
+        if self.files.get_mut(&file).is_some_and(|it| it.holders.remove(&no) && it.holders.is_empty()) {
+            self.files.remove(&file);
+        }
+    }
+
+    fn note_pages_dropped(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
         let Some(leases) = self.files.get_mut(&file) else { return };
         leases.unrecalled.remove(&no);
         // The last may be the author of one of the waiting changes, which does not wait for itself.
@@ -99,9 +120,6 @@ impl PageLeases {
                 self.recalls.insert(file, cx.now.instant + TURN);
             }
             cx.tasks.wake(Wait::Recalled(file));
-        }
-        if leases.unrecalled.is_empty() && leases.recalled.is_empty() {
-            self.files.remove(&file);
         }
     }
 
@@ -113,10 +131,13 @@ impl PageLeases {
 
 impl Coherence {
     /// A waiting change goes before new leases, or readers could hold it up for ever. A session that has the lease already
-    /// does not wait, since it puts a recall off until it has its answer.
+    /// does not wait, since it puts a recall off until it has its answer. Nor does one that is trying to lock the file.
     pub fn await_turn_for_pages(&self, no: SessionNo, file: Ino) -> Progress<()> {
-        let is_holder = self.pages.sessions.get(&no).is_some_and(|holder| holder.files.contains(&file));
-        if self.pages.recalls.contains_key(&file) && !is_holder {
+        let PageLeases { files, recalls, truncations, .. } = &self.pages;
+        let has_pages =
+            files.get(&file).is_some_and(|it| it.unrecalled.contains(&no) || it.recalled.contains(&no));
+        let is_change_waiting = recalls.contains_key(&file) || truncations.contains_key(&file);
+        if is_change_waiting && !has_pages && !self.pages.is_size_recalled(no, file) {
             mark!("rank: a lease on pages waits for a change");
             return Err(Wait::Recalled(file).into());
         }
@@ -143,9 +164,13 @@ impl Coherence {
             holder.files.insert(file);
             session.account.count_capabilities(1);
         }
+        // A first recall may have been lost with a connection.
+        if self.pages.is_size_recalled(no, file) {
+            self.tell(cx, no, ToClient::RecallSize(file));
+        }
         let leases = self.pages.files.entry(file).or_default();
+        leases.holders.insert(no);
         if leases.recalled.contains(&no) {
-            // The first may have been lost with a connection.
             self.tell(cx, no, ToClient::RecallPages(file));
         } else {
             leases.unrecalled.insert(no);
@@ -157,6 +182,11 @@ impl Coherence {
         self.pages.end(cx, no, file);
     }
 
+    pub fn keep_only_size(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = false);
+        self.pages.note_pages_dropped(cx, no, file);
+    }
+
     /// Waits until no other node has pages that the plan would make wrong, and until `revoked`, which runs side by side with that.
     pub fn recall_pages(
         &mut self,
@@ -165,7 +195,23 @@ impl Coherence {
         cause: Cause,
         revoked: Progress<()>,
     ) -> Progress<()> {
-        self.recall_files(cx, &self.pages.ended_by(plan, cause), revoked)
+        let files = self.pages.ended_by(plan, cause);
+        let truncates = matches!(cause, Cause::Change(_, Change::SetAttr { .. }));
+        if let (true, &[(file, Some(author))]) = (truncates, &files[..]) {
+            self.recall_size(cx, file, author)?;
+        }
+        self.recall_files(cx, &files, revoked)?;
+        for (file, spared) in files {
+            let mut writes = plan.local.writes.iter();
+            if truncates {
+                self.pages.end_truncation(cx, file);
+            } else if spared.is_none()
+                && writes.any(|(key, value)| *key == Key::Inode(file) && !stays(value.as_deref()))
+            {
+                self.end_size_leases(cx, file);
+            }
+        }
+        Ok(())
     }
 
     /// The same for these files, each with the session that keeps its lease.
@@ -197,9 +243,8 @@ impl Coherence {
         for no in holders.copied().filter(|&no| Some(no) != spared).collect::<Vec<_>>() {
             mark!("rank: recalls a lease on pages");
             self.tell(cx, no, ToClient::RecallPages(file));
-            // A dead node costs one wait, and not one for each file that it had read.
-            if self.pages.sessions[&no].is_deaf && self.has_lapsed(no, cx.now.instant) {
-                self.pages.end(cx, no, file);
+            if self.is_gone_deaf(no, cx.now.instant) {
+                self.pages.note_pages_dropped(cx, no, file);
             } else if let Some(leases) = self.pages.files.get_mut(&file) {
                 leases.unrecalled.remove(&no);
                 leases.recalled.insert(no);
@@ -208,7 +253,13 @@ impl Coherence {
         }
     }
 
+    /// A dead node costs one wait, and not one for each file that it had read.
+    fn is_gone_deaf(&self, no: SessionNo, now: Instant) -> bool {
+        self.pages.sessions[&no].is_deaf && self.has_lapsed(no, now)
+    }
+
     pub fn lapse_recalls(&mut self, cx: &mut Context) {
+        self.lapse_size_recalls(cx);
         let due = self.pages.recalls.iter().filter(|(_, until)| **until <= cx.now.instant);
         for file in due.map(|(&file, _)| file).collect::<BTreeSet<_>>() {
             self.pages.recalls.remove(&file);
@@ -216,7 +267,7 @@ impl Coherence {
             for no in self.pages.files.get(&file).map(|leases| leases.recalled.clone()).unwrap_or_default() {
                 mark!("rank: a recall of pages lapses unanswered");
                 self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = true);
-                self.pages.end(cx, no, file);
+                self.pages.note_pages_dropped(cx, no, file);
             }
         }
     }
@@ -226,6 +277,11 @@ impl Coherence {
             cx.send_without_lease(conn, message);
         }
     }
+}
+
+/// Whether an inode's new row keeps it on this rank.
+fn stays(row: Option<&[u8]>) -> bool {
+    matches!(row.and_then(rows::decode), Some(Place::Here(_)))
 }
 
 pub fn alters_contents(change: &Change) -> bool {

@@ -172,6 +172,7 @@ impl Rank {
                 files.into_iter().for_each(|file| coherence.claim_pages(cx, no, file))
             }
             ToRank::ReleasePages(file) => coherence.release_pages(cx, no, file),
+            ToRank::KeepOnlySize(file) => coherence.keep_only_size(cx, no, file),
             ToRank::Holding { census, open } => background.count_open(
                 cx,
                 &mut coherence.unclaimed,

@@ -128,6 +128,11 @@ fn no_revoke() {
 }
 
 #[test]
+fn unfenced_truncation() {
+    is_noticed_by_script(Breach::UnfencedTruncation, page_leases::truncation_beside_a_kept_size);
+}
+
+#[test]
 fn no_recall() {
     is_noticed_by_script(Breach::NoRecall, page_leases::races);
 }

@@ -2,6 +2,7 @@
 //!
 //! The promises:
 //! - When a change has been answered, no node that is in touch can still read an older page.
+//! - When a truncation has been answered, no node that is in touch can still go by an older size.
 //! - A node that has opened the file keeps no page that is older than a change which was answered before, whatever has failed.
 
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use rankfs_client::machine::{ClientMachine, PageNews, Read, Value};
 use rankfs_proto::{
     Handle, Instant, Kind,
-    ops::{Change, Outcome, SetAttr},
+    ops::{Change, Outcome, SetAttr, Write, WriteKind},
     time::RECALL_PATIENCE,
 };
 use rankfs_sim::{
@@ -31,11 +32,26 @@ struct Node {
     /// When the pages that have been recalled will be gone.
     swept_at: Option<Instant>,
     is_doubted: bool,
+    /// The version of the size that programs can go by.
+    size: Option<u64>,
+    /// When it will have the file's lock, for a size that has been recalled.
+    locked_at: Option<Instant>,
+    is_truncating: bool,
 }
 
 impl Node {
     fn new(client: ClientId, file: Handle) -> Node {
-        Node { client, file, pages: None, taking: None, swept_at: None, is_doubted: false }
+        Node {
+            client,
+            file,
+            pages: None,
+            taking: None,
+            swept_at: None,
+            is_doubted: false,
+            size: None,
+            locked_at: None,
+            is_truncating: false,
+        }
     }
 
     fn machine<'a>(&self, scene: &'a mut Scene) -> &'a mut ClientMachine {
@@ -43,22 +59,28 @@ impl Node {
         scene.world.machine_mut(node).expect("it is running")
     }
 
-    /// Does what a mount does by itself. Dropping the pages takes `sweep`.
+    /// Does what a mount does by itself. Dropping the pages, with or without the lock, takes `sweep`.
     fn serve(&mut self, scene: &mut Scene, sweep: Duration) {
         if let Some(call) = self.taking.take_if(|call| scene.is_answered(*call)) {
             let Some(Ok(Value::Core(core))) = scene.history.records[call].result() else {
                 panic!("no lease")
             };
-            self.pages = Some(core.version);
+            (self.pages, self.size) = (Some(core.version), Some(core.version));
         }
         while let Some(news) = self.machine(scene).next_page_news() {
             match news {
                 PageNews::Recalled(_) => self.swept_at = Some(scene.now() + sweep),
+                PageNews::SizeRecalled(_) => self.locked_at = Some(scene.now() + sweep),
                 PageNews::Doubted(_) => self.is_doubted = true,
             }
         }
         if self.swept_at.take_if(|at| *at <= scene.now()).is_some() {
-            self.pages = None;
+            self.drop_pages(scene);
+        }
+        if self.is_settled_but_for_lock()
+            && !self.is_truncating
+            && self.locked_at.take_if(|at| *at <= scene.now()).is_some()
+        {
             self.release(scene);
         }
         if std::mem::take(&mut self.is_doubted) {
@@ -67,17 +89,28 @@ impl Node {
     }
 
     fn read(&mut self, scene: &mut Scene) {
-        if self.is_settled() && !self.machine(scene).has_page_lease(self.file.ino) {
+        if self.is_settled_but_for_lock() && !self.machine(scene).has_page_lease(self.file.ino) {
             self.taking = Some(scene.begin_read(self.client, Read::Pages { file: self.file, alone: false }));
         }
     }
 
+    fn drop_pages(&mut self, scene: &mut Scene) {
+        self.pages = None;
+        let (node, file) = (scene.clients[self.client], self.file.ino);
+        scene.world.with(node, |machine: &mut ClientMachine, _, out| machine.keep_only_size(file, out));
+    }
+
     fn release(&mut self, scene: &mut Scene) {
+        (self.pages, self.size) = (None, None);
         let (node, file) = (scene.clients[self.client], self.file.ino);
         scene.world.with(node, |machine: &mut ClientMachine, _, out| machine.release_pages(file, out));
     }
 
     fn is_settled(&self) -> bool {
+        self.is_settled_but_for_lock() && self.locked_at.is_none()
+    }
+
+    fn is_settled_but_for_lock(&self) -> bool {
         self.taking.is_none() && self.swept_at.is_none()
     }
 
@@ -105,7 +138,17 @@ impl Node {
         self.cache(scene);
     }
 
+    /// After a truncation.
     fn check(&self, version: u64) {
+        let Node { client, size, .. } = self;
+        promise!(
+            size.is_none_or(|size| size >= version),
+            "client {client} has the size of version {size:?}, after {version}"
+        );
+        self.check_pages(version);
+    }
+
+    fn check_pages(&self, version: u64) {
         let Node { client, pages, .. } = self;
         promise!(
             pages.is_none_or(|pages| pages >= version),
@@ -118,10 +161,14 @@ fn resize(file: Handle, size: u64) -> Change {
     Change::SetAttr { node: file, set: SetAttr { size: Some(size), ..SetAttr::default() } }
 }
 
+fn erase(file: Handle) -> Change {
+    Change::Write { file, write: Write { kind: WriteKind::Erase(0..1), ..Write::default() } }
+}
+
 fn version_made_by(scene: &Scene, change: CallId) -> u64 {
     match scene.history.records[change].outcome() {
         Some(Outcome::Node(attr)) => attr.core.version,
-        other => panic!("a truncation gave {other:?}"),
+        other => panic!("a change gave {other:?}"),
     }
 }
 
@@ -150,6 +197,16 @@ fn a_change_waits_for_a_slow_sweep_and_no_longer() {
 }
 
 #[test]
+fn a_write_waits_for_the_pages_and_leaves_the_size_leased() {
+    let (mut scene, mut node) = cached_file(1);
+    let change = scene.begin(B, erase(node.file));
+    node.serve_until(&mut scene, millis(600), |scene, _| scene.is_answered(change));
+    assert!(node.pages.is_none() && node.size.is_some());
+    change_beside(&mut scene, &mut node, millis(50));
+    scene.end();
+}
+
+#[test]
 fn only_a_change_of_contents_by_another_client_recalls() {
     let (mut scene, node) = cached_file(1);
     let dir = scene.dirs[0];
@@ -167,6 +224,63 @@ fn an_appender_gets_its_lease_once_the_others_have_given_theirs_up() {
     let taking = scene.begin_read(B, Read::Pages { file: node.file, alone: true });
     node.serve_until(&mut scene, millis(300), |scene, _| scene.is_answered(taking));
     assert_eq!(node.pages, None);
+    scene.end();
+}
+
+pub fn truncation_beside_a_kept_size() {
+    let (mut scene, mut node) = cached_file(1);
+    node.drop_pages(&mut scene);
+    change_beside(&mut scene, &mut node, millis(300));
+    scene.end();
+}
+
+#[test]
+fn a_truncation_waits_for_a_node_that_has_only_the_size() {
+    truncation_beside_a_kept_size();
+}
+
+#[test]
+fn a_node_gets_pages_while_it_waits_for_its_lock() {
+    let (mut scene, mut node) = cached_file(1);
+    node.drop_pages(&mut scene);
+    let change = scene.begin(B, resize(node.file, 7));
+    node.serve_until(&mut scene, millis(500), |_, node| node.locked_at.is_some());
+    node.read(&mut scene);
+    node.serve_until(&mut scene, millis(500), |_, node| node.pages.is_some());
+    assert!(!scene.is_answered(change));
+    node.serve_until(&mut scene, millis(500), |scene, _| scene.is_answered(change));
+    node.check(version_made_by(&scene, change));
+    scene.end();
+}
+
+#[test]
+fn two_nodes_that_truncate_do_not_wait_for_each_others_locks() {
+    let (mut scene, node) = cached_file(1);
+    let mut nodes = [Node::new(B, node.file), node];
+    nodes[0].cache(&mut scene);
+    scene.run_for(millis(100));
+    let began = scene.now();
+    let changes = [0, 1].map(|it| scene.begin(nodes[it].client, resize(nodes[it].file, 7)));
+    while !changes.iter().all(|&change| scene.is_answered(change)) {
+        assert!(scene.now() - began < RECALL_PATIENCE / 2);
+        scene.run_for(millis(1));
+        // A truncation holds its node's lock until it has been answered.
+        for (node, change) in nodes.iter_mut().zip(changes) {
+            node.is_truncating = !scene.is_answered(change);
+            node.serve(&mut scene, Duration::ZERO);
+        }
+    }
+    scene.end();
+}
+
+#[test]
+fn a_lease_on_the_size_follows_its_file_to_another_rank() {
+    let (mut scene, mut node) = cached_file(2);
+    node.drop_pages(&mut scene);
+    let renaming = scene.begin(B, rename((scene.dirs[0], "f"), (scene.dirs[1], "f")));
+    let end = scene.now() + seconds(1);
+    node.serve_until(&mut scene, millis(50), |scene, _| scene.is_answered(renaming) && scene.now() > end);
+    change_beside(&mut scene, &mut node, millis(50));
     scene.end();
 }
 
@@ -232,7 +346,7 @@ fn race(seed: u64) {
     let file = scene.by(B).make(dirs[0], "f", Kind::File);
     let mut nodes = [A, C].map(|client| Node::new(client, file));
     let mut home = 0;
-    for round in 0..20 {
+    for round in 0..40 {
         let victim = dice.below(nodes.len());
         let fault = match dice.below(8) {
             0 | 2 => Some(scene.cut_off(nodes[victim].client)),
@@ -244,7 +358,9 @@ fn race(seed: u64) {
             calls.push(scene.begin(B, rename((dirs[home], "f"), (dirs[1 - home], "f"))));
             home = 1 - home;
         }
-        let (change, began) = (scene.begin(B, resize(file, round)), scene.now());
+        let truncates = round % 2 == 1;
+        let change = if truncates { resize(file, round) } else { erase(file) };
+        let (change, began) = (scene.begin(B, change), scene.now());
         calls.push(change);
         while !calls.iter().all(|&call| scene.is_answered(call)) {
             promise!(scene.now() - began < seconds(20), "readers hold a change up for ever");
@@ -255,7 +371,11 @@ fn race(seed: u64) {
                     node.read(&mut scene);
                 }
                 if fault.is_none() && scene.is_answered(change) {
-                    node.check(version_made_by(&scene, change));
+                    node.check_pages(version_made_by(&scene, change));
+                    // A file that has just moved has no leases until its readers have followed it.
+                    if truncates && calls.len() == 1 {
+                        node.check(version_made_by(&scene, change));
+                    }
                 }
             }
         }
@@ -268,10 +388,11 @@ fn race(seed: u64) {
         }
         for node in &mut nodes {
             node.open(&mut scene);
-            node.check(version_made_by(&scene, change));
+            node.check_pages(version_made_by(&scene, change));
             if dice.chance(0.2) {
-                node.pages = None;
                 node.release(&mut scene);
+            } else if dice.chance(0.3) {
+                node.drop_pages(&mut scene);
             }
         }
     }

@@ -7,7 +7,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use rankfs_proto::Errno;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use super::{
     PATIENCE_UNDER_A_LOCK, Pages, Result, State,
@@ -42,6 +42,9 @@ enum Stage {
     /// For the kernel's size, or to be done with a reading that a sweep has overtaken.
     AwaitsOther,
     Reading,
+    /// The size has been lowered to before its pages, so it needs no bytes. It must wait for nothing: a reader may be asleep on
+    /// its pages with the last page in hand, and no [grace period](super::grace) would wait for that one.
+    BeyondTheEnd,
     Answering,
 }
 
@@ -53,8 +56,8 @@ enum Next {
     ReadAgain,
     /// The file goes on beyond the kernel's size.
     Grow,
-    /// The kernel would show the zeros that follow the file's end.
-    Shrink,
+    /// The kernel would show the zeros from here on.
+    Shrink(u64),
 }
 
 impl Pages {
@@ -65,18 +68,41 @@ impl Pages {
     where
         F: Future<Output = Result<Bytes>>,
     {
-        let serial = self.with(|state| {
+        let serial = self.change(|state| {
             // These pages are locked for this fill, and so not for a write.
             state.writes.last_page.take_if(|page| overlap(page, &range).is_some());
-            state.fills.add(whole_pages(range.clone()))
+            let serial = state.fills.add(whole_pages(range.clone()));
+            state.end_fills_beyond_the_end();
+            serial
         });
         let _open =
             self.guard(move |pages| pages.with(|state| state.fills.open.retain(|it| it.serial != serial)));
-        let (mut may_grow, mut may_shrink, mut deadline) = (true, true, None);
+        let is_beyond = |state: &mut State| state.fills.stage(serial) == Some(Stage::BeyondTheEnd);
+        tokio::select! {
+            biased;
+            () = self.until(|state| is_beyond(state).then_some(())) => {}
+            filled = self.fill_from_file(thread, serial, range.clone(), read) => return filled,
+        }
+        self.kernel().note_pages_served(self.id, range, &[]).await;
+        Ok(Some(Bytes::new()))
+    }
+
+    async fn fill_from_file<F>(
+        &self,
+        thread: u32,
+        serial: u64,
+        range: Range<u64>,
+        read: impl Fn() -> F,
+    ) -> Result<Option<Bytes>>
+    where
+        F: Future<Output = Result<Bytes>>,
+    {
+        // A `read` asks for the size by itself.
+        let (mut may_grow, mut may_shrink) = (!self.with(|state| state.grace.has_reader(thread)), true);
         loop {
             self.await_permission(serial, &range).await?;
             let mut bytes = read().await?;
-            match self.with(|state| state.judge_fill(serial, &range, &mut bytes, (may_grow, may_shrink))) {
+            match self.change(|state| state.judge_fill(serial, &range, &mut bytes, (may_grow, may_shrink))) {
                 Next::Answer => {
                     self.raise_to(range.start + bytes.len() as u64, !bytes.is_empty()).await;
                     self.kernel().note_pages_served(self.id, range, &bytes).await;
@@ -87,20 +113,16 @@ impl Pages {
                     may_grow = false;
                     _ = timeout(PATIENCE_WITH_GROWTH, tokio::spawn(self.clone().catch_up())).await;
                 }
-                Next::Shrink => {
-                    let shrunk = self.shrink_below(range.start + bytes.len() as u64);
-                    if deadline.is_none() {
+                Next::Shrink(end) => {
+                    self.note_reader_at_the_end(thread);
+                    if !self.with(|state| state.size.is_being_set()) {
                         _ = timeout(PATIENCE_WITH_A_LATE_HELPER, self.kernel().helper.find_directory()).await;
                     }
-                    // The helper needs the file's lock, whose holder may be waiting for this very page.
-                    let deadline = *deadline.get_or_insert(Instant::now() + PATIENCE_UNDER_A_LOCK);
-                    may_shrink = timeout_at(deadline, shrunk).await == Ok(true);
-                    if Instant::now() >= deadline {
-                        // An error unlocks the page too. But it would kill a caller that has the file mapped.
-                        if process::reads(thread).await {
-                            return Ok(None);
-                        }
-                        may_shrink = false;
+                    match timeout(PATIENCE_UNDER_A_LOCK, self.shrink_below(end)).await {
+                        // A write that began with the old size is waiting for this very page, and an error unlocks that too.
+                        // But it would kill a caller that has the file mapped.
+                        Err(_) if process::reads(thread).await => return Ok(None),
+                        shrunk => may_shrink = shrunk == Ok(true),
                     }
                 }
             }
@@ -150,11 +172,26 @@ impl State {
     }
 
     fn set_stage(&mut self, serial: u64, stage: Stage) {
-        let Some(fill) = self.fills.open.iter_mut().find(|it| it.serial == serial) else { return };
+        let is_it = |it: &&mut Fill| it.serial == serial && it.stage != Stage::BeyondTheEnd;
+        let Some(fill) = self.fills.open.iter_mut().find(is_it) else { return };
         fill.stage = stage;
         if stage == Stage::Reading {
             self.may_have_pages = true;
             self.writes.note_fill(fill.range.clone());
+        }
+    }
+
+    fn end_fills_beyond_the_end(&mut self) {
+        let end = self.size.most.max(self.size.end);
+        let is_to_end = |it: &&mut Fill| {
+            it.range.start >= end && !matches!(it.stage, Stage::BeyondTheEnd | Stage::Answering)
+        };
+        while let Some(fill) = self.fills.open.iter_mut().find(is_to_end) {
+            fill.stage = Stage::BeyondTheEnd;
+            self.writes.note_fill(fill.range.clone());
+            self.note_padding(self.size.end);
+            (self.may_have_pages, self.is_padding_stale) = (true, true);
+            self.fills.served += 1;
         }
     }
 
@@ -173,9 +210,11 @@ impl State {
         let hides_bytes = room < bytes.len() as u64;
         let ends_at = if hides_bytes { range.start + room } else { read_to };
         let shows_zeros = ends_at < range.end && self.size.most > ends_at;
+        // Growth would wait for the end of a call that sets the size, and that for these pages.
+        let may_grow = may_grow && !self.size.is_being_set();
         let next = match (hides_bytes && may_grow, shows_zeros && may_shrink) {
             (true, _) => Next::Grow,
-            (_, true) => Next::Shrink,
+            (_, true) => Next::Shrink(ends_at),
             _ => Next::Answer,
         };
         if !matches!(next, Next::Answer) {
@@ -187,6 +226,7 @@ impl State {
             self.size.note_short_read(ends_at);
             self.note_padding(ends_at.min(self.size.end));
             self.is_padding_stale |= hides_bytes;
+            self.end_fills_beyond_the_end();
         }
         self.fills.served += 1;
         self.set_stage(serial, Stage::Answering);

@@ -2,7 +2,7 @@
 
 use std::{
     pin::pin,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -30,6 +30,8 @@ pub(super) struct Lease {
     /// It keeps other nodes' changes from coming between the parts of an append, so a recall must wait for the file's lock.
     guards_appends: bool,
     is_fence_awaited: bool,
+    /// A touch has the file's lock, and will bring the next size.
+    may_release_size: bool,
     is_release_planned: bool,
     /// For one task at a time to take it or give it back.
     turns: Option<Arc<Mutex<()>>>,
@@ -39,7 +41,7 @@ pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::Unbounde
     while let Some(news) = news.recv().await
         && let Some(cache) = cache.upgrade()
     {
-        let (PageNews::Recalled(file) | PageNews::Doubted(file)) = news;
+        let (PageNews::Recalled(file) | PageNews::SizeRecalled(file) | PageNews::Doubted(file)) = news;
         let pages = cache.of(cache.kernel.id(file));
         tokio::spawn(async move {
             let turn = pages.turn().await;
@@ -50,6 +52,11 @@ pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::Unbounde
                 // Only a move can recall a running program. Its new rank must hear of the run, though no page may be read again.
                 if pages.cache.client.has_run_lately(file) {
                     _ = pages.take(&turn).await;
+                }
+            } else if matches!(news, PageNews::SizeRecalled(_)) {
+                drop(turn);
+                if !pages.touch().await || pages.kernel().is_read_only.load(Relaxed) {
+                    _ = pages.let_truncation_pass().await;
                 }
             } else if pages.take(&turn).await.is_err() {
                 pages.sweep_all().await;
@@ -103,6 +110,23 @@ impl Pages {
         self.grow_under_lock().await
     }
 
+    /// For a request that has the file's lock, when the size has been recalled. Returns after the truncation, with a new lease.
+    pub(super) async fn let_truncation_pass(&self) -> Result<()> {
+        // No append is under way.
+        self.change(|state| state.lease.guards_appends = false);
+        let pages = self.clone();
+        to_the_end(async move {
+            let (turn, file) = (pages.turn().await, pages.handle()?);
+            pages.with(|state| state.lease.may_release_size = true);
+            pages.give_up_in_time(&turn, file.ino).await;
+            pages.with(|state| state.lease.may_release_size = false);
+            pages.take(&turn).await?;
+            pages.release_lease_when_idle();
+            Ok(())
+        })
+        .await
+    }
+
     /// Drops the pages unless they are of the file as it is now.
     pub(super) async fn check_pages(&self) -> Result<()> {
         let pages = self.clone();
@@ -147,21 +171,28 @@ impl Pages {
         if self.cache.client.are_pages_recalled(file) {
             if self.with(|state| state.lease.guards_appends) {
                 self.with(|state| state.lease.is_fence_awaited = true);
-                _ = tokio::time::timeout(RECALL_PATIENCE, self.kernel().helper.outwait(self.id)).await;
+                tokio::select! {
+                    _ = tokio::time::timeout(RECALL_PATIENCE, self.kernel().helper.outwait(self.id)) => {}
+                    () = self.until(|state| (!state.lease.guards_appends).then_some(())) => {}
+                }
                 self.with(|state| state.lease.is_fence_awaited = false);
             }
-            let mut giving_up = pin!(self.give_up(turn, file));
-            tokio::select! {
-                biased;
-                () = &mut giving_up => {}
-                // An `open` or a lock still waits for the sweep, since it needs the turn.
-                () = self.until_write_backs_hold_up_recall() => {
-                    self.release(turn, file);
-                    giving_up.await;
-                }
-            }
-            self.with(|state| state.lease.recalled_at = Some(Instant::now()).filter(|_| state.readers > 0));
+            self.give_up_in_time(turn, file).await;
         }
+    }
+
+    async fn give_up_in_time(&self, turn: &Turn, file: Ino) {
+        let mut giving_up = pin!(self.give_up(turn, file));
+        tokio::select! {
+            biased;
+            () = &mut giving_up => {}
+            // An `open` or a lock still waits for the sweep, since it needs the turn.
+            () = self.until_write_backs_hold_up_recall() => {
+                self.release(turn, file);
+                giving_up.await;
+            }
+        }
+        self.with(|state| state.lease.recalled_at = Some(Instant::now()).filter(|_| state.readers > 0));
     }
 
     async fn give_up(&self, turn: &Turn, file: Ino) {
@@ -173,7 +204,11 @@ impl Pages {
     }
 
     fn release(&self, _: &Turn, file: Ino) {
-        self.cache.client.release_pages(file);
+        if self.with(|state| state.readers > 0 && !state.lease.may_release_size) {
+            self.cache.client.keep_only_size(file);
+        } else {
+            self.cache.client.release_pages(file);
+        }
         self.with(|state| {
             (state.lease.releases, state.lease.guards_appends) = (state.lease.releases + 1, false)
         });
@@ -202,12 +237,22 @@ impl Pages {
     /// Leaves the file with no page. It needs no rank, unless pages are dirty.
     pub async fn sweep_all(&self) {
         let _held = self.hold_fills();
-        self.sweep(ALL).await;
-        self.with(|state| {
-            // A write through the cache may have put its bytes there since.
-            state.may_have_pages = state.writes.is_in_cache();
-            (state.padding, state.is_padding_stale) = (None, false);
-        });
+        loop {
+            let served = self.with(|state| state.fills.served);
+            self.sweep(ALL).await;
+            // A fill beyond the end is not held back.
+            let may_have_missed = self.with(|state| {
+                if state.fills.served == served {
+                    // A write through the cache may have put its bytes there since.
+                    state.may_have_pages = state.writes.is_in_cache();
+                    (state.padding, state.is_padding_stale) = (None, false);
+                }
+                state.fills.served != served
+            });
+            if !may_have_missed {
+                return;
+            }
+        }
     }
 
     async fn turn(&self) -> Turn {

@@ -6,14 +6,14 @@
 //! 2. **Sweep.** To be rid of pages, the mount holds new [fills] back, and drops all pages but those of the requests that it is
 //!    holding, which are locked and empty. See [`sweeps`].
 //! 3. **End.** No page has a byte beyond the kernel's size, because the kernel puts zeros there whenever it likes. A page that has
-//!    been filled up with zeros is swept before the size passes over those.
+//!    been filled up with zeros is swept before the size passes over those, and its readers are given a [`grace`] period.
 //! 4. **Raise.** While a file is open for reading, no `stat` or look-up changes the kernel's [`size`]: the kernel would cut the
 //!    pages afterwards, under no lock. A notice raises it instead, before anybody is shown a larger size.
 //! 5. **Fence.** A write through the cache has picked its place before we hear of it, and a `setattr` sets the size some time after
 //!    its answer. So while either is possible, only a request that holds the file's lock raises the size.
-//! 6. **Shrink.** Only the answer to a `setattr` lowers the size. A short fill waits until the kernel has taken that.
-//!    If that takes too long, a `read` is interrupted, and not shown zeros. Where the file's lock cannot be had, a look-up lowers
-//!    the size, and nothing raises it until that has ended.
+//! 6. **Shrink.** A file is cut only while this kernel's lock on it is held by a `setattr`, whose answer then lowers the size. For
+//!    another node's truncation that is the helper's touch, for which the rank waits: the lease on the size outlasts that on the pages.
+//!    A short fill waits until the kernel has taken the size. If the rank has not waited, the fill must bring that about by itself.
 //! 7. **Write-back.** It commits only the bytes that differ from the page's [original](originals). It is answered once committed.
 //!    A recall does not wait long for it, since that commit may be waiting for the other node's pages. See [`writes`].
 //! 8. **Append.** If an append may have more parts and the mount cannot see its call, it takes the lease for itself alone, and
@@ -22,6 +22,7 @@
 //! Every wait for the [helper](super::helper) has a bound, after which the mount goes on without it.
 
 mod fills;
+mod grace;
 mod lease;
 mod notices;
 mod originals;
@@ -47,7 +48,7 @@ use tokio::sync::Notify;
 
 pub(super) use self::originals::Originals;
 pub use self::writes::Placement;
-use self::{fills::Fills, lease::Lease, size::Size, writes::Writes};
+use self::{fills::Fills, grace::Grace, lease::Lease, size::Size, writes::Writes};
 use super::Kernel;
 use crate::process::UNSEEN;
 
@@ -87,6 +88,7 @@ pub(super) struct State {
     padding: Option<u64>,
     /// Those zeros are in the place of bytes that the file had already.
     is_padding_stale: bool,
+    grace: Grace,
     lease: Lease,
     renewals: Renewals,
     size: Size,
@@ -134,11 +136,15 @@ impl Pages {
     /// For the answer to an `open`, once the file's core has been read. The kernel is always told to keep its pages.
     /// With `needs_new_pages`, none of those may be older than this call.
     pub async fn open(&self, flags: i32, thread: u32, needs_new_pages: bool) -> Result<Opening> {
-        // A caller that the mount cannot see could not be interrupted, and often has its size lowered by a look-up.
+        // A caller that the mount cannot see could be given no grace period.
         let is_unseen_reader = thread == UNSEEN && !Access::from_flags(flags).write;
         let mut opening = self.begin_opening(if is_unseen_reader { flags | libc::O_DIRECT } else { flags });
         if Access::from_flags(flags).read {
             self.with(|state| state.lease.is_spoilt |= needs_new_pages);
+            if !opening.is_direct {
+                // Before the size is looked at, so that the rank waits for this node from then on.
+                self.lease().await?;
+            }
             self.renew(thread).await?;
         }
         opening._guards.extend(self.count_cached_writer(flags, opening.is_direct));
@@ -150,6 +156,13 @@ impl Pages {
         let losses = self.cache.files.losses();
         self.with(|state| state.lease.losses = losses);
         let mut opening = self.begin_opening(flags);
+        if !opening.is_direct {
+            let pages = self.clone();
+            self.cache.runtime.spawn(async move {
+                _ = pages.lease().await;
+                pages.release_lease_when_idle();
+            });
+        }
         opening._guards.extend(self.count_cached_writer(flags, opening.is_direct));
         opening
     }
@@ -162,6 +175,7 @@ impl Pages {
                 state.readers += 1;
                 if state.readers == 1 {
                     state.size.begin_watching();
+                    state.grace = Grace::new(state.padding);
                 }
             });
             guards.push(self.uncount(|state| &mut state.readers));
@@ -185,7 +199,7 @@ impl Pages {
     }
 
     /// Through the cache, the kernel would cut an append where a page ends, and a pure writer would gain nothing. A file that is
-    /// changing would lose its pages at once, and a `read` that is held up at one spot could meet a page and a size that do not match.
+    /// changing would lose its pages at once.
     /// On a read-only mount only a look-up can lower the size, and the kernel then puts zeros into pages that may be newer.
     fn goes_round_cache(&self, flags: i32) -> bool {
         let access = Access::from_flags(flags);
@@ -292,6 +306,7 @@ impl State {
             may_have_pages: false,
             padding: None,
             is_padding_stale: false,
+            grace: Grace::default(),
             lease: Lease::default(),
             renewals: Renewals::default(),
             size: Size::new(size),
@@ -307,7 +322,9 @@ impl State {
     }
 
     fn note_padding(&mut self, at: u64) {
-        self.padding = Some(self.padding.map_or(at, |older| older.min(at)));
+        for padding in [&mut self.padding, &mut self.grace.padding] {
+            *padding = Some(padding.map_or(at, |older| older.min(at)));
+        }
     }
 }
 

@@ -4,8 +4,8 @@
 //! So while nobody reads a file, the mount knows only bounds. While somebody does, it lets no such answer change the size:
 //!
 //! - It is **raised** by a [notice](Notice::raise_size), or by the kernel itself after a write.
-//! - It is **lowered** by the answer to a `setattr`, which the kernel always takes, under the file's lock. If another node has
-//!   shortened the file, the [helper](super::super::helper) touches it for that.
+//! - It is **lowered** by the answer to a `setattr`, which the kernel always takes, under the file's lock. If another node is
+//!   shortening the file, the [helper](super::super::helper) touches it for that.
 
 use std::{
     io::ErrorKind,
@@ -14,7 +14,7 @@ use std::{
 };
 
 use fuser::INodeNo;
-use rankfs_proto::{Errno, probe::Breach};
+use rankfs_proto::{Core, Errno, probe::Breach};
 use tokio::time::timeout;
 
 use super::{Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, notices::Notice, to_the_end};
@@ -29,6 +29,7 @@ const LOOK_AT_CALLER_AFTER: Duration = Duration::from_millis(2);
 const PATIENCE_FOR_THE_UNSEEN: Duration = Duration::from_millis(100);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AT_SHRINKING_EVERY: Duration = Duration::from_millis(1);
+const LOOKS_AT_A_TOUCH: u32 = 20;
 /// Any other answer that must be discarded takes a look-up's with it.
 const LOOK_UPS_TO_LOWER: u32 = 32;
 /// How long a truncation waits for a page to be dropped. If that is dirty, it can go only after the answer.
@@ -48,6 +49,8 @@ pub(super) struct Size {
     epoch: u64,
     /// Requests that may be about to lower the size. At most one, since they hold the file's lock.
     truncations: u32,
+    /// Those of them that are a program's.
+    pub own_truncations: u32,
     /// Notices that have yet to raise it.
     raises: u32,
     /// The helper's look-ups that are lowering it. The kernel then puts zeros beyond that size, once it has the pages' locks.
@@ -80,7 +83,7 @@ pub struct Seen {
 
 /// A truncation that has the file's lock, from before it is sent to the rank.
 pub struct Truncation {
-    _counted: [Guard; 2],
+    _counted: [Guard; 3],
     unanswered: Guard,
 }
 
@@ -114,14 +117,18 @@ impl Pages {
         if self.with(|state| state.size.is_for(thread, seen.size)) {
             return;
         }
-        if self.with(|state| state.size.end < seen.size && state.needs_fence()) {
-            // The helper's request does it, with the file's lock held.
-            if let Some(Ok(())) = unless_locked_by(thread, self.kernel().helper.outwait(self.id)).await {
-                return;
+        loop {
+            if self.with(|state| state.size.end < seen.size && state.needs_fence()) {
+                // The helper's request does it, with the file's lock held.
+                if let Some(Ok(())) = unless_locked_by(thread, self.kernel().helper.outwait(self.id)).await {
+                    return;
+                }
+                self.until(|state| (!state.writes.is_in_cache()).then_some(())).await;
             }
-            self.until(|state| (!state.writes.is_in_cache()).then_some(())).await;
-        }
-        while !self.extend_after_cuts(seen).await {
+            if self.extend_after_cuts(seen).await {
+                break;
+            }
+            // A `setattr` has come between, and the kernel has yet to cut the pages for that. So the fence is needed anew.
             let Ok(again) = self.look_at_size().await else { return };
             seen = again;
         }
@@ -170,18 +177,19 @@ impl Pages {
                 if it.epoch != epoch || it.truncations > 0 {
                     return Some(Some(false));
                 }
-                Some((state.padding.is_none_or(|at| at >= size) || Breach::CachedReads.planted()).then(
-                    || {
-                        it.end = it.end.max(size);
-                        true
-                    },
-                ))
+                let meets_zeros = state.padding.is_some_and(|at| at < size)
+                    || (size > it.end && state.grace.is_owed_before(size));
+                Some((!meets_zeros || Breach::CachedReads.planted()).then(|| {
+                    it.end = it.end.max(size);
+                    true
+                }))
             });
             if let Some(is_extended) = outcome.unwrap_or(Some(true)) {
                 return is_extended;
             }
             held.get_or_insert_with(|| self.hold_fills());
             self.sweep_padding_before(size).await;
+            self.outwait_readers().await;
         }
     }
 
@@ -237,6 +245,11 @@ impl Pages {
                 if let Ok(touched) = timeout(LOOK_AT_SHRINKING_EVERY, touch).await {
                     return touched.unwrap_or(false);
                 }
+                // The lock's holder may be waiting for the fill's pages.
+                if attempt == LOOKS_AT_A_TOUCH && kept_end > end {
+                    let pages = self.clone();
+                    tokio::spawn(async move { pages.lower_by_look_up().await });
+                }
             }
             if kept_end <= end {
                 let Ok(kernels) = self.kernel().helper.size(self.id, attempt).await else { return false };
@@ -251,7 +264,7 @@ impl Pages {
     }
 
     /// Has the helper make a `setattr`, and says whether the kernel has then taken a size.
-    async fn touch(&self) -> bool {
+    pub(super) async fn touch(&self) -> bool {
         let epoch = self.with(|state| state.size.epoch);
         let touched = self.kernel().helper.touch(self.id).await;
         // It may have been remounted.
@@ -318,9 +331,28 @@ impl Pages {
     /// Until the result is answered or dropped, no fill begins and nobody is shown a size: another node may lengthen the file again
     /// at once, and the kernel is yet to cut its pages.
     pub fn begin_truncation(&self) -> Truncation {
-        self.with(|state| state.size.finish());
-        let _counted = [self.hold_fills(), self.count(|state| &mut state.size.truncations)];
+        let [held, counted] = self.begin_cutting();
+        let _counted = [held, counted, self.count(|state| &mut state.size.own_truncations)];
         Truncation { _counted, unanswered: self.spoil_unless_defused() }
+    }
+
+    fn begin_cutting(&self) -> [Guard; 2] {
+        self.with(|state| state.size.finish());
+        [self.hold_fills(), self.count(|state| &mut state.size.truncations)]
+    }
+
+    /// Returns what to answer the helper's touch with. It stands in for another node's truncation, if one is waiting.
+    pub async fn answer_touch(&self, thread: u32, core: impl Future<Output = Result<Core>>) -> Result<Core> {
+        let cutting = self.cache.client.is_size_recalled(self.handle()?.ino).then(|| self.begin_cutting());
+        if cutting.is_some() {
+            self.let_truncation_pass().await?;
+        }
+        let mut core = core.await?;
+        core.anticipate_size(match cutting {
+            Some(_) => self.set_at_most(thread, core.size).await,
+            None => self.size_to_set(thread, core.size).await,
+        });
+        Ok(core)
     }
 
     /// A truncation that lengthens would have the kernel put zeros beyond its old size, some time after the answer, when its pages
@@ -328,13 +360,22 @@ impl Pages {
     pub async fn answer_truncation(&self, truncation: Truncation, thread: u32, size: u64) {
         // A recall cannot get past a dirty page during a truncation, so it may have lapsed.
         let has_lease = self.handle().is_ok_and(|file| self.cache.client.has_page_lease(file.ino));
-        if self.with(|state| {
-            state.readers > 0 && state.padding.is_some() && (state.is_padding_stale || !has_lease)
-        }) {
+        let (has_stale_padding, is_read_at_the_end) = self.with(|state| {
+            let is_stale = state.padding.is_some() && (state.is_padding_stale || !has_lease);
+            (state.readers > 0 && is_stale, state.grace.has_readers() && size < state.size.most)
+        });
+        let is_read_at_the_end = is_read_at_the_end && !self.kernel().may_have_stores(self.id);
+        if has_stale_padding || is_read_at_the_end {
             let pages = self.clone();
             let sweeping = tokio::spawn(async move {
                 let _held = pages.hold_fills();
-                pages.sweep_padding_before(size).await;
+                if is_read_at_the_end {
+                    // Or the kernel would put zeros into a page that a reader is about to copy, by the old size.
+                    pages.sweep(size..size + 1).await;
+                }
+                if has_stale_padding {
+                    pages.sweep_padding_before(size).await;
+                }
             });
             _ = timeout(PATIENCE_IN_A_TRUNCATION, sweeping).await;
         }
@@ -366,6 +407,10 @@ impl Pages {
         if self.with(|state| state.size.most > size) {
             size = self.true_size().await.unwrap_or(size);
         }
+        self.set_at_most(thread, size).await
+    }
+
+    async fn set_at_most(&self, thread: u32, size: u64) -> u64 {
         self.lower_to(size).await;
         self.with(|state| {
             state.size.note_set(thread, state.size.end);
@@ -469,6 +514,7 @@ impl Size {
             unfinished: None,
             epoch: 0,
             truncations: 0,
+            own_truncations: 0,
             raises: 0,
             cuts: 0,
             is_lowered_by_look_ups: false,
@@ -524,7 +570,7 @@ impl Size {
         }
     }
 
-    fn is_being_set(&self) -> bool {
+    pub fn is_being_set(&self) -> bool {
         matches!(self.unfinished, Some(Unfinished { effect: Effect::Sets(_), .. }))
     }
 

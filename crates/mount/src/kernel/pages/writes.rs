@@ -22,7 +22,7 @@ use rankfs_proto::time::RECALL_PATIENCE;
 use tokio::time::sleep;
 
 use super::{
-    Guard, Kernel, Pages, Result,
+    Guard, Kernel, Pages, Result, State,
     sweeps::{overlap, page_bytes, whole_pages},
 };
 use crate::process::UNSEEN;
@@ -227,14 +227,16 @@ impl Pages {
     }
 
     /// For a recall's sweep. Returns once one write-back is slow, or many have used up half of the rank's patience.
+    /// During one of this mount's truncations the kernel sends none at all, and that may be waiting for the other node.
     pub(super) async fn until_write_backs_hold_up_recall(&self) {
-        let after = async |time, count: fn(&Writes) -> u32| {
+        let after = async |time, count: fn(&State) -> u32| {
             sleep(time).await;
-            self.until(|state| (count(&state.writes) > 0).then_some(())).await;
+            self.until(|state| (count(state) > 0).then_some(())).await;
         };
         tokio::select! {
-            () = after(SLOW_WRITE_BACK, |it| it.slow_write_backs) => {}
-            () = after(RECALL_PATIENCE / 2, |it| it.awaited_write_backs) => {}
+            () = after(SLOW_WRITE_BACK, |it| it.writes.slow_write_backs) => {}
+            () = after(SLOW_WRITE_BACK, |it| it.size.own_truncations), if self.kernel().may_have_stores(self.id) => {}
+            () = after(RECALL_PATIENCE / 2, |it| it.writes.awaited_write_backs) => {}
         }
     }
 

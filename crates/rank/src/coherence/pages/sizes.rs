@@ -1,0 +1,105 @@
+//! The part of a lease that covers the file's size, which a node may keep when it gives up its pages.
+//!
+//! A kernel that believes a file to be longer than it is reads zeros, and its size can be lowered only under the file's lock.
+//! That lock must be taken *before* the file is cut, as on a local disk: afterwards its holder may be waiting for a page that can
+//! no longer be filled. So a truncation first recalls the size. Each node takes its lock, ends its lease, and asks for a new one,
+//! which it gets after the truncation. Until it has its lock, it may go on leasing pages.
+//!
+//! A node that is truncating the file itself has its lock already, and will be given a size with its answer. So truncations take
+//! turns, and one that waits for its turn answers its node's recall.
+
+use std::collections::BTreeSet;
+
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{Ino, Instant, mark, probe::Breach, session::ToClient, time::RECALL_PATIENCE};
+
+use super::{Coherence, PageLeases};
+use crate::{
+    context::Context,
+    tasks::{Progress, Wait},
+};
+
+/// The turn of one session's truncation.
+pub(super) struct Truncation {
+    author: SessionNo,
+    /// Those that have been told, and have yet to take their locks.
+    awaited: BTreeSet<SessionNo>,
+    /// Those whose own truncations come later.
+    queued: BTreeSet<SessionNo>,
+    lapses: Instant,
+}
+
+impl PageLeases {
+    pub(super) fn is_size_recalled(&self, no: SessionNo, file: Ino) -> bool {
+        self.truncations.get(&file).is_some_and(|truncation| truncation.awaited.contains(&no))
+    }
+
+    pub(super) fn note_size_answered(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        if self.truncations.get_mut(&file).is_some_and(|it| it.awaited.remove(&no) && it.awaited.is_empty()) {
+            cx.tasks.wake(Wait::Recalled(file));
+        }
+    }
+
+    pub(super) fn end_truncation(&mut self, cx: &mut Context, file: Ino) -> Option<Truncation> {
+        self.truncations.remove(&file).inspect(|_| cx.tasks.wake(Wait::Recalled(file)))
+    }
+}
+
+impl Coherence {
+    /// Waits until every other node that goes by the file's size has its lock.
+    pub(super) fn recall_size(&mut self, cx: &mut Context, file: Ino, author: SessionNo) -> Progress<()> {
+        if let Some(earlier) = self.pages.truncations.get_mut(&file).filter(|it| it.author != author) {
+            mark!("rank: a truncation waits for another's turn");
+            earlier.queued.insert(author);
+            self.pages.note_size_answered(cx, author, file);
+            return Err(Wait::Recalled(file).into());
+        }
+        let begun = self.pages.truncations.get(&file);
+        let is_told = |no| begun.is_some_and(|it| it.awaited.contains(&no) || it.queued.contains(&no));
+        let untold: Vec<_> = self.pages.holders(file).filter(|&no| no != author && !is_told(no)).collect();
+        for no in untold {
+            mark!("rank: recalls a lease on a size");
+            self.tell(cx, no, ToClient::RecallSize(file));
+            if self.is_gone_deaf(no, cx.now.instant) {
+                self.take_lease_away(cx, no, file);
+                continue;
+            }
+            let (lapses, (awaited, queued)) = (cx.now.instant + RECALL_PATIENCE, Default::default());
+            let truncation =
+                self.pages.truncations.entry(file).or_insert(Truncation { author, awaited, queued, lapses });
+            truncation.awaited.insert(no);
+            truncation.lapses = lapses;
+        }
+        let waits = self.pages.truncations.get(&file).is_some_and(|it| !it.awaited.is_empty());
+        if waits && !Breach::UnfencedTruncation.planted() && !Breach::NoRecall.planted() {
+            Err(Wait::Recalled(file).into())
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn lapse_size_recalls(&mut self, cx: &mut Context) {
+        let due = self.pages.truncations.iter().filter(|(_, it)| it.lapses <= cx.now.instant);
+        for file in due.map(|(&file, _)| file).collect::<BTreeSet<_>>() {
+            for no in self.pages.end_truncation(cx, file).into_iter().flat_map(|it| it.awaited) {
+                mark!("rank: a recall of a size lapses unanswered");
+                self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = true);
+                self.take_lease_away(cx, no, file);
+            }
+        }
+    }
+
+    /// For a file that is leaving this rank, and whose pages have been recalled. Its readers lease it again where it goes.
+    pub(super) fn end_size_leases(&mut self, cx: &mut Context, file: Ino) {
+        for no in self.pages.holders(file).collect::<Vec<_>>() {
+            self.tell(cx, no, ToClient::SizeUnleased(file));
+            self.pages.end(cx, no, file);
+        }
+    }
+
+    /// The node believes in its pages until it hears this, which it does before it can learn of the change.
+    fn take_lease_away(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
+        self.tell(cx, no, ToClient::RecallPages(file));
+        self.pages.end(cx, no, file);
+    }
+}

@@ -1,0 +1,56 @@
+# 200. A truncation locks the file on every node that reads it
+
+**The problem.** With [the lease on pages](172-a-lease-on-pages.md), a plain `read` beside another node's truncations could show zeros, give EINTR, or wait for seconds ([B380](bug-B380-a-read-that-waits-in-vain-shows-zeros.md), [B241](bug-B241-a-truncation-lets-a-recall-lapse.md)).
+A recall dropped the pages and left the kernel's size. The mount lowered that afterwards, when a page's read came up short.
+
+**Why that cannot work.** Linux 6.12 lowers a size in three places, and by then each can be barred.
+
+| Place | What bars it |
+|---|---|
+| `fuse_do_setattr` | It needs the file's lock. A write holds that while it waits for the page, in `fuse_direct_io` or `fuse_fill_write_pages` |
+| `fuse_change_attributes` | `FUSE_I_SIZE_UNSTABLE`, which a lengthening write through the cache sets. It also cuts the pages later, under no lock |
+| `fuse_read_update_size` | The same flag, or any change of `attr_version` since the read was sent |
+
+A local disk has no such trouble, because a truncation takes the file's lock first.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Open directly whatever may change | It stays for files that are changing at the `open`. But `fuse_file_read_iter` goes by the opening's first answer, and any file may change later |
+| Always lower the size by a look-up | No. It fails beside a cached write, and an append raises the size again to the end that the kernel guessed. It stays as the way out after a lapse |
+| Fill the page with the old bytes | No. They may never have been fetched, and their blocks are freed |
+| Send the new size with the recall | No. Programs would see a truncation that may yet fail |
+| Take the lock for every recall | No. Each write would cost an errand of the helper's, and two writers would wait for each other |
+| **Lease the size apart from the pages, and take the lock before a truncation** | Yes |
+
+A node that gives up its pages keeps the size for as long as it has readers. A truncation recalls that. The node's helper touches the file, and the mount holds that request, ends its lease, and answers with the size of the next one (`rank/src/coherence/pages/sizes.rs`).
+Two truncating nodes each hold their own lock, so the rank makes them take turns, and counts the later one's request as its answer. Settling that in the mount would have needed a new lease while a sweep is stuck on a dirty page.
+
+## What else it took
+- **The zeros of unknown cause were a fault of the mount's.** A `stat` that had found no need for the fence waited out a touch, looked at the size again, and raised it without asking about the fence again. The touch then put zeros into a page that had the new bytes.
+  With the new recall alone, 2 of 20,000 reads still had zeros. With this mended, none of 44,000 had.
+- **A node's own truncation** now drops the page that it cuts before it answers, if a `read` may be copying that. Before, 1 of 40,000 reads had zeros, and after, none of 87,000.
+- **A grace period** (`mount/src/kernel/pages/grace.rs`) for the race in `filemap_read`, which is what was left of [B6](bug-B6-a-growing-log-reads-as-zeros.md). `posix_fadvise` would tell exactly whether anybody holds a page, but not once the kernel has dropped it for a direct write.
+  That race is known only from the source. Followers of low priority, on one core with the mount and a busy loop, saw no zero in 6,000 reads without the grace period, and so no case shows its gain.
+- **A recall does not wait for dirty pages during the node's own truncation,** when the kernel writes none back. It used to lapse, with the same effect a second later.
+
+## Figures
+Debug builds, the local store, four cores of a machine at a load of 50 to 130. Sixteen readers of four files, opened before another node begins to append to each and cut it. One run of 4 s each, and of 10 s for the last column.
+
+| Reads a second (the slowest call) | `44879182` | With the lease | Now |
+|---|---|---|---|
+| Only that | 12,200 (0.03 s) | 430 (4.1 s) | 1,170 (0.12 s) |
+| The readers' node appends too | 7,800 (0.04 s) | 360 (8.1 s) | 690 (0.30 s) |
+| It appends through the cache | 9,100 (0.03 s) | 120 (5.2 s) | 810 (0.16 s) |
+| One reader of one file | 2,060 (0.01 s) | 41 (1.0 s) | 680 (0.03 s) |
+| One follower of a log that only grows | 410 (0.01 s) | 100 (0.02 s) | 350 (0.02 s) |
+
+On ext4 the second row had zeros in 6 of 21 million reads, beside 39,000 truncations.
+
+**Cost.** A truncation waits for an errand on each node that has the file open through the cache: the first row's writers made 510, 1,110 and 210 rounds a second. A cached `open` takes the lease at once, where the first read used to.
+
+## What is left
+- **A node that misses the recall,** by being silent for a second or at the instant of a move between ranks, lowers its size afterwards. If one of its own writes has begun with the old size and waits for the very page, all three ways above can be barred.
+  The page's read must then get zeros or an error. `read` and `sendfile` get EINTR after a second. A fault gets zeros, which is what a mapping shows beyond the end anyway, and which a `read` can find until the write has ended.
+- **`sendfile` and `splice` get no grace,** since they do not ask for the size, and they keep their pages in a pipe. `44879182` was the same, and ext4 shows them zeros beside truncations too.
+- A thread that wants a core and gets none for a second outlasts its grace.
