@@ -162,3 +162,22 @@ def copy_in_another_session_is_kept_if_its_original_is_removed(cluster, a, b):
 def copy_by_another_user_is_kept_if_its_original_is_removed(cluster, a, b):
     as_nobody = f"setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups"
     return copy_is_kept_if_its_original_is_removed(as_nobody, cluster, a, b)
+
+
+@case("A351")
+def steps_of_many_users_and_sessions_survive_as_a_prefix(cluster, a, b):
+    """Each step is a process of its own, at either rank. The power fails in their midst, with a journal stalled."""
+
+    def open_to_all():
+        for directory in ("zero", "one"):
+            (a / directory).chmod(0o777)
+
+    mend = stall_rank_one(cluster, a, open_to_all)
+    step = "setsid -w setpriv --reuid $((1000 + n % 3)) touch $(shuf -en1 zero one)/step.$n"
+    job = subprocess.Popen(["sh", "-ec", f"for n in $(seq 9999); do {step}; done"], cwd=a, stderr=subprocess.DEVNULL)
+    while len(list(b.glob("zero/step.*"))) < 40:
+        assert job.poll() is None
+        time.sleep(0.1)
+    fail_the_power(cluster, a, mend)
+    kept = sorted(int(path.suffix[1:]) for path in b.glob("*/step.*"))
+    return kept == list(range(1, len(kept) + 1)), f"{len(kept)} steps were kept, up to step {kept[-1]}"
