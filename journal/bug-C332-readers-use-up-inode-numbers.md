@@ -18,9 +18,9 @@ So a site that only mounts is safe for years, unless it has over 16 ranks and fi
 **Cause.** One counter numbers both sessions and ranges, and short numbers leave room for fewer ranges.
 
 **Mend.** A session gets numbers only as it makes changes: 256, then four times as many at each step, and whole ranges from its 16,384th change on (`rank/src/ledger/ranges.rs`). A reader takes none.
-So a million short programs a day that each make something last ranks 16 to 143 for 94 years, by calculation. The ledger gains two fields at its end, and the journal two edits. The old two are still read.
+So a million short programs a day that each make one thing last ranks 16 to 143 for 94 years, or for 6 if each makes dozens, by calculation. The ledger gains two fields at its end, and the journal two edits. The old two are still read.
 
-**Cost.** The change that needs new numbers is not answered early. That is now a session's first, which had no intent anyway, and four more.
+**Cost.** The change that needs new numbers is not answered early. That is a session's first, which had no intent anyway. One that has an intent gets its numbers [ahead](bug-G430-early-replies-end-with-a-sessions-numbers.md).
 
 **Rejected.** Whole ranges for makers only would not help a site whose short programs each write a file. Giving back the rest of a range at a goodbye does nothing for programs that are killed.
 

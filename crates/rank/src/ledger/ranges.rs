@@ -34,12 +34,12 @@ impl Ranges {
         Ranges(BTreeMap::from([(0, range)]))
     }
 
+    /// A request keeps the number from its part when the session is given the whole first range too.
     pub fn serial_for(&self, request: RequestId) -> Option<Serial> {
-        if let Some(range) = self.0.get(&(request >> RANGE_BITS)) {
-            return Some((range << RANGE_BITS) + request % RANGE_LENGTH);
-        }
-        let (key, requests) = parts().find(|(_, requests)| requests.contains(&request))?;
-        Some(self.0.get(&key)? + request - requests.start)
+        let part = parts().find(|(_, requests)| requests.contains(&request));
+        let in_part = part.and_then(|(key, requests)| Some(self.0.get(&key)? + request - requests.start));
+        in_part
+            .or_else(|| Some((self.0.get(&(request >> RANGE_BITS))? << RANGE_BITS) + request % RANGE_LENGTH))
     }
 
     pub fn contains(&self, serial: Serial) -> bool {

@@ -84,7 +84,7 @@ impl Rank {
         let made_directory = directory_made_at(self.cx.id, &request.change, outcome.clone());
         let planned = (&request.change, &plan);
         let uncovered = self.coherence.use_intents(&mut self.cx, self.txns.locks(), no, planned);
-        let has_its_range = self.sessions.range_journaled(no) <= self.cx.db.durable();
+        let has_its_range = self.sessions.range_journaled(no, id) <= self.cx.db.durable();
         let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
         let late = late.or((!has_its_range).then_some(Late::NoIntent));
         let early = conn.is_some() && late.is_none();

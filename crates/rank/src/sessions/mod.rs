@@ -73,8 +73,8 @@ struct Session {
     /// Those of them that the client has taken back.
     withdrawn: HashSet<RequestId>,
     open_queries: u64,
-    /// The record that gave it its newest range of inode numbers.
-    range_journaled: Seq,
+    /// The latest records that gave it inode numbers, each with the first request that may rest on it.
+    numbers_issued: Vec<(RequestId, Seq)>,
     /// The record of its latest early reply.
     last_early: Seq,
     /// Its client may not come back to it, and only its eviction is left.
@@ -116,7 +116,7 @@ impl Session {
             running: HashMap::default(),
             withdrawn: HashSet::default(),
             open_queries: 0,
-            range_journaled: 0,
+            numbers_issued: Vec::new(),
             last_early: 0,
             is_cut_off: false,
             eviction_queued: false,

@@ -27,6 +27,25 @@ use crate::{
 /// More than two renewals, and well within the 15 s between a client's doubt of a lock and the lock's end.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(8);
 
+impl Session {
+    /// No reply is early before its request's number is durable. So a session that can have early replies is given numbers a
+    /// window ahead, and does not meet their end while the journal stalls.
+    fn issue_numbers(&mut self, cx: &mut Context, no: SessionNo, id: RequestId) {
+        let lacks = |cx: &Context, id| cx.db.ledger().sessions[&no].new_ino(cx.id, id).is_none();
+        let mut issue = |cx: &mut Context, request, first| {
+            if lacks(cx, request) {
+                self.numbers_issued.retain(|&(from, seq)| seq > cx.db.durable() && from < first);
+                self.numbers_issued.push((first, cx.db.commit([], [Edit::Numbers { session: no, request }])));
+            }
+        };
+        issue(cx, id, 0);
+        let last = id.saturating_add(WINDOW);
+        if !cx.db.ledger().sessions[&no].intents.is_empty() && lacks(cx, last) {
+            (id..=last).for_each(|request| issue(cx, request, request));
+        }
+    }
+}
+
 impl Sessions {
     pub fn accept_query(
         &mut self,
@@ -95,9 +114,7 @@ impl Sessions {
             return Ok(());
         }
         let identity = session.identity.clone();
-        if record.new_ino(cx.id, id).is_none() {
-            session.range_journaled = cx.db.commit([], [Edit::Numbers { session: no, request: id }]);
-        }
+        session.issue_numbers(cx, no, id);
         authority::vet(&identity, &cx.key, &mut request.caller);
         cx.counters.changes_total += 1;
         cx.spawn_for(
@@ -180,9 +197,10 @@ impl Sessions {
         session.running.remove(&id).filter(|&conn| session.is_welcomed_on(conn))
     }
 
-    /// The record that gave the session its newest range of inode numbers.
-    pub fn range_journaled(&self, no: SessionNo) -> Seq {
-        self.sessions.get(&no).map_or(0, |session| session.range_journaled)
+    /// The record that must be durable before this request is sure of its inode number.
+    pub fn range_journaled(&self, no: SessionNo, id: RequestId) -> Seq {
+        let issued = self.sessions.get(&no).into_iter().flat_map(|session| &session.numbers_issued);
+        issued.filter(|(first, _)| *first <= id).map(|&(_, seq)| seq).max().unwrap_or(0)
     }
 
     pub fn replied_early(&mut self, no: SessionNo, seq: Seq) {
