@@ -16,3 +16,6 @@ Up to 6.15 the kernel sends a copy of the page and waits for it nowhere, so no f
 
 **Test.** `each_descriptor_hears_from_syncfs_that_its_mount_has_stopped` and `…_has_died`. On 6.12, 75 of 120 and 11 of 12 calls succeeded without the mend, and none with it.
 A second call through one descriptor can still succeed there (101 of 180 in `no_syncfs_succeeds_on_a_mount_that_has_stopped`, which passes on 6.1 and 7.3).
+
+**Review of the canary.** By somebody else, once each on Linux 6.12. A plain mount, a confined one that squashes root, and one without `default_permissions` did not fall back, and could be synced, made read-only and writable again, and unmounted.
+With the helper killed first, none of 120 calls of `syncfs` through 40 descriptors succeeded after a stop.

@@ -27,3 +27,6 @@ So a million short programs a day that each make one thing last ranks 16 to 143 
 **Still a limit.** The numbers are finite. A build with only 30 ranges on rank 0 showed what their end does: writes, links, renames, snapshots, backups and seals went on, and a pin ended the refusals. But the root cannot be pinned, so only a restore lets anything be made in `/` again.
 
 **Test.** In `readers_use_up_inode_numbers`, one maker and 50 readers took 3,342,336 numbers, and now 256. `sessions_side_by_side_share_no_number…` checks the parts.
+
+**Review.** Somebody else read this and attacked it, together with the mends of A323 and G480 to G482, for about 15 minutes. That found G430. With that mended, eight threads on two mounts made 36,000 files while all servers were killed five times, each near the end of a part. No number changed or came twice.
+The changed tests are as strict.

@@ -11,3 +11,5 @@ State: mended
 **A wrong guess.** The first mend added up ticks that found a stall, and still waited over 60 s: every tick of that holder does, though appends succeed between them. A stall now runs from the last append.
 
 **Test.** `a_limping_holder_frees_a_dead_nodes_lock`, which fails without it.
+
+**Review.** By somebody else. A live node kept a lock that another wanted through 25 stalls of the journal of 4 s each, and for 130 s in which its holder ran 0.05 s in every 4.5 and the node itself 0.3 s in every 28.

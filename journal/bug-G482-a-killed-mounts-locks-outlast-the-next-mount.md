@@ -10,3 +10,6 @@ A rank makes the client's id from that secret and the reporter's own credential,
 **Left out.** A reboot takes about as long as the wait, and a cloned disk would make a living node look dead. Programs of the C library have no path by which to find their predecessors.
 
 **Test.** `mounting_again_frees_a_killed_mounts_locks_at_every_rank` takes 2 s, and fails without it. `mounting_again_spares_a_detached_mount_that_lives` is its control.
+
+**Review.** By somebody else. It held for confined, squashed and read-only credentials, and spared a detached mount that was paused. With another rank down the lock was freed after 43 s, as before.
+As first built, it also freed the lock of a script that outlived its mount and went on through the new one, which until then took 45 s.
