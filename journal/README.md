@@ -718,4 +718,5 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I42 | [Two judges excuse an ended session that no fault explains](bug-I42-judges-excuse-ended-sessions.md) | mended |
 | I43 | [Another cluster takes the port of a test's stopped node](bug-I43-a-test-loses-its-port.md) | mended |
 | I300 | [The simulator's judge blames an eviction after a broken path and a pause](bug-I300-the-judge-counts-too-little-silence.md) | mended |
+| I430 | [The simulator's judge takes old news for a second eviction](bug-I430-the-judge-hears-of-one-eviction-twice.md) | mended |
 | I301 | [Other tests' programs commit a part of a test's write](bug-I301-a-test-forbids-a-part-that-fits.md) | mended |

@@ -200,6 +200,11 @@ impl History {
         self.untold.insert((client, rank));
     }
 
+    /// A new hello may overtake the goodbye that erases a stand-in's tombstone, and hear of the same eviction again.
+    pub fn allow_old_news(&mut self, client: ClientId, rank: RankId) {
+        self.untold.extend(self.just_evictions.contains_key(&(client, rank)).then_some((client, rank)));
+    }
+
     pub fn was_evicted(&self, client: ClientId, session: SessionId) -> bool {
         self.evictions.iter().any(|&(who, ended, _)| (who, ended) == (client, session))
     }

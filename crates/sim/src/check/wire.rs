@@ -1,7 +1,10 @@
 //! Listens to the network and the store, for the promises that no client's caller can see, and for
 //! the moments at which a fault would hurt.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rankfs_proto::{
     Epoch, Instant, Message, RankId,
@@ -65,6 +68,9 @@ pub struct Wiretap {
     pub largest_message: usize,
     /// When anything last arrived from a client for a rank: a message of its session, or an appeal that names the rank.
     pub signs_of_life: FxHashMap<(NodeId, RankId), Instant>,
+    /// A session of the client's with the rank was told of an eviction at its very first hello, and so never began.
+    pub turned_away: BTreeSet<(NodeId, RankId)>,
+    first_connections: FxHashMap<SessionToken, usize>,
     /// For each rank, the newest epoch that has written its journal or manifest.
     writers: FxHashMap<RankId, Epoch>,
     /// By connection.
@@ -121,6 +127,7 @@ impl Watcher for Wiretap {
             Message::ToRank(ToRank::Hello(hello)) => {
                 self.sessions.insert(route.2, (hello.rank, hello.token));
                 self.client_secrets.insert(route.0, hello.secret);
+                self.first_connections.entry(hello.token).or_insert(route.2);
             }
             Message::ToClient(ToClient::Reply { early: Some(_), .. }) => self.cue(CueKind::EarlyReply, route),
             Message::ToClient(ToClient::Reply { id, outcome, .. }) => {
@@ -129,6 +136,10 @@ impl Watcher for Wiretap {
             }
             Message::ToClient(ToClient::Evicted { committed: Some(results) }) => {
                 results.iter().cloned().for_each(|(id, outcome)| self.result(route.2, id, outcome));
+                let (rank, token) = self.sessions[&route.2];
+                if self.first_connections[&token] == route.2 {
+                    self.turned_away.insert((route.1, rank));
+                }
                 self.cue(CueKind::BreaksTheNews, route);
             }
             Message::ToClient(ToClient::Census(_)) => self.cue(CueKind::Census, route),

@@ -107,6 +107,12 @@ impl Cluster {
     fn record(&mut self, client: ClientId, notice: Notice) {
         self.world.note(self.clients[client], format_args!("NOTICE {notice:?}"));
         self.notices.iter_mut().for_each(|notices| notices.push((client, notice.clone())));
+        if let Notice::SessionEnded(end) = &notice
+            && self.world.watcher.turned_away.remove(&(self.clients[client], end.session.rank))
+            && end.changes.is_empty()
+        {
+            self.history.allow_old_news(client, end.session.rank);
+        }
         if let Some(id) = self.history.notice(self.now(), client, notice) {
             self.check_handle(client, id);
             self.news.push(id);
