@@ -67,10 +67,16 @@ def mounting_again_frees_a_killed_mounts_locks_at_every_rank(cluster, a, b):
     (a / "far").mkdir()
     cluster.run("pin", "/far", 1).check_returncode()
     names = ["lock", "far/lock"]
-    for name in names:
-        fcntl.flock(create(a / name), fcntl.LOCK_EX)
+    locks = [create(a / name) for name in names]
+    for lock in locks:
+        fcntl.flock(lock, fcntl.LOCK_EX)
     cluster.mounts[a].kill(), cluster.mounts[a].wait()
     mount_again(cluster, a)
+    time.sleep(5)
+    if outcome(fcntl.flock, create(b / "lock"), fcntl.LOCK_EX | fcntl.LOCK_NB) == "ok":
+        return False, "the lock was freed under a living job"
+    for lock in locks:
+        outcome(os.close, lock)
     said = [outcome(fcntl.flock, create(b / name), fcntl.LOCK_EX, within=20) for name in names]
     return said == ["ok", "ok"], said
 

@@ -7,6 +7,8 @@ State: mended
 **Mend.** A mount keeps its client's secret in a locked file of mode 600 under `/run`, named by the boot and the path. The next mount there finds the lock free, and reports the death to every rank, in the two steps of [any eviction](196-evicting-in-two-steps.md).
 A rank makes the client's id from that secret and the reporter's own credential, so nobody can report a stranger.
 
+**What went wrong.** The first mend reported at once. A reviewer's script under `flock` outlived its mount, went on through the new one, and wrote beside the lock's next holder. So the report now waits until the kernel has ended the old file system, by its entry in `/sys/class/bdi`.
+
 **Left out.** A reboot takes about as long as the wait, and a cloned disk would make a living node look dead. Programs of the C library have no path by which to find their predecessors.
 
 **Test.** `mounting_again_frees_a_killed_mounts_locks_at_every_rank` takes 2 s, and fails without it. `mounting_again_spares_a_detached_mount_that_lives` is its control.

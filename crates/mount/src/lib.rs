@@ -150,7 +150,7 @@ impl Mount {
     /// Calls `on_ready` once it is fit for use, with how it has had to fall back, if it has.
     pub async fn serve(self, on_ready: impl FnOnce(Option<String>) + Send + 'static) -> Result<(), Error> {
         let Mount { session, tripwire, shared, entry, accepts_unsaved_syncs, mut fallback } = self;
-        let _alive = predecessors::succeed(&shared.client, &entry.path).inspect_err(|error| {
+        let _alive = predecessors::succeed(&shared.client, &entry).inspect_err(|error| {
             tracing::info!("if this mount is killed, its locks will stay for 45 s: {error}")
         });
         let (needs_canary, mount) = (tripwire.is_some(), shared.clone());
