@@ -15,3 +15,8 @@ Its author had written none of the import, holes or times of access, but had jus
 
 An edit in rankfs that kept a file's size and mtime left it unreported, though unharmed, if its source was over two seconds older. That was staged afterwards, and would explain the five names, which were not traced one by one.
 A copy whose stamp is broken is now compared.
+
+## Review of the stamps
+A non-author spent 20 minutes on these and on the mends of C360 and H281, on real processes. Twelve kinds of edit were all spared and named by a second import, and seven harmless ones were not in its way. 101 synced appends beside a running import were kept, and eight rounds with two killed importers each ended whole.
+Of eleven ways of moving files over ones without contents, one lost the original: `rsync --size-only`, after the source had shrunk by exactly one byte since its listing. That option takes any two files of one size for the same, on any disk.
+A tree that has been renamed in rankfs needs `--overwrite` for its changed files. The new field broke a stored format ([E480](bug-E480-a-new-field-spoils-stored-deposits.md)). The changed tests are stricter.

@@ -24,3 +24,5 @@ Also, an opening that reads back only what it has itself written through the cac
 **Test.** The three cases of C360, which all fail without the mend.
 
 **Cost.** A file is fetched again if it was written through the cache and is then opened to read, or if no node has read it for a day. The `open` of a file with pages asks for its times if they are not cached. Neither was timed.
+
+**Review.** A non-author compared 13 ways of using a file, in five states of the cache, with a local disk. One difference was new: a file that was written and read back through one opening never counted, however long it stayed open, so a purge could have taken it. Each hour for which a file is open for reading now counts. That hour has no test.
