@@ -1,6 +1,6 @@
 //! A conda package of the software, which `micromamba` installs with no network: it unpacks that into its cache, and links from there.
 
-use std::{fs, path::Path, process::Command};
+use std::{collections::HashMap, fs, path::Path, process::Command};
 
 use anyhow::Result;
 use serde_json::json;
@@ -22,12 +22,22 @@ impl CondaPackage {
     pub fn build(software: &Software, copies: u64) -> Result<CondaPackage> {
         let (package, tree, mut paths) = (CondaPackage(TempDir::new()?), TempDir::new()?, Vec::new());
         (0..copies).try_for_each(|copy| software.unpack(&tree.path().join(copy.to_string())))?;
+        // Without these it would read each file that it links.
+        let sums = run(Command::new("find")
+            .args([".", "-type", "f", "-exec", "sha256sum", "{}", "+"])
+            .current_dir(&tree))?;
+        let sums: HashMap<_, _> = sums
+            .lines()
+            .filter_map(|line| line.split_once("  ./"))
+            .map(|(sum, path)| (Path::new(path), sum))
+            .collect();
         for entry in WalkDir::new(&tree).sort_by_file_name() {
             let entry = entry?;
             if !entry.file_type().is_dir() {
                 let kind = if entry.path_is_symlink() { "softlink" } else { "hardlink" };
                 let (path, size) = (entry.path().strip_prefix(&tree)?, entry.metadata()?.len());
-                paths.push(json!({ "_path": path, "path_type": kind, "size_in_bytes": size }));
+                let sum = sums.get(path).unwrap_or(&"");
+                paths.push(json!({ "_path": path, "path_type": kind, "sha256": sum, "size_in_bytes": size }));
             }
         }
         let index =

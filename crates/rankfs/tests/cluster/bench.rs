@@ -212,6 +212,14 @@ fn real_programs_and_a_workflow_run_through_mounts_and_check_their_results() {
 }
 
 #[test]
+fn trees_are_timed_at_two_sizes_beside_the_disk() {
+    let trees = finish(start("trees --ranks 1 --mounts 2 --scale 0.01 --stages scan"));
+    assert!(
+        ["small_scan_s_on_disk", "large_resume_times_the_disk"].iter().all(|name| is_positive(&trees[name]))
+    );
+}
+
+#[test]
 fn imports_runs_from_a_sealed_tree_and_removes_it() {
     let result = finish(start("imports --seal --clients 4"));
     assert!(result.to_string().contains("\"first_start\""), "{result}");
