@@ -9,7 +9,8 @@ import threading
 import time
 from pathlib import Path
 
-from rig import case, epochs
+from durable import mount_with
+from rig import case, epochs, sync
 
 REFUSED = dict.fromkeys(["open", "open with O_TRUNC", "truncate"], "ETXTBSY")
 
@@ -227,3 +228,14 @@ def a_running_program_stays_busy_on_a_rank_that_its_node_never_used(cluster, a, 
     time.sleep(3)
     seen = open_to_write(a / "bin/cat")
     return seen == "ETXTBSY" and is_unharmed(job), seen
+
+
+@case("C420")
+def a_snapshots_program_and_the_present_file_do_not_block_each_other(cluster, a, b):
+    install(a / "cat"), sync(a / "cat")
+    cluster.run("snapshot", "create", "old").check_returncode()
+    old = mount_with(cluster, "old", "snapshot=old")
+    with open(a / "cat", "r+b"):
+        job = start(old / "cat")
+    shutil.copyfile("/bin/true", a / "cat")
+    return is_unharmed(job), f"the job ended with {job.returncode}"

@@ -10,8 +10,9 @@ import subprocess
 import threading
 import time
 
+from full import leave_room, make_room, small_pool, soon
 from pages import WRITE, by_io_uring
-from rig import MIB, by_hand, case, create, expected_to_fail, on
+from rig import MIB, as_user, by_hand, case, create, expected_to_fail, on
 
 
 def read_into_a_mapping_while(cluster, a, b, act):
@@ -77,6 +78,41 @@ def io_uring_fills_its_own_region_beside_anothers(cluster, a, b):
     counts = [by_io_uring(WRITE, ours, bytearray(b"a" * 1000), at) for at in (0, 1000, 2000)]
     os.close(ours)
     return (b / "f").read_bytes() == b"a" * 3000 + b"b" * 3000, counts
+
+
+@case("H420")
+def a_users_write_by_io_uring_clears_set_uid_whoever_opened_the_file(cluster, a, b):
+    os.fchmod(file := os.open(a / "f", os.O_WRONLY | os.O_CREAT), 0o4755)
+    as_user(by_io_uring, WRITE, file, bytearray(b"x"), 0).join()
+    found = (b / "f").stat()
+    return (found.st_size, found.st_mode & 0o7777) == (1, 0o755), f"{found.st_size} bytes, mode {found.st_mode:o}"
+
+
+@case("B422")
+def an_overwrite_by_io_uring_at_the_old_end_succeeds_if_it_is_repeated(cluster, a, b):
+    found = []
+    for flags in os.O_WRONLY, os.O_RDWR, os.O_RDWR | os.O_DIRECT:
+        file = os.open(a / str(flags), flags | os.O_CREAT)
+        (b / str(flags)).write_bytes(b"theirs")
+        if by_io_uring(WRITE, file, bytearray(b"OUR"), 0) == -errno.EAGAIN:
+            by_io_uring(WRITE, file, bytearray(b"OUR"), 0)
+        os.close(file)
+        found.append((b / str(flags)).read_bytes())
+    return found == [b"OURirs"] * 3, found
+
+
+@case("A423")
+@on(small_pool)
+def a_write_by_io_uring_that_finds_no_room_is_refused(cluster, a, b):
+    """The room goes too suddenly for a rank to have said so."""
+    file, counts = os.open(a / "f", os.O_WRONLY | os.O_CREAT), []
+    writer = threading.Thread(target=lambda: counts.append(by_io_uring(WRITE, file, bytearray(MIB // 2), 0)))
+    leave_room(cluster, 0)
+    writer.start(), writer.join(60)
+    make_room(cluster)
+    assert soon(lambda: by_io_uring(WRITE, file, bytearray(b"x"), 0) == 1)
+    os.close(file)
+    return counts == [-errno.ENOSPC] and (b / "f").read_bytes() == b"x", f"it gave {counts}"
 
 
 def clear_a_flag_after(mapping, b, set_it):

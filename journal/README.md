@@ -298,6 +298,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A420 | [Closely spaced stores that are held for a full store are lost to another node's write between them](bug-A420-held-close-stores-are-withdrawn.md) | mended |
 | A421 | [A store that undoes a held one is lost](bug-A421-a-store-that-undoes-a-held-one-is-lost.md) | mended |
 | A422 | [An exit or an unlock does not wait for a mapping's held stores](bug-A422-an-exit-does-not-wait-for-held-stores.md) | mended |
+| A423 | [A write by io_uring waits for room, so `program; rm output` hangs](bug-A423-io-uring-waits-for-room.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -389,6 +390,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | mended |
 | B420 | [Held stores undo another node's truncation](bug-B420-held-stores-undo-a-truncation.md) | mended |
 | B421 | [A refused write lands, if a mapping has made its page dirty](bug-B421-a-refused-write-over-a-dirty-page-lands.md) | mended |
+| B422 | [An overwrite by io_uring at a file's old end gives EAGAIN for ever](bug-B422-io-uring-is-refused-for-ever.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -481,6 +483,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C450 | [A read moves no time of access, if another node has just set that back](bug-C450-a-second-read-moves-no-atime.md) | mended |
 | C332 | [Clients that only read use up a rank's inode numbers](bug-C332-readers-use-up-inode-numbers.md) | **open** |
 | C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | mended, but for a limit |
+| C420 | [A snapshot's program and the present file give each other ETXTBSY](bug-C420-a-snapshots-program-is-busy.md) | mended |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |
 
 ### D. Sealed trees, imports and drains
@@ -693,6 +696,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H330 | [With `noacl`, a list's mask lets its whole group in](bug-H330-noacl-widens-access.md) | mended |
 | H331 | [Long access lists fill a mount's memory](bug-H331-long-lists-fill-a-mounts-memory.md) | mended |
 | H360 | [A second import opens a user's directory to another](bug-H360-a-second-import-gives-a-directory-away.md) | mended |
+| H420 | [A user's write by io_uring keeps a set-uid bit, if root opened the file](bug-H420-io-uring-keeps-set-uid.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |

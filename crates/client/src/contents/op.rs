@@ -41,7 +41,8 @@ pub enum Op {
         offset: u64,
         data: Bytes,
         changed: Vec<Range<u64>>,
-        stores: bool,
+        /// None for a mapping's stores. A program's own write does not wait for room, and is refused.
+        writer: Option<Caller>,
     },
     /// Gives [`Done::Bytes`], which are fewer than `length` only at the end of the file. It reads a chunk's
     /// worth at most.

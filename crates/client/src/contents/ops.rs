@@ -59,7 +59,7 @@ pub struct Running {
     overtaken: u32,
     losses_before: u64,
     pub reading: Reading,
-    /// The last piece of an append, and where in the file the rank has put its end.
+    /// The last piece of an append or a rewrite, and where in the file the rank has put an append's end.
     pub last_piece: Option<u64>,
     pub ends_at: Option<u64>,
 }
@@ -160,7 +160,7 @@ impl Running {
 
     /// Whether its bytes are stores through a mapping.
     pub fn writes_back(&self) -> bool {
-        matches!(self.op, Op::WriteBack { .. } | Op::Rewrite { stores: true, .. })
+        matches!(self.op, Op::WriteBack { .. } | Op::Rewrite { writer: None, .. })
     }
 
     pub fn syncs(&self) -> bool {
@@ -214,8 +214,9 @@ impl Contents {
                 self.write(client, run, (opening, &caller), offset, &data).map(nothing)
             }
             Op::Append { opening, caller, data } => self.append(client, run, (opening, &caller), &data),
-            Op::Rewrite { opening, seen, offset, data, changed, .. } => {
-                self.rewrite(client, run, opening, seen, (offset, &data), changed).map(nothing)
+            Op::Rewrite { opening, seen, offset, data, changed, writer } => {
+                let caller = writer.unwrap_or_else(|| run.caller().clone());
+                self.rewrite(client, run, (opening, &caller), seen, (offset, &data), changed).map(nothing)
             }
             Op::Read { opening, offset, length } => {
                 self.read(client, run, opening, offset, length).map(Done::Bytes)
@@ -332,24 +333,29 @@ impl Contents {
         &mut self,
         client: &mut ClientMachine,
         run: &mut Running,
-        opening: OpeningId,
+        (opening, caller): (OpeningId, &Caller),
         seen: Seen,
         (offset, data): (u64, &Bytes),
         changed: Vec<Range<u64>>,
     ) -> Step<()> {
-        let (ino, caller) = (run.file().ino, &run.caller().clone());
+        let ino = run.file().ino;
         let Progress::Offered(before) = run.progress else {
             self.prepare_write(client, run, (opening, caller), Some(offset), data)?;
             let before = self.hurry(ino);
             self.buffer(run, (opening, caller), Some(offset), data);
-            self.hurry(ino);
+            run.last_piece = Some(self.hurry(ino));
             self.woken(ino).backlog.make_conditional(before + 1.., seen);
             self.woken(ino).backlog.note_changed(before + 1, &changed);
             (run.progress, run.barriers) = (Progress::Offered(before), None);
-            return self.rewrite(client, run, opening, seen, (offset, data), changed);
+            return self.rewrite(client, run, (opening, caller), seen, (offset, data), changed);
         };
-        if !self.committed_unless_held(run)? {
-            return Err(self.drop_stores(ino));
+        match self.committed(run) {
+            Err(Stop::Fail(_)) if run.writes_back() => return Err(self.drop_stores(ino)),
+            Err(Stop::Fail(errno)) => {
+                (before + 1..=run.last_piece.unwrap_or(before)).for_each(|serial| self.withdraw(ino, serial));
+                return Err(errno.into());
+            }
+            committed => committed?,
         }
         self.check_opening(opening)?;
         if self.files[&ino].last_withdrawn > before { Err(Errno::Again.into()) } else { Ok(()) }
@@ -636,7 +642,7 @@ impl Contents {
                         file.is_refused() && !file.is_awaited_by(run.flushes())
                     }
                     Op::HandOver { .. } => file.is_refused() && !file.is_awaited_by(None),
-                    Op::Rewrite { .. } => file.is_refused() && file.is_removed,
+                    Op::Rewrite { writer: None, .. } => file.is_refused() && file.is_removed,
                     Op::CommitAll => false,
                     _ => file.is_refused(),
                 };

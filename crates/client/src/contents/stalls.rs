@@ -22,7 +22,7 @@ impl Contents {
     /// For a write that held bytes keep out of its file's backlog. It fails with their error, unless it is too late for that.
     pub(super) fn refuse_or_stall(&mut self, run: &Running, errno: Errno) -> Stop {
         let ino = run.file().ino;
-        if matches!(run.op, Op::Write { .. } | Op::Append { .. }) {
+        if matches!(run.op, Op::Write { .. } | Op::Append { .. } | Op::Rewrite { writer: Some(_), .. }) {
             return errno.into();
         }
         if self.files[&ino].is_removed {

@@ -149,14 +149,28 @@ impl File {
         changed: Vec<Range<u64>>,
     ) -> Result<()> {
         let seen = Seen { version: basis.version, size: basis.size, late: false };
-        self.run(Op::Rewrite { opening: self.opening, seen, offset, data, changed, stores: true }).await
+        self.run(Op::Rewrite { opening: self.opening, seen, offset, data, changed, writer: None }).await
     }
 
     /// The same for a program's own write, which can make the file longer.
-    pub async fn write_unless_changed(&self, basis: Core, offset: u64, data: Bytes) -> Result<()> {
+    pub async fn write_unless_changed(
+        &self,
+        writer: &Caller,
+        basis: Core,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<()> {
         let seen = Seen { version: basis.version, size: basis.size, late: false };
         let changed = std::iter::once(offset..offset + data.len() as u64).collect();
-        self.run(Op::Rewrite { opening: self.opening, seen, offset, data, changed, stores: false }).await
+        self.run(Op::Rewrite {
+            opening: self.opening,
+            seen,
+            offset,
+            data,
+            changed,
+            writer: Some(writer.clone()),
+        })
+        .await
     }
 
     /// Fails if the store has no room just now for what the file lacks of this range. Nothing is set aside.

@@ -31,6 +31,10 @@ impl Files {
         file: Handle,
         core: &Core,
     ) -> Result<Option<Use>> {
+        // Nobody can write to a snapshot, and the present file of the same number is another one.
+        if self.0.client.snapshot().is_some() {
+            return Ok(None);
+        }
         if !self.0.client.has_run_lately(file.ino) && Box::pin(self.is_script(caller, file, core)).await {
             return Ok(None);
         }

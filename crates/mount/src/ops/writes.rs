@@ -62,6 +62,10 @@ impl Call {
         let pages = self.pages(open.id);
         let write_backs = pages.ended_write_backs();
         match pages.write(self.pid, (offset, &data), how.is_cached, taking).await {
+            Err(Errno::Again) => {
+                pages.grow_for_the_next_write().await?;
+                Err(Errno::Again)
+            }
             // The kernel may have copied the bytes into dirty pages, which have now been written back. It is too late to refuse them.
             Err(Errno::NoSpace)
                 if how.is_cached && !how.appends && pages.ended_write_backs() > write_backs =>
@@ -153,7 +157,7 @@ impl Call {
     }
 
     /// For a write at the kernel's end that may or may not be an append. It is committed at once, so that no other node's append
-    /// can take its place. If that has happened already it gives `Again`, and the kernel learns the size at the caller's next `fstat`.
+    /// can take its place. If that has happened already it gives `Again`.
     async fn write_over_nothing(&self, open: &OpenFile, offset: u64, data: Bytes) -> Result<()> {
         // A rewrite is let past a full store.
         self.buffer(open, Some(offset), Bytes::new()).await?;
@@ -171,7 +175,7 @@ impl Call {
                 );
                 return Err(Errno::Again);
             }
-            match open.file.write_unless_changed(basis, offset, data.clone()).await {
+            match open.file.write_unless_changed(&self.caller, basis, offset, data.clone()).await {
                 Err(Errno::Again) => {}
                 written => return written,
             }

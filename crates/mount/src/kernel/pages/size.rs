@@ -141,6 +141,15 @@ impl Pages {
         }
     }
 
+    /// For a write that is being refused. If that is repeated, its offset shows whether it is an append.
+    pub async fn grow_for_the_next_write(&self) -> Result<()> {
+        let size = self.true_size().await?;
+        self.extend_under_lock(size).await;
+        self.raise_to(size, true).await;
+        self.with(|state| state.size.least_at_lock = state.size.least);
+        Ok(())
+    }
+
     /// For a request that has the file's lock, and is no write. Brings the kernel up to the file's size.
     pub(super) async fn grow_under_lock(&self) -> Result<()> {
         self.with(|state| state.size.finish());
