@@ -54,3 +54,9 @@ All that broke had to do with mappings, but for A310's `rename`: [A420](bug-A420
   A stranger's `cat`, `stat`, `chmod`, `mv`, syncs, lock, append, `fallocate` and truncation to the same size did not end the hold.
 - **A pool that turned read-only** made writes, appends and mappings wait, and `status` named it.
 - **A seal** stayed refused through a takeover and an eviction. A312's and A315's cases passed, the first in a stricter form. Nothing new was tried against those two.
+
+## Second review
+This was of the mends of A313, A314, A420 to A422, B420 and B421, by somebody who wrote none of them, on the local store. It found nothing.
+160 MiB of stalled stores landed whole after a killed holder, a paused mount with a killed program, an eviction, and a link or a move to another rank. They did not undo another node's truncation, though that does not end their wait.
+Meanwhile another user could read, map, run, list and remove. A script waited for four children that had stored through a mapping whose descriptor was closed. A disconnect waited through a takeover and an eviction, and its bytes landed.
+4,921 random stores, writes, syncs and truncations agreed with a model while the pool filled and emptied; 304 of them gave ENOSPC. The changed tests are stricter than those that they replace.

@@ -36,3 +36,9 @@ That is the worst case, in which both do nothing but make changes. A job that co
 `sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it` wanted another process group to go on while no deposit could be stored, which is A351 itself.
 Its successor wants that group's change to wait and stay unseen, its reads to go on, and both to end once a deposit is stored, with the rank still stalled.
 Three tests of the client and of the judge made the same exception, and now refuse it.
+
+## Review
+Somebody who wrote none of it attacked this and [the waits of held stores](164-a-full-store-drops-no-byte.md#second-review) together, for about 25 minutes, on real processes with the local store.
+Six chains of 10 to 25 steps went to and fro between a sound rank and a stalled one: writes, appends, renames and stores through a mapping, each in a process group of its own, by two users, and some in a container. The power then failed, and every step was there.
+Beside a job that kept writing to the stalled rank, another user's changes on the sound one took 0.2 s at most. **But not with a limited credential** ([D450](bug-D450-one-job-fills-the-deposits.md)).
+The changed tests are as strict as the new rule allows. The judge of evictions is looser, but only where the wire shows the whole silence.

@@ -510,6 +510,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D19 | [Before Linux 6.18, a deleted file is not freed if another node has looked at it](bug-D19-a-deleted-file-stays-on-an-older-kernel.md) | mended |
 | D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | mended |
 | D21 | [A removed tree is never freed, if an open file was renamed into it](bug-D21-removed-tree-stays-for-a-renamed-file.md) | mended |
+| D450 | [One job's small files at a stalled rank hold up every change of its node](bug-D450-one-job-fills-the-deposits.md) | **open** |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |

@@ -1,0 +1,24 @@
+"""Deposits have a bound, and one job should not use it up for its whole node."""
+
+import subprocess
+
+from access import issue, mount_with
+from durable import outcome, stall_rank_one
+from rig import case, expected_to_fail
+
+
+@case("D450")
+@expected_to_fail
+def small_files_at_a_stalled_rank_hold_up_no_other_job(cluster, a, b):
+    issue(cluster, "squashed", "--root-squash")
+    node = mount_with(cluster, "node", "credential=squashed")
+    mend = stall_rank_one(cluster, node)
+    script = "for n in $(seq 40); do head -c 60000 /dev/urandom > one/$n; done"
+    writer = subprocess.Popen(["sh", "-c", script], cwd=node, process_group=0)
+    outcome(writer.wait, within=30)
+    bystander = subprocess.Popen(["touch", "zero/other"], cwd=node, process_group=0)
+    seen = outcome(bystander.wait, within=5)
+    mend()
+    writer.wait(120)
+    bystander.wait(120)
+    return seen == "ok", f"the bystander: {seen}"
