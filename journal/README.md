@@ -642,6 +642,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G266 | [A moved monitor leaves `status` healthy, and then no takeover comes](bug-G266-a-moved-monitor-stops-takeovers.md) | mended |
 | G268 | [A server's unit cannot take an IPv6 address](bug-G268-the-unit-escapes-an-address.md) | mended |
 | G300 | [After a takeover, `status` warns of a dead client for ten minutes](bug-G300-status-warns-of-a-dead-client-for-ten-minutes.md) | **open** |
+| G462 | [`status` hides that a silent OSD cannot be marked down](bug-G462-status-hides-a-watch-that-cannot-act.md) | mended |
 | G470 | [A silent OSD stops jobs for 25 s](bug-G470-a-silent-osd-stops-jobs-for-25-s.md) | mended |
 | G320 | [A server of a copied site joins the original](bug-G320-a-copys-server-joins-the-original.md) | mended |
 | G430 | [Early replies end at a session's 256th change while the journal stalls](bug-G430-early-replies-end-with-a-sessions-numbers.md) | mended |

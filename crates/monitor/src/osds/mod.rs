@@ -40,6 +40,8 @@ const READ_MAP_OFTEN: Duration = Duration::from_millis(200);
 /// The order to mark down names no epoch, and cannot be recalled. Sent while Ceph's monitors stall, it could land after
 /// the OSD has come back. So it is sent only if they have answered within this time.
 const MAP_IS_FRESH_FOR: Duration = Duration::from_secs(1);
+/// A connection whose user has been removed gives no error, and just waits. This is longer than an election of Ceph's.
+const MAP_IS_MISSED_AFTER: Duration = Duration::from_secs(30);
 const READ_GROUPS_EVERY: Duration = Duration::from_secs(60);
 /// Placement groups move only with a new map, and Ceph's manager has heard of that after this long.
 const GROUPS_SETTLE: Duration = Duration::from_secs(15);
@@ -51,6 +53,7 @@ const LOOK_AGAIN: Duration = Duration::from_secs(2);
 pub struct Report {
     /// None until Ceph has answered.
     setup: Option<Setup>,
+    lacks_map: bool,
     lacks_groups: bool,
     /// With the epoch at which each came up, so that nothing is held against its next life.
     osds: BTreeMap<OsdId, (u64, Hearing)>,
@@ -168,6 +171,7 @@ impl OsdWatch {
         }
         let has_waited = self.map_confirmed.is_some() && now - self.map_changed > GROUPS_SETTLE;
         Report {
+            lacks_map: self.map_confirmed.is_some_and(|at| now - at > MAP_IS_MISSED_AFTER),
             lacks_groups: has_waited && self.groups.is_empty(),
             osds: self.pings.hearings(now),
             ..report
@@ -205,6 +209,10 @@ impl OsdWatch {
                 Setup::BadKey(why) => _ = lacks.insert(format!("monitor {name} says: {why}")),
                 Setup::Working { lacks: some } => lacks.extend(some.iter().cloned()),
             }
+        }
+        for name in reporters.iter().filter(|it| it.report.lacks_map).map(|it| monitor_name(it.index)) {
+            lacks
+                .insert(format!("Ceph no longer answers monitor {name} under its key for marking OSDs down"));
         }
         if reporters.iter().any(|it| it.report.lacks_groups) {
             lacks.insert("Ceph's manager does not list the placement groups".to_owned());

@@ -23,6 +23,8 @@ const SILENCE: Duration = Duration::from_millis(800);
 /// The allowed silence is this many times the delay that half of the OSDs have had of late.
 const SILENCE_PER_DELAY: u32 = 4;
 const LONGEST_SILENCE: Duration = Duration::from_secs(4);
+/// For one that has yet to answer. It may still be starting.
+const UNREACHED_AFTER: Duration = Duration::from_secs(8);
 const LATE_FOR: Duration = Duration::from_secs(30);
 /// An OSD's process exits when it is marked down for the sixth time within this (`osd_max_markdown_period`).
 pub const MARKDOWN_PERIOD: Duration = Duration::from_secs(600);
@@ -33,6 +35,8 @@ const BACK_OFF: [Duration; 3] = [Duration::from_secs(10), Duration::from_secs(30
 pub enum Hearing {
     /// It has not answered since it came up, which says more about the path from this monitor than about the OSD.
     Never,
+    /// The same, for so long that somebody should be told.
+    Unreached,
     Answers,
     Doubtful,
     Silent,
@@ -135,9 +139,10 @@ impl Pings {
     pub fn hearings(&self, now: Instant) -> BTreeMap<OsdId, (u64, Hearing)> {
         let silence = self.allowed_silence(now);
         let hearing = |pinged: &Pinged| {
+            let waited = pinged.open.as_ref().map_or(Duration::ZERO, |ping| self.awake - ping.sent_after);
             if pinged.answered.is_none() {
-                Hearing::Never
-            } else if pinged.open.as_ref().is_some_and(|ping| self.awake - ping.sent_after >= silence) {
+                if waited >= UNREACHED_AFTER { Hearing::Unreached } else { Hearing::Never }
+            } else if waited >= silence {
                 if pinged.is_left_alone(now) { Hearing::SilentAgain } else { Hearing::Silent }
             } else if self.is_overdue(now, pinged) {
                 Hearing::Doubtful

@@ -273,6 +273,23 @@ fn an_osd_that_only_the_monitors_cannot_reach_is_marked_down_once() {
     assert_eq!(world.run(2000), [4]);
     world.bring_up(4);
     assert_eq!(world.run(1_000_000), [0; 0]);
+    assert_eq!(
+        world.verdicts(),
+        ["is left to Ceph, because the monitors have not reached it since it came up"]
+    );
+}
+
+#[test]
+fn status_says_when_ceph_has_long_stopped_answering_the_watch() {
+    let mut world = World::new();
+    let lacks = |world: &World| world.nodes[0].watch.status(&reporters(&world.reports())).lacks;
+    world.ceph_stalls_until = world.now + millis(50_000);
+    world.run(20_000);
+    assert!(lacks(&world).is_empty());
+    world.run(20_000);
+    assert!(lacks(&world).iter().any(|it| it.contains("no longer answers")));
+    world.run(11_000);
+    assert!(lacks(&world).is_empty());
 }
 
 #[test]

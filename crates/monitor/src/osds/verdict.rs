@@ -7,12 +7,16 @@ use rankfs_store::osds::{Osd, OsdId};
 
 use super::{OsdWatch, Reporter, pings::Hearing};
 
+const FALLEN_SILENT: &[Hearing] = &[Hearing::Silent, Hearing::SilentAgain];
+const MISSED: &[Hearing] = &[Hearing::Silent, Hearing::SilentAgain, Hearing::Unreached];
+
 /// On an OSD that most monitors find silent, and none hears.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     MarkDown,
     Protected,
     BackingOff,
+    Unreached,
     /// By the pool of this name.
     Needed(String),
 }
@@ -23,6 +27,9 @@ impl fmt::Display for Verdict {
             Verdict::MarkDown => f.write_str("is being marked down"),
             Verdict::Protected => f.write_str("is left to Ceph, because `nodown` or `noup` is set"),
             Verdict::BackingOff => f.write_str("is left to Ceph, because it has been down of late"),
+            Verdict::Unreached => {
+                f.write_str("is left to Ceph, because the monitors have not reached it since it came up")
+            }
             Verdict::Needed(pool) => {
                 write!(f, "is left to Ceph, because too few others answer for the pool {pool}")
             }
@@ -38,7 +45,8 @@ pub struct Evidence<'a> {
 impl Evidence<'_> {
     pub fn verdicts(&self) -> Vec<(OsdId, Verdict)> {
         let OsdWatch { map, groups, .. } = self.watch;
-        let mut silent: Vec<_> = map.up.iter().filter(|(id, osd)| self.is_silent(**id, osd)).collect();
+        let mut silent: Vec<_> =
+            map.up.iter().filter(|(id, osd)| self.is_silent(**id, osd, MISSED)).collect();
         if silent.is_empty() {
             return Vec::new();
         }
@@ -54,7 +62,9 @@ impl Evidence<'_> {
             .filter(|_| !Breach::OsdsBelowMinSize.planted())
             .collect();
         let verdict = |id: OsdId, osd: &Osd| {
-            if osd.is_protected {
+            if !self.is_silent(id, osd, FALLEN_SILENT) {
+                Verdict::Unreached
+            } else if osd.is_protected {
                 Verdict::Protected
             } else if let Some((_, pool)) = short.iter().find(|(acting, _)| acting.contains(&id)) {
                 Verdict::Needed(pool.name.clone())
@@ -75,8 +85,8 @@ impl Evidence<'_> {
         self.watch.map.up.iter().filter(is_heard).map(|(id, _)| *id).collect()
     }
 
-    fn is_silent(&self, id: OsdId, osd: &Osd) -> bool {
-        let accusers = || self.hosts(id, osd, &[Hearing::Silent, Hearing::SilentAgain]);
+    fn is_silent(&self, id: OsdId, osd: &Osd, hearings: &[Hearing]) -> bool {
+        let accusers = || self.hosts(id, osd, hearings);
         if Breach::OsdsOnOneReport.planted() {
             return accusers().next().is_some();
         }
