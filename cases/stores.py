@@ -51,10 +51,10 @@ def a_direct_read_into_a_mapping_is_lost_to_anothers_change(cluster, a, b):
 
 
 @case("B5")
-def appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b):
+def appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b, each=300):
     def append(mount, flags):
         file = os.open(mount / "log", flags)
-        for number in range(300):
+        for number in range(each):
             line = bytearray(b"%s%d\n" % (mount.name.encode(), number))
             while line:
                 count = by_io_uring(WRITE, file, line, 0, os.RWF_APPEND)
@@ -67,8 +67,14 @@ def appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b):
     jobs = [multiprocessing.Process(target=append, args=it) for it in ways]
     [job.start() for job in jobs], [job.join() for job in jobs]
     lines = (a / "log").read_bytes().split()
-    wanted = [b"%s%d" % (node, number) for node in (b"a", b"b", b"c") for number in range(300)]
-    return sorted(lines) == sorted(wanted), f"the log has {len(lines)} of 900 lines"
+    wanted = [b"%s%d" % (node, number) for node in (b"a", b"b", b"c") for number in range(each)]
+    return sorted(lines) == sorted(wanted), f"the log has {len(lines)} of {len(wanted)} lines"
+
+
+@case("B423")
+@by_hand
+def appends_by_flag_through_io_uring_lose_nothing_to_a_long_race(cluster, a, b):
+    return appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b, each=3000)
 
 
 @case("B5")

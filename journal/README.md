@@ -391,6 +391,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B420 | [Held stores undo another node's truncation](bug-B420-held-stores-undo-a-truncation.md) | mended |
 | B421 | [A refused write lands, if a mapping has made its page dirty](bug-B421-a-refused-write-over-a-dirty-page-lands.md) | mended |
 | B422 | [An overwrite by io_uring at a file's old end gives EAGAIN for ever](bug-B422-io-uring-is-refused-for-ever.md) | mended |
+| B423 | [A direct append by io_uring covers another node's, if its thread wakes for a moment](bug-B423-a-waking-thread-hides-io-uring.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |

@@ -151,7 +151,7 @@ impl Call {
         };
         let call = Transfer::write_of(self.pid, (open.id.0, offset), data.clone(), appends).await;
         let flags = call.as_ref().and_then(|call| call.flags);
-        writes.may_hide_flag = call.is_none() && !has_flag && Transfer::is_by_ring(self.pid);
+        writes.may_hide_flag = call.is_none() && !has_flag && Transfer::is_by_ring(self.pid).await;
         writes.has_used_flags |= flags.is_some() || writes.may_hide_flag;
         (appends(flags), call)
     }

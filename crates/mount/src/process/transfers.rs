@@ -90,13 +90,17 @@ impl Transfer {
 
     /// Whether the thread makes io_uring's transfers, which no call shows. Any user may see that of a
     /// worker. With `O_DIRECT` the thread that submits them may make them itself.
-    pub fn is_by_ring(pid: u32) -> bool {
+    pub async fn is_by_ring(pid: u32) -> bool {
         const PF_IO_WORKER: u32 = 0x10;
         let stat = read(pid, &format!("task/{pid}/stat"));
         let flags = stat.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(6)?.parse::<u32>().ok());
-        flags.is_some_and(|flags| flags & PF_IO_WORKER != 0)
-            || read(pid, "syscall").split(' ').next().and_then(|it| it.parse().ok())
-                == Some(libc::SYS_io_uring_enter)
+        if flags.is_some_and(|flags| flags & PF_IO_WORKER != 0) {
+            return true;
+        }
+        // A call shows only once its thread sleeps. One that does not come to that may be anything.
+        let call = super::waiting_call(pid).await.unwrap_or_else(|| read(pid, "syscall"));
+        call.starts_with("running")
+            || call.split(' ').next().and_then(|it| it.parse().ok()) == Some(libc::SYS_io_uring_enter)
     }
 
     fn begins_with(&self, pid: u32, data: &[u8]) -> bool {
