@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import multiprocessing
 import os
+import random
 import signal
 import subprocess
 import threading
@@ -51,10 +52,10 @@ def a_direct_read_into_a_mapping_is_lost_to_anothers_change(cluster, a, b):
 
 
 @case("B5")
-def appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b, each=300):
+def appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b):
     def append(mount, flags):
         file = os.open(mount / "log", flags)
-        for number in range(each):
+        for number in range(300):
             line = bytearray(b"%s%d\n" % (mount.name.encode(), number))
             while line:
                 count = by_io_uring(WRITE, file, line, 0, os.RWF_APPEND)
@@ -67,14 +68,8 @@ def appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b, each=
     jobs = [multiprocessing.Process(target=append, args=it) for it in ways]
     [job.start() for job in jobs], [job.join() for job in jobs]
     lines = (a / "log").read_bytes().split()
-    wanted = [b"%s%d" % (node, number) for node in (b"a", b"b", b"c") for number in range(each)]
-    return sorted(lines) == sorted(wanted), f"the log has {len(lines)} of {len(wanted)} lines"
-
-
-@case("B423")
-@by_hand
-def appends_by_flag_through_io_uring_lose_nothing_to_a_long_race(cluster, a, b):
-    return appends_by_flag_through_io_uring_lose_nothing_to_a_race(cluster, a, b, each=3000)
+    wanted = [b"%s%d" % (node, number) for node in (b"a", b"b", b"c") for number in range(300)]
+    return sorted(lines) == sorted(wanted), f"the log has {len(lines)} of 900 lines"
 
 
 @case("B5")
@@ -84,6 +79,33 @@ def io_uring_fills_its_own_region_beside_anothers(cluster, a, b):
     counts = [by_io_uring(WRITE, ours, bytearray(b"a" * 1000), at) for at in (0, 1000, 2000)]
     os.close(ours)
     return (b / "f").read_bytes() == b"a" * 3000 + b"b" * 3000, counts
+
+
+@case("B423")
+@by_hand
+def appends_by_flag_through_io_uring_lose_nothing_to_a_long_race(cluster, a, b):
+    end, written = time.monotonic() + 90, multiprocessing.Array("q", 5)
+
+    def append(writer, mount, flags):
+        file = os.open(mount / "log", flags)
+        while time.monotonic() < end:
+            record = bytearray([writer]) * random.choice([5, 3000, 70_000])
+            count = (
+                os.write(file, record) if flags & os.O_APPEND else by_io_uring(WRITE, file, record, 0, os.RWF_APPEND)
+            )
+            if count != -errno.EAGAIN:
+                written[writer] += count
+                time.sleep(random.random() * 0.03)
+        os.fsync(file)
+
+    (a / "log").touch()
+    ways = [(a, os.O_WRONLY), (a, os.O_WRONLY), (b, os.O_RDWR), (cluster.mount("c"), os.O_WRONLY | os.O_DIRECT)]
+    ways.append((cluster.mount("d"), os.O_WRONLY | os.O_APPEND))
+    jobs = [multiprocessing.Process(target=append, args=(writer, *way)) for writer, way in enumerate(ways)]
+    [job.start() for job in jobs], [job.join() for job in jobs]
+    log = (b / "log").read_bytes()
+    lost = [length - log.count(writer) for writer, length in enumerate(written)]
+    return not any(lost), f"the writers lost {lost} bytes"
 
 
 @case("H420")
