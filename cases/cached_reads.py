@@ -73,11 +73,11 @@ def zeros_beside_truncations(reading, writing, also_appends=False, also_seeks=Fa
     return is_well, f"{wrong.value} of {reads.value} reads failed or had zeros"
 
 
-@case("B380")
-def a_truncation_lowers_the_size_of_a_node_that_has_no_pages(cluster, a, b):
-    """Its reader asks for nothing meanwhile, so only the truncation itself can have told its kernel."""
+def is_size_lowered(a, b, meanwhile=lambda: None):
+    """The reader asks for nothing meanwhile, so only the truncation itself can have told its kernel."""
     (b / "f").write_bytes(b"x" * 3000)
     os.pread(file := os.open(a / "f", os.O_RDONLY), 3000, 0)
+    meanwhile()
     with open(b / "f", "ab") as log:
         log.write(b"y")
     os.truncate(b / "f", 100)
@@ -85,6 +85,16 @@ def a_truncation_lowers_the_size_of_a_node_that_has_no_pages(cluster, a, b):
     while kernels_size(file) != 100 and time.monotonic() < end:
         time.sleep(0.01)
     return kernels_size(file) == 100, f"the kernel's size is {kernels_size(file)}"
+
+
+@case("B380")
+def a_truncation_lowers_the_size_of_a_node_that_has_no_pages(cluster, a, b):
+    return is_size_lowered(a, b)
+
+
+@case("B381")
+def a_truncation_lowers_the_size_on_a_detached_mount(cluster, a, b):
+    return is_size_lowered(a, b, lambda: subprocess.run(["umount", "--lazy", a], check=True))
 
 
 @case("B380")

@@ -54,3 +54,9 @@ On ext4 the second row had zeros in 6 of 21 million reads, beside 39,000 truncat
   The page's read must then get zeros or an error. `read` and `sendfile` get EINTR after a second. A fault gets zeros, which is what a mapping shows beyond the end anyway, and which a `read` can find until the write has ended.
 - **`sendfile` and `splice` get no grace,** since they do not ask for the size, and they keep their pages in a pipe. `44879182` was the same, and ext4 shows them zeros beside truncations too.
 - A thread that wants a core and gets none for a second outlasts its grace.
+
+## Review
+Someone who did not write it attacked it on real processes. It held through takeovers, moves, pauses, killed truncators, unseen callers and remounts. Three things did not, and are mended:
+- **On a detached mount** 285 of 6,215 reads had zeros, since the helper had no path to the file. It now goes through a reader's descriptor in `/proc` (`mount/src/kernel/detached.rs`). Refusing such reads would have failed their retries too.
+- **Each grace period looked at every thread that had ever read to the end.** Beside 1,000 sleeping ones, a writer made 117 writes a second in place of 1,807. A thread that is seen to have left its call is now passed over until its next request.
+- **A truncation that lengthens** recalled the size too, which made it five times slower beside an idle reader.

@@ -166,22 +166,29 @@ pub fn is_runnable(pid: u32) -> bool {
     field(&read(pid, "status"), "State:").starts_with('R')
 }
 
-/// What a thread has done so far.
-pub struct Activity {
-    pub sleeps: u64,
-    /// Zero on a kernel that does not count it.
-    pub ran: Duration,
+pub enum Activity {
+    /// It has a core, or wants one. `ran` is zero on a kernel that does not count it.
+    Runnable { sleeps: u64, ran: Duration },
+    /// It sleeps where no ordinary signal wakes it, as for a page.
+    Blocked,
+    /// It sleeps otherwise, is stopped, or has gone.
+    Idle,
 }
 
 impl Activity {
-    /// None unless the thread has a core, or wants one. It never blocks.
-    pub fn if_runnable(pid: u32) -> Option<Activity> {
-        let status = Some(read(pid, "status")).filter(|status| field(status, "State:").starts_with('R'))?;
-        let nanoseconds = read(pid, "schedstat").split_whitespace().next().and_then(|it| it.parse().ok());
-        Some(Activity {
-            sleeps: field(&status, "voluntary_ctxt_switches:").parse().ok()?,
-            ran: Duration::from_nanos(nanoseconds.unwrap_or(0)),
-        })
+    /// It never blocks.
+    pub fn of(pid: u32) -> Activity {
+        let status = read(pid, "status");
+        match field(&status, "State:").chars().next() {
+            Some('R') => {
+                let nanoseconds =
+                    read(pid, "schedstat").split_whitespace().next().and_then(|it| it.parse().ok());
+                let sleeps = field(&status, "voluntary_ctxt_switches:").parse().unwrap_or(0);
+                Activity::Runnable { sleeps, ran: Duration::from_nanos(nanoseconds.unwrap_or(0)) }
+            }
+            Some('D') => Activity::Blocked,
+            _ => Activity::Idle,
+        }
     }
 }
 

@@ -55,7 +55,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
-use super::{Kernel, PATIENCE_UNDER_A_LOCK, Place, links::with_spare_link, watchdog};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, Place, detached, links::with_spare_link, watchdog};
 use crate::{
     attach::canary::{self, CANARY, TWIN},
     table::{self, Mounted},
@@ -407,6 +407,18 @@ fn dirty(path: &Path) -> rustix::io::Result<()> {
     }
 }
 
+fn outwaited(removal: rustix::io::Result<()>) -> rustix::io::Result<i64> {
+    match removal {
+        Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(0),
+        Err(errno) => Err(errno),
+    }
+}
+
+/// As the kernel has it.
+fn kernels_size(path: &Path, flags: AtFlags) -> rustix::io::Result<i64> {
+    statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).map(|found| found.stx_size as i64)
+}
+
 /// All that the helper process does. It returns when the mount has ended.
 pub fn run_helper(mount_point: &Path) -> io::Result<()> {
     let mut lines = io::stdin().lines();
@@ -430,6 +442,20 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let (outwaits, dirties, syncs) = (errand == OUTWAIT, errand == DIRTY, errand == SYNC);
         let fsyncs = errand == FSYNC;
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
+        let (own_times, own_device, open_number) = (times.clone(), device.clone(), number.parse().ok());
+        let asks_size = errand == LOOK_UP && id.starts_with(UNHEEDED);
+        let run_detached = move || {
+            let number = open_number.filter(|_| touches || outwaits || asks_size)?;
+            let file = detached::find_open_file(&own_device, number)?;
+            let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+            Some(if touches {
+                utimensat(CWD, path, &own_times, AtFlags::empty()).map(|()| 0)
+            } else if outwaits {
+                outwaited(rustix::fs::removexattr(path, NO_ATTRIBUTE))
+            } else {
+                kernels_size(path.as_ref(), AtFlags::empty())
+            })
+        };
         let run_at = move |top: &Path| {
             if let Some(path) = &walk {
                 let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
@@ -450,24 +476,22 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 _ = rustix::fs::fsync(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?);
                 Ok(0)
             } else if outwaits {
-                match lremovexattr(&path, NO_ATTRIBUTE) {
-                    Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(0),
-                    Err(errno) => Err(errno),
-                }
+                outwaited(lremovexattr(&path, NO_ATTRIBUTE))
             } else if touches {
                 utimensat(CWD, &path, &times, flags).map(|()| 0)
             } else {
-                statx(CWD, &path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)
-                    .map(|found| found.stx_size as i64)
+                kernels_size(&path, flags)
             }
         };
         let (own_serial, mount_point, device) = (serial.to_owned(), mount_point.to_owned(), device.clone());
         // Each touch has a thread, so that one which waits for its file's rank or lock holds up no other.
         let touch = move || {
             let outcome = run_at(&mount_point).or_else(|errno| {
-                let mut elsewhere = table::places_of(&device).into_iter().map(|top| run_at(&top));
+                let places = table::places_of(&device);
+                let mut elsewhere = places.iter().map(|top| run_at(top));
                 elsewhere
                     .find(|outcome| matches!(outcome, Ok(_) | Err(rustix::io::Errno::ROFS)))
+                    .or_else(|| places.is_empty().then(run_detached)?)
                     .unwrap_or(Err(errno))
             });
             answer(&own_serial, outcome.unwrap_or_else(|errno| -i64::from(errno.raw_os_error())));

@@ -22,6 +22,7 @@
 
 mod acls;
 mod departures;
+mod detached;
 mod directories;
 mod helper;
 mod inodes;

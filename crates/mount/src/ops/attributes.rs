@@ -39,9 +39,7 @@ impl Call {
     /// nobody, and must keep them.
     pub async fn getattr(self, id: INodeNo, for_opening: bool) -> Result<Attr> {
         let (kernel, asked_at) = (&self.mount.kernel, Instant::now());
-        if for_opening {
-            self.pages(id).note_reader_at_the_end(self.pid);
-        }
+        let _reading = for_opening.then(|| self.pages(id).note_reader_at_the_end(self.pid));
         let purpose = if kernel.has_readers(id) { SizeFor::Reading } else { SizeFor::Showing };
         let found = self.mount.files.getattr_for(&self.caller, self.handle(id)?, purpose).await;
         let found = found

@@ -29,6 +29,8 @@ pub struct Plan {
     pub depends_on: Seq,
     /// A replay might not reproduce it, or an absent session's intents would not protect it.
     pub safe_only: bool,
+    /// It makes a file shorter.
+    pub shortens: bool,
     /// Its author has no business in one of the directories that it touches.
     pub earns_no_intent: bool,
     /// It lists a directory that none of the credential's users may search.

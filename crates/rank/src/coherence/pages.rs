@@ -8,7 +8,7 @@
 //! connection, and doubts all its leases. So a lapse leaves a node with old pages only until it next opens or locks the file,
 //! and nothing here needs to be journaled.
 //!
-//! A lease also covers the file's [size](sizes), which only a truncation recalls.
+//! A lease also covers the file's [size](sizes), which only a truncation that shortens it recalls.
 
 mod sizes;
 
@@ -196,14 +196,13 @@ impl Coherence {
         revoked: Progress<()>,
     ) -> Progress<()> {
         let files = self.pages.ended_by(plan, cause);
-        let truncates = matches!(cause, Cause::Change(_, Change::SetAttr { .. }));
-        if let (true, &[(file, Some(author))]) = (truncates, &files[..]) {
+        if let (true, &[(file, Some(author))]) = (plan.shortens, &files[..]) {
             self.recall_size(cx, file, author)?;
         }
         self.recall_files(cx, &files, revoked)?;
         for (file, spared) in files {
             let mut writes = plan.local.writes.iter();
-            if truncates {
+            if plan.shortens {
                 self.pages.end_truncation(cx, file);
             } else if spared.is_none()
                 && writes.any(|(key, value)| *key == Key::Inode(file) && !stays(value.as_deref()))

@@ -139,7 +139,7 @@ fn no_recall() {
 
 #[test]
 fn undoubted_pages() {
-    is_noticed_by_script(Breach::UndoubtedPages, page_leases::races);
+    is_noticed_by_script(Breach::UndoubtedPages, page_leases::only_a_recall_is_lost);
 }
 
 #[test]

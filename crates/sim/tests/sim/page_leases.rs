@@ -37,6 +37,8 @@ struct Node {
     /// When it will have the file's lock, for a size that has been recalled.
     locked_at: Option<Instant>,
     is_truncating: bool,
+    /// How often [`change_beside`] has shortened the file.
+    cuts: u64,
 }
 
 impl Node {
@@ -51,6 +53,7 @@ impl Node {
             size: None,
             locked_at: None,
             is_truncating: false,
+            cuts: 0,
         }
     }
 
@@ -172,17 +175,25 @@ fn version_made_by(scene: &Scene, change: CallId) -> u64 {
     }
 }
 
+/// Each truncation is to shorten it.
+fn long_file(scene: &mut Scene, dir: Handle, name: &str) -> Handle {
+    let file = scene.by(B).make(dir, name, Kind::File);
+    scene.by(B).change(resize(file, 100));
+    file
+}
+
 fn cached_file(ranks: u16) -> (Scene, Node) {
     let mut scene = Scene::new(ranks, 2);
     let dir = scene.dirs[0];
-    let mut node = Node::new(A, scene.by(B).make(dir, "f", Kind::File));
+    let mut node = Node::new(A, long_file(&mut scene, dir, "f"));
     node.cache(&mut scene);
     (scene, node)
 }
 
 /// Returns how long it took.
 fn change_beside(scene: &mut Scene, node: &mut Node, sweep: Duration) -> Duration {
-    let (began, change) = (scene.now(), scene.begin(B, resize(node.file, 7)));
+    node.cuts += 1;
+    let (began, change) = (scene.now(), scene.begin(B, resize(node.file, 100 - node.cuts)));
     node.serve_until(scene, sweep, |scene, _| scene.is_answered(change));
     node.check(version_made_by(scene, change));
     scene.now() - began
@@ -260,7 +271,7 @@ fn two_nodes_that_truncate_do_not_wait_for_each_others_locks() {
     nodes[0].cache(&mut scene);
     scene.run_for(millis(100));
     let began = scene.now();
-    let changes = [0, 1].map(|it| scene.begin(nodes[it].client, resize(nodes[it].file, 7)));
+    let changes = [0, 1].map(|it| scene.begin(nodes[it].client, resize(nodes[it].file, 7 + it as u64)));
     while !changes.iter().all(|&change| scene.is_answered(change)) {
         assert!(scene.now() - began < RECALL_PATIENCE / 2);
         scene.run_for(millis(1));
@@ -306,7 +317,7 @@ fn a_file_leaves_no_lease_behind_when_it_moves() {
 fn a_dead_node_costs_one_second_for_all_its_files() {
     let mut scene = Scene::new(1, 1);
     let dir = scene.dirs[0];
-    let files = ["f", "g", "h", "i"].map(|name| scene.by(B).make(dir, name, Kind::File));
+    let files = ["f", "g", "h", "i"].map(|name| long_file(&mut scene, dir, name));
     files.iter().for_each(|&file| Node::new(A, file).cache(&mut scene));
     scene.cut_off(A);
     let began = scene.now();
@@ -339,11 +350,30 @@ fn a_recall_that_is_lost_with_its_connection_is_made_up_for() {
     scene.end();
 }
 
+/// The node has nothing else of the file cached, so no lapsed revoke makes the rank doubt its next claim.
+pub fn only_a_recall_is_lost() {
+    let (mut scene, mut node) = cached_file(1);
+    scene.by(B).change(chmod(node.file, 0o600));
+    let away = scene.cut_off(A);
+    break_connections(&mut scene, A);
+    let change = scene.begin(B, erase(node.file));
+    scene.run_for(seconds(3));
+    scene.lift(away);
+    node.open(&mut scene);
+    node.check_pages(version_made_by(&scene, change));
+    scene.end();
+}
+
+#[test]
+fn a_node_doubts_its_pages_on_a_new_connection() {
+    only_a_recall_is_lost();
+}
+
 /// Each round is either calm, or has a fault after which only an `open` promises anything.
 fn race(seed: u64) {
     let mut scene = Scene::with(Shape::new(2, 3), seed);
     let (mut dice, dirs) = (Dice::new(seed), scene.dirs.clone());
-    let file = scene.by(B).make(dirs[0], "f", Kind::File);
+    let file = long_file(&mut scene, dirs[0], "f");
     let mut nodes = [A, C].map(|client| Node::new(client, file));
     let mut home = 0;
     for round in 0..40 {
@@ -359,7 +389,7 @@ fn race(seed: u64) {
             home = 1 - home;
         }
         let truncates = round % 2 == 1;
-        let change = if truncates { resize(file, round) } else { erase(file) };
+        let change = if truncates { resize(file, 99 - round) } else { erase(file) };
         let (change, began) = (scene.begin(B, change), scene.now());
         calls.push(change);
         while !calls.iter().all(|&call| scene.is_answered(call)) {

@@ -97,8 +97,10 @@ impl Pages {
     where
         F: Future<Output = Result<Bytes>>,
     {
+        let mut reading =
+            self.with(|state| state.grace.has_reader(thread)).then(|| self.note_reader_at_the_end(thread));
         // A `read` asks for the size by itself.
-        let (mut may_grow, mut may_shrink) = (!self.with(|state| state.grace.has_reader(thread)), true);
+        let (mut may_grow, mut may_shrink) = (reading.is_none(), true);
         loop {
             self.await_permission(serial, &range).await?;
             let mut bytes = read().await?;
@@ -114,7 +116,7 @@ impl Pages {
                     _ = timeout(PATIENCE_WITH_GROWTH, tokio::spawn(self.clone().catch_up())).await;
                 }
                 Next::Shrink(end) => {
-                    self.note_reader_at_the_end(thread);
+                    reading.get_or_insert_with(|| self.note_reader_at_the_end(thread));
                     if !self.with(|state| state.size.is_being_set()) {
                         _ = timeout(PATIENCE_WITH_A_LATE_HELPER, self.kernel().helper.find_directory()).await;
                     }

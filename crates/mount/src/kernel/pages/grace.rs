@@ -7,32 +7,41 @@
 //! Only a `read` that reaches beyond the kernel's size can meet those zeros, and each of those first asks for the size. So the mount
 //! knows their threads. Nothing sleeps between the two steps, so a thread that has slept or run since the sweep is past them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 
-use super::{PATIENCE_UNDER_A_LOCK, Pages};
+use super::{Guard, PATIENCE_UNDER_A_LOCK, Pages};
 use crate::process::{self, Activity, UNSEEN};
 
 /// Thousands of times what the two steps take, since a thread is also charged for interrupts.
 const ENOUGH_RUNNING: Duration = Duration::from_micros(500);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// By then an answer has surely woken its thread.
+const WOKEN_AFTER: Duration = Duration::from_millis(100);
 /// Beyond this many, those that have ended are looked for.
 const MANY_READERS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Grace {
     /// The threads that have read up to the end, and have not closed the file since.
-    readers: FxHashSet<u32>,
+    readers: FxHashMap<u32, Reader>,
     /// The lowest offset of any padding that one of them may hold, whether or not it has been swept.
     pub padding: Option<u64>,
+}
+
+#[derive(Default)]
+struct Reader {
+    open_requests: u32,
+    /// When it was last answered, unless it has been seen to have left that call.
+    answered_at: Option<Instant>,
 }
 
 impl Grace {
     /// For a file that nobody is reading.
     pub fn new(padding: Option<u64>) -> Grace {
-        Grace { readers: FxHashSet::default(), padding }
+        Grace { readers: FxHashMap::default(), padding }
     }
 
     pub fn has_readers(&self) -> bool {
@@ -40,7 +49,7 @@ impl Grace {
     }
 
     pub fn has_reader(&self, thread: u32) -> bool {
-        self.readers.contains(&thread)
+        self.readers.contains_key(&thread)
     }
 
     pub fn is_owed_before(&self, size: u64) -> bool {
@@ -53,17 +62,27 @@ impl Grace {
 }
 
 impl Pages {
-    /// For a thread whose `read` may reach beyond the kernel's size.
-    pub fn note_reader_at_the_end(&self, thread: u32) {
-        let crowd = self.with(|state| {
-            let readers = &mut state.grace.readers;
-            let is_new = thread != UNSEEN && readers.insert(thread);
-            let is_crowded = is_new && readers.len() >= MANY_READERS && readers.len().is_power_of_two();
-            if is_crowded { readers.clone() } else { FxHashSet::default() }
+    /// For a request of a thread whose `read` may reach beyond the kernel's size. Keep the result until its answer.
+    pub fn note_reader_at_the_end(&self, thread: u32) -> Guard {
+        let crowd: Vec<_> = self.with(|state| {
+            let (count, readers) = (state.grace.readers.len(), &mut state.grace.readers);
+            if thread != UNSEEN {
+                readers.entry(thread).or_default().open_requests += 1;
+            }
+            let is_crowded = readers.len() > count && count >= MANY_READERS && count.is_power_of_two();
+            readers.keys().copied().take_while(|_| is_crowded).collect()
         });
         for ended in crowd.into_iter().filter(|&thread| !process::exists(thread)) {
             self.with(|state| state.grace.forget(ended));
         }
+        self.guard(move |pages| {
+            pages.with(|state| {
+                state.grace.readers.entry(thread).and_modify(|it| {
+                    (it.open_requests, it.answered_at) =
+                        (it.open_requests.saturating_sub(1), Some(Instant::now()));
+                });
+            });
+        })
     }
 
     pub fn note_close(&self, thread: u32) {
@@ -72,16 +91,30 @@ impl Pages {
 
     /// Returns once no reader can still go by a page that was swept before the call. The caller holds fills back.
     pub(super) async fn outwait_readers(&self) {
-        let (readers, unswept, served) =
-            self.with(|state| (state.grace.readers.clone(), state.padding, state.fills.served));
-        let mut runnable: Vec<_> =
-            readers.into_iter().filter_map(|thread| Some((thread, Activity::if_runnable(thread)?))).collect();
+        let (readers, unswept, served): (Vec<_>, _, _) = self.with(|state| {
+            let readers = state.grace.readers.iter().filter(|(_, it)| it.open_requests == 0);
+            let readers = readers.filter_map(|(&thread, it)| Some((thread, it.answered_at?)));
+            (readers.collect(), state.padding, state.fills.served)
+        });
+        let mut runnable = Vec::new();
+        for (thread, answered_at) in readers {
+            let has_woken = answered_at.elapsed() > WOKEN_AFTER;
+            match Activity::of(thread) {
+                Activity::Runnable { sleeps, ran } => runnable.push((thread, sleeps, ran)),
+                // Within a `read`, only a request is awaited like this, and we would then hear of that.
+                Activity::Idle if has_woken => self.with(|state| {
+                    let reader = state.grace.readers.get_mut(&thread);
+                    _ = reader.map(|it| it.answered_at.take_if(|at| *at == answered_at));
+                }),
+                Activity::Idle | Activity::Blocked => {}
+            }
+        }
         let all_have_moved = async {
             while !runnable.is_empty() {
                 sleep(LOOK_EVERY).await;
-                runnable.retain(|(thread, then)| {
-                    Activity::if_runnable(*thread)
-                        .is_some_and(|now| now.sleeps == then.sleeps && now.ran < then.ran + ENOUGH_RUNNING)
+                runnable.retain(|&(thread, slept, had_run)| {
+                    matches!(Activity::of(thread), Activity::Runnable { sleeps, ran }
+                        if sleeps == slept && ran < had_run + ENOUGH_RUNNING)
                 });
             }
         };
