@@ -6,7 +6,7 @@ import time
 
 from atimes import A_WHILE, LONG_AGO, aged, atime, has_moved
 from moving_in import LISTING, differences, imports
-from rig import case, expected_to_fail
+from rig import case
 
 OWNER, NEIGHBOUR = 2001, 2002
 
