@@ -30,7 +30,7 @@ The other two would need every write to any file to wait for all absent sessions
 
 **Cost.** One query for a program's first start on a node in 30 s. Two messages to each rank in use for each executable file that is written. After a takeover with a dead client, overwriting an ELF file in place waits up to 45 s.
 
-**Review.** A reader who wrote none of it attacked this mend with those of B5, A140, B24 and B44, on real processes and the local store, for about 25 minutes. Ceph and older kernels were not tried.
+**Review.** A reader who wrote none of it attacked this mend with those of B5, A140, B24 and B44, on real processes and the local store, for about 20 minutes. Ceph and older kernels were not tried.
 That found [B423](bug-B423-a-waking-thread-hides-io-uring.md), [H420](bug-H420-io-uring-keeps-set-uid.md), [B422](bug-B422-io-uring-is-refused-for-ever.md), [A423](bug-A423-io-uring-waits-for-room.md) and [C420](bug-C420-a-snapshots-program-is-busy.md).
 The cost above is real: after a takeover, `strip` waited 43 s for a dead client that had never seen its file.
 
