@@ -13,6 +13,7 @@ mod hot_file;
 mod imports;
 mod kestrel;
 mod long_journal;
+mod machines;
 mod mdtest;
 mod overload;
 mod pipeline;
@@ -33,7 +34,7 @@ use std::path::Path;
 use anyhow::Result;
 use clap::ValueEnum;
 
-pub use self::deaths::Dying;
+pub use self::{deaths::Dying, machines::Silenced};
 use super::{
     conductor::{Conductor, conduct},
     options::{Options, Target},
@@ -85,6 +86,8 @@ pub enum Scenario {
     Kestrel,
     /// The load of kestrel, with shared directories, while the machines that --dying names die at once
     Deaths,
+    /// The load of deaths on 4 ranks in 3 racks, while each kind of machine and each rack falls silent, 20 times
+    Machines,
     /// Thousands of clients start one Python environment while it is upgraded
     Imports,
     /// Skewed and cold reads over 112 million imported files in one rank, and what a file costs
@@ -105,7 +108,7 @@ impl Scenario {
     pub fn run(self, options: &Options, cluster: Option<&Path>) -> Result<Record> {
         let ranks = |usual| options.ranks.unwrap_or(usual);
         let warm = |usual| Shape::with_standbys(ranks(usual));
-        let cold = |usual| Shape { ranks: ranks(usual), standbys: 0, hold_checkpoints: true };
+        let cold = |usual| Shape { ranks: ranks(usual), standbys: 0, racks: 0, hold_checkpoints: true };
         let (shape, script): (Shape, Script) = match self {
             Scenario::Workflow => (warm(4), workflow::run),
             Scenario::Programs => (warm(4), programs::run),
@@ -129,6 +132,7 @@ impl Scenario {
             Scenario::HotFile => (warm(16), hot_file::run),
             Scenario::Kestrel => (warm(16), kestrel::run),
             Scenario::Deaths => (warm(16), deaths::run),
+            Scenario::Machines => (Shape { racks: machines::RACKS, ..warm(4) }, machines::run),
             Scenario::Imports => (warm(1), imports::run),
             Scenario::Archive => (warm(1), archive::run),
             Scenario::BigDirectory => (warm(2), big_directory::run),

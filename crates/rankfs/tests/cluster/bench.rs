@@ -97,6 +97,15 @@ fn nodes_die_silently_in_shared_directories_with_their_mount_too() {
 }
 
 #[test]
+fn a_silent_rack_is_timed_and_its_nodes_come_back() {
+    let sizes = "--ranks 2 --clients 20 --rate 1000 --seconds 1 --calm 0.2 --faults 1";
+    let result = finish(start(&format!("machines --silence holder,rack {sizes}")));
+    for fact in ["holder_worst_wait_s", "rack_worst_wait_s"] {
+        assert!(is_positive(&result["record"]["facts"][fact]), "{result}");
+    }
+}
+
+#[test]
 fn a_peer_that_was_felled_is_not_counted_as_deposed() {
     let result = finish(start("slow-store --scale 0.01 --calm 0.2"));
     assert!(result["phases_s"]["replay"].is_number());
