@@ -80,6 +80,8 @@ pub enum Breach {
     NoLease,
     /// A successor leaves one of the rank's fences unsealed.
     UnsealedFence,
+    /// A successor takes a journal that has stopped growing for a lease that has not been renewed.
+    UnheededFences,
     /// A retry runs again.
     NoResults,
     /// A change is called safe before it is durable.

@@ -94,6 +94,11 @@ fn no_lease() {
 }
 
 #[test]
+fn unheeded_fences() {
+    is_noticed_by_script(Breach::UnheededFences, fencing::read_a_cache_whose_lease_rests_on_the_fences);
+}
+
+#[test]
 fn unsealed_fence() {
     let script = fencing::read_from_a_deposed_holder_whose_journal_hangs;
     is_noticed_among(Jobs::Zombies, Breach::UnsealedFence, script);
