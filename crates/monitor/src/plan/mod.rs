@@ -14,7 +14,6 @@ use std::{sync::Arc, time::Duration};
 use rankfs_proto::{
     RankId, Timestamp,
     control::{Beacon, Cause, Duty, RankMap, RankSlot, Reach, ServerId, Service},
-    ids::Generation,
     mark,
 };
 
@@ -23,10 +22,6 @@ use crate::{
     record::{RankDetails, Record},
     survey::Survey,
 };
-
-const VERSIONS_PER_SECOND: u64 = 100;
-/// A clock that is far ahead must not use up its generation's versions. This is in the year 2514, and leaves over half.
-const LATEST_SECOND: i64 = 1 << 34;
 
 pub struct Draft<'a> {
     before: &'a Record,
@@ -68,18 +63,10 @@ impl<'a> Draft<'a> {
             self.map_mut().on_trial = on_trial;
         }
         if self.record.map != self.before.map {
-            self.map_mut().version = self.next_map_version();
+            self.map_mut().version += 1;
         }
         self.note_reached();
         self.record
-    }
-
-    /// Versions follow the wall clock as well as rising. So even after the stored map has gone back to an older copy, the
-    /// next is later than any that clients remember, and they do not take it for the word of a monitor that lags.
-    fn next_map_version(&self) -> u64 {
-        let first = self.before.map.generation().map_or(0, Generation::first_version);
-        let seconds = self.wall.seconds.clamp(0, LATEST_SECOND) as u64;
-        (self.before.map.version + 1).max(first + seconds * VERSIONS_PER_SECOND)
     }
 
     /// Records the phases of a takeover that has ended, and retires a rank that has drained.
