@@ -116,6 +116,8 @@ pub enum Breach {
     ShallowIntents,
     /// A successor takes a roaming session's read grants to be complete.
     UnheededRoaming,
+    /// The counts of a file with several names change under the caches that have them.
+    LinksRevokeNothing,
     /// An early change may write what another session's undurable replay has read.
     ReplaysReadNothing,
     /// An intent reaches through a directory that a prepared transaction may move away.

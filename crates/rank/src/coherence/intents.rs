@@ -379,7 +379,7 @@ impl Intents {
             .iter()
             .filter(|claim| claim.scope == Some(dir) && claim.mode != Mode::Shared)
             .peekable();
-        // Only the counts of a file with several names change without a revoke.
+        // Only the counts of a file with several names change without their directory's revoke.
         if written.peek().is_none() || written.any(|claim| claim.revokes) {
             return false;
         }

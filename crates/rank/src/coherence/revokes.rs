@@ -128,7 +128,12 @@ impl Coherence {
         if Breach::NoRevoke.planted() {
             return Ok(());
         }
-        let changed = || plan.claims.iter().filter(|claim| claim.revokes);
+        let changed = || {
+            plan.claims
+                .iter()
+                .filter_map(|claim| claim.on_caches())
+                .filter(|claim| claim.revokes || !Breach::LinksRevokeNothing.planted())
+        };
         let mut wait = None;
         for claim in changed() {
             for holder in self.capabilities.take(claim.resource) {

@@ -196,6 +196,11 @@ fn undurable_intents() {
 }
 
 #[test]
+fn links_revoke_nothing() {
+    is_noticed_by_script(Breach::LinksRevokeNothing, crate::linked_files::change_cached_counts);
+}
+
+#[test]
 fn unheeded_roaming() {
     is_noticed_by_script(Breach::UnheededRoaming, cache_leases::lose_a_roamers_grant);
 }

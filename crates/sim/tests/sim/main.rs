@@ -22,6 +22,7 @@ mod file_locks;
 mod garbage;
 mod handles;
 mod health;
+mod linked_files;
 mod lost_history;
 mod monitors;
 mod order;
