@@ -388,6 +388,18 @@ impl Query {
 }
 
 impl Change {
+    /// The directory whose names it changes, if there is just one.
+    pub fn only_directory(&self) -> Option<Ino> {
+        match self {
+            Change::Make { dir, .. }
+            | Change::Link { dir, .. }
+            | Change::Unlink { dir, .. }
+            | Change::Rmdir { dir, .. } => Some(dir.ino),
+            Change::Rename { from_dir, to_dir, .. } if from_dir.ino == to_dir.ino => Some(to_dir.ino),
+            _ => None,
+        }
+    }
+
     /// It takes whatever has the name, as do the next two.
     pub fn unlink(dir: Handle, name: Name) -> Change {
         Change::Unlink { dir, name, expected: Expected::Anything }

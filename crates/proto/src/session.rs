@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Caller, Epoch, Ino, Instant, RankId, Resource, Timestamp,
+    Caller, Counts, Epoch, Ino, Instant, RankId, Resource, Timestamp,
     lock::{FileLock, WaitMark},
     ops::{Answer, Change, Outcome, ProgramUse, Query},
     snapshot::SnapshotId,
@@ -137,6 +137,15 @@ pub struct Request {
     /// need not revoke them from it either.
     pub kept: SmallVec<[Resource; 2]>,
     pub proviso: Proviso,
+}
+
+/// What an early reply leases in the directory whose names it has changed. Its caller's next call would ask for that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeasedInDirectory {
+    /// The name of a new directory or link.
+    pub name: bool,
+    /// Only if the request has [kept](Request::kept) something of the directory.
+    pub counts: Option<Counts>,
 }
 
 /// One session's early replies, for another rank to store. They are then replayed before that session can be evicted.
@@ -277,6 +286,7 @@ pub enum ToClient {
         outcome: Outcome,
         early: Option<Receipt>,
         cacheable: bool,
+        directory: LeasedInDirectory,
         /// An early one goes with the next append whoever waits for it, so a [`ToRank::Flush`] would add nothing.
         /// A busy rank is spared one packet in four.
         hurried: bool,

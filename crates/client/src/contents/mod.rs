@@ -193,6 +193,11 @@ impl Contents {
         self.openings.entry(id).and_modify(|opening| opening.has_begun = true);
     }
 
+    /// For an open file that this client has just made.
+    pub fn note_made(&mut self, now: Instant, attr: Attr) {
+        self.files.entry(attr.handle.ino).and_modify(|file| file.on_changed(now, attr));
+    }
+
     pub fn note_read_only(&mut self, id: OpeningId) {
         self.openings.entry(id).and_modify(|opening| opening.is_read_only = true);
     }

@@ -6,7 +6,7 @@ use std::{mem, time::Duration};
 use rankfs_proto::{
     Errno, Handle, Ino, Kind, RankId, mark,
     ops::{Change, Expected, Outcome},
-    session::RequestId,
+    session::{LeasedInDirectory, RequestId},
     token::Receipt,
 };
 
@@ -85,10 +85,8 @@ impl ClientMachine {
         id: RequestId,
         outcome: Outcome,
         early: Option<Receipt>,
-        cacheable: bool,
         hurried: bool,
     ) {
-        self.learn_from_reply(rank, id, outcome.clone(), cacheable);
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
@@ -117,14 +115,21 @@ impl ClientMachine {
     }
 
     /// Brings the cache and the routes up to date.
-    fn learn_from_reply(&mut self, rank: RankId, id: RequestId, outcome: Outcome, cacheable: bool) {
+    pub(super) fn learn_from_reply(
+        &mut self,
+        rank: RankId,
+        id: RequestId,
+        outcome: &Outcome,
+        cacheable: bool,
+        directory: LeasedInDirectory,
+    ) {
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
         if sent.early.is_none() {
             let (now, change, touched) = (self.env.now, &sent.order.change, mem::take(&mut sent.touched));
             session.served_at = now;
             session.deferrals.note_progress();
-            session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome.clone()));
+            session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome), directory);
         }
         if let Outcome::Node(attr) = outcome {
             self.routes.note_sighting(attr.handle);

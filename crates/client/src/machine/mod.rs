@@ -404,8 +404,9 @@ impl ClientMachine {
                     self.trim_cache();
                 }
             }
-            ToClient::Reply { id, outcome, early, cacheable, hurried } => {
-                self.on_reply(rank, id, outcome, early, cacheable, hurried);
+            ToClient::Reply { id, outcome, early, cacheable, directory, hurried } => {
+                self.learn_from_reply(rank, id, &outcome, cacheable, directory);
+                self.on_reply(rank, id, outcome, early, hurried);
                 self.trim_cache();
             }
             ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),

@@ -220,11 +220,31 @@ impl Stage {
     }
 
     pub fn reply(&mut self, rank: RankId, id: RequestId, outcome: Outcome) {
-        self.tell(rank, ToClient::Reply { id, outcome, early: None, cacheable: true, hurried: false });
+        self.tell(
+            rank,
+            ToClient::Reply {
+                id,
+                outcome,
+                early: None,
+                cacheable: true,
+                directory: <_>::default(),
+                hurried: false,
+            },
+        );
     }
 
     pub fn reply_early(&mut self, rank: RankId, id: RequestId, outcome: Outcome) {
-        self.tell(rank, ToClient::Reply { id, outcome, early: Some(EARLY), cacheable: true, hurried: false });
+        self.tell(
+            rank,
+            ToClient::Reply {
+                id,
+                outcome,
+                early: Some(EARLY),
+                cacheable: true,
+                directory: <_>::default(),
+                hurried: false,
+            },
+        );
     }
 
     pub fn call(&mut self, call: Call) -> Ticket {

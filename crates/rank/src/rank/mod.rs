@@ -7,6 +7,7 @@ mod evictions;
 mod file_locks;
 mod manage;
 mod messages;
+mod outcomes;
 mod overtaken;
 mod queries;
 mod status;

@@ -102,7 +102,14 @@ impl Sessions {
             cx.send_after(
                 seq,
                 conn,
-                ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false },
+                ToClient::Reply {
+                    id,
+                    outcome,
+                    early: None,
+                    cacheable: false,
+                    directory: <_>::default(),
+                    hurried: false,
+                },
             );
             return Ok(());
         }

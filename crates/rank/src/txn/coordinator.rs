@@ -234,7 +234,14 @@ impl Transactions {
         if let Some((conn, outcome)) = conn.zip(outcome.cloned()) {
             cx.send_without_lease(
                 conn,
-                ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false },
+                ToClient::Reply {
+                    id,
+                    outcome,
+                    early: None,
+                    cacheable: false,
+                    directory: <_>::default(),
+                    hurried: false,
+                },
             );
         }
     }

@@ -41,6 +41,7 @@ mod stops;
 mod store;
 mod store_limits;
 mod takeover;
+mod trees;
 mod undone;
 mod unreachable;
 mod whole_directories;
