@@ -17,7 +17,7 @@ use crate::{
 };
 
 pub const MAX_PAGE_ENTRIES: u32 = 1024;
-pub const MAX_LAYOUTS: usize = 16;
+pub const MAX_LAYOUTS: usize = 64;
 pub const MAX_SYMLINK_BYTES: usize = 4095;
 /// For all of an inode's extended attributes together, names included.
 pub const MAX_XATTR_BYTES: usize = 128 << 10;

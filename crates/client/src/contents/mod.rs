@@ -222,7 +222,7 @@ impl Contents {
         if let Op::Read { opening, offset: 0, .. } = op
             && let Some((caller, file)) = self.openings.get(&opening).map(|it| (it.caller.clone(), it.file))
         {
-            self.read_neighbours(&caller, file.ino);
+            self.read_neighbours(client, &caller, file);
         }
         match Running::new(id, op, &self.openings, self.losses) {
             Some(running) => {

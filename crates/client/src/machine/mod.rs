@@ -11,6 +11,7 @@
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
+//! | `scans` | fetches directories ahead of a program that goes through many |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `stop` | fails every call, once an eviction has robbed the client of something |
 //! | `sequences`, `deposits` | keep the client's steps in their order across ranks, even past a dead one |
@@ -42,6 +43,7 @@ mod programs;
 mod reads;
 mod recent;
 mod routes;
+mod scans;
 mod sealed;
 mod sequences;
 mod session;
@@ -85,6 +87,7 @@ use self::{
     monitors::Monitors,
     reads::OpenRead,
     routes::Routes,
+    scans::Scan,
     sealed::SealedCache,
     session::Session,
     stop::Stop,
@@ -114,6 +117,7 @@ pub struct ClientMachine {
     /// Ranks that have lent us a shadow. The cache looks there when the owner's table has nothing.
     lenders: Vec<RankId>,
     reads: FxHashMap<Ticket, OpenRead>,
+    scan: Scan,
     tallies: Tallies,
     /// Changes that rest until this time: they were sent on once too often, or wait for another rank's replies.
     resting: Vec<(Instant, Order)>,
@@ -147,6 +151,7 @@ impl ClientMachine {
             routes: Routes::default(),
             sessions: BTreeMap::new(),
             lenders: Vec::new(),
+            scan: Scan::default(),
             reads: FxHashMap::default(),
             tallies: Tallies::default(),
             resting: Vec::new(),

@@ -2,7 +2,7 @@
 //! so does a name whose inode is on another rank.
 
 use rankfs_proto::{
-    Attr, Caller, Entry, Errno, Handle, Ino, Instant, RankId, mark,
+    Attr, Caller, Entry, Errno, Handle, Ino, Instant, Kind, RankId, mark,
     ops::{Answer, Listed, MAX_PAGE_ENTRIES, Node, Query, WholeDirectory},
     seal::Span,
 };
@@ -105,7 +105,10 @@ impl ClientMachine {
                 let entry = self.cached_entry(&caller, *dir, name).and_then(Result::ok);
                 let found =
                     entry.filter(|entry| self.routes.rank_of(entry.handle) != self.routes.rank_of(*dir));
-                (found, found.is_none().then(|| self.note_miss(*dir, name)).flatten())
+                let child = entry.filter(|entry| found.is_none() && entry.kind == Kind::Directory);
+                let whole =
+                    child.and_then(|child| self.descend((ticket, &caller), (*dir, name), child.handle));
+                (found, whole.or_else(|| found.is_none().then(|| self.note_miss(*dir, name)).flatten()))
             }
             _ => (None, None),
         };
@@ -184,7 +187,9 @@ impl ClientMachine {
     }
 
     pub(super) fn on_answer(&mut self, rank: RankId, asked: Asked, answer: Answer) {
+        self.continue_scan(rank, &asked, &answer);
         match asked.purpose {
+            Purpose::Ahead => {}
             Purpose::Shadow => self.on_shadow(rank, asked.ticket, answer),
             Purpose::Tally => self.tallies.on_answer(rank, asked.ticket, &answer, &mut self.env),
             Purpose::Read { .. } => {

@@ -50,6 +50,8 @@ pub(super) enum Purpose {
     Read {
         round: u32,
     },
+    /// No call waits for it.
+    Ahead,
     Shadow,
     Tally,
 }

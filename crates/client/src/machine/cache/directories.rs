@@ -148,7 +148,7 @@ impl Table {
         })
     }
 
-    pub(super) fn most_in_a_whole(&self) -> usize {
+    pub fn most_in_a_whole(&self) -> usize {
         (self.capacity / SHARE).min(MAX_PAGE_ENTRIES as usize)
     }
 
@@ -169,7 +169,7 @@ impl Table {
         Some((file.core, file.counts))
     }
 
-    pub(super) fn home_of(&self, file: Ino) -> Option<Ino> {
+    pub fn home_of(&self, file: Ino) -> Option<Ino> {
         self.directories.homes.get(&file).copied()
     }
 
