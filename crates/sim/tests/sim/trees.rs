@@ -93,3 +93,17 @@ fn a_scan_out_of_order_asks_once_for_each_directory_and_for_no_other() {
     assert!(tasks.iter().step_by(2).all(|(_, dir)| !is_cached(&mut scene, lookup(*dir, "f"))));
     scene.end();
 }
+
+#[test]
+fn a_reader_gets_out_of_the_way_of_a_removal() {
+    let mut scene = Scene::new(1, 0);
+    let (work, tasks) = work_tree(&mut scene);
+    misses_in(&mut scene, work, tasks.iter());
+    let mut in_the_way = 0;
+    for &(_, dir) in &tasks {
+        in_the_way += usize::from(is_cached(&mut scene, lookup(dir, "f")));
+        scene.by(B).change(unlink(dir, "f"));
+    }
+    assert!((1..TASKS / 3).contains(&in_the_way), "{in_the_way}");
+    scene.end();
+}

@@ -12,7 +12,7 @@ mod values;
 
 use indexmap::IndexMap;
 use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Resource, probe::Breach};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use self::{directories::Directories, invalidations::Invalidations, values::Cached};
@@ -63,8 +63,8 @@ pub(super) struct Table {
     directories: Directories,
     /// By directory, lately.
     idle_names_revoked: FxHashMap<Ino, usize>,
-    /// The same for files, by the run of inode numbers that they are in.
-    files_revoked: FxHashMap<u64, usize>,
+    /// Those of which anything has lately been revoked, by the run of numbers that they are in.
+    inodes_revoked: FxHashMap<clearance::Run, FxHashSet<Ino>>,
 }
 
 impl Table {
@@ -79,7 +79,7 @@ impl Table {
             invalidations: Invalidations::default(),
             directories: Directories::default(),
             idle_names_revoked: FxHashMap::default(),
-            files_revoked: FxHashMap::default(),
+            inodes_revoked: FxHashMap::default(),
         }
     }
 
@@ -113,7 +113,7 @@ impl Table {
     /// Called every few seconds, so that only revokes which come close together look like a clearance.
     pub fn forget_revokes(&mut self) {
         self.idle_names_revoked.clear();
-        self.files_revoked.clear();
+        self.inodes_revoked.clear();
     }
 
     /// No resources means all. With `answers_due`, one that was worked out before the revoke may yet come.
