@@ -110,6 +110,10 @@ impl ClientMachine {
                     child.and_then(|child| self.descend((ticket, &caller), (*dir, name), child.handle));
                 (found, whole.or_else(|| found.is_none().then(|| self.note_miss(*dir, name)).flatten()))
             }
+            &Read::GetAttr { node } => {
+                let page = self.table_of(node).and_then(|table| table.note_miss_of_counts(node.ino));
+                (None, page.map(|(ino, query)| (Handle { ino, rank: self.routes.rank_of(node) }, query)))
+            }
             _ => (None, None),
         };
         let hedge = Hedge::default();

@@ -123,10 +123,7 @@ impl ClientMachine {
         if self.scan.ahead == 0 || self.env.now >= self.scan.until {
             return None;
         }
-        let table = self.table_of(file)?;
-        let home = table.home_of(file.ino)?;
-        let name =
-            table.whole(home)?.listing.entries.iter().find(|(_, it)| it.handle.ino == file.ino)?.0.clone();
+        let (home, name) = self.table_of(file)?.name_of(file.ino)?;
         if self.scan.read_in.len() >= MOST_REMEMBERED {
             self.scan.read_in.clear();
         }
