@@ -5,6 +5,7 @@
 
 mod commit;
 mod deposits;
+mod early_votes;
 mod fencing;
 mod witnesses;
 
