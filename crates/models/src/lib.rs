@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod carrying;
 mod commit;
 mod deposits;
 mod early_votes;
