@@ -136,6 +136,10 @@ pub enum Breach {
     UnreadDeposits,
     /// A deposit is taken although an eviction has closed its document.
     UnclosedDeposits,
+    /// A session that owes replays is evicted without the steps that other ranks have carried.
+    UncollectedSteps,
+    /// A rank carries a step although its source's successor has collected.
+    LateCarrying,
     /// Writes that are lost before their commit are reported only to the descriptors that are open just then.
     ForgottenWrites,
     /// A client goes on after an eviction has robbed it of a change, bytes or a lock.

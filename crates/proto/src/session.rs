@@ -35,6 +35,8 @@ use crate::{
 
 /// How many changes, and how many queries, a session may have open.
 pub const WINDOW: u64 = 1024;
+/// Of the steps that one change carries, as [`Deposit::check_carried`] counts them. Beyond that it waits for them.
+pub const MAX_CARRIED_BYTES: usize = 32 << 10;
 /// The most resources in one message.
 pub const MAX_RESOURCES: usize = 16 << 10;
 /// A rank gives a session no more capabilities than this.
@@ -260,6 +262,14 @@ pub enum ToRank {
     ReleasePages(Ino),
     /// The same for only the pages.
     KeepOnlySize(Ino),
+    /// A change that must not outlive these unsafe requests at other ranks. If the rank will not journal them too, it says
+    /// [`ToClient::NotCarried`] and does nothing.
+    Carrying {
+        steps: Vec<Deposit>,
+        request: Box<Request>,
+    },
+    /// What the `Replay` just before this was carrying when it was answered.
+    Carried(Vec<Deposit>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -358,6 +368,7 @@ pub enum ToClient {
     SizeUnleased(Ino),
     /// There is no room for the lease on this file's pages that the client has claimed, or is asking for.
     PagesRefused(Ino),
+    NotCarried(RequestId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

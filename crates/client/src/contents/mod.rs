@@ -270,7 +270,7 @@ impl Contents {
                     Purpose::Release(held) => self.reservations.on_used(client, held),
                 }
             }
-            Notice::Settled { .. } | Notice::Deposited { .. } => {}
+            Notice::Settled { .. } | Notice::Deposited { .. } | Notice::Carried { .. } => {}
             Notice::SessionEnded(end) => {
                 if end.why == Ending::Evicted {
                     self.files.values_mut().for_each(|file| file.has_outlasted_an_eviction = true);

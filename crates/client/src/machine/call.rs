@@ -206,6 +206,11 @@ pub enum Notice {
     Deposited {
         ticket: Ticket,
     },
+    /// That rank has journaled this early change, so none of the client's later changes there can outlive it.
+    Carried {
+        ticket: Ticket,
+        by: RankId,
+    },
     /// It follows the notices about the changes that it lists.
     SessionEnded(SessionEnd),
     /// The client has [lost](super::ClientMachine::loss) something. No read or sync succeeds after this, and no change but

@@ -87,6 +87,7 @@ impl ClientMachine {
         early: Option<Receipt>,
         hurried: bool,
     ) {
+        self.note_carried(rank, id, &outcome);
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };

@@ -204,6 +204,8 @@ impl ClientMachine {
                     serial,
                     named,
                     is_held: false,
+                    carried: Vec::new(),
+                    must_wait: false,
                     caller,
                     grounds: Box::default(),
                     change,
@@ -417,6 +419,7 @@ impl ClientMachine {
             ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),
             ToClient::Busy(request) => session.deferrals.add(request, env),
             ToClient::Deposited { rank, number } => self.on_deposited(rank, number),
+            ToClient::NotCarried(id) => self.on_not_carried(rank, id),
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: Some(lease) } => {
                 session.link.on_lease();

@@ -180,7 +180,7 @@ impl Session {
             }
             Deferred::Change(id) => {
                 if let Some(sent) = self.window.get_mut(id).filter(|sent| sent.early.is_none()) {
-                    self.link.send(ToRank::Change(sent.request(id, acked)), env);
+                    self.link.send(sent.message(id, acked), env);
                     env.stats.requests_sent += 1;
                 }
             }
@@ -222,7 +222,7 @@ impl Session {
         for (id, sent) in self.window.unanswered() {
             mark!("client: resent an unanswered change");
             sent.stamp = self.cache.stamp();
-            self.link.send(ToRank::Change(sent.request(id, acked.clone())), env);
+            self.link.send(sent.message(id, acked.clone()), env);
             env.stats.requests_sent += 1;
         }
         self.send_changes(env);
@@ -274,9 +274,9 @@ impl Session {
             Sent { order, touched, stamp: self.cache.stamp(), early: None }
         };
         while self.link.is_welcomed()
-            && let Some(request) = self.window.open_next(&mut prepare)
+            && let Some(message) = self.window.open_next(&mut prepare)
         {
-            self.link.send(ToRank::Change(request), env);
+            self.link.send(message, env);
             env.stats.requests_sent += 1;
         }
     }
@@ -334,6 +334,9 @@ impl Session {
                 },
                 env,
             );
+            if !sent.order.carried.is_empty() {
+                self.link.send(ToRank::Carried(sent.order.carried.clone()), env);
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rankfs_namespace::rows::{BlockIds, SessionNo};
 use rankfs_proto::{
-    BlockId, Ino, Timestamp, TxnId,
+    BlockId, Ino, RankId, Timestamp, TxnId,
     ids::Generation,
     ops::Outcome,
     probe::Breach,
@@ -16,7 +16,10 @@ use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Absence, Catalog, Decision, Ledger, Prepared, RANGE_BITS, Reach, SessionRecord, Tombstone};
+use super::{
+    Absence, CarriedStep, Catalog, Decision, Ledger, Prepared, RANGE_BITS, Reach, SessionRecord, Spent,
+    Tombstone,
+};
 
 /// Those of one record.
 pub type Edits = SmallVec<[Edit; 4]>;
@@ -151,6 +154,16 @@ pub enum Edit {
         session: SessionNo,
         request: RequestId,
     },
+    /// That rank's unsafe request.
+    Carry {
+        rank: RankId,
+        step: CarriedStep,
+    },
+    PutDown {
+        rank: RankId,
+        spent: Spent,
+    },
+    Carrier(RankId),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -216,8 +229,15 @@ impl rankfs_database::Ledger for Ledger {
             Edit::TailAdopted => {
                 self.cover = Cover::Nothing;
                 self.owe_replays.retain(|_| !Breach::AdoptionForgives.planted());
+                self.dismiss_carriers();
             }
-            Edit::TailAbandoned => self.abandon_tail(),
+            Edit::TailAbandoned => {
+                self.abandon_tail();
+                self.dismiss_carriers();
+            }
+            Edit::Carry { rank, step } => self.carried.entry(rank).or_default().add(step),
+            Edit::PutDown { rank, spent } => self.carried.entry(rank).or_default().remove(spent),
+            Edit::Carrier(rank) => _ = self.carriers.insert(rank),
             Edit::Replayed { session } => _ = self.owe_replays.remove(&session),
             Edit::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
             Edit::Finish { txn } => _ = self.prepared.remove(&txn),

@@ -50,6 +50,7 @@ impl Rank {
                     PeerMessage::Snapshot(SnapshotMessage::Unused(id, ids)) => {
                         self.background.peers_unused_blocks(rank, *id, ids)
                     }
+                    PeerMessage::Carrying(it) => self.carrying_message(rank, conn, it.clone()),
                     PeerMessage::Snapshot(it) => self.snapshots.message(&mut self.cx, rank, conn, it.clone()),
                     _ => {}
                 }
@@ -132,7 +133,9 @@ impl Rank {
         let Rank { cx, coherence, sessions, background, takeover, .. } = self;
         sessions.hear(no, cx.now.instant);
         match message {
-            ToRank::Query { .. } | ToRank::Change(_) | ToRank::Deposit(_) if !welcomed => {
+            ToRank::Query { .. } | ToRank::Change(_) | ToRank::Carrying { .. } | ToRank::Deposit(_)
+                if !welcomed =>
+            {
                 return Err(Violation("a request before the welcome"));
             }
             ToRank::Query { id, caller, query, snapshot } => {
@@ -157,6 +160,16 @@ impl Rank {
             ToRank::Replay { request, outcome, receipt } => {
                 sessions.queue_replay(cx, no, request, *outcome, receipt, bytes)?
             }
+            ToRank::Carrying { steps, request } if sessions.may_carry(cx, no, &steps) => {
+                sessions.carry(cx, no, &steps)?;
+                let own_bytes = request.check().unwrap_or(bytes);
+                self.client_message(no, conn, ToRank::Change(*request), own_bytes)?;
+            }
+            ToRank::Carrying { steps, request } => {
+                cx.send_without_lease(conn, ToClient::NotCarried(request.id));
+                steps.iter().for_each(|deposit| self.ask_source(deposit.rank));
+            }
+            ToRank::Carried(steps) => sessions.queue_carried(cx, no, steps, bytes)?,
             ToRank::Deposit(deposit) => sessions.accept_deposit(cx, (no, conn), deposit, bytes),
             ToRank::Rejoin(resources) => sessions.reclaim_capabilities(cx, coherence, no, &resources)?,
             ToRank::Ready => sessions.start_replays(cx, coherence, no)?,

@@ -1,6 +1,7 @@
 //! One holder's tenure of one rank. It owns the parts, and routes events between them.
 
 mod atimes;
+mod carrying;
 mod changes;
 mod commit;
 mod evictions;
@@ -313,6 +314,7 @@ impl Rank {
         self.coherence.lapse_recalls(&mut self.cx);
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
         self.txns.tick(&mut self.cx);
+        self.tick_carrying();
         self.coherence.sweep(self.cx.now.instant);
         self.lock_holders.sweep(self.cx.now.instant);
         self.lock_waiters.sweep(self.cx.now.instant);

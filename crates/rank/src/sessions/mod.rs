@@ -1,6 +1,7 @@
 //! A client's session with this rank: joining, staying alive and leaving.
 //! `rankfs_proto::session` describes the conversation.
 
+mod carried;
 mod deposited;
 mod expulsion;
 mod join;
@@ -99,6 +100,8 @@ pub struct Replay {
     /// Of its early reply. None if its receipt is false, in which case it is judged like any new change.
     time: Option<Timestamp>,
     charge: Charge,
+    carried: Vec<rankfs_proto::session::Deposit>,
+    _carried_charge: Option<Charge>,
 }
 
 impl Session {

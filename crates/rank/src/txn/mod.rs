@@ -30,6 +30,7 @@ pub use self::snapshot_messages::{Order, Report, SnapshotMessage};
 use crate::{
     accounts::Tenant,
     context::Context,
+    deposits::carrying::CarryingMessage,
     ledger::{Edit, NameLock, Share},
     locks::Locks,
     tasks::{Goal, PeerRead, Task, Wait},
@@ -95,6 +96,7 @@ pub enum PeerMessage {
     DamagedShare {
         txn: TxnId,
     },
+    Carrying(CarryingMessage),
 }
 
 impl PeerMessage {
@@ -224,7 +226,10 @@ impl Transactions {
         self.heard_from_peer(cx, from, conn);
         match message {
             PeerMessage::Ping => cx.outbox.send_at_once(conn, PeerMessage::Pong),
-            PeerMessage::Pong | PeerMessage::Load { .. } | PeerMessage::Snapshot(_) => {}
+            PeerMessage::Pong
+            | PeerMessage::Load { .. }
+            | PeerMessage::Snapshot(_)
+            | PeerMessage::Carrying(_) => {}
             PeerMessage::Read { id, tenant, keys, ancestors, snapshot } => {
                 cx.spawn_for(tenant, Goal::PeerRead(PeerRead { conn, id, keys, ancestors, snapshot }))
             }

@@ -209,9 +209,7 @@ impl Transactions {
     }
 
     pub fn acknowledge(&mut self, cx: &mut Context, txn: TxnId) {
-        if let Some(conn) = self.dial_peer(cx, txn.coordinator) {
-            cx.send_after(cx.db.submitted(), conn, PeerMessage::Finished { txn });
-        }
+        self.send_when_durable(cx, txn.coordinator, PeerMessage::Finished { txn });
     }
 
     /// Locks again what the predecessor had prepared, before anything is served.

@@ -73,6 +73,13 @@ impl Transactions {
         }
     }
 
+    /// The same, once all that has been journaled so far is durable.
+    pub fn send_when_durable(&mut self, cx: &mut Context, rank: RankId, message: PeerMessage) {
+        if let Some(conn) = self.dial_peer(cx, rank) {
+            cx.send_after(cx.db.submitted(), conn, message);
+        }
+    }
+
     pub(super) fn dial_peer(&mut self, cx: &mut Context, rank: RankId) -> Option<Conn> {
         if let Some(peer) = self.peers.dialed.get(&rank) {
             return peer.conn;

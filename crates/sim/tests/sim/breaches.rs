@@ -69,6 +69,17 @@ fn unread_deposits() {
 }
 
 #[test]
+fn uncollected_steps() {
+    is_noticed_by_script(Breach::UncollectedSteps, crate::carrying::die_after_a_carried_step);
+    is_noticed_by_chance(Breach::UncollectedSteps, Jobs::Order, "outlived the one before it");
+}
+
+#[test]
+fn late_carrying() {
+    is_noticed_by_script(Breach::LateCarrying, crate::carrying::carry_after_the_eviction);
+}
+
+#[test]
 fn unclosed_deposits() {
     is_noticed_by_script(Breach::UnclosedDeposits, order::deposit_after_the_eviction);
 }
