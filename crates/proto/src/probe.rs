@@ -126,6 +126,10 @@ pub enum Breach {
     NoHiding,
     /// A cross-rank change is answered before its participants have applied it.
     EagerReply,
+    /// A coordinator does not send a participant the shares that it has lost.
+    ForgottenShares,
+    /// A participant serves the directories in which it may have lost a share.
+    UnguardedShares,
     /// A sync does not wait.
     EagerSync,
     /// A sync of an inode waits only for the rank that its handle names.

@@ -2,7 +2,8 @@
 
 use rankfs_database::{Database, Key as RawKey, Miss, Seq, Wanted};
 use rankfs_namespace::{
-    Area, Holders, Host, Obstacle, Plan, RemoteRows, Step, TaskName, Use, View, Visitor, rows::SessionNo,
+    Area, Holders, Host, Obstacle, Plan, RemoteRows, Step, TaskName, Use, View, Visitor, Writer,
+    rows::SessionNo,
 };
 use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource};
 
@@ -87,7 +88,8 @@ impl Host for RankHost<'_> {
     }
 
     fn awaits_writers(&self) -> bool {
-        !self.is_replay && !self.db.ledger().owe_replays.is_empty()
+        let ledger = self.db.ledger();
+        !self.is_replay && (!ledger.owe_replays.is_empty() || !ledger.owing_coordinators.is_empty())
     }
 
     fn wait_for_writers(&mut self, area: Area) -> Step<()> {
@@ -95,7 +97,11 @@ impl Host for RankHost<'_> {
             return Ok(());
         }
         let writer = self.coherence.absent_writer(self.db, self.rank, self.actor, area)?;
-        writer.map_or(Ok(()), |session| Err(Obstacle::Writer(session).into()))
+        let coordinator = || self.db.ledger().owing_coordinator_in(area).map(Writer::Coordinator);
+        writer
+            .map(Writer::Session)
+            .or_else(coordinator)
+            .map_or(Ok(()), |writer| Err(Obstacle::Writer(writer).into()))
     }
 
     fn lease(&mut self, resource: Resource, scope: Ino, seen: Seq, worth_a_grant: bool) -> bool {

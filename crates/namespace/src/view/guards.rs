@@ -25,7 +25,7 @@ impl View<'_> {
             Key::Inode(ino) => match self.whereabouts(ino)? {
                 Some(found) => (found.parent, found.scope),
                 // A stub. Only an inode with no row at all may be one whose making awaits its replay.
-                None if value.is_some() => return Ok(()),
+                None if value.is_some() => return self.host.wait_for_writers(Area::Left),
                 None => return self.host.wait_for_writers(Area::Unmade(ino)),
             },
             _ => match self.scope(key)? {

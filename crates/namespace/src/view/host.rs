@@ -124,6 +124,8 @@ pub enum Area {
     Step { parent: Ino, dir: Ino },
     /// An inode that has no row.
     Unmade(Ino),
+    /// An inode that has only a stub here.
+    Left,
 }
 
 /// What a background task is called. Every holder gives the same work the same name.

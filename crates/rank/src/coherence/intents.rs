@@ -16,7 +16,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rankfs_database::{Database, Miss};
+use rankfs_database::{Database, Miss, Seq};
 use rankfs_namespace::{
     Mode, Plan,
     rows::{self, Key, Place, SessionNo, StoredCounts},
@@ -220,14 +220,10 @@ impl Coherence {
         plan: &Plan,
         uncovered: &Uncovered,
     ) -> Option<Late> {
-        let durable = cx.db.durable();
+        let is_locked =
+            |resource| locks.is_held(resource) || self.undurable.includes(Grant::Unlocked(resource));
         let raced = || {
-            plan.claims.iter().any(|claim| {
-                locks.is_held(claim.resource)
-                    || self.undurable.includes(Grant::Unlocked(claim.resource))
-                    || (claim.mode != Mode::Shared
-                        && self.undurable.read_until(claim.resource, session) > durable)
-            })
+            self.races(plan, session, cx.db.durable()) || plan.claims.iter().any(|it| is_locked(it.resource))
         };
         if !plan.remote.is_empty() {
             Some(Late::AcrossRanks)
@@ -236,8 +232,15 @@ impl Coherence {
         } else if !uncovered.is_empty() {
             Some(Late::NoIntent)
         } else {
-            (plan.depends_on > durable || raced()).then_some(Late::Raced)
+            raced().then_some(Late::Raced)
         }
+    }
+
+    /// Whether it reads what another's undurable change has written, or writes what an early one has read.
+    pub fn races(&self, plan: &Plan, author: SessionNo, durable: Seq) -> bool {
+        let mut written = plan.claims.iter().filter(|claim| claim.mode != Mode::Shared);
+        plan.depends_on > durable
+            || written.any(|claim| self.undurable.read_until(claim.resource, author) > durable)
     }
 
     /// Adds to a change's record the intents that it has earned.

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    Absence, CarriedStep, Catalog, Decision, Ledger, Prepared, RANGE_BITS, Reach, SessionRecord, Spent,
-    Tombstone,
+    Absence, CarriedStep, Catalog, Decision, EarlyVote, Ledger, Prepared, RANGE_BITS, Reach, SessionRecord,
+    Spent, Tombstone, VoteNo,
 };
 
 /// Those of one record.
@@ -164,6 +164,24 @@ pub enum Edit {
         spent: Spent,
     },
     Carrier(RankId),
+    PeerIntent {
+        rank: RankId,
+        dir: Ino,
+        is_held: bool,
+    },
+    /// Early, for a transaction of that rank's.
+    Voted {
+        rank: RankId,
+        number: VoteNo,
+    },
+    /// That rank's lost shares are in the records before this one.
+    PeerReplayed(RankId),
+    /// It goes with the decision.
+    KeepVote {
+        txn: TxnId,
+        rank: RankId,
+        vote: EarlyVote,
+    },
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -242,7 +260,17 @@ impl rankfs_database::Ledger for Ledger {
             Edit::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
             Edit::Finish { txn } => _ = self.prepared.remove(&txn),
             Edit::Decide { txn, decision } => _ = self.decisions.insert(txn, decision),
-            Edit::Forget { txn } => _ = self.decisions.remove(&txn),
+            Edit::Forget { txn } => {
+                let participants = self.decisions.remove(&txn).into_iter().flat_map(|it| it.participants);
+                participants.for_each(|rank| _ = self.early_votes.remove(&(txn, rank)));
+            }
+            Edit::KeepVote { txn, rank, vote } => _ = self.early_votes.insert((txn, rank), vote),
+            Edit::PeerIntent { rank, dir, is_held } => {
+                let intents = &mut self.coordinators.entry(rank).or_default().intents;
+                _ = if is_held { intents.insert(dir) } else { intents.remove(&dir) };
+            }
+            Edit::Voted { rank, number } => self.coordinators.entry(rank).or_default().last_vote = number,
+            Edit::PeerReplayed(rank) => _ = self.owing_coordinators.remove(&rank),
             Edit::Tombstone(Tombstone(record)) => self.adopt(record),
             Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
             Edit::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),

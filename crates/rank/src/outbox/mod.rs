@@ -155,7 +155,7 @@ impl Outbox {
     }
 
     /// An early reply also waits until any successor would find its record, or would know to wait for a replay.
-    pub fn send_early(&mut self, now: Instant, record: Seq, conn: Conn, reply: ToClient) {
+    pub fn send_early(&mut self, now: Instant, record: Seq, conn: Conn, reply: impl Into<Message>) {
         let must_wait = !Breach::Unwitnessed.planted() && self.witnesses.must_await(record);
         self.send_in_turn(
             Needs { made: Some(now), record: if must_wait { record } else { 0 } },

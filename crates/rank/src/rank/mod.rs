@@ -320,6 +320,7 @@ impl Rank {
         self.lock_waiters.sweep(self.cx.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.txns.remind(&mut self.cx, None);
+            self.txns.drop_idle_intents(&mut self.cx);
             self.coherence.fit_leases_to_the_store(&mut self.cx);
             self.judge_silence();
             self.sessions.measure_accounts(&mut self.cx, &self.coherence);

@@ -146,6 +146,7 @@ impl Rank {
         waits.extend(self.background.seal_waits_for(&self.cx));
         let mut in_doubt = BTreeMap::<_, usize>::new();
         let coordinators = self.cx.db.ledger().prepared.keys().map(|txn| txn.coordinator);
+        let coordinators = coordinators.chain(self.cx.db.ledger().owing_coordinators.iter().copied());
         let counting = self.txns.names_locked_until().map(|(_, rank)| rank);
         let awaited = self
             .cx

@@ -124,6 +124,11 @@ impl Transactions {
         self.peers.is_up(rank)
     }
 
+    pub(super) fn epoch_dialed(&self, cx: &Context, rank: RankId) -> Option<Epoch> {
+        let link = cx.outbox.link(self.peers.dialed.get(&rank)?.conn?)?;
+        if let Link::Peer(_, epoch) = link { Some(*epoch) } else { None }
+    }
+
     fn is_deposed(&self, cx: &Context, rank: RankId, epoch: Epoch) -> bool {
         cx.has_retired(rank) || cx.map.ranks.get(usize::from(rank)).is_some_and(|slot| epoch < slot.epoch)
     }

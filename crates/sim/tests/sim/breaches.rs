@@ -75,6 +75,16 @@ fn uncollected_steps() {
 }
 
 #[test]
+fn forgotten_shares() {
+    is_noticed_by_script(Breach::ForgottenShares, crate::early_votes::lose_the_shares);
+}
+
+#[test]
+fn unguarded_shares() {
+    is_noticed_by_script(Breach::UnguardedShares, crate::early_votes::lose_the_shares_and_the_coordinator);
+}
+
+#[test]
 fn late_carrying() {
     is_noticed_by_script(Breach::LateCarrying, crate::carrying::carry_after_the_eviction);
 }

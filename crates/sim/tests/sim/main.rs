@@ -15,6 +15,7 @@ mod counts;
 mod cross_rank;
 mod damaged_rows;
 mod doors;
+mod early_votes;
 mod every_harm;
 mod evictions;
 mod exactly_once;
