@@ -10,6 +10,7 @@ mod double_failure;
 mod failover;
 mod handover;
 mod hot_file;
+mod hot_spots;
 mod imports;
 mod kestrel;
 mod long_journal;
@@ -96,6 +97,8 @@ pub enum Scenario {
     BigDirectory,
     /// Jobs that all start on one rank and are left to the balancer, against the same pinned by hand
     Balance,
+    /// A steady load with no pins, 30% of which moves to one file and then to one subtree
+    HotSpots,
     /// 10 million small files are written and read, and nine in ten deleted: what they take in the store
     SmallFiles,
     /// As many small files as one rank will take, beside other clients and through takeovers, the last one cold
@@ -136,6 +139,7 @@ impl Scenario {
             Scenario::Imports => (warm(1), imports::run),
             Scenario::Archive => (warm(1), archive::run),
             Scenario::BigDirectory => (warm(2), big_directory::run),
+            Scenario::HotSpots => (warm(4), hot_spots::run),
             Scenario::Balance => (warm(4), balance::run),
             Scenario::SmallFiles => (Shape { standbys: 1, ..warm(2) }, small_files::run),
             Scenario::Flood => (warm(3), small_files::flood),

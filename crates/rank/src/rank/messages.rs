@@ -44,9 +44,7 @@ impl Rank {
             (&Link::Peer(rank, _), Message::Peer(bytes)) => {
                 let message = PeerMessage::decode(&bytes).ok_or(Violation("a malformed message"))?;
                 match &message {
-                    &PeerMessage::Load { requests_per_s, moving } => {
-                        self.background.peer_load(rank, requests_per_s, moving, self.cx.now.instant)
-                    }
+                    &PeerMessage::Load(load) => self.background.peer_load(rank, load, self.cx.now.instant),
                     PeerMessage::Snapshot(SnapshotMessage::Unused(id, ids)) => {
                         self.background.peers_unused_blocks(rank, *id, ids)
                     }

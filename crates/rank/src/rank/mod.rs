@@ -67,11 +67,18 @@ pub struct Limits {
     pub memory: MemoryLimits,
     /// How long a client that nobody waits for may be silent. It counts only from `EVICT_AFTER` up.
     pub silence: Duration,
+    /// The balancer acts for a rank that has requests left waiting for this much of the time.
+    pub short_from_percent: u32,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { work: <_>::default(), memory: <_>::default(), silence: EVICT_REGARDLESS_AFTER }
+        Limits {
+            work: <_>::default(),
+            memory: <_>::default(),
+            silence: EVICT_REGARDLESS_AFTER,
+            short_from_percent: 30,
+        }
     }
 }
 
@@ -120,6 +127,8 @@ pub struct Rank {
     next_tick: Instant,
     ticks: u64,
     handover: Handover,
+    /// When the last turn began, if it has left tasks waiting.
+    backlogged_at: Option<Instant>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -167,7 +176,15 @@ impl Rank {
         let sessions = Sessions::inherit(&mut cx, &mut coherence, limits.silence);
         let mut rank = Rank {
             takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
-            background: Background::new(now.instant, cx.id, epoch, data, cx.db.ledger()),
+            background: Background::new(
+                now.instant,
+                cx.id,
+                epoch,
+                data,
+                cx.db.ledger(),
+                limits.short_from_percent,
+            ),
+            backlogged_at: None,
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),
@@ -333,6 +350,10 @@ impl Rank {
     /// Returns when there is more to do.
     fn work(&mut self) -> Instant {
         self.cx.budget.begin_turn();
+        if let Some(since) = self.backlogged_at.take() {
+            // A pause of the whole process is no shortage.
+            self.background.count_backlog(TICK.min(self.cx.now.instant - since));
+        }
         if std::mem::take(&mut self.map_changed) {
             self.cx.db.look_after(self.cx.map.wards_of(self.cx.id).collect());
             self.txns.follow_map(&mut self.cx);
@@ -374,6 +395,7 @@ impl Rank {
             self.cx.db.hand_over();
         }
         if self.cx.tasks.has_work(self.is_serving()) && !Breach::StallWithPeer.planted() {
+            self.backlogged_at = Some(self.cx.now.instant);
             return self.cx.now.instant;
         }
         self.next_tick.min(phase_ends).min(snapshot_due).min(background_due).min(self.cx.tasks.next_alarm())

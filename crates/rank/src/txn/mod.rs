@@ -82,10 +82,7 @@ pub enum PeerMessage {
         txn: TxnId,
     },
     /// For the balancer.
-    Load {
-        requests_per_s: u64,
-        moving: bool,
-    },
+    Load(Load),
     /// No reader of the participant can miss the commit any more. `Finished` says so too.
     Applied {
         txn: TxnId,
@@ -101,6 +98,15 @@ pub enum PeerMessage {
     },
     Carrying(CarryingMessage),
     Early(early::EarlyMessage),
+}
+
+/// Of one rank, in its last period.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub requests_per_s: u64,
+    pub is_short: bool,
+    /// A migration from it has got somewhere.
+    pub is_moving: bool,
 }
 
 impl PeerMessage {
@@ -237,7 +243,7 @@ impl Transactions {
         match message {
             PeerMessage::Ping => cx.outbox.send_at_once(conn, PeerMessage::Pong),
             PeerMessage::Pong
-            | PeerMessage::Load { .. }
+            | PeerMessage::Load(_)
             | PeerMessage::Snapshot(_)
             | PeerMessage::Carrying(_) => {}
             PeerMessage::Read { id, tenant, keys, ancestors, snapshot } => {
