@@ -1,4 +1,4 @@
-//! One link to a popular file, whose rank votes and acknowledges before its records are durable, as in
+//! One link to a file whose rank votes and acknowledges before its records are durable, as in
 //! `rankfs_rank::txn::early`. [`super::commit`] has the rest of the protocol.
 //!
 //! The file's rank is taken over up to twice. Each successor finds its predecessor's durable records, and either adopts all the
@@ -28,7 +28,7 @@ enum Flaw {
     ReplaysByAnOldMap,
     OverlooksAnUndurableDecision,
     RestoresWhatItHasHad,
-    UnlocksBeforeTheOutcome,
+    ReadsPastAShareInDoubt,
     AdoptionForgives,
 }
 
@@ -175,15 +175,14 @@ impl EarlyVotes {
             Step::Journal(finish),
             state.has_committed() && (memory.is_prepared || is_sure && !has_finished),
         );
-        offer(Step::Say(Word::Applied), has_finished && memory.links > 0 && may_be_early);
+        offer(Step::Say(Word::Applied), has_finished && memory.links > 0);
         offer(Step::Say(Word::Finished), has_finished && is_durable);
 
         for has_share in [false, true] {
             let is_awaited = memory.is_owed && !holder.has_replays;
             offer(Step::TakeReplays { has_share }, is_awaited && heard(Word::Replays { has_share }));
         }
-        let is_settled = !memory.is_prepared || self.has(Flaw::UnlocksBeforeTheOutcome);
-        offer(Step::Journal(Record::Replayed), memory.is_owed && holder.has_replays && is_settled);
+        offer(Step::Journal(Record::Replayed), memory.is_owed && holder.has_replays);
         for verdict in [Record::Adopted, Record::Abandoned] {
             offer(Step::TakeOver(verdict), is_present && state.holders.len() < HOLDERS);
         }
@@ -301,7 +300,10 @@ impl Model for EarlyVotes {
             }),
             Property::always(NEVER_STALE, |model: &EarlyVotes, state: &State| {
                 let ledger = model.ledger(&state.present().log);
-                !state.is_answered || ledger.links > 0 || ledger.is_owed && !model.has(Flaw::ServesWhileOwed)
+                !state.is_answered
+                    || ledger.links > 0
+                    || ledger.is_prepared && !model.has(Flaw::ReadsPastAShareInDoubt)
+                    || ledger.is_owed && !model.has(Flaw::ServesWhileOwed)
             }),
             Property::always(RESOLVES, |model: &EarlyVotes, state: &State| {
                 let ledger = model.ledger(&state.present().log);
@@ -335,7 +337,7 @@ fn each_flaw_is_caught() {
         (Flaw::ReplaysByAnOldMap, NOT_FORGOTTEN),
         (Flaw::OverlooksAnUndurableDecision, NOT_FORGOTTEN),
         (Flaw::RestoresWhatItHasHad, AT_MOST_ONCE),
-        (Flaw::UnlocksBeforeTheOutcome, NEVER_STALE),
+        (Flaw::ReadsPastAShareInDoubt, NEVER_STALE),
         (Flaw::AdoptionForgives, NEVER_STALE),
     ] {
         breaks(EarlyVotes(Some(flaw)), invariant);

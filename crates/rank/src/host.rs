@@ -2,7 +2,7 @@
 
 use rankfs_database::{Database, Key as RawKey, Miss, Seq, Wanted};
 use rankfs_namespace::{
-    Area, Holders, Host, Obstacle, Plan, RemoteRows, Step, TaskName, Use, View, Visitor, Writer,
+    Area, Holders, Host, Obstacle, Plan, RemoteRows, ShareKind, Step, TaskName, Use, View, Visitor, Writer,
     rows::SessionNo,
 };
 use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource};
@@ -97,11 +97,13 @@ impl Host for RankHost<'_> {
             return Ok(());
         }
         let writer = self.coherence.absent_writer(self.db, self.rank, self.actor, area)?;
-        let coordinator = || self.db.ledger().owing_coordinator_in(area).map(Writer::Coordinator);
-        writer
-            .map(Writer::Session)
-            .or_else(coordinator)
-            .map_or(Ok(()), |writer| Err(Obstacle::Writer(writer).into()))
+        writer.map_or(Ok(()), |session| Err(Obstacle::Writer(Writer::Session(session)).into()))
+    }
+
+    /// No early change has touched what such a share has, so replays need not wait.
+    fn wait_for_coordinators(&self, dir: Option<Ino>, kind: ShareKind) -> Step<()> {
+        let owing = self.db.ledger().owing_coordinator_in(dir, kind).filter(|_| !self.is_replay);
+        owing.map_or(Ok(()), |rank| Err(Obstacle::Writer(Writer::Coordinator(rank)).into()))
     }
 
     fn lease(&mut self, resource: Resource, scope: Ino, seen: Seq, worth_a_grant: bool) -> bool {

@@ -130,7 +130,6 @@ impl Coherence {
                     self.absent.writer_in(db, parent, |_, session| in_dir.contains(&session))?
                 }
             }
-            Area::Left => None,
             Area::Unmade(ino) => {
                 self.absent.maker_of(db.ledger(), rank, ino).filter(|&maker| blocks(db.ledger(), maker))
             }

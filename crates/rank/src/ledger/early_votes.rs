@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use rankfs_namespace::Area;
+use rankfs_namespace::ShareKind;
 use rankfs_proto::{Epoch, Ino, RankId, probe::Breach};
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Prepared};
 
-/// In place of a directory: the files that are not on this rank, and that a transaction may bring.
-pub const ARRIVALS: Ino = Ino(0);
+/// A directory, or none for the files that are not on this rank, and what transactions may do there.
+pub type PeerIntent = (Option<Ino>, ShareKind);
 
 /// A participant's early votes rise in the order of their records.
 pub type VoteNo = (Epoch, u64);
@@ -17,8 +17,8 @@ pub type VoteNo = (Epoch, u64);
 /// A participant's account of one coordinator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Coordinator {
-    /// The directories in which its transactions may have had early answers.
-    pub intents: BTreeSet<Ino>,
+    /// Where its transactions may have had early votes.
+    pub intents: BTreeSet<PeerIntent>,
     pub last_vote: VoteNo,
 }
 
@@ -30,15 +30,12 @@ pub struct EarlyVote {
 }
 
 impl Ledger {
-    /// One whose lost share may lie in this area. None has written a directory's own name or permissions.
-    pub(crate) fn owing_coordinator_in(&self, area: Area) -> Option<RankId> {
-        let dir = match area {
-            Area::In(dir) => dir,
-            Area::Unmade(_) | Area::Left => ARRIVALS,
-            Area::Step { .. } => return None,
-        };
+    /// One that may have a lost share of this kind, or of a greater, in that directory.
+    pub(crate) fn owing_coordinator_in(&self, dir: Option<Ino>, kind: ShareKind) -> Option<RankId> {
         let mut owing =
             self.owing_coordinators.iter().copied().filter(|_| !Breach::UnguardedShares.planted());
-        owing.find(|rank| self.coordinators[rank].intents.contains(&dir))
+        owing.find(|rank| {
+            self.coordinators[rank].intents.range((dir, kind)..=(dir, ShareKind::Names)).next().is_some()
+        })
     }
 }

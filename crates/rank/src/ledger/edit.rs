@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    Absence, CarriedStep, Catalog, Decision, EarlyVote, Ledger, Prepared, RANGE_BITS, Reach, SessionRecord,
-    Spent, Tombstone, VoteNo,
+    Absence, CarriedStep, Catalog, Decision, EarlyVote, Ledger, PeerIntent, Prepared, RANGE_BITS, Reach,
+    SessionRecord, Spent, Tombstone, VoteNo,
 };
 
 /// Those of one record.
@@ -166,7 +166,7 @@ pub enum Edit {
     Carrier(RankId),
     PeerIntent {
         rank: RankId,
-        dir: Ino,
+        intent: PeerIntent,
         is_held: bool,
     },
     /// Early, for a transaction of that rank's.
@@ -265,9 +265,9 @@ impl rankfs_database::Ledger for Ledger {
                 participants.for_each(|rank| _ = self.early_votes.remove(&(txn, rank)));
             }
             Edit::KeepVote { txn, rank, vote } => _ = self.early_votes.insert((txn, rank), vote),
-            Edit::PeerIntent { rank, dir, is_held } => {
+            Edit::PeerIntent { rank, intent, is_held } => {
                 let intents = &mut self.coordinators.entry(rank).or_default().intents;
-                _ = if is_held { intents.insert(dir) } else { intents.remove(&dir) };
+                _ = if is_held { intents.insert(intent) } else { intents.remove(&intent) };
             }
             Edit::Voted { rank, number } => self.coordinators.entry(rank).or_default().last_vote = number,
             Edit::PeerReplayed(rank) => _ = self.owing_coordinators.remove(&rank),

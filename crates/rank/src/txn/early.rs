@@ -1,25 +1,23 @@
-//! A participant's early answers, which leave a link, an unlink or a file's rename with one commit to wait for.
+//! Early votes, which spare a link, an unlink or a file's rename the wait for one commit.
 //!
-//! A participant treats a coordinator as a rank treats a client. It votes, and says that it has applied the commit, as soon as a
-//! witness has the record. The coordinator journals the share with its decision, and keeps it until the participant has made it
-//! durable. That needs a durable *intent* of the coordinator's for each directory that the share touches.
+//! A participant treats a coordinator as a rank treats a client, and votes as soon as a witness has the record. The coordinator
+//! journals the share with its decision, and keeps it until the participant has made it durable. That needs a durable *intent* of
+//! the coordinator's for each directory that the share touches.
 //!
 //! A successor that adopts the witness's tail knows all. If it abandons the tail, each coordinator with an intent *owes replays*,
-//! and those directories stay locked until it has sent the shares again and said what became of them. So no promise rests on the witness.
+//! and its intents act as locks until it has sent the shares again. So no promise rests on the witness.
 //! `crates/models/src/early_votes.rs` checks these rules in every state.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rankfs_database::Seq;
 use rankfs_namespace::{
-    Mode, Part, Plan,
+    Mode, Part, Plan, ShareKind,
     rows::{self, Key, Place, SessionNo},
 };
-use rankfs_proto::{Entry, Epoch, Ino, Instant, Kind, RankId, TxnId, machine::Conn, mark, probe::Breach};
+use rankfs_proto::{
+    Entry, Epoch, Instant, Kind, RankId, Resource, TxnId, machine::Conn, mark, probe::Breach,
+};
 use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -28,7 +26,7 @@ use super::{PeerMessage, Transactions};
 use crate::{
     coherence::Coherence,
     context::Context,
-    ledger::{ARRIVALS, EarlyVote, Edit, Prepared, VoteNo},
+    ledger::{EarlyVote, Edit, PeerIntent, Prepared, VoteNo},
     tasks::Wait,
 };
 
@@ -59,16 +57,14 @@ pub enum EarlyMessage {
     Replayed,
 }
 
-type Directories = SmallVec<[Ino; 4]>;
+type Intents = SmallVec<[PeerIntent; 4]>;
 
 #[derive(Default)]
-pub struct EarlyAnswers {
+pub struct EarlyVotes {
     /// The record of each intent that this holder has used, and when it last did.
-    intents: BTreeMap<(RankId, Ino), (Seq, Instant)>,
-    /// What each prepared transaction touches, if it is of a kind that can be answered early.
-    directories: BTreeMap<TxnId, Directories>,
-    /// Coordinators that have sent their replays, each with the transactions whose outcome must be known before its locks go.
-    settling: BTreeMap<RankId, BTreeSet<TxnId>>,
+    intents: BTreeMap<(RankId, PeerIntent), (Seq, Instant)>,
+    /// The intents that each prepared transaction needs, if it is of a kind that can have an early vote.
+    needs: BTreeMap<TxnId, Intents>,
 }
 
 /// Undurable changes of a file's link count keep the next from an early answer, as they would another session's. But committed
@@ -78,13 +74,16 @@ pub fn author_of(part: &Part) -> SessionNo {
 }
 
 /// None unless it is small, and changes only files, their names and counts.
-pub fn directories_of(part: &Part, plan: &Plan) -> Option<Directories> {
+pub fn intents_for(part: &Part, plan: &Plan, acknowledged_durably: bool) -> Option<Intents> {
     let names_a_file = |value: &[u8]| rows::decode(value).is_some_and(|it: Entry| it.kind != Kind::Directory);
     let is_a_file =
         |value: &[u8]| matches!(rows::decode(value), Some(Place::Here(it)) if it.directory.is_none());
     let writes_files = part.writes.iter().all(|(key, value)| match key {
         Key::Entry(..) => value.as_deref().is_none_or(names_a_file),
-        Key::Inode(_) => value.as_deref().is_some_and(is_a_file),
+        Key::Inode(ino) => {
+            value.as_deref().is_some_and(is_a_file)
+                && plan.claims.iter().any(|it| it.resource == Resource::core(*ino) && it.scope.is_none())
+        }
         Key::Counts(ino) => part.writes.contains_key(&Key::Inode(*ino)),
         _ => matches!(key, Key::Target(_) | Key::Xattrs(_) | Key::Chunk(..)),
     });
@@ -94,11 +93,15 @@ pub fn directories_of(part: &Part, plan: &Plan) -> Option<Directories> {
     });
     let bytes: usize = part.writes.values().flatten().map(|value| value.len()).sum();
     let mut unscoped = plan.claims.iter().filter(|claim| claim.scope.is_none());
-    let mut directories = plan.scopes();
-    directories.extend(unscoped.clone().next().map(|_| ARRIVALS));
+    let kind = match (part.writes.is_empty(), acknowledged_durably) {
+        (true, true) => ShareKind::Unanswered,
+        (true, false) => ShareKind::Counts,
+        (false, _) => ShareKind::Names,
+    };
+    let places = plan.scopes().into_iter().map(Some).chain(unscoped.clone().next().map(|_| None));
     let is_guarded = !plan.safe_only && unscoped.all(|claim| claim.mode != Mode::Shared);
     (writes_files && reads_files && is_guarded && part.purges.is_empty() && bytes <= MAX_SHARE_BYTES)
-        .then_some(directories)
+        .then(|| places.map(|dir| (dir, kind)).collect())
 }
 
 fn may_be_early(cx: &Context, coordinator: RankId) -> bool {
@@ -110,56 +113,45 @@ pub fn is_owed(cx: &Context, coordinator: RankId) -> bool {
     cx.db.ledger().owing_coordinators.contains(&coordinator)
 }
 
-impl EarlyAnswers {
+impl EarlyVotes {
     /// Whether the transaction has all the intents that it needs.
     pub fn is_covered(&self, cx: &Context, txn: TxnId) -> bool {
-        let has_intent = |&dir: &Ino| {
-            self.intents.get(&(txn.coordinator, dir)).is_some_and(|(seq, _)| *seq <= cx.db.durable())
+        let has_intent = |&intent: &PeerIntent| {
+            self.intents.get(&(txn.coordinator, intent)).is_some_and(|(seq, _)| *seq <= cx.db.durable())
         };
         may_be_early(cx, txn.coordinator)
-            && self.directories.get(&txn).is_some_and(|all| all.iter().all(has_intent))
+            && self.needs.get(&txn).is_some_and(|all| all.iter().all(has_intent))
     }
 
-    pub fn earn_intents(&mut self, cx: &mut Context, txn: TxnId, directories: Directories) {
+    pub fn earn_intents(&mut self, cx: &mut Context, txn: TxnId, needs: Intents) {
         let rank = txn.coordinator;
-        if !may_be_early(cx, rank) || directories.is_empty() {
+        if !may_be_early(cx, rank) || needs.is_empty() {
             return;
         }
-        for &dir in &directories {
-            if let Some((_, used_at)) = self.intents.get_mut(&(rank, dir)) {
+        for &intent in &needs {
+            if let Some((_, used_at)) = self.intents.get_mut(&(rank, intent)) {
                 *used_at = cx.now.instant;
             } else if self.intents.len() < MAX_INTENTS {
                 self.intents.insert(
-                    (rank, dir),
-                    (cx.edit_ledger(Edit::PeerIntent { rank, dir, is_held: true }), cx.now.instant),
+                    (rank, intent),
+                    (cx.edit_ledger(Edit::PeerIntent { rank, intent, is_held: true }), cx.now.instant),
                 );
             }
         }
-        self.directories.insert(txn, directories);
+        self.needs.insert(txn, needs);
     }
 
-    pub fn note_finished(&mut self, cx: &mut Context, txn: TxnId) {
-        self.directories.remove(&txn);
-        if self.settling.get_mut(&txn.coordinator).is_some_and(|open| open.remove(&txn)) {
-            self.unlock_if_settled(cx, txn.coordinator);
-        }
-    }
-
-    fn unlock_if_settled(&mut self, cx: &mut Context, rank: RankId) {
-        if self.settling.get(&rank).is_some_and(BTreeSet::is_empty) {
-            self.settling.remove(&rank);
-            cx.edit_ledger(Edit::PeerReplayed(rank));
-            cx.tasks.wake(Wait::Peer(rank));
-        }
+    pub fn note_finished(&mut self, txn: TxnId) {
+        self.needs.remove(&txn);
     }
 
     /// The record that drops an intent follows all that rested on it. Those that were inherited count as idle.
     pub fn drop_idle_intents(&mut self, cx: &mut Context) {
         self.intents.retain(|_, (_, used_at)| cx.now.instant - *used_at < IDLE);
         let settled = cx.db.ledger().coordinators.iter().filter(|(rank, _)| !is_owed(cx, **rank));
-        let all = settled.flat_map(|(&rank, it)| it.intents.iter().map(move |&dir| (rank, dir)));
-        for (rank, dir) in all.filter(|intent| !self.intents.contains_key(intent)).collect::<Vec<_>>() {
-            cx.db.commit_unhurried([], [Edit::PeerIntent { rank, dir, is_held: false }]);
+        let all = settled.flat_map(|(&rank, it)| it.intents.iter().map(move |&intent| (rank, intent)));
+        for (rank, intent) in all.filter(|intent| !self.intents.contains_key(intent)).collect::<Vec<_>>() {
+            cx.db.commit_unhurried([], [Edit::PeerIntent { rank, intent, is_held: false }]);
         }
     }
 }
@@ -189,8 +181,8 @@ impl Transactions {
     pub(super) fn ask_for_replays(&mut self, cx: &mut Context, is_concerned: impl Fn(RankId) -> bool) {
         for rank in cx.db.ledger().owing_coordinators.clone().into_iter().filter(|&rank| is_concerned(rank)) {
             if cx.has_retired(rank) {
-                self.note_replayed(cx, rank);
-            } else if !self.early.settling.contains_key(&rank) {
+                note_replayed(cx, rank);
+            } else {
                 let question = EarlyMessage::WantReplays {
                     epoch: cx.epoch,
                     after: cx.db.ledger().coordinators[&rank].last_vote,
@@ -225,22 +217,10 @@ impl Transactions {
                 }
             }
             EarlyMessage::Replayed => {
-                self.note_replayed(cx, from);
+                note_replayed(cx, from);
                 self.remind(cx, Some(from));
             }
         }
-    }
-
-    /// From here on, each share's own locks guard it. But nothing keeps readers from a popular file's counts.
-    fn note_replayed(&mut self, cx: &mut Context, rank: RankId) {
-        let unguarded = cx
-            .db
-            .ledger()
-            .prepared
-            .iter()
-            .filter(|(txn, it)| txn.coordinator == rank && it.acknowledged_durably);
-        self.early.settling.entry(rank).or_insert_with(|| unguarded.map(|(&txn, _)| txn).collect());
-        self.early.unlock_if_settled(cx, rank);
     }
 
     /// As coordinator. No vote of the asker's predecessors may lead to a commit after this.
@@ -271,4 +251,10 @@ impl Transactions {
 fn journal(cx: &mut Context, txn: TxnId, EarlyVote { number, prepared }: &EarlyVote) -> Seq {
     let voted = Edit::Voted { rank: txn.coordinator, number: *number };
     cx.db.commit_unhurried([], [Edit::Prepare { txn, prepared: prepared.clone() }, voted])
+}
+
+/// From here on, each share's own locks guard it.
+fn note_replayed(cx: &mut Context, rank: RankId) {
+    cx.edit_ledger(Edit::PeerReplayed(rank));
+    cx.tasks.wake(Wait::Peer(rank));
 }

@@ -137,7 +137,7 @@ pub struct Transactions {
     /// As participant, not yet voted on.
     incoming: BTreeMap<TxnId, participant::Incoming>,
     priorities: priority::Priorities,
-    early: early::EarlyAnswers,
+    early: early::EarlyVotes,
 }
 
 impl Transactions {

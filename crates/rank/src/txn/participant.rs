@@ -137,9 +137,10 @@ impl Transactions {
             tombstones: tombstones.clone(),
         };
         let prepared = Arc::new(Prepared { born: incoming.born, locks, share, acknowledged_durably });
-        if let Some(directories) = incoming.is_of_names.then(|| early::directories_of(part, &plan)).flatten()
+        if let Some(intents) =
+            incoming.is_of_names.then(|| early::intents_for(part, &plan, acknowledged_durably)).flatten()
         {
-            self.early.earn_intents(cx, txn, directories);
+            self.early.earn_intents(cx, txn, intents);
         }
         self.vote_yes((cx, coherence), (txn, incoming.conn), &plan, prepared);
         Ok(())
@@ -184,12 +185,10 @@ impl Transactions {
             locks.iter().for_each(|&(resource, _)| coherence.unlocked(resource, cx.db.submitted()));
             self.unlock(cx, txn, &locks);
         }
-        self.early.note_finished(cx, txn);
+        self.early.note_finished(txn);
         if commit && serving {
             if prepared.is_some_and(|prepared| !prepared.acknowledged_durably) {
                 self.send_to_peer(cx, txn.coordinator, PeerMessage::Applied { txn });
-            } else if is_covered && let Some(conn) = self.dial_peer(cx, txn.coordinator) {
-                cx.outbox.send_early(cx.now.instant, cx.db.submitted(), conn, PeerMessage::Applied { txn });
             }
             self.acknowledge(cx, txn);
         } else if commit {

@@ -6,6 +6,7 @@ use rankfs_sim::{
     cluster::{Fault, Shape},
     dice::{millis, seconds},
     promise,
+    world::Objects,
 };
 
 use crate::scene::*;
@@ -13,6 +14,13 @@ use crate::scene::*;
 struct Staged {
     scene: Scene,
     reference: Handle,
+    popular: Handle,
+}
+
+/// It can still read its tables.
+fn stall_the_participant(scene: &mut Scene) {
+    let holder = scene.server(0);
+    scene.inflict(Fault::StoreStall(Objects::JournalsFrom(holder)));
 }
 
 /// Rank 1 has coordinated two links, two unlinks and two renames, and rank 0's journal has only the first of each.
@@ -20,24 +28,27 @@ fn change_past_a_stalled_participant() -> Staged {
     let mut scene = Scene::with(Shape { witnesses: 1, ..Shape::new(2, 2) }, 0);
     scene.run_for(seconds(1));
     let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
-    let [reference, input] = ["reference", "input"].map(|name| scene.by(C).make(d0, name, Kind::File));
+    let [first, reference, popular] =
+        ["first", "reference", "popular"].map(|name| scene.by(C).make(d0, name, Kind::File));
     for round in ["a", "b"] {
+        let input = scene.by(C).make(d0, &format!("input {round}"), Kind::File);
         scene.by(A).change(link(input, d1, &format!("input {round}")));
+        scene.by(A).change(link(popular, d1, &format!("popular {round}")));
         scene.by(A).make(d1, round, Kind::File);
     }
     for round in ["a", "b"] {
         scene.run_for(millis(100));
         if round == "b" {
-            scene.stall_journal(0);
+            stall_the_participant(&mut scene);
         }
         let changes = [
-            link(reference, d1, &format!("reference {round}")),
+            link(if round == "a" { first } else { reference }, d1, &format!("reference {round}")),
             unlink(d1, &format!("input {round}")),
             rename((d1, round), (d0, round)),
         ];
         changes.into_iter().for_each(|change| _ = scene.promptly(A, change, millis(100)));
     }
-    Staged { scene, reference }
+    Staged { scene, reference, popular }
 }
 
 fn lose_the_participant_and_its_witness(scene: &mut Scene) {
@@ -47,9 +58,9 @@ fn lose_the_participant_and_its_witness(scene: &mut Scene) {
     scene.kill(0);
 }
 
-fn shows_every_change(Staged { mut scene, reference }: Staged) {
+fn shows_every_change(Staged { mut scene, reference, .. }: Staged) {
     let (d0, links) = (scene.dirs[0], scene.by(B).read(Read::GetAttr { node: reference }));
-    promise!(matches!(&links, Ok(Value::Attr(attr)) if attr.counts.links == 3), "a link was lost: {links:?}");
+    promise!(matches!(&links, Ok(Value::Attr(attr)) if attr.counts.links == 2), "a link was lost: {links:?}");
     promise!(scene.exists(B, d0, "b"), "a renamed file was lost");
     scene.end();
 }
@@ -85,6 +96,10 @@ pub fn lose_the_shares_and_the_coordinator() {
         reads.iter().all(|&read| scene.history.records[read].reply.is_none()),
         "a read missed a lost share"
     );
+    let stat = scene.begin_read(B, Read::GetAttr { node: staged.popular });
+    scene.expect("a popular file can be read", millis(500), |cluster| {
+        cluster.history.records[stat].is_finished()
+    });
     scene.lift(apart);
     shows_every_change(staged);
 }
@@ -92,4 +107,27 @@ pub fn lose_the_shares_and_the_coordinator() {
 #[test]
 fn only_the_directories_of_lost_shares_wait_for_their_coordinator() {
     lose_the_shares_and_the_coordinator();
+}
+
+#[test]
+fn a_lost_link_to_a_popular_file_holds_up_its_writers_and_none_of_its_readers() {
+    let Staged { mut scene, popular, .. } = change_past_a_stalled_participant();
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    scene.heal();
+    scene.run_for(seconds(4));
+    scene.by(A).change(link(popular, d1, "for the intent"));
+    stall_the_participant(&mut scene);
+    let lost = scene.begin(A, link(popular, d1, "lost"));
+    scene.stays_blocked(lost, millis(100));
+    assert_eq!(scene.open_transactions(1), Some(1), "the vote was not early");
+
+    let (coordinator, others) = (scene.server(1), scene.servers.clone());
+    let apart = scene.block(coordinator, &others);
+    lose_the_participant_and_its_witness(&mut scene);
+    let (lookup, removal) = (scene.begin_lookup(B, d0, "popular"), scene.begin(C, unlink(d0, "popular")));
+    scene.expect("it is found", seconds(3), |cluster| cluster.history.records[lookup].is_finished());
+    scene.stays_blocked(removal, millis(500));
+    scene.lift(apart);
+    scene.finish(lost);
+    scene.end();
 }
