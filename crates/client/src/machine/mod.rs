@@ -71,7 +71,7 @@ use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
-    session::ToClient,
+    session::{RequestId, ToClient},
     time::CACHE_LEASE,
     token::OpenToken,
 };
@@ -123,6 +123,8 @@ pub struct ClientMachine {
     resting: Vec<(Instant, Order)>,
     /// Since the held changes were last placed, an early reply has become safe or been deposited.
     steps_have_settled: bool,
+    /// Changes that have their numbers, and that a rank has refused for what they carried.
+    uncarried: Vec<(SessionId, RequestId)>,
     syncs: Vec<Sync>,
     locks: Locks,
     /// How often each inode is held open.
@@ -156,6 +158,7 @@ impl ClientMachine {
             tallies: Tallies::default(),
             resting: Vec::new(),
             steps_have_settled: false,
+            uncarried: Vec::new(),
             syncs: Vec::new(),
             locks: Locks::default(),
             held: BTreeMap::new(),
@@ -205,7 +208,7 @@ impl ClientMachine {
                     named,
                     is_held: false,
                     carried: Vec::new(),
-                    must_wait: false,
+                    has_waited: false,
                     caller,
                     grounds: Box::default(),
                     change,

@@ -18,8 +18,8 @@ use rankfs_proto::{
 };
 
 use super::{
-    ClientMachine, Notice,
-    window::{Early, Order},
+    ClientMachine, Notice, SessionId, Ticket,
+    window::{Early, Order, Sent},
 };
 
 /// A held change is placed again as soon as any step settles. This is for all else that may decide its fate.
@@ -32,24 +32,34 @@ impl ClientMachine {
     pub(super) fn hold_for_earlier_steps(&mut self, mut order: Order, own: RankId) -> Option<Order> {
         let carried_below = self.sessions.get(&own).map_or(0, |session| session.window.has_carried_below);
         let ranks = self.ranks_of_steps_before(&order, own, carried_below);
-        let may_carry = !ranks.is_empty() && !order.must_wait;
-        order.carried =
-            may_carry.then(|| self.to_carry(own, carried_below..order.serial)).flatten().unwrap_or_default();
+        order.has_waited = false;
+        order.carried = (!ranks.is_empty())
+            .then(|| self.to_carry(own, carried_below..order.serial))
+            .flatten()
+            .unwrap_or_default();
         order.is_held = !ranks.is_empty() && order.carried.is_empty();
         if !order.is_held {
             return Some(order);
         }
-        for rank in ranks {
-            self.flush(rank);
-            self.deposit_if_late(rank, own);
-            self.env.waits.sent(order.ticket, rank);
-        }
+        self.hasten(ranks, own, order.ticket);
         self.rest(order, LOOK_EVERY);
         None
     }
 
+    /// For a call at the rank `own` that waits for steps at these.
+    fn hasten(&mut self, ranks: Vec<RankId>, own: RankId, ticket: Ticket) {
+        for rank in ranks {
+            self.flush(rank);
+            self.deposit_if_late(rank, own);
+            self.env.waits.sent(ticket, rank);
+        }
+    }
+
     /// A timer would add milliseconds each time that the client changes ranks.
     pub(super) fn place_held_changes(&mut self) {
+        for (session, id) in std::mem::take(&mut self.uncarried) {
+            self.send_uncarried(session, id);
+        }
         if std::mem::take(&mut self.steps_have_settled) {
             let held: Vec<_> = self.resting.extract_if(.., |(_, order)| order.is_held).collect();
             held.into_iter().for_each(|(_, order)| self.place(order));
@@ -100,13 +110,29 @@ impl ClientMachine {
         self.env.notices.extend(told.map(|(_, sent, _)| Notice::Carried { ticket: sent.order.ticket, by }));
     }
 
-    /// The change has its number at the rank, so it is placed anew only once the rank has refused it for good.
     pub(super) fn on_not_carried(&mut self, rank: RankId, id: RequestId) {
-        let (session, env) = self.session(rank);
+        mark!("deposit: a rank refuses to carry");
+        let change = (self.sessions[&rank].id, id);
+        if !self.uncarried.contains(&change) {
+            self.uncarried.push(change);
+        }
+    }
+
+    /// Sends the change again by itself, once it may be. One that is no longer wanted is sent only to be refused.
+    fn send_uncarried(&mut self, at: SessionId, id: RequestId) {
+        let session = self.sessions.get(&at.rank).filter(|session| session.id == at);
+        let Some(Sent { order, early: None, .. }) = session.and_then(|it| it.window.get(id)) else { return };
+        let ranks = self.ranks_of_steps_before(order, at.rank, 0);
+        if !(ranks.is_empty() || order.is_abandoned || order.is_withdrawn) {
+            self.hasten(ranks, at.rank, order.ticket);
+            self.env.wake_by(self.env.now + LOOK_EVERY);
+            return self.uncarried.push((at, id));
+        }
+        let (session, env) = self.session(at.rank);
         let acked = session.window.acked();
-        if let Some(sent) = session.window.get_mut(id).filter(|sent| sent.early.is_none()) {
-            mark!("deposit: a rank refuses to carry");
-            (sent.order.is_withdrawn, sent.order.must_wait) = (true, true);
+        let sent = session.window.get_mut(id).expect("it was just there");
+        sent.order.has_waited = true;
+        if session.link.is_welcomed() {
             session.link.send(sent.message(id, acked), env);
         }
     }

@@ -30,8 +30,8 @@ pub(super) struct Order {
     pub is_held: bool,
     /// The unsafe steps at other ranks that its rank must journal before it.
     pub carried: Vec<Deposit>,
-    /// Its rank has refused those, so it waits for them.
-    pub must_wait: bool,
+    /// Its rank has refused those, and they have since become safe or been deposited.
+    pub has_waited: bool,
     pub change: Change,
     /// What the name that it removes or moves led to, and the name that it replaces, as far as is known.
     pub named: [Option<Ino>; 2],
@@ -127,7 +127,7 @@ impl Sent {
     /// For one that has had no answer.
     pub fn message(&self, id: RequestId, acked: Acked) -> ToRank {
         let request = self.request(id, acked);
-        if self.order.carried.is_empty() || request.proviso == Proviso::Abandoned {
+        if self.order.carried.is_empty() || self.order.has_waited || request.proviso == Proviso::Abandoned {
             ToRank::Change(request)
         } else {
             ToRank::Carrying { steps: self.order.carried.clone(), request: Box::new(request) }
@@ -217,6 +217,10 @@ impl Window {
 
     pub fn take_unsent(&mut self) -> Vec<Order> {
         self.unsent.take_waiting()
+    }
+
+    pub fn get(&self, id: RequestId) -> Option<&Sent> {
+        self.sent.get(&id)
     }
 
     pub fn get_mut(&mut self, id: RequestId) -> Option<&mut Sent> {

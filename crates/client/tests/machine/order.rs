@@ -19,8 +19,6 @@ impl Stage {
         let ticket = self.call(Call::Change { caller: caller.clone(), change, session: None });
         let (_, id) = self.carrying(0);
         self.tell(0, ToClient::NotCarried(id));
-        assert_eq!(self.request(0).proviso, Proviso::Abandoned);
-        self.reply(0, id, Outcome::Error(Errno::Again));
         ticket
     }
 
@@ -66,6 +64,8 @@ fn a_removal_or_a_marker_leaves_only_once_its_jobs_step_at_another_rank_is_safe(
 
         if is_lost {
             stage.tell(1, ToClient::Evicted { committed: Some(Vec::new()) });
+            assert_eq!(stage.request(0).proviso, Proviso::Abandoned);
+            stage.reply(0, 0, Outcome::Error(Errno::Again));
         } else {
             stage.tell(1, ToClient::Safe { through: 0 });
         }
