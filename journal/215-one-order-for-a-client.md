@@ -30,7 +30,7 @@ They wait for the rank itself only if no deposit can be stored. That cannot be a
 | Two, on a rank each | 5.5 to 5.9 | 26 to 40 |
 | Eight, on two ranks | 13 to 14 | 26 to 29 |
 
-That is the worst case, in which both do nothing but make changes. A job that computes for 10 ms between its changes holds up nobody for long.
+That is the worst case, in which both do nothing but make changes. A job that computes for 10 ms between its changes holds up nobody for long. [Journal 216](216-carrying-earlier-steps.md) takes that wait away.
 
 ## Tests that the rule reverses
 `sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it` wanted another process group to go on while no deposit could be stored, which is A351 itself.

@@ -172,6 +172,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 199 [What the stop, the lease on pages and access lists cost together](199-what-these-mends-cost.md)
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
 - 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
+- 216 [A change carries its client's earlier steps](216-carrying-earlier-steps.md)
+- 217 [Early votes, and why a popular file's link still takes two commits](217-early-votes.md)
+- 218 [The balancer acts only for a rank that is short of time](218-balancing-only-when-short.md)
 - 230 [Racks](230-racks.md)
 - 231 [Judging servers by their service](231-judging-by-service.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
