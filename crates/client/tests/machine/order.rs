@@ -64,7 +64,10 @@ fn a_removal_or_a_marker_leaves_only_once_its_jobs_step_at_another_rank_is_safe(
 
         if is_lost {
             stage.tell(1, ToClient::Evicted { committed: Some(Vec::new()) });
-            assert_eq!(stage.request(0).proviso, Proviso::Abandoned);
+            let sent = stage.sent(0);
+            assert!(
+                matches!(&sent[..], [ToRank::Withdraw(0), ToRank::Change(it)] if it.proviso == Proviso::Abandoned)
+            );
             stage.reply(0, 0, Outcome::Error(Errno::Again));
         } else {
             stage.tell(1, ToClient::Safe { through: 0 });
