@@ -26,6 +26,16 @@ Only the last was built.
 
 `models/src/carrying.rs` came first. It has 44,857 states, and each of nine rules is shown to be needed.
 
+## What it gains
+The test of journal 215: milliseconds for each file in three rounds, on RADOS, by debug builds on four cores. The machine's load was 200 to 340, so only the large difference means anything.
+
+| | Waiting | Carrying |
+|---|---|---|
+| One job | 2.6 to 4.0 | 3.3 to 4.2 |
+| Two, on one rank | 4.5 to 4.9 | 5.8 to 6.5 |
+| Two, on a rank each | 24 to 39 | 6.8 to 7.2 |
+| Eight, on two ranks | 28 to 81 | 15 to 21 |
+
 ## What it costs
 - A step is copied to each other rank at which its mount makes a change before the step is safe, which takes about 15 ms. The servers' share of that was not measured.
 - If a node dies together with a holder and its witness, its directories there stay locked until that rank's carriers have holders too. `status` names the rank.

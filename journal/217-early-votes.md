@@ -23,6 +23,7 @@ A participant treats a coordinator as it does a client (`rank/src/txn/early.rs`)
 - The coordinator journals the share with its decision. Early votes are numbered, so a successor can tell which it lacks.
 - A successor that abandons the tail asks those coordinators for replays. Each first aborts what rests on an old early vote, and answers only once it has followed the map.
 - Until then the intents are locks. Those for popular files' links keep out only changes. Those for other links keep out readers of counts too, and those for renames readers of names.
+- Nothing in such a directory is leased meanwhile, since a share comes back with no revoke. At first that was missing, and a script showed an old link count.
 
 So if a holder, its witness and a coordinator are all lost, whole directories wait for that coordinator where only names did.
 

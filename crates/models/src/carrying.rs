@@ -1,4 +1,4 @@
-//! A change that carries its client's earlier step at another rank, as in `rankfs_rank::deposits::carried`.
+//! A change that carries its client's earlier step at another rank, as in `rankfs_rank::deposits::carrying`.
 //!
 //! The *source* rank has answered the first step early. The client sends the second to the *carrier*, with the first inside.
 //! Each rank may be taken over once and lose its undurable tail, and the deposed holders run on. Either successor may evict the

@@ -3,7 +3,7 @@
 use rankfs_database::{Database, Key as RawKey, Miss, Seq, Wanted};
 use rankfs_namespace::{
     Area, Holders, Host, Obstacle, Plan, RemoteRows, ShareKind, Step, TaskName, Use, View, Visitor, Writer,
-    rows::SessionNo,
+    rows::{SessionNo, scope_of_links},
 };
 use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource};
 
@@ -108,7 +108,13 @@ impl Host for RankHost<'_> {
 
     fn lease(&mut self, resource: Resource, scope: Ino, seen: Seq, worth_a_grant: bool) -> bool {
         let Some(lessor) = &mut self.lessor else { return false };
-        let steady = seen <= self.db.durable() && !self.locks.holders(resource).may_change_it();
+        // A lost share has had its revokes, and comes back with none.
+        let ledger = self.db.ledger();
+        let is_owed = |dir| ledger.owing_coordinator_in(Some(dir), ShareKind::Unanswered).is_some();
+        let steady = seen <= self.db.durable()
+            && !is_owed(scope)
+            && !is_owed(scope_of_links(scope))
+            && !self.locks.holders(resource).may_change_it();
         self.coherence.lease(
             lessor,
             self.db.ledger(),

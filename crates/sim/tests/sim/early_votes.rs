@@ -46,7 +46,7 @@ fn change_past_a_stalled_participant() -> Staged {
             unlink(d1, &format!("input {round}")),
             rename((d1, round), (d0, round)),
         ];
-        changes.into_iter().for_each(|change| _ = scene.promptly(A, change, millis(100)));
+        changes.into_iter().for_each(|change| scene.promptly(A, change, millis(100)));
     }
     Staged { scene, reference, popular }
 }
@@ -110,7 +110,7 @@ fn only_the_directories_of_lost_shares_wait_for_their_coordinator() {
 }
 
 #[test]
-fn a_lost_link_to_a_popular_file_holds_up_its_writers_and_none_of_its_readers() {
+fn a_lost_link_to_a_popular_file_holds_up_changes_and_none_of_its_readers() {
     let Staged { mut scene, popular, .. } = change_past_a_stalled_participant();
     let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
     scene.heal();
@@ -124,10 +124,20 @@ fn a_lost_link_to_a_popular_file_holds_up_its_writers_and_none_of_its_readers() 
     let (coordinator, others) = (scene.server(1), scene.servers.clone());
     let apart = scene.block(coordinator, &others);
     lose_the_participant_and_its_witness(&mut scene);
-    let (lookup, removal) = (scene.begin_lookup(B, d0, "popular"), scene.begin(C, unlink(d0, "popular")));
+    let (lookup, removal) = (scene.begin_lookup(B, d0, "popular"), scene.begin(C, unlink(d0, "first")));
     scene.expect("it is found", seconds(3), |cluster| cluster.history.records[lookup].is_finished());
     scene.stays_blocked(removal, millis(500));
+    // The share comes back with no revoke, so these must not leave the count in a cache.
+    let links = |scene: &mut Scene| match scene.by(B).read(Read::GetAttr { node: popular }) {
+        Ok(Value::Attr(attr)) => attr.counts.links,
+        other => panic!("{other:?}"),
+    };
+    for _ in 0..10 {
+        scene.run_for(millis(300));
+        assert_eq!(links(&mut scene), 4);
+    }
     scene.lift(apart);
     scene.finish(lost);
+    assert_eq!(links(&mut scene), 5);
     scene.end();
 }
