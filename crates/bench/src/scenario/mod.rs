@@ -26,6 +26,7 @@ mod silent;
 mod slow_store;
 mod small_files;
 mod storm;
+mod streams;
 mod trees;
 mod workflow;
 mod worst_day;
@@ -51,6 +52,8 @@ pub enum Scenario {
     Programs,
     /// Through mounts, beside the local disk: software trees, task directories, conda and a workflow, each at two sizes
     Trees,
+    /// Through mounts, beside the local disk: writing, reading and querying one file, at two sizes
+    Streams,
     /// Through mounts: pages of a large file are written at random, each with fsync, and then read at random
     RandomIo,
     /// Through mounts: time a program of your own, named after --. It is given a stage and a directory on each mount
@@ -116,6 +119,7 @@ impl Scenario {
             Scenario::Workflow => (warm(4), workflow::run),
             Scenario::Programs => (warm(4), programs::run),
             Scenario::Trees => (warm(4), trees::run),
+            Scenario::Streams => (warm(1), streams::run),
             Scenario::RandomIo => (warm(1), random_io::run),
             Scenario::Command => (warm(4), command::run),
             Scenario::Pipeline => (warm(4), pipeline::run),
@@ -150,6 +154,7 @@ impl Scenario {
             Scenario::Workflow
                 | Scenario::Programs
                 | Scenario::Trees
+                | Scenario::Streams
                 | Scenario::RandomIo
                 | Scenario::Command
         );

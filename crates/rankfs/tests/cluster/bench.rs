@@ -221,6 +221,16 @@ fn real_programs_and_a_workflow_run_through_mounts_and_check_their_results() {
 }
 
 #[test]
+fn streams_are_timed_at_two_sizes_beside_the_disk() {
+    let streams = finish(start("streams --mounts 2 --scale 0.01"));
+    assert!(
+        ["small_write_s_on_disk", "large_query_times_the_disk"]
+            .iter()
+            .all(|name| is_positive(&streams[name]))
+    );
+}
+
+#[test]
 fn trees_are_timed_at_two_sizes_beside_the_disk() {
     let trees = finish(start("trees --ranks 1 --mounts 2 --scale 0.01 --stages scan"));
     assert!(
