@@ -136,6 +136,9 @@ impl Mount {
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);
+        if let Err(error) = entry.set_read_ahead(filesystem::READ_AHEAD_BYTES) {
+            tracing::debug!("the kernel will read ahead only a little: {error}");
+        }
         Ok(Mount { session, tripwire, shared, entry, accepts_unsaved_syncs, fallback })
     }
 

@@ -272,6 +272,8 @@ impl Contents {
             }
             Notice::Settled { .. } | Notice::Deposited { .. } | Notice::Carried { .. } => {}
             Notice::SessionEnded(end) => {
+                // A lost change or a restore gives a version to other contents, and either ends the session.
+                self.layouts = Layouts::new(self.settings.layout_bytes);
                 if end.why == Ending::Evicted {
                     self.files.values_mut().for_each(|file| file.has_outlasted_an_eviction = true);
                 }
@@ -428,7 +430,6 @@ impl Contents {
         if self.files[&ino].is_unused() {
             self.retired_serial = self.retired_serial.max(self.files[&ino].backlog.last_serial());
             self.files.remove(&ino);
-            self.layouts.forget(ino);
             client.let_go(ino);
         }
     }

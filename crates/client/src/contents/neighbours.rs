@@ -112,7 +112,7 @@ impl Contents {
         for Layout { ino, core, extents } in layouts {
             mark!("contents: a file is read ahead of its opening");
             if core.size <= self.settings.fetch_step_bytes as u64 {
-                self.fetcher.prefetch(&mut self.outbox, share, &extents);
+                self.fetcher.prefetch(&mut self.outbox, share, &extents, false);
             }
             self.layouts.insert(ino, 0, Extents { core, extents, next_chunk: None });
         }

@@ -199,6 +199,7 @@ async fn connect(dir: &Path, mut settings: rankfs_client::Options, options: &Opt
 fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let (client, options) = settings(dir, args)?;
     args.daemon.prepare_process();
+    crate::allocator::keep_buffers();
     let runtime =
         Builder::new_current_thread().max_blocking_threads(MAX_WAITING_THREADS).enable_all().build()?;
     let served = runtime.block_on(async {
