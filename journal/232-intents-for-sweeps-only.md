@@ -23,4 +23,10 @@ Only sweeping keeps that alive. A session that works in many directories gets an
 **What went wrong.** A script that earned its subtree by three creates was given three unlinks, and its planted breach then went unnoticed. I blamed a wait for inode numbers, and then a cold count of branches.
 But with its tiny cache any row on the way up can be cold, and that branch is then not counted. The script now has a real cache, and asserts that it has the intent.
 
-**Measured.** The stranger's read took 0.0 s.
+**Measured.** The stranger's read took 0.0 s. Changes that waited for the store for lack of an intent, through a mount, once each:
+
+| | Changes | Before | After |
+|---|---|---|---|
+| `cp -al` of Python's library, with 95 directories | 1,881 | 11 | 24 |
+| `rm -r` of it | 1,501 | 10 | 19 |
+| `rm -r` of 200 directories of three files | 801 | 8 | 46 |

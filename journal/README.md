@@ -180,6 +180,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 230 [Racks](230-racks.md)
 - 231 [Judging servers by their service](231-judging-by-service.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
+- 233 [Overlapping the timers of a takeover](233-overlapping-the-timers.md)
 - 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
 
 ## Bugs
