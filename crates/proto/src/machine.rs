@@ -18,20 +18,26 @@ pub struct Job<T> {
     pub future: Pin<Box<dyn Future<Output = T> + Send>>,
     /// It computes for long stretches, and must not share a thread with sockets.
     pub heavy: bool,
+    /// A rank serves nobody until this heavy job is done, so it gives way to nothing.
+    pub is_pressing: bool,
 }
 
 impl<T: 'static> Job<T> {
     pub fn light(future: impl Future<Output = T> + Send + 'static) -> Job<T> {
-        Job { future: Box::pin(future), heavy: false }
+        Job { future: Box::pin(future), heavy: false, is_pressing: false }
     }
 
     pub fn heavy(future: impl Future<Output = T> + Send + 'static) -> Job<T> {
-        Job { future: Box::pin(future), heavy: true }
+        Job { future: Box::pin(future), heavy: true, is_pressing: false }
     }
 
     pub fn map<U>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Job<U> {
         let future = self.future;
-        Job { future: Box::pin(async move { wrap(future.await) }), heavy: self.heavy }
+        Job {
+            future: Box::pin(async move { wrap(future.await) }),
+            heavy: self.heavy,
+            is_pressing: self.is_pressing,
+        }
     }
 }
 

@@ -181,6 +181,7 @@ impl<L: Ledger> Database<L> {
                 || chain.label.is_some_and(|label| label.handover == Some(Handover::NoLeaseLeft)));
         let abandoned = chain.label.map_or(0, |label| label.abandoned)
             + if end.is_abandoned { end.offset - at.offset } else { 0 };
+        let excused = chain.longest_term(checkpoint.position.volume);
         Database {
             witnessed: 0,
             owner: Owner::default(),
@@ -196,6 +197,7 @@ impl<L: Ledger> Database<L> {
             checkpoints: Checkpoints::new(
                 checkpoint,
                 at,
+                excused,
                 end.sealed_at + tuning.tidy_after * garbage::ROUTINE_LISTING,
             ),
             compactions: Compactions::default(),

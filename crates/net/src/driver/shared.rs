@@ -236,7 +236,8 @@ impl<M: Machine + Send + 'static> Shared<M> {
     async fn run(self: Arc<Self>, job: Job<M::Done>) {
         let work = AssertUnwindSafe(job.future).catch_unwind().map(|done| done.unwrap_or_else(|_| abort()));
         let done = if job.heavy {
-            threads::heavy().spawn(self.stopped.clone().run_until_cancelled_owned(work)).await.ok().flatten()
+            let threads = if job.is_pressing { threads::for_replay() } else { threads::heavy() };
+            threads.spawn(self.stopped.clone().run_until_cancelled_owned(work)).await.ok().flatten()
         } else {
             Some(work.await)
         };

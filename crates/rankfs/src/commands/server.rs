@@ -47,6 +47,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let ClusterConfig { monitors, tuning, .. } = config;
     let credential = daemon::credential(dir, Role::Server)?;
     args.daemon.prepare_process();
+    rankfs_net::start_threads_for_replay();
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
     let listener = daemon::listen(&args.listen)?;
     let bound = listener.local_addr()?;
