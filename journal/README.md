@@ -182,6 +182,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
 - 233 [Overlapping the timers of a takeover](233-overlapping-the-timers.md)
 - 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
+- 236 [Taking handshakes and maps out of a takeover](236-spare-connections-and-map-updates.md)
+- 237 [A quicker replay, and an allowance that does not compound](237-bounding-the-replay.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.

@@ -90,6 +90,7 @@ impl ClientMachine {
         let reason = if let Error::Refused(reason) = &refusal { reason.clone() } else { refusal.to_string() };
         self.monitors.close(&mut self.env);
         self.appeals.close(&mut self.env);
+        self.close_spares();
         self.fail_reads(&refusal);
         while let Some(&rank) = self.sessions.keys().next() {
             self.end_session(rank, Ending::Refused(reason.clone()), None);
@@ -157,6 +158,7 @@ impl ClientMachine {
         self.fail_resting(&Error::Closed);
         self.goodbyes.give_up(&mut self.env);
         self.monitors.close(&mut self.env);
+        self.close_spares();
         self.appeals.close(&mut self.env);
         self.finish_syncs();
         let lost = self.check_nothing_lost().err();

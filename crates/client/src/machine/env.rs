@@ -8,7 +8,10 @@ use rankfs_proto::{
     machine::{Conn, Effect},
 };
 
-use super::{Config, Notice, Out, Stats, Ticket, Value, pages::PageLeases, programs::Programs, waits::Waits};
+use super::{
+    Config, Notice, Out, Stats, Ticket, Value, pages::PageLeases, programs::Programs, spares::Spares,
+    waits::Waits,
+};
 use crate::Result;
 
 /// Who is at the far end of a connection. It is kept in the low bits of the connection's number.
@@ -46,6 +49,7 @@ pub(super) struct Env {
     pub waits: Waits,
     pub programs: Programs,
     pub pages: PageLeases,
+    pub spares: Spares,
     serial: u64,
 }
 
@@ -64,6 +68,7 @@ impl Env {
             waits: Waits::default(),
             programs: Programs::default(),
             pages: PageLeases::default(),
+            spares: Spares::default(),
             serial: 0,
         }
     }

@@ -38,7 +38,7 @@ pub(super) struct Link {
     welcomed: bool,
     /// The newest seen.
     epoch: Epoch,
-    /// When this connection was dialed.
+    /// When this connection was dialed, or taken from the spares. Its hello was sent then.
     pub dialed_at: Instant,
     /// The last sign of life from the rank, or news of a new holder.
     heard_at: Instant,
@@ -183,7 +183,8 @@ impl Link {
         let Some(holder) = slot.holder.as_ref().filter(|_| self.is_down() && env.is_due(self.next_at)) else {
             return false;
         };
-        self.conn = Some(env.dial(Peer::Rank(rank), holder.address.clone()));
+        let spare = env.spares.take(rank, &holder.address);
+        self.conn = Some(spare.unwrap_or_else(|| env.dial(Peer::Rank(rank), holder.address.clone())));
         self.dialed_at = env.now;
         self.unanswered_since = Some(env.now);
         self.next_at = env.now + env.jitter(RENEW_EVERY);

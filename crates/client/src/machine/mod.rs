@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `monitors` | keeps the rank map fresh |
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
+//! | `spares` | connections to standbys, made ahead of a takeover |
 //! | `session`, `window`, `shares`, `deferrals` | one rank's requests: joining, sending in turns by user, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
 //! | `pages` | leases on the file contents that a mount's kernel keeps |
@@ -49,6 +50,7 @@ mod sequences;
 mod session;
 mod shadows;
 mod shares;
+mod spares;
 mod stop;
 mod syncs;
 mod tokens;
@@ -353,10 +355,11 @@ impl ClientMachine {
     fn on_message(&mut self, conn: Conn, message: Message) {
         match (Peer::of(conn), message) {
             (Peer::Monitor, Message::Control(control)) => match *control {
-                Control::Map(map) => {
-                    self.monitors.on_map(conn, map.version, &mut self.env);
-                    self.on_map(map);
-                    self.review_unmapped();
+                Control::Map(map) => self.hear_map(conn, map),
+                Control::MapUpdate(update) => {
+                    if let Some(map) = self.monitors.on_update(conn, &update) {
+                        self.hear_map(conn, map);
+                    }
                 }
                 Control::Lull(lull) => {
                     let there = self.sessions.values_mut().filter(|session| session.host == lull.rank);
@@ -368,6 +371,12 @@ impl ClientMachine {
             (Peer::Rank(rank), Message::ToClient(message)) => self.on_rank_message(rank, conn, message),
             _ => tracing::debug!(?conn, "ignoring a message that is not for a client"),
         }
+    }
+
+    fn hear_map(&mut self, conn: Conn, map: Arc<RankMap>) {
+        self.monitors.on_map(conn, &map, &mut self.env);
+        self.on_map(map);
+        self.review_unmapped();
     }
 
     fn on_map(&mut self, map: Arc<RankMap>) {
@@ -480,7 +489,10 @@ impl ClientMachine {
             }
             Peer::Rank(rank) => match self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) {
                 Some(session) => session.link.on_closed(&mut self.env),
-                None => self.goodbyes.on_closed(conn, &mut self.env),
+                None => {
+                    self.env.spares.on_closed(conn);
+                    self.goodbyes.on_closed(conn, &mut self.env);
+                }
             },
         }
     }
@@ -501,6 +513,7 @@ impl ClientMachine {
         }
         if self.shut_out.is_none() {
             self.review_waits();
+            self.review_spares();
             self.ask_after_locks();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
             let sessions = self.sessions.values().map(Box::as_ref);
