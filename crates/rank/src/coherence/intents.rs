@@ -293,16 +293,19 @@ impl Coherence {
         }
     }
 
-    pub fn drop_idle_intents(&mut self, cx: &mut Context) {
-        let (now, intents) = (cx.now.instant, &mut self.intents);
+    pub fn age_intents(&mut self, now: Instant) {
+        let intents = &mut self.intents;
         intents.idle_at.retain(|_, idle_at| now < *idle_at);
         intents.branches.retain(|_, branches| now < branches.until);
         intents.works_until.retain(|_, until| now < *until);
         intents.linkers.retain(|_, linker| now < linker.idle_at);
-        let ledger = cx.db.ledger();
-        let present = ledger.sessions.iter().filter(|(session, _)| !ledger.owe_replays.contains(session));
+    }
+
+    pub fn drop_idle_intents(&self, cx: &mut Context, slice: &[SessionNo]) {
+        let (ledger, intents) = (cx.db.ledger(), &self.intents);
+        let present = ledger.among(slice).filter(|(session, _)| !ledger.owe_replays.contains(session));
         let held =
-            present.flat_map(|(&session, record)| record.intents.keys().map(move |&dir| (session, dir)));
+            present.flat_map(|(session, record)| record.intents.keys().map(move |&dir| (session, dir)));
         // The rest are still idle at the next upkeep.
         let idle = held.filter(|intent| !intents.idle_at.contains_key(intent)).take(cx.budget.limits().step);
         let edits: Vec<_> = idle.map(|(session, dir)| Edit::DropIntent { session, dir }).collect();

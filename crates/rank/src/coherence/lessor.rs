@@ -154,8 +154,8 @@ impl Coherence {
 
     /// The edit follows every grant that counted at once. One whose grants a predecessor may have lost is emptying its
     /// cache, and stops roaming when it has.
-    pub fn stop_roaming(&mut self, cx: &mut Context) {
-        let roamers = cx.db.ledger().sessions.iter().filter(|(_, record)| record.roams).map(|(&no, _)| no);
+    pub fn stop_roaming(&mut self, cx: &mut Context, slice: &[SessionNo]) {
+        let roamers = cx.db.ledger().among(slice).filter(|(_, record)| record.roams).map(|(no, _)| no);
         let has_stopped =
             |cache: &SessionCache| cache.roaming.until <= cx.now.instant && !cache.revokes.is_emptying();
         let stopped = roamers.filter(|no| self.sessions.get(no).is_some_and(has_stopped));

@@ -13,6 +13,7 @@ mod overtaken;
 mod queries;
 mod status;
 mod tasks;
+mod upkeep;
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,7 +27,7 @@ use rankfs_proto::{
     Core, Counts, Epoch, Handle, Ino, Instant, Kind, Message, Now, RankId,
     access::Node,
     control::{Phase, RankCounters, RankMap},
-    hash::HashMap,
+    hash::{HashMap, HashSet},
     machine::{Effect, Event, Machine},
     probe::Breach,
     session::ToClient,
@@ -118,6 +119,7 @@ pub struct Rank {
     lock_holders: LockHolders,
     lock_waiters: LockWaiters,
     programs: Programs,
+    upkeep: upkeep::Upkeep,
 
     may_be_out_of_reach: bool,
     map_changed: bool,
@@ -193,6 +195,7 @@ impl Rank {
             ready_pages: ReadyPages::default(),
             may_be_out_of_reach: false,
             overtaken: <_>::default(),
+            upkeep: <_>::default(),
             map_changed: true,
             is_store_full: false,
             durable: cx.db.durable(),
@@ -206,7 +209,7 @@ impl Rank {
         if rank.cx.id == 0 && rank.cx.db.ledger().inodes == 0 {
             rank.make_root();
         }
-        rank.sessions.measure_accounts(&mut rank.cx, &rank.coherence);
+        rank.sessions.measure_accounts(&rank.cx, &rank.coherence, &Vec::from_iter(rank.sessions.numbers()));
         rank.txns.resolve(&mut rank.cx);
         rank
     }
@@ -239,9 +242,8 @@ impl Rank {
         self.sessions.has_lately_counted_silence(self.cx.now.instant)
     }
 
-    /// With repeats.
-    pub fn nodes_heard_within(&self, time: Duration) -> impl Iterator<Item = Node> {
-        self.sessions.nodes_heard_since(self.cx.now.instant.minus(time))
+    pub fn nodes_heard_lately(&self) -> &HashSet<Node> {
+        &self.upkeep.contacts.nodes
     }
 
     pub fn offer_witnesses(&mut self, addresses: &[String]) {
@@ -339,10 +341,8 @@ impl Rank {
             self.txns.remind(&mut self.cx, None);
             self.txns.drop_idle_intents(&mut self.cx);
             self.coherence.fit_leases_to_the_store(&mut self.cx);
-            self.judge_silence();
-            self.sessions.measure_accounts(&mut self.cx, &self.coherence);
-            self.coherence.drop_idle_intents(&mut self.cx);
-            self.coherence.stop_roaming(&mut self.cx);
+            self.coherence.age_intents(self.cx.now.instant);
+            self.begin_round();
             self.programs.sweep(&self.cx);
         }
     }
@@ -365,6 +365,7 @@ impl Rank {
         if self.next_tick <= self.cx.now.instant {
             self.tick();
         }
+        let upkeep_due = self.continue_round();
         if let Some(job) = self.cx.quarantine.poll(self.cx.now.instant) {
             self.cx.outbox.run(job.map(RankDone::Incidents));
         }
@@ -398,7 +399,12 @@ impl Rank {
             self.backlogged_at = Some(self.cx.now.instant);
             return self.cx.now.instant;
         }
-        self.next_tick.min(phase_ends).min(snapshot_due).min(background_due).min(self.cx.tasks.next_alarm())
+        self.next_tick
+            .min(upkeep_due)
+            .min(phase_ends)
+            .min(snapshot_due)
+            .min(background_due)
+            .min(self.cx.tasks.next_alarm())
     }
 }
 

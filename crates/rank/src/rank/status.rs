@@ -139,7 +139,7 @@ impl Rank {
         waits.extend(self.cx.deposits.trouble());
         waits.extend(self.absent_carriers());
         waits.extend(self.longest_block());
-        waits.extend(self.sessions.silent_clients(&self.cx));
+        waits.extend(self.upkeep.contacts.silent_clients(&self.cx));
         waits.extend(self.background.drain_waits_for(&self.cx));
         waits.extend(self.background.migration_waits_for(&self.cx));
         waits.extend(self.background.purge_waits_for(&self.cx, &self.sessions));

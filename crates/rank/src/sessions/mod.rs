@@ -24,6 +24,7 @@ use rankfs_proto::{
     time::outwait,
 };
 
+pub use self::silence::Contacts;
 use self::stragglers::Stragglers;
 use crate::{
     accounts::{Account, Charge},
@@ -199,11 +200,17 @@ impl Sessions {
         }
     }
 
-    pub fn measure_accounts(&self, cx: &mut Context, coherence: &Coherence) {
-        let records = &cx.db.ledger().sessions;
-        cx.accounts.measure(self.sessions.iter().filter_map(|(&no, session)| {
-            Some((&session.account, &**records.get(&no)?, coherence.capabilities_of(no)))
-        }));
+    /// Those that have not ended.
+    fn among<'a>(&'a self, slice: &'a [SessionNo]) -> impl Iterator<Item = (SessionNo, &'a Session)> {
+        slice.iter().filter_map(|no| Some((*no, self.sessions.get(no)?)))
+    }
+
+    pub fn measure_accounts(&self, cx: &Context, coherence: &Coherence, slice: &[SessionNo]) {
+        for (no, session) in self.among(slice) {
+            if let Some(record) = cx.db.ledger().sessions.get(&no) {
+                cx.accounts.measure(&session.account, record, coherence.capabilities_of(no));
+            }
+        }
     }
 
     pub fn tell_all_welcomed(&self, cx: &mut Context, message: ToClient) {
