@@ -131,6 +131,10 @@ impl Session {
                     );
                 }
             }
+            ToClient::Outline { census, .. } if env.mood.answers_censuses => {
+                self.send(ToRank::Knows { census, parts: env.rng.random() }, env)
+            }
+            ToClient::MayRest(_) => self.send(ToRank::Rests, env),
             ToClient::WriterCensus(census) if env.mood.answers_censuses => {
                 let claims = env.inventor.inodes().into_iter().map(|file| (file, None));
                 self.send(ToRank::Writing { census, open: claims.collect() }, env);

@@ -186,6 +186,10 @@ pub enum Breach {
     HeldTreeGoes,
     /// An answer to the census stays good, although its client has opened the file since.
     StaleCensus,
+    /// A client says that it knows no part of a census's outline.
+    NothingSeen,
+    /// A rank holds the rest that it has allowed against its client.
+    RestIsSilence,
     /// Ranks cut a snapshot as soon as they are told to, and go on with their changes and transactions.
     UnpausedSnapshot,
     /// A snapshot does not wait for clients that alone know of their early replies.

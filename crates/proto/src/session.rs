@@ -5,7 +5,8 @@
 //! **Joining.** The client dials the holder in its newest rank map, never returns to an older epoch,
 //! and sends `Hello`, each `Replay`, each `Rejoin` and `Ready`. It sends requests only after
 //! `Welcome`, starting with those that were never answered. It renews from `Hello` on, every
-//! `RENEW_EVERY`, answered or not: that is how the rank knows that it lives.
+//! `RENEW_EVERY`, answered or not: that is how the rank knows that it lives. A crowded rank says that it `MayRest`. A session
+//! with no lock then lets its changes stand for renewals, and says that it `Rests` once it has none open.
 //!
 //! **Changes** are numbered from 0 without gaps, and at most `WINDOW` are open at once. One is forgotten
 //! only once it is safe. Early replies become safe, and are replayed, in the order of their arrival.
@@ -90,7 +91,21 @@ pub struct Candidates {
     pub are_trees: bool,
 }
 
+/// A bit for each part of an outline, from the lowest up.
+pub type PartsMask = u64;
+
+/// Inodes that one session has made at about one time share it.
+pub fn stretch_of(ino: Ino) -> Ino {
+    Ino(ino.0 >> 12)
+}
+
 impl Candidates {
+    pub fn parts_with(outline: &[Candidates], is_known: impl Fn(Ino) -> bool) -> PartsMask {
+        let known =
+            (0..PartsMask::BITS).zip(outline).filter(|(_, stretches)| stretches.iter().any(&is_known));
+        known.map(|(bit, _)| 1 << bit).sum()
+    }
+
     pub fn new(inodes: &[Ino], are_trees: bool) -> Candidates {
         let before = [&Ino(0)].into_iter().chain(inodes);
         let distances = inodes.iter().zip(before).map(|(ino, before)| ino.0.wrapping_sub(before.0)).collect();
@@ -201,6 +216,13 @@ pub enum ToRank {
         sent: Instant,
         acked: Acked,
     },
+    /// Its renewals will be as rare as `MayRest` allows, until its next change or connection.
+    Rests,
+    /// Answers an `Outline`. The client has met no inode of the other parts, and caches nothing from answers that are still due.
+    Knows {
+        census: u64,
+        parts: PartsMask,
+    },
     /// Answers every `Revoke` up to this serial.
     Revoked {
         serial: u64,
@@ -272,6 +294,17 @@ pub enum ToRank {
     Carried(Vec<Deposit>),
 }
 
+impl ToRank {
+    /// The new change that it asks for.
+    pub fn request(&self) -> Option<&Request> {
+        match self {
+            ToRank::Change(request) => Some(request),
+            ToRank::Carrying { request, .. } => Some(request),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToClient {
     /// The session is durable and so is every replay. This also grants a lease from `Hello::sent`.
@@ -309,6 +342,13 @@ pub enum ToClient {
     Renewed {
         sent: Instant,
         lease: Option<Duration>,
+    },
+    /// How long a session with no lock may leave between renewals, on this connection.
+    MayRest(Option<Duration>),
+    /// A question of a census: the [stretches](stretch_of) of each of several parts. Answer with `Knows`.
+    Outline {
+        census: u64,
+        parts: Arc<[Candidates]>,
     },
     /// No resources means all. It may come before `Welcome`. Serials start anew with each connection.
     Revoke {

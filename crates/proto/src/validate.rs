@@ -76,6 +76,8 @@ impl ToRank {
             ToRank::Writing { open, .. } => at_most(open, MAX_WRITERS, Errno::TooBig),
             ToRank::Renew { acked, .. } => acked.check(),
             ToRank::Ready
+            | ToRank::Rests
+            | ToRank::Knows { .. }
             | ToRank::Revoked { .. }
             | ToRank::LocksKept { .. }
             | ToRank::LockGivenUp { .. }

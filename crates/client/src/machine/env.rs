@@ -39,6 +39,7 @@ pub(super) struct Env {
     pub config: Config,
     /// The same in all of this client's sessions.
     pub secret: u64,
+    pub seen: super::seen::Seen,
     pub now: Instant,
     /// When timers next fire.
     pub wake: Instant,
@@ -59,6 +60,7 @@ impl Env {
         Env {
             config,
             secret: rng.random(),
+            seen: <_>::default(),
             now: Instant(0),
             wake: Instant(0),
             rng,

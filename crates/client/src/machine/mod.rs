@@ -46,6 +46,7 @@ mod recent;
 mod routes;
 mod scans;
 mod sealed;
+mod seen;
 mod sequences;
 mod session;
 mod shadows;
@@ -411,6 +412,7 @@ impl ClientMachine {
             return;
         };
         session.link.heard(env);
+        env.seen.note_message(&message);
         self.censuses.note_progress(rank, &message, &mut session.link);
         match message {
             ToClient::Welcome if session.link.is_welcomed() => {}
@@ -451,6 +453,11 @@ impl ClientMachine {
             ToClient::RecallSize(file) => self.on_size_recall(rank, file),
             ToClient::SizeUnleased(file) => self.on_size_unleased(rank, file),
             ToClient::PagesRefused(file) => self.on_pages_refused(file),
+            ToClient::MayRest(rest) => {
+                session.link.may_rest = rest;
+                env.wake_by(env.now);
+            }
+            ToClient::Outline { census, parts } => self.on_outline(rank, census, &parts),
             ToClient::Candidates(candidates) => session.candidates = candidates,
             ToClient::Census(census) => self.on_census(rank, conn, census),
             ToClient::WriterCensus(census) => self.on_writer_census(conn, census, Bound::Unbounded),
@@ -508,7 +515,8 @@ impl ClientMachine {
             let (held, writing) = (&self.held, &self.writing);
             let speak =
                 |link: &_, env: &mut _| self.censuses.speak_unasked(held, writing, &self.tokens, link, env);
-            session.tick(&self.routes.map, speak, &mut self.env);
+            let has_locks = session.link.may_rest.is_some() && self.locks.any_through(session.id);
+            session.tick(&self.routes.map, has_locks, speak, &mut self.env);
             worried |= session.is_overdue(&mut self.env);
         }
         if self.shut_out.is_none() {

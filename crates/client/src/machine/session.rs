@@ -7,7 +7,7 @@ use rankfs_proto::{
     Caller, Epoch, Ino, Instant, RankId, Resource,
     control::RankMap,
     mark,
-    ops::{Answer, Query},
+    ops::{Answer, Change, Query},
     probe::Breach,
     session::{Candidates, Deferred, MAX_RESOURCES, SessionToken, ToRank, WINDOW},
     time::CACHE_LEASE,
@@ -136,6 +136,7 @@ impl Session {
     pub fn ask(&mut self, asked: Asked, env: &mut Env) {
         self.get_busy(env);
         env.waits.sent(asked.ticket, self.id.rank);
+        env.seen.note(asked.query.subject());
         self.unasked.push(asked.caller.uid, asked);
         env.wake_by(env.now + OVERDUE);
         self.send_queries(env);
@@ -148,9 +149,18 @@ impl Session {
         self.send_changes(env);
     }
 
-    pub fn tick(&mut self, map: &RankMap, speak_unasked: impl FnOnce(&Link, &mut Env), env: &mut Env) {
+    pub fn tick(
+        &mut self,
+        map: &RankMap,
+        has_locks: bool,
+        speak_unasked: impl FnOnce(&Link, &mut Env),
+        env: &mut Env,
+    ) {
         let wanted_at = self.renewal_wanted_at();
-        if self.link.tick(wanted_at, env) {
+        if self.link.tick(wanted_at, has_locks, env) {
+            if !has_locks && !self.has_changes() {
+                self.link.begin_rest(env);
+            }
             self.cache.forget_revokes();
             if self.link.must_speak_unasked() {
                 speak_unasked(&self.link, env);
@@ -276,6 +286,8 @@ impl Session {
         while self.link.is_welcomed()
             && let Some(message) = self.window.open_next(&mut prepare)
         {
+            let is_lock = message.request().is_some_and(|it| matches!(it.change, Change::Lock { .. }));
+            self.link.on_change(is_lock, env);
             self.link.send(message, env);
             env.stats.requests_sent += 1;
         }

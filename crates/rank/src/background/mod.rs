@@ -5,6 +5,7 @@ mod balance;
 mod census;
 mod drain;
 mod purge;
+mod questions;
 mod row_scan;
 mod writers;
 
@@ -295,7 +296,11 @@ impl Background {
         let vacating_due = coherence.vacate(cx);
         let Background { exports, shadows, drain, purge, .. } = self;
         let busy = [&*exports, shadows, &drain.scan, &purge.scan].into_iter().any(RowScan::is_in_stride);
-        if busy || collecting { cx.now.instant } else { vacating_due }
+        if busy || collecting || purge.census().is_some_and(|census| census.is_beginning()) {
+            cx.now.instant
+        } else {
+            vacating_due
+        }
     }
 
     /// For a task that is in quarantine.

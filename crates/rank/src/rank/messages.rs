@@ -130,6 +130,9 @@ impl Rank {
         let (welcomed, serving) = (self.sessions.is_welcomed_on(no, conn), self.is_serving());
         let Rank { cx, coherence, sessions, background, takeover, .. } = self;
         sessions.hear(no, cx.now.instant);
+        if message.request().is_some() {
+            sessions.set_resting(no, false);
+        }
         match message {
             ToRank::Query { .. } | ToRank::Change(_) | ToRank::Carrying { .. } | ToRank::Deposit(_)
                 if !welcomed =>
@@ -174,6 +177,8 @@ impl Rank {
             ToRank::Renew { sent, acked } => {
                 sessions.renew(cx, coherence, (no, conn), sent, acked, serving && welcomed);
             }
+            ToRank::Rests => sessions.set_resting(no, true),
+            ToRank::Knows { census, parts } => background.note_known_parts(cx, (no, conn), census, parts),
             ToRank::Revoked { serial } => coherence.revokes_answered(cx, no, serial),
             ToRank::Release(resources) => coherence.release_in_bulk(no, &resources),
             ToRank::HoldPages(_) if sessions.identity(no).is_some_and(|it| it.path.is_some()) => {

@@ -70,6 +70,8 @@ pub struct Limits {
     pub silence: Duration,
     /// The balancer acts for a rank that has requests left waiting for this much of the time.
     pub short_from_percent: u32,
+    /// With twice this many sessions, a rank lets them rest, and purges less often and with outlines.
+    pub crowd: usize,
 }
 
 impl Default for Limits {
@@ -79,6 +81,7 @@ impl Default for Limits {
             memory: <_>::default(),
             silence: EVICT_REGARDLESS_AFTER,
             short_from_percent: 30,
+            crowd: 1000,
         }
     }
 }
@@ -175,7 +178,7 @@ impl Rank {
             catalog_change: (0, 0),
         };
         let mut coherence = Coherence::new(&cx);
-        let sessions = Sessions::inherit(&mut cx, &mut coherence, limits.silence);
+        let sessions = Sessions::inherit(&mut cx, &mut coherence, &limits);
         let mut rank = Rank {
             takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
             background: Background::new(

@@ -126,7 +126,7 @@ impl Sessions {
         self.end_absence(cx, no);
         cx.outbox.set_link(conn, Link::Client(no));
         let Some(session) = self.sessions.get_mut(&no) else { return };
-        session.conn = Some(conn);
+        (session.conn, session.may_rest, session.is_resting) = (Some(conn), None, false);
         session.stage = Stage::Rejoining(VecDeque::new());
         (session.attempt, session.identity) = (hello.attempt, Arc::new(identity));
         self.hear(no, cx.now.instant);

@@ -7,6 +7,7 @@ mod expulsion;
 mod join;
 mod leave;
 mod requests;
+mod rests;
 mod silence;
 mod stragglers;
 pub mod tokens;
@@ -27,6 +28,7 @@ use rankfs_proto::{
 pub use self::silence::Contacts;
 use self::stragglers::Stragglers;
 use crate::{
+    Limits,
     accounts::{Account, Charge},
     coherence::Coherence,
     context::Context,
@@ -47,6 +49,7 @@ pub struct Sessions {
     sessions: HashMap<SessionNo, Session>,
     /// Of a client that nobody waits for.
     longest_silence: Duration,
+    crowd: usize,
     stragglers: Stragglers,
     /// For how long the store has been stalled.
     stalled_for: Duration,
@@ -66,6 +69,9 @@ struct Session {
     heard: Instant,
     /// The same, with no silence excused.
     last_message_at: Instant,
+    /// What it has been told on this connection.
+    may_rest: Option<Duration>,
+    is_resting: bool,
     /// Until when it is known to live by its appeals, and not by what this holder has heard.
     vouched_until: Instant,
     /// How long it was silent to predecessors, until this holder first hears it.
@@ -115,6 +121,8 @@ impl Session {
             account,
             heard: now,
             last_message_at: now,
+            may_rest: None,
+            is_resting: false,
             vouched_until: Instant(0),
             inherited_silence: None,
             running: HashMap::default(),
@@ -135,7 +143,7 @@ impl Session {
 
 impl Sessions {
     /// Takes over the sessions in the ledger.
-    pub fn inherit(cx: &mut Context, coherence: &mut Coherence, longest_silence: Duration) -> Sessions {
+    pub fn inherit(cx: &mut Context, coherence: &mut Coherence, limits: &Limits) -> Sessions {
         let now = cx.now.instant;
         let sessions = cx.db.ledger().sessions.clone().into_iter().map(|(no, record)| {
             let account = cx.accounts.open(&record.credential);
@@ -147,7 +155,8 @@ impl Sessions {
         stragglers.note_outage(now);
         Sessions {
             sessions: sessions.collect(),
-            longest_silence,
+            longest_silence: limits.silence,
+            crowd: limits.crowd,
             stragglers,
             stalled_for: Duration::ZERO,
             counted_silence_at: None,
@@ -164,8 +173,8 @@ impl Sessions {
         self.rows_written
     }
 
-    pub fn connections(&self) -> impl Iterator<Item = (SessionNo, Conn)> {
-        self.sessions.iter().filter_map(|(&no, session)| Some((no, session.conn?)))
+    pub fn conn(&self, no: SessionNo) -> Option<Conn> {
+        self.sessions.get(&no)?.conn
     }
 
     pub fn welcomed_conn(&self, no: SessionNo) -> Option<Conn> {
@@ -241,6 +250,7 @@ impl Sessions {
             // and hold up the replies behind it.
             let length = length.checked_sub(outwait(cx.outbox.lease().lacking(cx.now.instant)));
             cx.send_without_lease(conn, ToClient::Renewed { sent, lease: length });
+            self.offer_rest(cx, no, conn);
         }
         if !lease || !cx.has_lease() {
             cx.outbox.send_at_once(conn, ToClient::Renewed { sent, lease: None });

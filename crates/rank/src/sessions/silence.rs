@@ -61,13 +61,13 @@ impl Contacts {
 impl Session {
     /// For administrators, who should see it grow although the client appeals.
     pub fn silence(&self, now: Instant) -> Duration {
-        self.inherited_silence.unwrap_or_default().proven + (now - self.heard)
+        self.inherited_silence.unwrap_or_default().proven + (now - self.silent_since())
     }
 
     /// As a holder that is caught up would journal it.
     fn absence(&self, now: Instant) -> Absence {
         let (earlier, since) =
-            (self.inherited_silence.unwrap_or_default(), now - self.heard.max(self.vouched_until));
+            (self.inherited_silence.unwrap_or_default(), now - self.silent_since().max(self.vouched_until));
         Absence { proven: earlier.proven + since, total: earlier.total + since }
     }
 
@@ -111,7 +111,8 @@ impl Session {
     /// Returns its silence if it is a straggler, as each is that follows a takeover.
     pub fn hear(&mut self, now: Instant) -> Option<Duration> {
         self.last_message_at = now;
-        let silence = now - std::mem::replace(&mut self.heard, now);
+        let silence = now - self.silent_since();
+        self.heard = now;
         (self.inherited_silence.take().is_some() || silence >= STRAGGLING).then_some(silence.max(STRAGGLING))
     }
 }
@@ -167,7 +168,7 @@ impl Sessions {
             let appeals = it.vouched_until > it.heard && now - it.vouched_until < REPORT_AFTER;
             if now - it.heard < REPORT_AFTER {
                 contacts.nodes.extend(it.inherited_silence.is_none().then(|| it.identity.node()));
-            } else if it.conn.is_some() || appeals {
+            } else if now - it.silent_since() >= REPORT_AFTER && (it.conn.is_some() || appeals) {
                 contacts.silent.push(no);
             }
         }
@@ -182,7 +183,9 @@ impl Sessions {
 
     /// Whether this holder would have heard that session by now.
     fn is_caught_up(&self, cx: &Context, session: &Session) -> bool {
-        !self.stragglers.may_hide(cx.now.instant, cx.now.instant - session.heard.max(session.vouched_until))
+        !self
+            .stragglers
+            .may_hide(cx.now.instant, cx.now.instant - session.silent_since().max(session.vouched_until))
     }
 
     pub fn judge_silence(

@@ -118,6 +118,9 @@ impl Plan {
         if plan.episodes % 2 == 0 {
             plan.shape.limits.silence = EVICT_AFTER;
         }
+        if plan.episodes % 3 == 0 {
+            plan.shape.limits.crowd = 1;
+        }
         plan
     }
 

@@ -10,8 +10,8 @@ use rankfs_sim::{
 };
 
 use crate::{
-    absent_clients, bounds, cache_leases, censuses, cross_rank, evictions, exactly_once, fencing, garbage,
-    order, page_leases, shared_directories, snapshots, stops, store_limits, witnesses,
+    absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
+    garbage, order, page_leases, shared_directories, snapshots, stops, store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -138,6 +138,19 @@ fn eager_safe() {
 #[test]
 fn no_replay() {
     is_noticed(Breach::NoReplay, absent_clients::return_at_40_seconds);
+}
+
+#[test]
+fn nothing_seen() {
+    is_noticed(Breach::NothingSeen, crowds::an_outline_spares_an_open_file_and_no_other);
+}
+
+#[test]
+fn rest_is_silence() {
+    is_noticed_by_script(
+        Breach::RestIsSilence,
+        crowds::a_rest_takes_nothing_from_the_outage_that_a_client_outlives,
+    );
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod checker;
 mod confined;
 mod counts;
 mod cross_rank;
+mod crowds;
 mod damaged_rows;
 mod doors;
 mod early_votes;

@@ -139,6 +139,11 @@ impl Table {
         }
     }
 
+    /// Nothing is cached from the answers to requests that have been sent so far.
+    pub fn distrust_answers_due(&mut self) {
+        self.invalidations.invalidate_all();
+    }
+
     /// The capabilities to claim on a new connection.
     pub fn reclaim(&mut self) -> Vec<Resource> {
         let before = self.slots.len();
