@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     connection,
-    engine::{Engine, Gauge},
+    engine::{Engine, Gauge, TurnDue},
     link::{Home, Link},
     panics::{AbortOnPanic, abort},
     threads::{self, FlushBatch, Threads},
@@ -145,7 +145,8 @@ impl<M: Machine + Send + 'static> Shared<M> {
     /// One connection's arrivals keep their order, provided that all are equally urgent.
     pub fn submit(self: &Arc<Self>, arrival: Arrival<M::Done>, urgent: bool) {
         let declined = match &self.engine {
-            Some(engine) => engine.offer(arrival, urgent),
+            Some(engine) if urgent => engine.offer_urgent(arrival),
+            Some(engine) => return self.gather(engine, arrival),
             None => Some(arrival),
         };
         if let Some(arrival) = declined {
@@ -153,8 +154,40 @@ impl<M: Machine + Send + 'static> Shared<M> {
         }
     }
 
+    fn gather(self: &Arc<Self>, engine: &Engine<M::Done>, arrival: Arrival<M::Done>) {
+        match engine.gather(arrival) {
+            Some(TurnDue::Now) => self.turn_for_gathered(),
+            Some(TurnDue::AfterOtherSockets) => {
+                // A new task goes behind those that are ready.
+                let shared = self.clone();
+                tokio::spawn(async move {
+                    threads::note_work();
+                    shared.turn_for_gathered()
+                });
+            }
+            None => {}
+        }
+    }
+
+    fn turn_for_gathered(self: &Arc<Self>) {
+        if let Some(engine) = &self.engine {
+            let core = self.lock();
+            let arrivals = engine.take_gathered();
+            if !arrivals.is_empty() {
+                self.turn_with(core, |core, now| arrivals.into_iter().for_each(|it| core.take_in(now, it)));
+            }
+        }
+    }
+
     pub fn turn<R>(self: &Arc<Self>, act: impl FnOnce(&mut Core<M>, Now) -> R) -> R {
-        let mut core = self.lock();
+        self.turn_with(self.lock(), act)
+    }
+
+    fn turn_with<R>(
+        self: &Arc<Self>,
+        mut core: MutexGuard<Core<M>>,
+        act: impl FnOnce(&mut Core<M>, Now) -> R,
+    ) -> R {
         let abort_on_panic = AbortOnPanic::arm();
         // Leases are checked against this, so it is read after any wait for the lock.
         let now = clock::now();
