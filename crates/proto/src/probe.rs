@@ -234,6 +234,10 @@ pub enum Breach {
     NothingOwed,
     /// A successor that adopts a tail forgets the replays that were owed before it.
     AdoptionForgives,
+    /// A reader does not check that its rows are still posted once it has entered their capabilities.
+    UnconfirmedRead,
+    /// Readers answer after their holder's lease has ended.
+    ReaderWithoutLease,
 }
 
 #[cfg(debug_assertions)]

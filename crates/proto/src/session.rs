@@ -409,6 +409,11 @@ pub enum ToClient {
     /// There is no room for the lease on this file's pages that the client has claimed, or is asking for.
     PagesRefused(Ino),
     NotCarried(RequestId),
+    /// Like `Answer`, but it does not renew the cache lease, since it may have passed a `Revoke` that waits at the rank.
+    AnswerWithoutLease {
+        id: u64,
+        answer: Answer,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

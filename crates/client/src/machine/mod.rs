@@ -414,13 +414,14 @@ impl ClientMachine {
         session.link.heard(env);
         env.seen.note_message(&message);
         self.censuses.note_progress(rank, &message, &mut session.link);
+        let renews = matches!(message, ToClient::Answer { .. });
         match message {
             ToClient::Welcome if session.link.is_welcomed() => {}
             ToClient::Welcome => self.on_welcome(rank),
             ToClient::Evicted { committed } => self.end_session(rank, Ending::Evicted, committed),
             ToClient::Refused { reason } => self.end_session(rank, Ending::Refused(reason), None),
-            ToClient::Answer { id, answer } => {
-                if let Some(asked) = session.on_answer(id, &answer, env) {
+            ToClient::Answer { id, answer } | ToClient::AnswerWithoutLease { id, answer } => {
+                if let Some(asked) = session.on_answer(id, &answer, renews, env) {
                     self.on_answer(rank, asked, answer);
                     self.trim_cache();
                 }

@@ -241,9 +241,11 @@ impl Session {
     }
 
     /// Caches what the answer leases, and says what it answers.
-    pub fn on_answer(&mut self, id: u64, answer: &Answer, env: &mut Env) -> Option<Asked> {
+    pub fn on_answer(&mut self, id: u64, answer: &Answer, renews: bool, env: &mut Env) -> Option<Asked> {
         let (sent, asked) = self.asked.remove(&id)?;
-        self.cache.renew(sent + CACHE_LEASE);
+        if renews {
+            self.cache.renew(sent + CACHE_LEASE);
+        }
         self.deferrals.note_progress();
         self.unasked.release(asked.caller.uid, &asked);
         self.served_at = env.now;

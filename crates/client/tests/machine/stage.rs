@@ -98,7 +98,7 @@ impl Stage {
                 }
                 Effect::Send { conn, message } => self.wires.get_mut(&conn).unwrap().sent.push(message),
                 Effect::Close { conn } => self.wires.get_mut(&conn).unwrap().open = false,
-                Effect::Run(_) => panic!("the client runs no jobs"),
+                Effect::Run(_) | Effect::Delegate { .. } => panic!("the client has no jobs or readers"),
             }
         }
         for (conn, sent) in renewals {

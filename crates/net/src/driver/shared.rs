@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{
             AtomicU64,
-            Ordering::{Relaxed, SeqCst},
+            Ordering::{Release, SeqCst},
         },
     },
 };
@@ -102,10 +102,11 @@ impl<M: Machine> Core<M> {
                 deliver(Event::Accepted { conn, peer });
             }
             Arrival::Messages(conn, link, messages, _room) => {
-                link.undelivered.fetch_sub(messages.len(), Relaxed);
+                let count = messages.len();
                 if self.links.contains_key(&conn) {
                     messages.into_iter().for_each(|message| deliver(Event::Message { conn, message }));
                 }
+                link.undelivered.fetch_sub(count, Release);
             }
             Arrival::Lost(conn) if self.links.remove(&conn).is_some() => deliver(Event::Closed { conn }),
             Arrival::Done(done) if !self.stopped => deliver(Event::Done(done)),
@@ -228,6 +229,11 @@ impl<M: Machine + Send + 'static> Shared<M> {
                     deferred.push(Deferred::Dial { conn, link, address, role });
                 }
                 Effect::Close { conn } => core.links.remove(&conn).iter().for_each(|link| link.close()),
+                Effect::Delegate { conn, reader } => {
+                    if let Some(link) = core.links.get(&conn) {
+                        link.delegate(reader);
+                    }
+                }
                 Effect::Run(job) => deferred.push(Deferred::Run(job)),
             }
         }

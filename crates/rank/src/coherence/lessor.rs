@@ -12,7 +12,7 @@ use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Ino, Instant, Resource, mark};
 use smallvec::SmallVec;
 
-use super::{Coherence, caches::SessionCache, capabilities::CacheId, undurable::Grant};
+use super::{Coherence, caches::SessionCache, holders::CacheId, undurable::Grant};
 use crate::{
     context::Context,
     ledger::{Edit, Ledger, SessionRecord},
@@ -48,9 +48,11 @@ pub struct Offer {
 
 /// What one answer leases to one session.
 pub struct Lessor {
-    session: SessionNo,
+    pub(super) session: SessionNo,
     /// None while the session may take no capability at all.
-    cache: Option<CacheId>,
+    pub(super) cache: Option<CacheId>,
+    /// The first two directories in which it has leased anything.
+    pub(super) leased_in: SmallVec<[Ino; 2]>,
     /// Directories in which it lacked a read grant. It gets one for next time; nobody waits for it.
     lacking: SmallVec<[Ino; 2]>,
     granted: Option<Ino>,
@@ -69,6 +71,9 @@ impl Coherence {
                 && self.capabilities.add(cache, &[offer.resource])
         });
         lessor.leased += usize::from(cacheable);
+        if cacheable && lessor.leased_in.len() < 2 && !lessor.leased_in.contains(&offer.scope) {
+            lessor.leased_in.push(offer.scope);
+        }
         cacheable
     }
 
@@ -113,6 +118,7 @@ impl Coherence {
             roams,
             session: no,
             cache: session.map(|session| session.cache),
+            leased_in: SmallVec::new(),
             lacking: SmallVec::new(),
             granted: None,
             leased: 0,

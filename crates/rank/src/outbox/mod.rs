@@ -7,14 +7,14 @@
 mod lease;
 mod lines;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rankfs_database::{Database, Done, Seq};
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Epoch, Identity, Instant, Message, RankId, Role, TxnId,
     hash::HashMap,
-    machine::{Conn, Effect, Job},
+    machine::{Conn, Effect, Job, Reader},
     mark,
     probe::Breach,
     session::{RequestId, ToClient},
@@ -117,6 +117,10 @@ impl Outbox {
         self.witnesses.close_all(out);
         out.extend(self.effects.into_iter().filter(|effect| !matches!(effect, Effect::Run(_))));
         out.extend(self.links.into_keys().map(|conn| Effect::Close { conn }));
+    }
+
+    pub fn delegate(&mut self, conn: Conn, reader: Arc<dyn Reader>) {
+        self.effects.push(Effect::Delegate { conn, reader });
     }
 
     pub fn run(&mut self, job: Job<RankDone>) {

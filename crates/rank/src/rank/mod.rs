@@ -338,6 +338,7 @@ impl Rank {
         self.txns.tick(&mut self.cx);
         self.tick_carrying();
         self.coherence.sweep(self.cx.now.instant);
+        self.coherence.tend_readers(&mut self.cx, self.txns.locks());
         self.lock_holders.sweep(self.cx.now.instant);
         self.lock_waiters.sweep(self.cx.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
@@ -457,6 +458,7 @@ impl Machine for Rank {
         if !self.has_stopped() {
             due = due.min(self.cx.outbox.tend_witnesses(now.instant, &mut self.cx.db));
         }
+        self.coherence.open_board(&self.cx, self.takeover.phase() == Phase::Active);
         let mut jobs = Vec::new();
         let database_due = self.cx.db.poll(now.instant, &mut jobs);
         self.cx.outbox.flush(out);

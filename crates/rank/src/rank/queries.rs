@@ -124,6 +124,10 @@ impl Rank {
             (&task.identity, task.snapshot),
             tokens::shown_by_answer(&task.query, &answer).filter(|_| !plan.earns_no_tokens),
         );
+        // A limited credential's queries need tokens, and count against its share.
+        if task.snapshot.is_none() && !task.identity.is_limited() {
+            self.coherence.share_with_readers(cx, self.txns.locks(), &lessor, &task.query, &answer);
+        }
         cx.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
         self.coherence.grant_reads(cx, lessor);
         self.sessions.query_answered(task.session);

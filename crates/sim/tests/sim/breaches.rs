@@ -11,7 +11,7 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
-    garbage, order, page_leases, shared_directories, snapshots, stops, store_limits, witnesses,
+    garbage, order, page_leases, readers, shared_directories, snapshots, stops, store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -106,6 +106,16 @@ fn goes_on_after_a_loss() {
     for jobs in [Jobs::Mixed, Jobs::Contents] {
         is_noticed_by_chance(Breach::GoesOnAfterLoss, jobs, "a call succeeded after its client had lost");
     }
+}
+
+#[test]
+fn unconfirmed_read() {
+    is_noticed_among(Jobs::Readers, Breach::UnconfirmedRead, readers::race_a_grant_with_its_revoke);
+}
+
+#[test]
+fn reader_without_lease() {
+    is_noticed_by_script(Breach::ReaderWithoutLease, readers::ask_a_deposed_holders_reader);
 }
 
 #[test]

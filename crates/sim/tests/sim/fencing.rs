@@ -11,7 +11,7 @@ use crate::scene::*;
 
 /// From now on `client` and the holder hear nothing from the monitors, nor `client` from any other server, which
 /// would tell it of the successor. Returns the holder.
-fn depose_unawares(scene: &mut Scene, client: usize) -> NodeId {
+pub fn depose_unawares(scene: &mut Scene, client: usize) -> NodeId {
     let old = scene.server(0);
     for node in [old, scene.clients[client]] {
         let from = scene.monitors.clone();

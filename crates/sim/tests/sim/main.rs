@@ -33,6 +33,7 @@ mod outages;
 mod overtaken;
 mod packs;
 mod page_leases;
+mod readers;
 mod regressions;
 mod scene;
 mod sealing;
