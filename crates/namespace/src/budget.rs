@@ -26,7 +26,7 @@ pub struct WorkLimits {
     pub branches: usize,
     /// A session that reads in this many new directories within a second may cache at once in further ones.
     pub new_directories: usize,
-    /// A rank that gets this many queries in a tenth of a second has readers on other threads answer what they can.
+    /// A rank that gets this many queries a second has readers on other threads answer what they can.
     pub busy_queries: u64,
 }
 
@@ -41,7 +41,7 @@ impl Default for WorkLimits {
             quiet_seconds: 2,
             branches: 3,
             new_directories: 8,
-            busy_queries: 2000,
+            busy_queries: 20_000,
         }
     }
 }

@@ -59,6 +59,8 @@ pub struct Tuning {
     pub threads: Option<usize>,
     /// How many other servers must have a change before it is answered early.
     pub witnesses: Option<usize>,
+    /// At this many queries a second, the threads for connections begin to answer look-ups themselves.
+    pub readers_from: Option<u64>,
 }
 
 impl ClusterConfig {

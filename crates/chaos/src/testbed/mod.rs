@@ -104,6 +104,7 @@ fn restless() -> Tuning {
         checkpoint_bytes: Some(256 << 10),
         segment_bytes: Some(64 << 10),
         threads: Some(2),
+        readers_from: Some(0),
         ..Tuning::default()
     }
 }

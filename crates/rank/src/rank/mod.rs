@@ -338,7 +338,7 @@ impl Rank {
         self.txns.tick(&mut self.cx);
         self.tick_carrying();
         self.coherence.sweep(self.cx.now.instant);
-        self.coherence.tend_readers(&mut self.cx, self.txns.locks());
+        self.coherence.tend_readers(&mut self.cx, self.txns.locks(), TICK);
         self.lock_holders.sweep(self.cx.now.instant);
         self.lock_waiters.sweep(self.cx.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {

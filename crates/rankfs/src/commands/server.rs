@@ -65,6 +65,8 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let data = without_abandoned_restores(daemon::open_store(|| pools.open_data())?);
     tracing::info!("server {} listens on {bound}", id.name);
 
+    let mut limits = rankfs_rank::Limits::default();
+    limits.work.busy_queries = tuning.readers_from.unwrap_or(limits.work.busy_queries);
     let config = ServerConfig {
         id,
         rack: args.location.rack,
@@ -72,7 +74,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         build: crate::BUILD.to_owned(),
         monitors,
         tuning: database_tuning(&tuning),
-        limits: Default::default(),
+        limits,
         witnesses: tuning.witnesses.unwrap_or(USUAL_WITNESSES),
     };
     let server = Server::new(config, metadata.clone(), data);

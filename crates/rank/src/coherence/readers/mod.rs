@@ -105,15 +105,16 @@ impl Coherence {
         self.readers.board.open_until(if is_active && is_settled { lease_end } else { Instant(0) });
     }
 
-    /// At each tick.
-    pub fn tend_readers(&mut self, cx: &mut Context, locks: &Locks) {
+    /// Once in each `tick`.
+    pub fn tend_readers(&mut self, cx: &mut Context, locks: &Locks, tick: Duration) {
         let (readers, now) = (&mut self.readers, cx.now.instant);
         let answered = readers.board.take_answered();
         cx.counters.queries_total += answered;
         cx.counters.queries_by_readers_total += answered;
         let before = std::mem::replace(&mut readers.queries_at_last_tick, cx.counters.queries_total);
         readers.listings_left = LISTINGS_PER_TICK;
-        if cx.counters.queries_total - before >= cx.budget.limits().busy_queries {
+        let rate = (cx.counters.queries_total - before) as f64 / tick.as_secs_f64();
+        if rate >= cx.budget.limits().busy_queries as f64 {
             readers.busy_until = now + STAYS_BUSY;
             if readers.asked.is_empty() {
                 readers.asked = vec![0; REMEMBERED];
