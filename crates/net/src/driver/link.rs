@@ -16,7 +16,6 @@ use rankfs_proto::{
     Message,
     machine::{Reader, Reading},
 };
-use smallvec::SmallVec;
 use tokio::sync::Notify;
 
 use super::{intake::Intake, panics::AbortOnPanic, threads::IoThread};
@@ -46,8 +45,9 @@ pub struct Link {
 
 #[derive(Default)]
 struct Queue {
-    /// While there are any, some thread is on its way to flush them.
-    messages: SmallVec<[Message; 1]>,
+    /// While there are any, some thread is on its way to flush them. They are on the heap, where the memory that
+    /// was freed last is still in the cache, as an idle connection's is not.
+    messages: Vec<Message>,
     home: Home,
     closed: bool,
     failure: Option<io::Error>,

@@ -71,17 +71,16 @@ enum Deferred<T> {
 }
 
 type DeferredWork<T> = SmallVec<[Deferred<T>; 2]>;
-/// Most reads bring one.
-pub type Messages = SmallVec<[Message; 1]>;
+/// They stay where they were decoded, however many queues they pass.
+pub type Messages = Vec<Message>;
 
 /// What connections and jobs bring to the machine.
-#[allow(clippy::large_enum_variant, reason = "most are one message, and a box would cost each an allocation")]
 pub enum Arrival<T> {
     Accepted(Conn, Arc<Link>, Identity),
     /// With the room that they take in their credential's intake.
     Messages(Conn, Arc<Link>, Messages, Option<OwnedSemaphorePermit>),
     Lost(Conn),
-    Done(T),
+    Done(Box<T>),
     /// The time that the machine asked for has come.
     Alarm,
 }
@@ -109,7 +108,7 @@ impl<M: Machine> Core<M> {
                 link.undelivered.fetch_sub(count, Release);
             }
             Arrival::Lost(conn) if self.links.remove(&conn).is_some() => deliver(Event::Closed { conn }),
-            Arrival::Done(done) if !self.stopped => deliver(Event::Done(done)),
+            Arrival::Done(done) if !self.stopped => deliver(Event::Done(*done)),
             Arrival::Lost(_) | Arrival::Done(_) | Arrival::Alarm => {}
         }
     }
@@ -281,7 +280,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
             Some(work.await)
         };
         if let Some(done) = done {
-            self.submit(Arrival::Done(done), true);
+            self.submit(Arrival::Done(Box::new(done)), true);
         }
     }
 
