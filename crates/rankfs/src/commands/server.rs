@@ -48,6 +48,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let credential = daemon::credential(dir, Role::Server)?;
     args.daemon.prepare_process();
     rankfs_net::start_threads_for_replay();
+    if tuning.huge_pages == Some(true) {
+        rustix::thread::disable_transparent_huge_pages(false)?;
+    }
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
     let listener = daemon::listen(&args.listen)?;
     let bound = listener.local_addr()?;
