@@ -173,6 +173,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 200 [A truncation locks the file on every node that reads it](200-a-truncation-locks-the-file-on-every-node.md)
 - 201 [What a stream costs a mount](201-what-a-stream-costs-a-mount.md)
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
+- 226 [Reads on many cores](226-readers.md)
+- 227 [A leaner path for a request](227-a-leaner-path.md)
 - 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
 - 216 [A change carries its client's earlier steps](216-carrying-earlier-steps.md)
 - 217 [Early votes, and why a popular file's link still takes two commits](217-early-votes.md)
