@@ -22,7 +22,7 @@ At first its turn counted as idle time, and a hot thread no longer shed connecti
 
 **Huge pages** took a safe change in `saturation` from 88 µs to 72, and a read from 53 to 46, in one run. That agrees with [journal 134](134-rates-overload-and-a-hot-file.md). They stay off for [their memory](131-the-hostile-hour.md), and are now a setting.
 
-**Dropped capabilities go with the next request.** A client with a cache of 64 entries sent a packet for them after most reads. It was not timed by itself, and does nothing for a cache of the usual size.
+**Giving dropped capabilities back with the next request** saved `saturation`, whose caches have 64 entries, a packet for most reads. A cache of the usual size gains nothing by it, so it was taken out again. The shares in [journal 226](226-readers.md) were measured with it.
 
 ## Not built
 - **Sleeping for half a millisecond between turns** would make batches on an idle machine too. But a program that waits for each answer would be several times slower on any busy rank.

@@ -30,9 +30,6 @@ use super::{
 /// A holder that says nothing for this long while a request is open may have been replaced.
 pub(super) const OVERDUE: Duration = Duration::from_millis(300);
 
-/// So many dropped capabilities are given back at once.
-const WORTH_A_PACKET: usize = 256;
-
 /// One query, on behalf of a call.
 pub(super) struct Asked {
     pub ticket: Ticket,
@@ -83,8 +80,6 @@ pub(super) struct Session {
     /// Queries that have been sent, and when. The stamp is also the query's id.
     asked: FxHashMap<Stamp, (Instant, Asked)>,
     unasked: Shares<Asked>,
-    /// Capabilities that have been dropped. The rank is told just before the next request, in the same packet.
-    dropped: Vec<Resource>,
     pub deferrals: Deferrals,
     /// When it last went from having nothing open to having something.
     busy_since: Instant,
@@ -112,7 +107,6 @@ impl Session {
             welcomed_in: 0,
             next_deposit_at: env.now,
             asked: FxHashMap::default(),
-            dropped: Vec::new(),
             unasked: Shares::new(WINDOW as usize),
             deferrals: Deferrals::default(),
             busy_since: env.now,
@@ -168,7 +162,6 @@ impl Session {
                 self.link.begin_rest(env);
             }
             self.cache.forget_revokes();
-            self.give_back_dropped(env);
             if self.link.must_speak_unasked() {
                 speak_unasked(&self.link, env);
             }
@@ -233,7 +226,6 @@ impl Session {
 
     pub fn on_welcome(&mut self, env: &mut Env) {
         self.link.on_welcome();
-        self.give_back_dropped(env);
         (self.new, self.welcomed_in) = (false, self.link.epoch());
         self.served_at = env.now;
         let acked = self.window.acked();
@@ -278,16 +270,8 @@ impl Session {
     /// Gives back capabilities of about this much weight.
     pub fn release(&mut self, weight: usize, env: &mut Env) {
         mark!("client: released capabilities to save memory");
-        self.dropped.append(&mut self.cache.evict(weight));
-        if self.dropped.len() >= WORTH_A_PACKET || !self.link.is_welcomed() {
-            self.give_back_dropped(env);
-        }
-    }
-
-    /// It must come before any request whose answer could lease one of them again.
-    fn give_back_dropped(&mut self, env: &mut Env) {
-        let dropped = mem::take(&mut self.dropped);
-        self.give_back(&dropped, env);
+        let evicted = self.cache.evict(weight);
+        self.give_back(&evicted, env);
     }
 
     fn give_back(&self, resources: &[Resource], env: &mut Env) {
@@ -297,7 +281,6 @@ impl Session {
     }
 
     pub fn send_changes(&mut self, env: &mut Env) {
-        self.give_back_dropped(env);
         let mut prepare = |order: Order| {
             let touched = self.cache.release_for(&order.change);
             Sent { order, touched, stamp: self.cache.stamp(), early: None }
@@ -333,7 +316,6 @@ impl Session {
         while self.link.is_welcomed()
             && let Some(asked) = self.unasked.pop()
         {
-            self.give_back_dropped(env);
             let id = self.cache.stamp();
             self.link.send(
                 ToRank::Query {
