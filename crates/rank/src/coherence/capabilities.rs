@@ -154,9 +154,9 @@ impl Capabilities {
         self.contended.get(&resource).is_some_and(bars) || self.is_revoking(resource)
     }
 
-    /// Whether it is contended for any reader.
-    pub fn is_wanted(&self, resource: Resource, now: Instant) -> bool {
-        self.contended.get(&resource).is_some_and(|it| now < it.until) || self.is_revoking(resource)
+    /// When it will be contended for no reader. None if that depends on a revoke.
+    pub fn uncontended_from(&self, resource: Resource) -> Option<Instant> {
+        (!self.is_revoking(resource)).then(|| self.contended.get(&resource).map_or(Instant(0), |it| it.until))
     }
 
     /// Lasts until the change is made, or for as long as a revoke can take.

@@ -1,6 +1,6 @@
 //! The rows that a rank has posted for its readers.
 //!
-//! A posted row is durable, is the rank's current one, and could be leased to anybody. The rank withdraws it before any of
+//! A posted row is durable, is the rank's current one, and is locked by no change. The rank withdraws it before any of
 //! that ends. Only the rank writes here.
 
 use std::sync::{
@@ -56,6 +56,8 @@ pub struct Post {
     pub value: Option<Value>,
     /// With a directory's counts: the sorted [fingerprints](fingerprint) of all its names. Any other name is absent.
     pub names: Option<Box<[u32]>>,
+    /// Before this it is contended, and is answered with no capability.
+    pub leasable_from: Instant,
 }
 
 impl Post {
@@ -74,6 +76,13 @@ pub fn fingerprint(name: Resource) -> u32 {
 pub struct Sighting {
     resource: Resource,
     withdrawals: u64,
+    leasable_from: Instant,
+}
+
+impl Sighting {
+    pub fn bars_lease(&self, resource: Resource, now: Instant) -> bool {
+        self.resource == resource && now < self.leasable_from
+    }
 }
 
 impl Board {
@@ -110,8 +119,9 @@ impl Board {
     ) -> Option<(T, Sighting)> {
         let shard = self.shard_of(resource);
         let posts = shard.posts.read();
-        let seen = look(posts.by_resource.get(&resource)?)?;
-        Some((seen, Sighting { resource, withdrawals: shard.withdrawals.load(SeqCst) }))
+        let post = posts.by_resource.get(&resource)?;
+        let (seen, leasable_from) = (look(post)?, post.leasable_from);
+        Some((seen, Sighting { resource, leasable_from, withdrawals: shard.withdrawals.load(SeqCst) }))
     }
 
     /// None if the board cannot tell.

@@ -139,7 +139,7 @@ impl Coherence {
                 );
             }
         }
-        for Post { key, value, names } in self.readers.board.posts() {
+        for Post { key, value, names, .. } in self.readers.board.posts() {
             let is_current = cx.db.get(&key.encode()).ok().is_none_or(|stored| stored == value.as_deref())
                 && match (&key, names) {
                     (&Key::Counts(dir), Some(names)) => {
@@ -205,11 +205,15 @@ impl Coherence {
     /// Says whether it could.
     fn post(&self, cx: &mut Context, locks: &Locks, key: Key, names: Option<Box<[u32]>>) -> bool {
         let resource = key.resource();
-        if !self.is_steady(cx, locks, resource) || self.capabilities.is_wanted(resource, cx.now.instant) {
+        let Some(leasable_from) = self.capabilities.uncontended_from(resource) else { return false };
+        // A change may be waiting for one of those names, and readers would lease it as absent.
+        if !self.is_steady(cx, locks, resource) || (names.is_some() && cx.now.instant < leasable_from) {
             return false;
         }
         let Ok(value) = cx.db.get(&key.encode()) else { return false };
-        self.readers.board.post(resource, Post { key, value: value.map(Value::from_slice), names });
+        self.readers
+            .board
+            .post(resource, Post { key, value: value.map(Value::from_slice), names, leasable_from });
         true
     }
 

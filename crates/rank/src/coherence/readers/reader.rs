@@ -69,7 +69,15 @@ impl SessionReader {
         let pass =
             pass.as_ref().filter(|pass| now.instant < pass.until && self.board.is_open_at(now.instant))?;
         let (sightings, leased, row) = Default::default();
-        let mut host = BoardHost { board: &self.board, pass, sightings, leased, row, needs_the_rank: false };
+        let mut host = BoardHost {
+            board: &self.board,
+            now: now.instant,
+            pass,
+            sightings,
+            leased,
+            row,
+            needs_the_rank: false,
+        };
         let (budget, remote) = (&mut Budget::new(WorkLimits::default()), &mut RemoteRows::default());
         let answer = queries::about_one_name(
             &mut View::new((self.rank, &pass.map), now.wall, &mut host, budget, remote),
@@ -111,6 +119,7 @@ impl SessionReader {
 /// Nothing that is posted is locked, hidden or awaited, so most of its answers are plain.
 struct BoardHost<'a> {
     board: &'a Board,
+    now: Instant,
     pass: &'a Pass,
     sightings: SmallVec<[Sighting; 4]>,
     leased: SmallVec<[Resource; 4]>,
@@ -166,6 +175,9 @@ impl Host for BoardHost<'_> {
     }
 
     fn lease(&mut self, resource: Resource, scope: Ino, _: Seq, _: bool) -> bool {
+        if self.sightings.iter().any(|sighting| sighting.bars_lease(resource, self.now)) {
+            return false;
+        }
         self.needs_the_rank |= !self.pass.read_grants.contains(&scope);
         self.leased.push(resource);
         true
