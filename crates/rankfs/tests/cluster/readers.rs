@@ -50,10 +50,6 @@ async fn no_reader_shows_a_size_older_than_the_last_reply() {
             writer.setattr(format!("/{file}"), longer).await.unwrap();
             sizes[file].fetch_add(1, SeqCst);
             let status = harness.status().await.unwrap().ranks.remove(0).status;
-            eprintln!(
-                "XX {:?}",
-                status.as_ref().map(|it| (it.counters.queries_total, it.counters.queries_by_readers_total))
-            );
             status.is_some_and(|it| it.counters.queries_by_readers_total >= ANSWERS_BY_EACH_HOLDERS_READERS)
         })
         .await;
