@@ -88,8 +88,7 @@ impl Host for RankHost<'_> {
     }
 
     fn awaits_writers(&self) -> bool {
-        let ledger = self.db.ledger();
-        !self.is_replay && (!ledger.owe_replays.is_empty() || !ledger.owing_coordinators.is_empty())
+        !self.is_replay && self.db.ledger().awaits_lost_changes()
     }
 
     fn wait_for_writers(&mut self, area: Area) -> Step<()> {

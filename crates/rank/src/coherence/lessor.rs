@@ -51,8 +51,8 @@ pub struct Lessor {
     pub(super) session: SessionNo,
     /// None while the session may take no capability at all.
     pub(super) cache: Option<CacheId>,
-    /// The first two directories in which it has leased anything.
-    pub(super) leased_in: SmallVec<[Ino; 2]>,
+    /// The first few directories in which it has leased anything.
+    pub(super) leased_in: SmallVec<[Ino; GRANTS_PER_ANSWER]>,
     /// Directories in which it lacked a read grant. It gets one for next time; nobody waits for it.
     lacking: SmallVec<[Ino; 2]>,
     granted: Option<Ino>,
@@ -71,7 +71,8 @@ impl Coherence {
                 && self.capabilities.add(cache, &[offer.resource])
         });
         lessor.leased += usize::from(cacheable);
-        if cacheable && lessor.leased_in.len() < 2 && !lessor.leased_in.contains(&offer.scope) {
+        if cacheable && lessor.leased_in.len() < GRANTS_PER_ANSWER && !lessor.leased_in.contains(&offer.scope)
+        {
             lessor.leased_in.push(offer.scope);
         }
         cacheable

@@ -100,7 +100,7 @@ impl Coherence {
     /// At the end of each turn. `is_active` says that the takeover is over.
     pub fn open_board(&self, cx: &Context, is_active: bool) {
         let is_settled =
-            cx.db.ledger().owe_replays.is_empty() && !self.undurable.hides_everything(cx.db.durable());
+            !cx.db.ledger().awaits_lost_changes() && !self.undurable.hides_everything(cx.db.durable());
         let lease_end = if Breach::ReaderWithoutLease.planted() { Instant::NEVER } else { cx.db.lease_end() };
         self.readers.board.open_until(if is_active && is_settled { lease_end } else { Instant(0) });
     }
