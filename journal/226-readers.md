@@ -27,7 +27,7 @@ Readers do not answer limited credentials, which need tokens and have shares, no
 ## Checks
 A debug build compares the board with the database, and each pass with the ledger, ten times a second. That found the one mistake: a transaction that casts shadows holds a lock which does not keep readers out, so its directory was posted and then changed.
 `UnconfirmedRead` is noticed by a script and by 3 of 100 seeds of `--jobs readers`. `ReaderWithoutLease` is noticed by a script, and by none of 200 seeds of `--jobs zombies`.
-The other workloads gave readers only about five answers a seed, which is why there is one of their own, with 350.
+The other workloads gave readers only about five answers a seed, which is why there is one of their own. A thousand of its seeds passed, with 537,000 answers by readers, and 3,946 drafts that a change overtook.
 
 ## Figures
 A short `saturation` used to measure cache hits. It now reads shelves of 2,048 files that other clients made, and 0.5% are hits.
