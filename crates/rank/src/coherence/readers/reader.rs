@@ -56,7 +56,7 @@ impl Reader for SessionReader {
             {
                 self.draft(now, *id, caller, query).map(|draft| Reading::next(|| self.grant(draft)))
             }
-            ToRank::Release(resources) if message.check().is_ok() => self.release(resources),
+            ToRank::Release(resources) if message.check().is_ok() => self.release(now.instant, resources),
             _ => None,
         };
         reading.unwrap_or(Reading::Declined)
@@ -110,8 +110,9 @@ impl SessionReader {
         Reading::Done(Some(ToClient::AnswerWithoutLease { id, answer }.into()))
     }
 
-    fn release(&self, resources: &[Resource]) -> Option<Reading> {
-        self.board.holders.release(&self.pass.lock().as_ref()?.holder, resources);
+    fn release(&self, now: Instant, resources: &[Resource]) -> Option<Reading> {
+        let pass = self.pass.lock();
+        self.board.holders.release(&pass.as_ref().filter(|pass| now < pass.until)?.holder, resources);
         Some(Reading::Done(None))
     }
 }
