@@ -172,6 +172,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 199 [What the stop, the lease on pages and access lists cost together](199-what-these-mends-cost.md)
 - 200 [A truncation locks the file on every node that reads it](200-a-truncation-locks-the-file-on-every-node.md)
 - 201 [What a stream costs a mount](201-what-a-stream-costs-a-mount.md)
+- 210 [Caching the counts of hard-linked files](210-caching-hard-linked-files.md)
+- 211 [Fewer requests to make and remove a tree](211-what-a-reply-leases.md)
+- 212 [Fetching ahead of a scan](212-scanning-ahead.md)
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
 - 226 [Reads on many cores](226-readers.md)
 - 227 [A leaner path for a request](227-a-leaner-path.md)
