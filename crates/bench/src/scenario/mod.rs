@@ -13,6 +13,7 @@ mod hot_file;
 mod hot_spots;
 mod imports;
 mod kestrel;
+mod locks;
 mod long_journal;
 mod machines;
 mod mdtest;
@@ -54,6 +55,8 @@ pub enum Scenario {
     Trees,
     /// Through mounts, beside the local disk: writing, reading and querying one file, at two sizes
     Streams,
+    /// Through mounts, beside the local disk: SQLite, a contended lock, arrays under locks and a shared log, each at two sizes
+    Locks,
     /// Through mounts: pages of a large file are written at random, each with fsync, and then read at random
     RandomIo,
     /// Through mounts: time a program of your own, named after --. It is given a stage and a directory on each mount
@@ -120,6 +123,7 @@ impl Scenario {
             Scenario::Programs => (warm(4), programs::run),
             Scenario::Trees => (warm(4), trees::run),
             Scenario::Streams => (warm(1), streams::run),
+            Scenario::Locks => (warm(1), locks::run),
             Scenario::RandomIo => (warm(1), random_io::run),
             Scenario::Command => (warm(4), command::run),
             Scenario::Pipeline => (warm(4), pipeline::run),
@@ -155,6 +159,7 @@ impl Scenario {
                 | Scenario::Programs
                 | Scenario::Trees
                 | Scenario::Streams
+                | Scenario::Locks
                 | Scenario::RandomIo
                 | Scenario::Command
         );

@@ -243,3 +243,9 @@ fn imports_runs_from_a_sealed_tree_and_removes_it() {
     let result = finish(start("imports --seal --clients 4"));
     assert!(result.to_string().contains("\"first_start\""), "{result}");
 }
+
+#[test]
+fn jobs_share_locks_and_a_log_and_check_their_results() {
+    let result = finish(start("locks --mounts 2 --scale 0.01"));
+    assert!(is_positive(&result["large_queries_per_s"]) && is_positive(&result["small_turns_handover_ms"]));
+}
