@@ -22,7 +22,7 @@ use rankfs_proto::{Caller, Core, Kind};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, uses_of},
+    family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, threads, uses_of},
     paths::{may_be_renaming_to, names_a_directory, unmounts},
     transfers::{Mapping, Transfer, read_shared_mappings},
 };

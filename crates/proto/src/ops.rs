@@ -130,6 +130,12 @@ pub enum Query {
         file: Ino,
         how: ProgramUse,
     },
+    /// A `TestLock` that takes or renews a place in the queue. A waiter that has been called first counts as in the way.
+    QueueForLock {
+        file: Ino,
+        lock: FileLock,
+        waited: std::time::Duration,
+    },
     /// A `TestLock` that passes over all of this client's locks, whoever owns them.
     TestOtherClients {
         file: Ino,
@@ -379,6 +385,7 @@ impl Query {
             Extents { file, .. }
             | TestLock { file, .. }
             | TestOtherClients { file, .. }
+            | QueueForLock { file, .. }
             | IsRunning { file, .. } => Some(file),
             NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),

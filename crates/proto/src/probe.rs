@@ -96,6 +96,10 @@ pub enum Breach {
     NoRecall,
     /// A truncation does not wait for other nodes to lock the file.
     UnfencedTruncation,
+    /// A client says that it holds a lock which it only keeps.
+    KeptLockRefuses,
+    /// A client takes a kept lock again, though it may have been evicted.
+    KeptWithoutLease,
     /// A client trusts its leases on pages after it has lost the connection on which they would have been recalled.
     UndoubtedPages,
     /// A change goes past a silent client's cache, and no successor is told.

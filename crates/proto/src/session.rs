@@ -267,6 +267,11 @@ pub enum ToRank {
         file: Ino,
         request: RequestId,
     },
+    /// It gives up its place in the queue for this lock.
+    WaitsNoMore {
+        file: Ino,
+        lock: FileLock,
+    },
     /// If this change is still waiting at the rank, it is refused as if it had come [abandoned](Proviso::Abandoned).
     Withdraw(RequestId),
     /// The client uses this program, or has lately. Each connection begins with none.
@@ -391,6 +396,11 @@ pub enum ToClient {
     },
     /// Whether the store has room only for the writes that clients have accepted already. A `Welcome` says that it has more.
     StoreFull(bool),
+    /// It is the turn of the one who waits for this lock.
+    LockFree {
+        file: Ino,
+        lock: FileLock,
+    },
     /// This use of a program is in somebody's way. Send `Uses` again if it goes on, and `UsesNoMore` once it has ended.
     ProgramWanted(Ino, ProgramUse),
     /// The deposit is in the store.

@@ -81,6 +81,7 @@ impl ToRank {
             | ToRank::Revoked { .. }
             | ToRank::LocksKept { .. }
             | ToRank::LockGivenUp { .. }
+            | ToRank::WaitsNoMore { .. }
             | ToRank::Withdraw(_)
             | ToRank::Uses { .. }
             | ToRank::UsesNoMore(..)
@@ -154,6 +155,7 @@ impl Query {
             | Query::Extents { .. }
             | Query::TestLock { .. }
             | Query::TestOtherClients { .. }
+            | Query::QueueForLock { .. }
             | Query::AwaitLock { .. }
             | Query::Usage
             | Query::Writers { .. }

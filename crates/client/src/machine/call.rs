@@ -121,6 +121,8 @@ pub enum Read {
     TestLock { file: Handle, lock: FileLock },
     /// `Lock`, and never one of this client's.
     TestOtherClients { file: Handle, lock: FileLock },
+    /// `Lock`. It takes or renews a place in the queue for that lock. None means that it is time to ask for it.
+    QueueForLock { file: Handle, lock: FileLock, waited: std::time::Duration },
     /// `Usage`. It waits about a second at most.
     Usage,
     /// `Raw`: that rank's own answer, errors and `Moved` included, never from the cache.

@@ -47,7 +47,7 @@ impl ClientMachine {
         }
         let Some(mut order) = self.hold_for_earlier_steps(order, rank) else { return };
         let through = self.session(rank).0.id;
-        order.grounds = self.locks.grounds(&order.change, through);
+        order.grounds = self.locks.grounds(&order.change, through, &self.env.kept);
         let (session, env) = self.session(rank);
         session.order(order, env);
     }

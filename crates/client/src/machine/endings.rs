@@ -222,7 +222,12 @@ impl ClientMachine {
             {
                 let fate = told.clone().map_or(fate.clone(), |told| fate_of_early(told, fate.clone()));
                 let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
-                casualties.push(Casualty { ticket, change, told, fate });
+                casualties.extend((!self.is_giving_back(ticket)).then_some(Casualty {
+                    ticket,
+                    change,
+                    told,
+                    fate,
+                }));
             }
             // The others may be placed again, which must wait until it is known whether anything was lost.
             if sent.told().is_some() || fate == Ok(Outcome::Done) {

@@ -9,8 +9,8 @@ use rankfs_proto::{
 };
 
 use super::{
-    Config, Notice, Out, Stats, Ticket, Value, pages::PageLeases, programs::Programs, spares::Spares,
-    waits::Waits,
+    Config, Notice, Out, Stats, Ticket, Value, kept_locks::KeptLocks, pages::PageLeases, programs::Programs,
+    spares::Spares, waits::Waits,
 };
 use crate::Result;
 
@@ -51,6 +51,7 @@ pub(super) struct Env {
     pub programs: Programs,
     pub pages: PageLeases,
     pub spares: Spares,
+    pub kept: KeptLocks,
     serial: u64,
 }
 
@@ -71,6 +72,7 @@ impl Env {
             programs: Programs::default(),
             pages: PageLeases::default(),
             spares: Spares::default(),
+            kept: KeptLocks::default(),
             serial: 0,
         }
     }
@@ -118,7 +120,9 @@ impl Env {
 
     pub fn finish(&mut self, ticket: Ticket, result: Result<Value>) {
         self.waits.end(ticket, self.now);
-        self.notices.push_back(Notice::Done { ticket, result });
+        if !self.kept.on_finish(ticket, &result, self.now) {
+            self.notices.push_back(Notice::Done { ticket, result });
+        }
     }
 }
 

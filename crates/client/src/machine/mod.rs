@@ -35,6 +35,7 @@ mod endings;
 mod env;
 mod goodbyes;
 mod hits;
+mod kept_locks;
 mod link;
 mod locks;
 mod lulls;
@@ -202,6 +203,14 @@ impl ClientMachine {
                 self.env.finish(ticket, Err(Errno::ReadOnly.into()))
             }
             _ if self.is_unmapped(&call) => self.await_map(ticket, call),
+            _ if self.is_giving_back(ticket) => self.route(call, ticket),
+            _ => self.offer_to_kept_locks(ticket, call).into_iter().for_each(|call| self.route(call, ticket)),
+        }
+    }
+
+    fn route(&mut self, call: Call, ticket: Ticket) {
+        match call {
+            Call::Close { .. } => unreachable!("it goes to no rank"),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
@@ -466,6 +475,7 @@ impl ClientMachine {
                 self.on_writer_census(conn, census, Bound::Excluded(after))
             }
             ToClient::LockWanted { file, number } => self.on_lock_wanted(conn, file, number),
+            ToClient::LockFree { file, lock } => self.locks.calls.push_back((file, lock)),
             ToClient::LockAwaited { file, held, mark, hops } => self.on_lock_awaited(file, held, mark, hops),
             ToClient::StoreFull(is_full) => session.is_store_full = is_full,
             ToClient::ProgramWanted(file, how) => self.on_program_wanted(conn, (file, how)),
@@ -530,6 +540,7 @@ impl ClientMachine {
         }
         self.tick_reads();
         self.tick_changes();
+        self.tick_kept_locks();
         self.tallies.tick(&mut self.env);
         self.tick_censuses();
         self.withdraw_programs(self.env.now);
@@ -577,6 +588,7 @@ impl Machine for ClientMachine {
             self.tick();
         }
         self.place_held_changes();
+        self.follow_kept_locks();
         self.finish_syncs();
         self.leave_if_stopped();
         self.go_on_closing();

@@ -70,6 +70,9 @@ impl OpenRead {
             Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
             Read::TestLock { file, lock } => (file, Query::TestLock { file: file.ino, lock }),
             Read::TestOtherClients { file, lock } => (file, Query::TestOtherClients { file: file.ino, lock }),
+            Read::QueueForLock { file, lock, waited } => {
+                (file, Query::QueueForLock { file: file.ino, lock, waited })
+            }
             Read::Raw { rank, query } => (Handle { ino: Ino::ROOT, rank }, query),
             Read::SealedLookup { .. } | Read::SealedList { .. } => unreachable!("they have a span"),
             Read::Usage => unreachable!("usage is a tally"),

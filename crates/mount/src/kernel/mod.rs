@@ -68,7 +68,9 @@ pub use self::{
     directories::Position,
     helper::{DIRECTORY as HELPER_DIRECTORY, HELPER_COMMAND, HelperLookup, run_helper},
     moves::alias_of,
-    pages::{FMODE_EXEC, Opening, PATIENCE_UNDER_A_LOCK, PageCache, Pages, Placement},
+    pages::{
+        DROPS_WAIT_FOR_WRITE_BACKS, FMODE_EXEC, Opening, PATIENCE_UNDER_A_LOCK, PageCache, Pages, Placement,
+    },
     programs::{PrivilegedProgram, Privileges},
     sealed::{Role, SealedNode, Tree},
 };

@@ -55,9 +55,9 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::ReadLink { node } => contents::readlink(view, *node),
         Query::Extents { file, first_chunk } => contents::extents(view, reader, *file, *first_chunk),
         Query::Layouts { files } => contents::layouts(view, reader, files),
-        Query::TestLock { file, lock } | Query::AwaitLock { file, lock, .. } => {
-            contents::test_lock(view, reader.client, *file, lock)
-        }
+        Query::TestLock { file, lock }
+        | Query::QueueForLock { file, lock, .. }
+        | Query::AwaitLock { file, lock, .. } => contents::test_lock(view, reader.client, *file, lock),
         Query::TestOtherClients { file, lock } => {
             contents::test_other_clients(view, reader.client, *file, lock)
         }

@@ -102,6 +102,9 @@ impl Rank {
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(&plan, edits, rows, early.then_some(no));
         self.overtaken.note(&mut self.cx, (no, &request), outcome.clone(), seq);
+        if let (Change::Lock { file, lock }, Outcome::Done) = (&request.change, &outcome) {
+            self.on_locks_changed(file.ino, no, lock);
+        }
         if early || (replay.is_some() && !Breach::ReplaysReadNothing.planted()) {
             self.coherence.read_early(&plan, seq, no);
         }

@@ -215,6 +215,7 @@ impl Rank {
             }
             ToRank::LocksKept { file, number } => self.lock_holders.note_kept(file, no, number),
             ToRank::LockGivenUp { file, request } => self.lock_holders.note_given_up(file, no, request),
+            ToRank::WaitsNoMore { file, lock } => self.leave_lock_queue(file, no, lock),
             ToRank::Uses { file, how, token } => self.programs.add(cx, sessions, no, (file, how), token),
             ToRank::UsesNoMore(file, how) => self.programs.remove(no, (file, how)),
             ToRank::Withdraw(request) => sessions.withdraw(no, request),

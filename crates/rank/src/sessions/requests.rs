@@ -66,7 +66,17 @@ impl Sessions {
         cx.counters.queries_total += 1;
         cx.spawn_for(
             charge.tenant(),
-            Goal::Query(QueryTask { session: no, conn, identity, id, caller, query, snapshot, charge }),
+            Goal::Query(QueryTask {
+                session: no,
+                conn,
+                identity,
+                id,
+                caller,
+                query,
+                snapshot,
+                met_lock_at: None,
+                charge,
+            }),
         );
         Ok(())
     }

@@ -11,7 +11,8 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
-    garbage, order, page_leases, readers, shared_directories, snapshots, stops, store_limits, witnesses,
+    garbage, kept_locks, order, page_leases, readers, shared_directories, snapshots, stops, store_limits,
+    witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -179,6 +180,16 @@ fn no_revoke() {
 #[test]
 fn unfenced_truncation() {
     is_noticed_by_script(Breach::UnfencedTruncation, page_leases::truncation_beside_a_kept_size);
+}
+
+#[test]
+fn kept_lock_refuses() {
+    is_noticed_by_script(Breach::KeptLockRefuses, kept_locks::races);
+}
+
+#[test]
+fn kept_without_lease() {
+    is_noticed_by_script(Breach::KeptWithoutLease, kept_locks::loop_while_cut_off);
 }
 
 #[test]

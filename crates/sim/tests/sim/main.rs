@@ -25,6 +25,7 @@ mod file_locks;
 mod garbage;
 mod handles;
 mod health;
+mod kept_locks;
 mod linked_files;
 mod lost_history;
 mod monitors;

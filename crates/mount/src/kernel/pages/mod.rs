@@ -47,8 +47,8 @@ use rankfs_proto::{Caller, Errno, Handle, probe::Breach};
 use tokio::sync::Notify;
 
 pub(super) use self::originals::Originals;
-pub use self::writes::Placement;
 use self::{fills::Fills, grace::Grace, lease::Lease, size::Size, writes::Writes};
+pub use self::{originals::DROPS_WAIT_FOR_WRITE_BACKS, writes::Placement};
 use super::Kernel;
 use crate::process::UNSEEN;
 
