@@ -178,6 +178,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
 - 226 [Reads on many cores](226-readers.md)
 - 227 [A leaner path for a request](227-a-leaner-path.md)
+- 205 [A queue for those who wait for a lock](205-a-queue-for-locks.md)
+- 206 [Keeping a lock for a loop](206-keeping-a-lock.md)
+- 207 [Appends to a shared log](207-appends-to-a-shared-log.md)
 - 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
 - 216 [A change carries its client's earlier steps](216-carrying-earlier-steps.md)
 - 217 [Early votes, and why a popular file's link still takes two commits](217-early-votes.md)

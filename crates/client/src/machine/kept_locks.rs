@@ -100,6 +100,10 @@ impl KeptLocks {
         if is_shared { LockMode::Shared } else { LockMode::Unlock }
     }
 
+    pub fn has_part_of(&self, file: Ino, lock: FileLock) -> bool {
+        self.files.get(&file).is_some_and(|file| file.kept.within(lock).next().is_some())
+    }
+
     /// For a lock that has gone with its session.
     pub fn on_lost(&mut self, file: Ino, lock: FileLock) {
         self.files.entry(file).and_modify(|file| file.forget(lock));
@@ -147,6 +151,12 @@ impl ClientMachine {
             _ => return Some(call),
         };
         let (ino, now) = (handle.ino, self.env.now);
+        // One of our own unlocks can outlive its lock's session, and must not land on a new lock.
+        let mut giving_back = self.env.kept.open.range(FIRST_OWN_TICKET..).map(|(_, open)| open);
+        if giving_back.any(|(of, open)| *of == ino && open.owner == lock.owner && open.overlaps(&lock)) {
+            self.env.kept.waiting.push((ticket, call));
+            return None;
+        }
         let Some(file) = self.env.kept.files.get_mut(&ino) else { return Some(call) };
         let is_rival = |other: &FileLock| other.owner != lock.owner && other.excludes(&lock);
         let mut regulars =

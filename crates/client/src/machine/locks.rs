@@ -264,7 +264,8 @@ impl ClientMachine {
         let is_leaving =
             |id: SessionId| self.sessions.get(&id.rank).is_some_and(|it| it.id == id && it.leaving);
         let held = self.locks.held.get(&file).into_iter().flat_map(LockSet::iter);
-        held.filter(move |(_, by)| is_leaving(by.session))
+        // One that is kept is about to be given back, and must not be taken anew.
+        held.filter(move |(lock, by)| is_leaving(by.session) && !self.env.kept.has_part_of(file, *lock))
             .map(|(lock, by)| (lock, Caller { uid: by.uid, ..Caller::root() }))
     }
 

@@ -88,6 +88,18 @@ fn a_silent_keeper_refuses_nobody_and_does_not_stop() {
     scene.end();
 }
 
+#[test]
+fn an_owner_that_comes_back_after_an_eviction_has_its_lock() {
+    let (mut scene, file) = kept_by_a();
+    let away = scene.cut_off(A);
+    repeat(&mut scene, B, file, whole(Exclusive), 1);
+    let again = scene.begin(A, Change::Lock { file, lock: whole(Exclusive) });
+    scene.lift(away);
+    assert_eq!(scene.finish(again), Some(Outcome::Done));
+    assert_eq!(set(&mut scene, B, file, whole(Shared)), Some(Outcome::Error(Errno::Again)));
+    scene.end();
+}
+
 /// The loop goes on for as long as its calls are answered.
 pub fn loop_while_cut_off() {
     let (mut scene, file) = kept_by_a();
