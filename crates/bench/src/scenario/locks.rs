@@ -35,7 +35,7 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     let sites = sites(conductor, scratch.path())?;
     for (nth, name) in ["small", "large"].into_iter().enumerate() {
         let mut run = Comparison { conductor, sites: &sites, size: name };
-        let place = run.place(".");
+        let place = run.place("");
         run.prepare(|nodes| Ok(fs::create_dir_all(nodes.path(0, &place))?))?;
         for (_, stage, sizes) in STAGES.into_iter().filter(|&(group, ..)| is_wanted(group)) {
             let (size, count) = (sizes[nth].0.to_string(), options.scaled(sizes[nth].1).to_string());
