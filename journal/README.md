@@ -185,6 +185,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 216 [A change carries its client's earlier steps](216-carrying-earlier-steps.md)
 - 217 [Early votes, and why a popular file's link still takes two commits](217-early-votes.md)
 - 218 [The balancer acts only for a rank that is short of time](218-balancing-only-when-short.md)
+- 220 [Lending directories to the kernel](220-lending-directories-to-the-kernel.md)
 - 230 [Racks](230-racks.md)
 - 231 [Judging servers by their service](231-judging-by-service.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
@@ -502,6 +503,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | mended, but for a limit |
 | C420 | [A snapshot's program and the present file give each other ETXTBSY](bug-C420-a-snapshots-program-is-busy.md) | mended |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |
+| C441 | [Each step of a path takes up to three trips](220-lending-directories-to-the-kernel.md) | partly mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |

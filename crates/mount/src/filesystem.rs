@@ -195,7 +195,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.kernel.note_no_rename(req.pid());
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve(req, reply, |call| call.getattr_sealed(node, file.is_some())),
-            None => self.0.serve(req, reply, |call| call.getattr_or_check(id, file, is_within_a_walk)),
+            None => self.0.serve(req, reply, |call| call.getattr_or_lend(id, file, is_within_a_walk)),
         }
     }
 

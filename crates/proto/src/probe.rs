@@ -92,6 +92,10 @@ pub enum Breach {
     NoRevoke,
     /// A client reads its cache after its lease has ended.
     EndlessCacheLease,
+    /// What a client has lent on from its cache outlasts the lease.
+    EndlessLoans,
+    /// It outlasts a revoke.
+    UnrecalledLoans,
     /// A change of a file does not wait for other nodes to drop its pages.
     NoRecall,
     /// A truncation does not wait for other nodes to lock the file.

@@ -3,6 +3,7 @@
 mod changes;
 mod contents;
 mod data_pool;
+mod loans;
 mod lock_queue;
 mod pages;
 pub(crate) mod programs;

@@ -7,6 +7,7 @@
 //! | `spares` | connections to standbys, made ahead of a takeover |
 //! | `session`, `window`, `shares`, `deferrals` | one rank's requests: joining, sending in turns by user, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
+//! | `loans` | what a mount has lent on from the cache to its kernel |
 //! | `pages` | leases on the file contents that a mount's kernel keeps |
 //! | `sealed` | what we have read of sealed directories, which needs no lease |
 //! | `unmapped` | calls that name a rank which the map lacks |
@@ -37,6 +38,7 @@ mod goodbyes;
 mod hits;
 mod kept_locks;
 mod link;
+mod loans;
 mod locks;
 mod lulls;
 mod monitors;
@@ -70,6 +72,7 @@ use std::{
 };
 
 pub use call::*;
+pub use loans::{Loan, LoanKey};
 pub use locks::{Inquiry, LockNews};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
@@ -131,6 +134,7 @@ pub struct ClientMachine {
     uncarried: Vec<(SessionId, RequestId)>,
     syncs: Vec<Sync>,
     locks: Locks,
+    loans: loans::Loans,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
     /// How often each file is open for writing.
@@ -165,6 +169,7 @@ impl ClientMachine {
             uncarried: Vec::new(),
             syncs: Vec::new(),
             locks: Locks::default(),
+            loans: loans::Loans::default(),
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
             censuses: Censuses::default(),

@@ -69,6 +69,8 @@ pub(super) struct Session {
     pub is_store_full: bool,
     /// How many commits are being prepared with blocks that it reserved.
     pub stays: usize,
+    /// Loans that rest on its lease are in use, and that is running out.
+    pub loans_want_renewal: bool,
     pub link: Link,
     pub cache: Table,
     /// For the census that follows them.
@@ -100,6 +102,7 @@ impl Session {
             leaving: false,
             is_store_full: false,
             stays: 0,
+            loans_want_renewal: false,
             link: Link::new(env),
             cache: Table::new(rank, env.config.cache_entries),
             candidates: Candidates::default(),
@@ -162,6 +165,7 @@ impl Session {
                 self.link.begin_rest(env);
             }
             self.cache.forget_revokes();
+            self.loans_want_renewal = false;
             if self.link.must_speak_unasked() {
                 speak_unasked(&self.link, env);
             }
@@ -175,6 +179,9 @@ impl Session {
     /// that is behind already. So a session whose queries wait asks for renewals, which skip the rank's queue.
     fn renewal_wanted_at(&self) -> Option<Instant> {
         let half_spent = self.cache.lease_end().minus(CACHE_LEASE / 2);
+        if self.loans_want_renewal {
+            return Some(half_spent);
+        }
         (!self.asked.is_empty()).then(|| half_spent.max(self.busy_since + OVERDUE))
     }
 

@@ -35,6 +35,7 @@ mod programs;
 mod sealed;
 mod stale;
 mod stand_ins;
+mod starts;
 mod truncations;
 mod unlinked;
 mod unseen;

@@ -11,8 +11,8 @@ use rankfs_sim::{
 
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
-    garbage, kept_locks, order, page_leases, readers, shared_directories, snapshots, stops, store_limits,
-    witnesses,
+    garbage, kept_locks, loans, order, page_leases, readers, shared_directories, snapshots, stops,
+    store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -195,6 +195,16 @@ fn kept_without_lease() {
 #[test]
 fn no_recall() {
     is_noticed_by_script(Breach::NoRecall, page_leases::races);
+}
+
+#[test]
+fn endless_loans() {
+    is_noticed_by_script(Breach::EndlessLoans, loans::change_what_is_lent);
+}
+
+#[test]
+fn unrecalled_loans() {
+    is_noticed(Breach::UnrecalledLoans, loans::change_what_is_lent);
 }
 
 #[test]

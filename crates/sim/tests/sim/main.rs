@@ -27,6 +27,7 @@ mod handles;
 mod health;
 mod kept_locks;
 mod linked_files;
+mod loans;
 mod lost_history;
 mod monitors;
 mod order;

@@ -115,6 +115,9 @@ impl Intake<'_> {
         if !table.invalidations.allows(resource, self.stamp) {
             mark!("client: declined a capability from an overtaken answer");
         } else if self.wanted {
+            if !matches!(slot.value, Cached::Unused) {
+                table.losses.note(resource);
+            }
             table.weight -= slot.value.weight();
             fill(&mut slot.value);
             table.weight += slot.value.weight();

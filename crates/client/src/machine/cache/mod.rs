@@ -6,6 +6,7 @@ mod clearance;
 mod directories;
 mod invalidations;
 mod learn;
+mod losses;
 mod own_names;
 mod touched;
 mod values;
@@ -61,6 +62,8 @@ pub(super) struct Table {
     lease_end: Instant,
     invalidations: Invalidations,
     directories: Directories,
+    /// Whatever takes anything out of a slot must note that here.
+    losses: losses::Losses,
     /// By directory, lately.
     idle_names_revoked: FxHashMap<Ino, usize>,
     /// Those of which anything has lately been revoked, by the run of numbers that they are in.
@@ -78,6 +81,7 @@ impl Table {
             lease_end: Instant(0),
             invalidations: Invalidations::default(),
             directories: Directories::default(),
+            losses: losses::Losses::default(),
             idle_names_revoked: FxHashMap::default(),
             inodes_revoked: FxHashMap::default(),
         }
@@ -122,6 +126,7 @@ impl Table {
         let mut released = Vec::new();
         if resources.is_empty() {
             self.slots.clear();
+            self.losses.note_any();
             self.weight = 0;
             self.invalidations.invalidate_all();
         }
@@ -162,6 +167,7 @@ impl Table {
                 && let Some((resource, slot)) = self.slots.swap_remove_index(self.hand)
             {
                 self.weight -= slot.value.weight();
+                self.losses.note(resource);
                 evicted.push(resource);
             }
         }
@@ -170,6 +176,7 @@ impl Table {
     }
 
     fn remove(&mut self, resource: Resource) -> bool {
+        self.losses.note(resource);
         self.slots.swap_remove(&resource).inspect(|slot| self.weight -= slot.value.weight()).is_some()
     }
 

@@ -93,6 +93,7 @@ impl Table {
     ) {
         let Some(slot) = self.slots.get_mut(&resource) else { return };
         self.weight -= slot.value.weight();
+        self.losses.note(resource);
         let is_kept = strike_out(&mut slot.value);
         self.weight += slot.value.weight();
         touched.kept.retain(|kept| *kept != resource);
