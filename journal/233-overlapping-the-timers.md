@@ -30,7 +30,9 @@ A holder of an earlier build renews without a trace, so the two must not run tog
 The timers now come to 1.65 s. The later build's runs had three other clusters beside them, not one, and even a silent monitor then showed waits of 0.2 to 0.6 s, which is the load's own.
 
 **Two of 21 racks cost 7.2 and 8.3 s,** at other ranks too, so the OSD was marked down late. Those runs' logs were not kept. One cause was then found by reading, and shown in the watch's model: a monitor that had been paused with pings open
-took its own pause for the OSDs' delay, and allowed them 4 s for the next half minute. That is mended. The benchmark was not run again, so it may not be the only cause.
+took its own pause for the OSDs' delay, and allowed them 4 s for the next half minute. That is mended. Twenty racks then cost 1.7 to 3.3 s, but with a debug build and only 40 clients, on four cores at a load near 90. So it may not be the only cause.
 
 ## What went wrong
 The first script did not notice its planted breach, `UnheededFences`. The standby had happened to look at the fences just before the seal. The script now tries four moments.
+
+300 seeds each of `racks`, `zombies`, `leases` and `store-limits` passed. The model of fencing in `crates/models` does not have this rule.
