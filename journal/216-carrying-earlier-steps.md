@@ -44,5 +44,7 @@ The test of journal 215: milliseconds for each file in three rounds, on RADOS, b
 ## What went wrong
 At first a client withdrew a refused change, and placed it anew. That needs a commit at the refusing rank, so two cases hung in which that rank's journal stalled. 1,200 seeds had not shown it, since they judge no such wait. The change now keeps its number, and is sent again by itself.
 
+Seed 9000615 of `--jobs order` then said that a step had gone ahead of one at risk. By its trace the step had been carried. But the client learnt of the change's success from its own eviction, and did not say so on that path. Nothing was lost.
+
 ## Tests
 `sim/carrying.rs` has the scripts. The judge excuses a step only at a rank that has carried the one before, and still judges all by their fates. `UncollectedSteps` is noticed by a script and by chance, and `LateCarrying` by a script.

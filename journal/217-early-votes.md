@@ -29,5 +29,20 @@ So if a holder, its witness and a coordinator are all lost, whole directories wa
 
 The record that forgets a decision now lingers, since the next decision had to wait for its append.
 
+## What it gains
+`rankfs bench mdtest --store rados --ranks 2 --only cross-rank --clients N --seconds 3`, three times each in turn, on a quiet machine of 32 cores. Optimised builds without LTO, with much other work between them. Operations a second:
+
+| | `44879182` | `cbf54362` |
+|---|---|---|
+| 2 clients: links | 97, 98, 97 | 141, 110, 138 |
+| unlinks | 90, 98, 93 | 147, 115, 134 |
+| renames | 90, 100, 112 | 148, 120, 129 |
+| 1,024 clients: links | 14,426, 12,891, 13,258 | 14,882, 13,580, 13,826 |
+| unlinks | 13,142, 11,517, 11,577 | 12,238, 13,357, 12,646 |
+| renames | 10,164, 8,733, 9,337 | 9,712, 10,268, 9,522 |
+
+So a link takes 14 to 18 ms where it took 20, and the goal of a third is missed. With enough clients both builds make over 10,000, and the difference is within the noise.
+Renames should have gained more. This test moves one file to and fro, so each probably waits for the one before to be durable at the file's new rank. That was not traced, and the one-commit design was not timed.
+
 ## Tests
 `models/src/early_votes.rs` came first, with ten flaws that it catches. `sim/early_votes.rs` has the scripts, which notice `ForgottenShares` and `UnguardedShares`. Nothing that was stored has changed its layout: the ledger has three more fields at its end.

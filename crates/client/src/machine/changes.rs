@@ -13,6 +13,7 @@ use rankfs_proto::{
 use super::{
     ClientMachine, Notice, SessionId, TICK, Ticket, Value,
     routes::{self, Routes},
+    sequences::Cargo,
     window::{Early, Order, Sent},
 };
 use crate::{Error, Lost};
@@ -87,7 +88,11 @@ impl ClientMachine {
         early: Option<Receipt>,
         hurried: bool,
     ) {
-        self.note_carried(rank, id, &outcome);
+        if let Some(session) = self.sessions.get(&rank).filter(|_| early.is_some())
+            && let Some(cargo) = session.window.get(id).and_then(|sent| Cargo::of(sent, &outcome))
+        {
+            self.note_carried(session.id, cargo);
+        }
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
@@ -162,6 +167,9 @@ impl ClientMachine {
     pub(super) fn settle(&mut self, session: SessionId, sent: Sent, fate: Result<Outcome, Lost>) {
         let ticket = sent.order.ticket;
         self.steps_have_settled |= sent.early.is_some();
+        if let Some(cargo) = fate.as_ref().ok().and_then(|outcome| Cargo::of(&sent, outcome)) {
+            self.note_carried(session, cargo);
+        }
         if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate.clone()) {
             self.locks.granted(file.ino, lock, session, &sent.order.caller);
         }

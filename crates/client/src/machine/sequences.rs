@@ -27,6 +27,25 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// From one rank. More would not fit anyway, and need not be copied to find that out.
 const MAX_CARRIED_STEPS: usize = 64;
 
+/// What a change has brought to its rank.
+pub(super) struct Cargo {
+    below: u64,
+    steps: Vec<(RankId, RequestId)>,
+}
+
+impl Cargo {
+    /// None unless this is the change's first answer, and a success.
+    pub fn of(sent: &Sent, outcome: &Outcome) -> Option<Cargo> {
+        let Order { carried, serial, .. } = &sent.order;
+        let has_arrived = !carried.is_empty()
+            && sent.early.is_none()
+            && !matches!(outcome, Outcome::Error(_) | Outcome::Moved(_));
+        let steps =
+            carried.iter().flat_map(|it| it.replies.iter().map(|(request, ..)| (it.rank, request.id)));
+        has_arrived.then(|| Cargo { below: *serial, steps: steps.collect() })
+    }
+}
+
 impl ClientMachine {
     /// Returns the change if it may go to the rank `own` now, with what it must carry. Otherwise it holds it back.
     pub(super) fn hold_for_earlier_steps(&mut self, mut order: Order, own: RankId) -> Option<Order> {
@@ -92,22 +111,13 @@ impl ClientMachine {
     }
 
     /// A change that has succeeded shows that its rank has what it carried, so later ones need not bring that again.
-    pub(super) fn note_carried(&mut self, by: RankId, id: RequestId, outcome: &Outcome) {
-        let Some(window) = self.sessions.get_mut(&by).map(|session| &mut session.window) else { return };
-        let Some(sent) =
-            window.get_mut(id).filter(|sent| !sent.order.carried.is_empty() && sent.early.is_none())
-        else {
-            return;
-        };
-        if matches!(outcome, Outcome::Error(_) | Outcome::Moved(_)) {
-            return;
+    pub(super) fn note_carried(&mut self, by: SessionId, Cargo { below, steps }: Cargo) {
+        if let Some(session) = self.live_session(by) {
+            session.window.has_carried_below = below.max(session.window.has_carried_below);
         }
-        let below = sent.order.serial;
-        let serials = window.has_carried_below..below;
-        window.has_carried_below = below.max(serials.start);
-        let early = self.sessions.values().flat_map(|session| session.window.early());
-        let told = early.filter(|(_, sent, early)| serials.contains(&early.serial) && sent.told().is_some());
-        self.env.notices.extend(told.map(|(_, sent, _)| Notice::Carried { ticket: sent.order.ticket, by }));
+        let steps = steps.into_iter().filter_map(|(rank, id)| self.sessions.get(&rank)?.window.get(id));
+        let told = steps.filter(|sent| sent.told().is_some());
+        self.env.notices.extend(told.map(|sent| Notice::Carried { ticket: sent.order.ticket, by: by.rank }));
     }
 
     pub(super) fn on_not_carried(&mut self, rank: RankId, id: RequestId) {
