@@ -39,3 +39,9 @@ Debug builds on four cores of a shared machine, at a load of 45 to 50, once each
 | Twenty synced files, after a holder dies whose standby limps | 17 s | 0.9 s | The choice of successor |
 | A job's wait for a starved replay of 1 GiB | 20 and 23 s | 7.3 s, of which the sound server needed 5.0 | The overtaken replay |
 | Moves of a rank in `worst-day --scale 0.03`, with its successor stopped for 4 s | 3 | 1 | The wait for a silent replay |
+
+## Review
+By a non-author, with [230](230-racks.md). No rank moved while two monitors limped, while all servers did, or under a benchmark that overloaded one core. A limp that followed the rank moved it twice among three servers. It found:
+- A holder was killed, its standby was silent, and the other standby had paused once for 0.45 s. The wait for a silent replay then cost 8.7 s, where the build before took 2.0.
+- A holder that runs for 3 ms in every 303, or 2 in 342, is not noticed, and keeps its rank at 1 to 3% of the rate.
+- A cluster's only server is never said to limp.

@@ -24,3 +24,6 @@ Only sweeping keeps that alive. A session that works in many directories gets an
 But with its tiny cache any row on the way up can be cold, and that branch is then not counted. The script now has a real cache, and asserts that it has the intent.
 
 **Measured.** The stranger's read took 0.0 s.
+
+**Review.** By a non-author, with [230](230-racks.md). `cp -al`, `chmod -R` and `rm -r` came out right through five kills of holder and witness together. On another node's tree of 300 branches they waited for the store 81, 152 and 126 times,
+against 7, 8 and 10 before, and `touch` of every file 302 times against 5. The changed scripts are as strict as they were.

@@ -50,6 +50,18 @@ No OSD was marked down, though the longest call took 16 s. It has not run for an
 
 Other tests that I had started on those cores meanwhile timed out, even in plain `ceph` commands. `rados::every_scenario` failed there too, and I did not keep its message. Its next run passed.
 
+## When one of Ceph's monitors dies too
+With three of them, each was stopped once, together with an OSD.
+
+| Ceph's settings | Longest call, s |
+|---|---|
+| Its own | 14.3, 27.1, 27.9 |
+| Clients leave a silent monitor after 2 s | 15.2, 28.1, 15.1 |
+| That, and a monitors' lease and election timeout of 1 s | 3.0, 29.7, 30.0 |
+| That, and the OSDs too leave a silent monitor after 2 s | 3.7, 2.9, 3.7 |
+
+`prepare-ceph` sets none of these. They decide when Ceph's own quorum breaks up, and no false alarms were looked for.
+
 ## Checks
 `monitor/src/osds/tests.rs` runs three watches against a model of Ceph through overlapping silences, cuts and pauses, and judges each order by what was really so. It notices three planted breaches:
 one monitor's word, no regard for `min_size`, and no back-off. It showed that a new leader can repeat its predecessor's order within a second, which does nothing to an OSD that is still down.
