@@ -60,3 +60,13 @@ Someone who did not write it attacked it on real processes. It held through take
 - **On a detached mount** 285 of 6,215 reads had zeros, since the helper had no path to the file. It now goes through a reader's descriptor in `/proc` (`mount/src/kernel/detached.rs`). Refusing such reads would have failed their retries too.
 - **Each grace period looked at every thread that had ever read to the end.** Beside 1,000 sleeping ones, a writer made 117 writes a second in place of 1,807. A thread that is seen to have left its call is now passed over until its next request.
 - **A truncation that lengthens** recalled the size too, which made it five times slower beside an idle reader.
+
+## Review
+Somebody who had not written it attacked it for 30 minutes on real processes, as an ordinary user, and checked every byte that was read.
+
+**What did not hold.** On a detached mount 285 of 6,215 reads had zeros, and none of 3,911 since the mend. With a thousand idle threads that had once read to the end, the grace period cut a writer from 1,800 writes a second to 117, and now leaves it 3,500. A truncation that only lengthened recalled sizes too, and took five times as long.
+
+**What held.** No `read` failed or had a zero, in about 700,000 beside one or two truncating nodes, and no store to a mapping was lost. That was through takeovers, moves, paused mounts, a stopped or killed helper, a remount to read-only, unseen callers and 19 mounts, with one run on RADOS and two on Linux 6.1.
+`sendfile` had zeros 16 times in about 330,000, and on ext4 220 times in 21,000. Followers by `read`, io_uring, `splice` and `tail -f` saw none. SQLite with a truncated journal and `auto_vacuum` kept all 874 commits on three nodes, through faults. Nothing hung.
+
+**Changed tests.** They are as strict: the simulator's old check of pages is still made in every round.
