@@ -66,7 +66,7 @@ Somebody who had not written it attacked it for 30 minutes on real processes, as
 
 **What did not hold.** On a detached mount 285 of 6,215 reads had zeros, and none of 3,911 since the mend. With a thousand idle threads that had once read to the end, the grace period cut a writer from 1,800 writes a second to 117, and now leaves it 3,500. A truncation that only lengthened recalled sizes too, and took five times as long.
 
-**What held.** No `read` failed or had a zero, in about 700,000 beside one or two truncating nodes, and no store to a mapping was lost. That was through takeovers, moves, paused mounts, a stopped or killed helper, a remount to read-only, unseen callers and 19 mounts, with one run on RADOS and two on Linux 6.1.
-`sendfile` had zeros 16 times in about 330,000, and on ext4 220 times in 21,000. Followers by `read`, io_uring, `splice` and `tail -f` saw none. SQLite with a truncated journal and `auto_vacuum` kept all 874 commits on three nodes, through faults. Nothing hung.
+**What held.** No `read` failed or had a zero, in over 450,000 beside one or two truncating nodes, and no store to a mapping was lost. That was through takeovers, moves, paused mounts, a stopped or killed helper, a remount to read-only, unseen callers and 19 mounts, with one run on RADOS and two on Linux 6.1.
+`sendfile` had zeros 16 times in about 300,000, and on ext4 220 times in 21,000. Followers by `read`, io_uring, `splice` and `tail -f` saw none. SQLite with a truncated journal and `auto_vacuum` kept all 874 commits on three nodes, through faults. Nothing hung.
 
 **Changed tests.** They are as strict: the simulator's old check of pages is still made in every round.
