@@ -12,14 +12,18 @@ use std::time::{Duration, Instant};
 use fuser::INodeNo;
 
 use super::{Kernel, links::TAKEN_IN_WITHIN};
+use crate::process;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// Long enough for a walk to go from a look-up to its check.
+const QUIET_AFTER: Duration = Duration::from_millis(10);
 /// Later answers prove nothing, which costs at most the wait for one of these threads.
 const MAX_ANSWERS: usize = 64;
 
 /// A new mode or owner, which the kernel has been told and may not have taken in.
 pub(super) struct News {
     told_at: Instant,
+    last_told_at: Instant,
     /// The thread that was given each answer since.
     told_to: Vec<u32>,
     /// A thread's first request may be older than the last notice. Then only its second answer is sure to count.
@@ -31,6 +35,7 @@ impl News {
         let follows_a_notice = last_notice.is_some_and(|at| at.elapsed() < TAKEN_IN_WITHIN);
         News {
             told_at: Instant::now(),
+            last_told_at: Instant::now(),
             told_to: Vec::new(),
             answers_needed: 1 + usize::from(follows_a_notice),
         }
@@ -39,13 +44,22 @@ impl News {
     pub fn note_told(&mut self, thread: u32) {
         if self.told_to.len() < MAX_ANSWERS {
             self.told_to.push(thread);
+            self.last_told_at = Instant::now();
         }
     }
 
-    /// A thread that asks for a list has dealt with all its earlier answers.
+    /// Whether a thread has surely dealt with enough answers. It has with all but its last, and with that if it is the `asker`.
     fn is_taken_in(&self, asker: u32) -> bool {
-        self.told_to.iter().filter(|&&thread| thread == asker).count() >= self.answers_needed
+        let dealt_with =
+            |thread| self.told_to.iter().filter(|&&it| it == thread).count() - usize::from(thread != asker);
+        self.told_to.iter().any(|&thread| dealt_with(thread) >= self.answers_needed)
             || self.told_at.elapsed() >= TAKEN_IN_WITHIN
+    }
+
+    /// Whether no proof is on its way, as when all who were told are waiting for a list. A notice then has nothing to spoil.
+    fn is_quiet(&self, asker: u32) -> bool {
+        self.last_told_at.elapsed() >= QUIET_AFTER
+            && !self.told_to.iter().any(|&thread| thread != asker && process::is_runnable(thread))
     }
 }
 
@@ -58,16 +72,22 @@ impl Kernel {
     }
 
     /// The same, but false if it would have to wait.
-    pub fn try_to_forbid_keeping_acl(&self, id: INodeNo, thread: u32) -> bool {
+    fn try_to_forbid_keeping_acl(&self, id: INodeNo, thread: u32) -> bool {
         let must_wait = self.inodes.with(id, |known| {
             known.permissions.news.take_if(|news| news.is_taken_in(thread));
-            if known.permissions.news.is_none() {
+            let must_wait = known.permissions.news.as_ref().is_some_and(|news| !news.is_quiet(thread));
+            if !must_wait {
+                known
+                    .permissions
+                    .news
+                    .iter_mut()
+                    .for_each(|news| (news.told_to, news.answers_needed) = (Vec::new(), 2));
                 known.permissions.note_notice();
                 known.links.note_notice(thread);
                 // Under the lock, so that no news can come in between.
                 self.drop_pending_answers(id);
             }
-            known.permissions.news.is_some()
+            must_wait
         });
         !must_wait
     }
