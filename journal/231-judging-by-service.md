@@ -11,7 +11,7 @@ Beacons come from the thread that serves, every 200 ms. A gap of 350 ms is late.
 |---|---|
 | The longest gap, which was already recorded | One pause of 0.8 s looks just like a limp |
 | The rate of requests, or clients' waits | Both also follow the load and the store, and a standby has neither to compare with |
-| How far the server oversleeps its timers | It would see pauses of under 150 ms, which beacons miss. But a sound holder with long turns oversleeps too. Not built |
+| How far the server oversleeps its timers | It would see pauses of under 350 ms, which beacons miss. But a sound holder with long turns oversleeps too. Not built |
 
 ## No moves back and forth
 An idle standby is punctual even on an overloaded machine, since the scheduler favours sleepers. So if the load is the cause, each deposed holder looks sound, and each successor ill.
@@ -28,8 +28,9 @@ Under a load that makes any holder limp, each server is thus tried once.
 A replay runs on other threads than the beacons, so a starved one may be punctual. Beacons now say which bytes of the journal a server has read. The rank goes to a warm standby if the replay has taken 2 s,
 would take 2 s more at its rate so far, and is 4 MiB behind. "No progress for some seconds" would have been wrong both ways: a starved replay does progress, and one that waits for a silent OSD does not, though nobody would do better.
 
-A holder that falls silent in its replay is waited for up to 8 s if the only standby is cold and has had late beacons. That one would begin again, and probably be deposed in its turn.
-The cost: if that holder is really dead, the rank waits up to 7 s longer.
+A holder that falls silent in its replay is waited for up to 8 s if the only standby is cold and keeps having late beacons. That one would begin again, and probably be deposed in its turn.
+The cost: if that holder is really dead, the rank waits up to 7 s longer. At first one late beacon in the last 8 s was enough for that. A review found that a single pause of 0.45 s then turned
+a wait of 1.95 s into 8.7. The standby now counts again as soon as it has been punctual for a second.
 
 ## Measured
 Debug builds on four cores of a shared machine, at a load of 45 to 50, once each. "Before" is `44879182`, at higher loads.

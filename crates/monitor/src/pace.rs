@@ -13,6 +13,8 @@ pub const LATE: Duration = Duration::from_millis(350);
 const WINDOW: Duration = Duration::from_secs(8);
 /// Fewer gaps are pauses, which may well be over.
 const GAPS_OF_A_LIMP: usize = 3;
+/// After so long with no late beacon, a pause is taken to be over.
+const RECOVERY: Duration = Duration::from_secs(1);
 /// A holder that is punctual for this long has shown that its rank's load is not too much for it.
 const PROOF: Duration = Duration::from_secs(3);
 
@@ -22,6 +24,8 @@ pub enum Pace {
     /// None of its beacons has been late.
     Punctual,
     Uneven,
+    /// It has only just had a late one.
+    Stuttering,
     /// It has spent half of its time in gaps.
     Limping,
     /// It once held its rank with ease, and now hardly a beacon is on time.
@@ -58,7 +62,8 @@ impl Gaps {
         if count == 0 {
             Pace::Punctual
         } else if count < GAPS_OF_A_LIMP || lost < WINDOW / 2 {
-            Pace::Uneven
+            let has_recovered = self.late.back().is_none_or(|last| now - last.end >= RECOVERY);
+            if has_recovered { Pace::Uneven } else { Pace::Stuttering }
         } else if self.has_carried_its_load && lost >= WINDOW * 4 / 5 {
             Pace::Collapsed
         } else {

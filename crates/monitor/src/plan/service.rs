@@ -19,7 +19,7 @@ const DOUBTED_FOR: Duration = Duration::from_secs(3600);
 const REPLAY_PATIENCE: Duration = Duration::from_secs(2);
 /// A holder that lacks less of the journal than this is waiting for the store's seals, as any other would have to.
 const REPLAY_LEAD_BYTES: u64 = 4 << 20;
-/// How long a holder that falls silent in its replay is waited for, if no standby is either warm or punctual.
+/// How long a holder that falls silent in its replay is waited for, if every standby is cold and stutters.
 const SILENT_REPLAY_PATIENCE: Duration = Duration::from_secs(8);
 
 impl Draft<'_> {
@@ -59,7 +59,7 @@ impl Draft<'_> {
             && self.is_within_reach(standby)
     }
 
-    /// A cold standby would throw the holder's replay away and begin again. If it has been standing still itself, that
+    /// A cold standby would throw the holder's replay away and begin again. If it keeps standing still itself, that
     /// is likely to take longer than the holder's pause, and to end in another takeover.
     pub(super) fn is_worse_than_waiting(&self, rank: RankId, standby: &Beacon) -> bool {
         let slot = self.slot(rank);
@@ -69,7 +69,7 @@ impl Draft<'_> {
         let has_replayed = holder.standing.duty.holds(rank, slot.epoch) && holder.replayed.is_none();
         !has_replayed
             && !is_warm(standby, rank)
-            && self.survey.pace(&standby.server) != Pace::Punctual
+            && self.survey.pace(&standby.server) >= Pace::Stuttering
             && self.survey.silence(&holder.server) < SILENT_REPLAY_PATIENCE
     }
 

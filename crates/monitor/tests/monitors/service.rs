@@ -113,3 +113,16 @@ fn a_pause_in_a_replay_is_waited_out_for_a_while_if_the_only_standby_is_cold_and
         assert_eq!(world.epochs(), [epoch, 1]);
     }
 }
+
+#[test]
+fn a_silent_successor_is_not_waited_for_because_a_standby_once_paused() {
+    for pause in [450, 2000] {
+        let mut world = World::new(2, 4);
+        let (successor, other) = (world.followers(0)[0], world.followers(1)[0]);
+        world.server(other).slow = true;
+        limp(&mut world, &[Server(other)], (pause, 100), pause + 100);
+        world.paused.insert(Server(successor));
+        world.kill(Server(0));
+        assert!(world.await_holder(0, 3) < 1500);
+    }
+}
