@@ -11,7 +11,11 @@ Beacons come from the thread that serves, every 200 ms. A gap of 350 ms is late.
 |---|---|
 | The longest gap, which was already recorded | One pause of 0.8 s looks just like a limp |
 | The rate of requests, or clients' waits | Both also follow the load and the store, and a standby has neither to compare with |
-| How far the server oversleeps its timers | It would see pauses of under 350 ms, which beacons miss. But a sound holder with long turns oversleeps too. Not built |
+| How far the serving thread oversleeps its timers | A sound holder with long turns does that too |
+
+**Gaps alone were not enough.** A review kept a holder at 1 to 3% of its rate with pauses of 300 ms, and a cgroup's quota makes shorter ones still. So does `worst-day`: I had taken its pass for proof that the frozen server was seen to limp,
+but that was only remembered for its first long pause. When one pause no longer counted, the case failed. So each server now has a thread that only sleeps for 10 ms at a time, and adds up each nap that takes 40 or more.
+Beacons carry that sum, and one counts as late if it has grown by half of the gap.
 
 ## No moves back and forth
 An idle standby is punctual even on an overloaded machine, since the scheduler favours sleepers. So if the load is the cause, each deposed holder looks sound, and each successor ill.
@@ -46,3 +50,5 @@ By a non-author, with [230](230-racks.md). No rank moved while two monitors limp
 - A holder was killed, its standby was silent, and the other standby had paused once for 0.45 s. The wait for a silent replay then cost 8.7 s, where the build before took 2.0.
 - A holder that runs for 3 ms in every 303, or 2 in 342, is not noticed, and keeps its rank at 1 to 3% of the rate.
 - A cluster's only server is never said to limp.
+
+All three were then mended, as is said above. The last is so only for pauses of under a second, and was not tried again.

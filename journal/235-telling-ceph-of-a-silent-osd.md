@@ -67,3 +67,12 @@ With three of them, each was stopped once, together with an OSD.
 one monitor's word, no regard for `min_size`, and no back-off. It showed that a new leader can repeat its predecessor's order within a second, which does nothing to an OSD that is still down.
 
 **Not solved.** `osd down` names no epoch, so an order that Ceph's monitors receive just as they stall can land after the OSD's return. A disk that hangs, and a dead monitor of Ceph's own, are left to Ceph.
+
+## Review
+A non-author attacked it for 19 minutes on real processes. Nothing was lost or wrong, and no sound OSD was marked down.
+- **Held:** dropped packets (1.4 s), a silent manager (1.5 s), and each of three racks with an erasure-coded pool (1.1 to 1.4 s). Pauses of all OSDs, or of all monitors, marked none down.
+  An OSD that paused for 1.5 s in every 4 was marked down twice in 160 s, and did not exit. Empty, random and wrong keyrings gave a warning. The key could not list keys, take an OSD out or pause Ceph.
+- **Did not:** `status` hid two states in which the watch cannot act ([G462](bug-G462-status-hides-a-watch-that-cannot-act.md)). An OSD that comes up again while clients still cannot reach it costs Ceph's own 27 s, each time.
+  An order that was sent just as Ceph's monitor stalled did land after the OSD's return, for a wait of 1.25 s.
+
+No older test was changed, and the three steady cases passed at a load near 100. `rankfs init` was not tried.

@@ -648,7 +648,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G320 | [A server of a copied site joins the original](bug-G320-a-copys-server-joins-the-original.md) | mended |
 | G430 | [Early replies end at a session's 256th change while the journal stalls](bug-G430-early-replies-end-with-a-sessions-numbers.md) | mended |
 | G460 | [One rack could have a rank's holder, its witness and its standby](bug-G460-a-rack-takes-holder-and-witness.md) | mended |
-| G461 | [A server that limps keeps its rank, or is given one](bug-G461-a-limping-server-keeps-its-rank.md) | **partly mended** |
+| G461 | [A server that limps keeps its rank, or is given one](bug-G461-a-limping-server-keeps-its-rank.md) | mended |
 
 ### H. Access
 | | Bug | State |

@@ -2,9 +2,11 @@
 //!
 //! Beacons come from the thread that serves requests, so a gap is a time in which nobody was served. A machine that swaps,
 //! or is throttled or starved, may never be silent for long enough to count as dead, and yet do a few percent of its work.
+//! Short pauses do not delay a beacon, so one also counts as late if the server says that it stood still for half of the gap.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
+use rankfs_proto::control::BEACON_EVERY;
 use serde::{Deserialize, Serialize};
 
 /// A gap between two beacons shows that the second was late if it is this long.
@@ -40,12 +42,19 @@ pub struct Gaps {
     /// Since when it has served a rank with no late beacon.
     serves_punctually_since: Duration,
     has_carried_its_load: bool,
+    /// What the server last said that it had stood still in all, and the part of that which no gap accounts for yet. It
+    /// may notice a pause only just after the beacon that follows it.
+    stood_still: (Duration, Duration),
 }
 
 impl Gaps {
-    /// Takes the time between two beacons, and whether the server had an active rank then.
-    pub fn note(&mut self, gap: Range<Duration>, serves: bool) {
-        let (now, is_late) = (gap.end, gap.end - gap.start >= LATE);
+    /// Takes the time between two beacons, whether the server had an active rank then, and the second's count of stalls.
+    pub fn note(&mut self, gap: Range<Duration>, serves: bool, stood_still: Duration) {
+        let ((before, left_over), length) = (self.stood_still, gap.end - gap.start);
+        let stalled = stood_still.saturating_sub(before).saturating_add(left_over);
+        self.stood_still = (stood_still.max(before), stalled.saturating_sub(length).min(LATE));
+        // A beacon with news may follow the last at once.
+        let (now, is_late) = (gap.end, length >= LATE || stalled >= length.max(BEACON_EVERY) / 2);
         self.late.retain(|old| now - old.end < WINDOW);
         self.late.extend(is_late.then_some(gap));
         if is_late || !serves {

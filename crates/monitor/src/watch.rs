@@ -153,7 +153,7 @@ impl Watch {
         let watched = self.servers.entry(beacon.server.clone()).or_default();
         // A gap that spans an outage says nothing about this server.
         if watched.connections > 0 && watched.heard_after + GRACE > self.grace_until {
-            watched.note_gap(self.listened);
+            watched.note_gap(self.listened, beacon.stood_still);
         }
         let mut news = watched.connections == 0 || now - watched.heard_at >= DOUBT;
         self.links.entry(conn).or_insert_with(|| {
@@ -313,9 +313,13 @@ impl Watched {
         self.connections > 0 && now - self.heard_at < DOUBT
     }
 
-    fn note_gap(&mut self, clock: Duration) {
+    fn note_gap(&mut self, clock: Duration, stood_still: Duration) {
         let duty = self.beacon.as_ref().map(|last| &last.standing.duty);
-        self.gaps.note(self.heard_after..clock, matches!(duty, Some(Duty::Holding { active: true, .. })));
+        self.gaps.note(
+            self.heard_after..clock,
+            matches!(duty, Some(Duty::Holding { active: true, .. })),
+            stood_still,
+        );
         // A gap that would have cost a holder its rank is a failure, and must not slow the takeovers that follow.
         let gap = clock - self.heard_after;
         if (LATE..SILENCE).contains(&gap) && gap >= self.gap_of_late(clock) {

@@ -1,6 +1,6 @@
 //! A server that does at once whatever its orders say, and has no rank inside.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use rankfs_proto::{
     Instant,
@@ -17,6 +17,7 @@ pub struct Puppet {
     pub replayed: Range<u64>,
     /// How long it says that its replay has taken.
     pub replay_micros: u64,
+    pub stood_still: Duration,
     pub standing: Standing,
     /// It never finishes reading a journal, as a standby or as a holder.
     pub slow: bool,
@@ -47,6 +48,7 @@ impl Puppet {
             rack: None,
             replayed: 0..0,
             replay_micros: 7,
+            stood_still: Duration::ZERO,
             standing,
             slow: false,
             damage: None,
@@ -108,6 +110,7 @@ impl Puppet {
             build: String::new(),
             pid: 1,
             serial: self.serial,
+            stood_still: self.stood_still,
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing,
             paths: Default::default(),

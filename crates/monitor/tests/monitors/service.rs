@@ -126,3 +126,15 @@ fn a_silent_successor_is_not_waited_for_because_a_standby_once_paused() {
         assert!(world.await_holder(0, 3) < 1500);
     }
 }
+
+#[test]
+fn a_holder_whose_beacons_are_on_time_is_replaced_if_it_says_that_it_mostly_stands_still() {
+    for (stalled_millis, epoch) in [(30, 1), (75, 2), (99, 2)] {
+        let mut world = World::new(1, 2);
+        for _ in 0..100 {
+            world.server(0).stood_still += std::time::Duration::from_millis(stalled_millis);
+            world.run(100);
+        }
+        assert_eq!(world.epochs(), [epoch]);
+    }
+}

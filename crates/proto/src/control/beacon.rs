@@ -30,6 +30,8 @@ pub struct Beacon {
     pub build: String,
     /// Rises with each beacon.
     pub serial: u64,
+    /// For how long in all its process has been stopped or throttled.
+    pub stood_still: Duration,
     /// Of the newest orders that it has had.
     pub orders_version: u64,
     pub standing: Standing,

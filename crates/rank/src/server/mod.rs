@@ -12,7 +12,13 @@ mod monitors;
 mod post;
 mod probe;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rankfs_database::Tuning;
@@ -109,6 +115,7 @@ pub struct Server {
     now: Clocks,
     next_beacon: Instant,
     serial: u64,
+    stalled_micros: Arc<AtomicU64>,
     announced: Option<Standing>,
 }
 
@@ -142,6 +149,7 @@ impl Server {
             now: Clocks::default(),
             next_beacon: Instant(0),
             serial: 0,
+            stalled_micros: Arc::default(),
             announced: None,
         }
     }
@@ -149,6 +157,12 @@ impl Server {
     /// For a watchdog on another thread, which must work while this machine hangs.
     pub fn activity(&self) -> Activity {
         self.post.activity.clone()
+    }
+
+    /// For another thread to add up the time in which the whole process stands still. This machine cannot tell that
+    /// from its own long turns.
+    pub fn stalled_micros(&self) -> Arc<AtomicU64> {
+        self.stalled_micros.clone()
     }
 
     /// Starts a graceful exit. Keep driving the machine until [`Server::is_stopped`].
@@ -171,6 +185,7 @@ impl Server {
             pid: self.pid,
             build: self.build.clone(),
             serial: self.serial,
+            stood_still: Duration::from_micros(self.stalled_micros.load(Relaxed)),
             orders_version: self.orders.as_ref().map_or(0, |orders| orders.version),
             standing: self.standing(),
             paths: self.paths(),

@@ -25,6 +25,7 @@ mod server;
 mod session;
 mod snapshot;
 mod spread;
+mod stalls;
 mod status;
 mod survey;
 mod top;

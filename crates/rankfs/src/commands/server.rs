@@ -76,6 +76,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     };
     let server = Server::new(config, metadata.clone(), data);
     super::watchdog::start(server.activity(), metadata);
+    super::stalls::count(server.stalled_micros())?;
     block_on(async {
         let mut stop = StopRequests::new()?;
         let driver = Arc::new(Driver::start_on(threads, server, credential, Some(listener)));

@@ -274,6 +274,7 @@ fn beacon() -> Control {
     Control::Beacon(Box::new(Beacon {
         rack: None,
         replayed: None,
+        stood_still: Default::default(),
         reached: None,
         counts_silence: false,
         paths: Default::default(),
