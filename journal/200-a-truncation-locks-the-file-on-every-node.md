@@ -70,3 +70,6 @@ Somebody who had not written it attacked it for 30 minutes on real processes, as
 `sendfile` had zeros 16 times in about 300,000, and on ext4 220 times in 21,000. Followers by `read`, io_uring, `splice` and `tail -f` saw none. SQLite with a truncated journal and `auto_vacuum` kept all 874 commits on three nodes, through faults. Nothing hung.
 
 **Changed tests.** They are as strict: the simulator's old check of pages is still made in every round.
+
+`rankfs chaos` then found EINTR beside **a holder that only limped.** The second that a short read waits for the size included its waits for the rank. It now counts only the looks at which nothing is on its way.
+A case that stopped the holder for 0.6 s at a time did not show it in 3,700 reads, since the kernel tries once more after a read-ahead, and was not kept.

@@ -10,7 +10,8 @@ use rankfs_proto::Errno;
 use tokio::time::timeout;
 
 use super::{
-    PATIENCE_UNDER_A_LOCK, Pages, Result, State,
+    Pages, Result, State,
+    size::Shrinking,
     sweeps::{overlap, whole_pages},
 };
 use crate::{filesystem::MAX_TRANSFER_BYTES, process};
@@ -120,11 +121,11 @@ impl Pages {
                     if !self.with(|state| state.size.is_being_set()) {
                         _ = timeout(PATIENCE_WITH_A_LATE_HELPER, self.kernel().helper.find_directory()).await;
                     }
-                    match timeout(PATIENCE_UNDER_A_LOCK, self.shrink_below(end)).await {
-                        // A write that began with the old size is waiting for this very page, and an error unlocks that too.
-                        // But it would kill a caller that has the file mapped.
-                        Err(_) if process::reads(thread).await => return Ok(None),
-                        shrunk => may_shrink = shrunk == Ok(true),
+                    match self.shrink_below(end).await {
+                        Shrinking::Done => {}
+                        // An error unlocks the pages too. But it would kill a caller that has the file mapped.
+                        Shrinking::Deadlocked if process::reads(thread).await => return Ok(None),
+                        Shrinking::Deadlocked | Shrinking::Impossible => may_shrink = false,
                     }
                 }
             }

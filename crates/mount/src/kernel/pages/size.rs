@@ -17,7 +17,10 @@ use fuser::INodeNo;
 use rankfs_proto::{Core, Errno, probe::Breach};
 use tokio::time::timeout;
 
-use super::{Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, notices::Notice, to_the_end};
+use super::{
+    Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, fills::PATIENCE_WITH_A_LATE_HELPER,
+    notices::Notice, to_the_end,
+};
 use crate::{
     kernel::helper::UNHEEDED,
     process::{self, UNSEEN},
@@ -30,6 +33,8 @@ const PATIENCE_FOR_THE_UNSEEN: Duration = Duration::from_millis(100);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AT_SHRINKING_EVERY: Duration = Duration::from_millis(1);
 const LOOKS_AT_A_TOUCH: u32 = 20;
+const LOOKS_IN_VAIN: u32 = 500;
+const LOOKS_AT_MOST: u32 = 15_000;
 /// Any other answer that must be discarded takes a look-up's with it.
 const LOOK_UPS_TO_LOWER: u32 = 32;
 /// How long a truncation waits for a page to be dropped. If that is dirty, it can go only after the answer.
@@ -79,6 +84,14 @@ enum Effect {
 pub struct Seen {
     pub size: u64,
     epoch: u64,
+}
+
+pub(super) enum Shrinking {
+    Done,
+    /// The helper cannot reach the file.
+    Impossible,
+    /// A write that began with the old size seems to be waiting for the fill's very pages.
+    Deadlocked,
 }
 
 /// A truncation that has the file's lock, from before it is sent to the rank.
@@ -238,21 +251,29 @@ impl Pages {
         }
     }
 
-    /// For a fill that ends here. Returns once the kernel's size is no larger, or the file is. False if that cannot be brought about.
+    /// For a fill that ends here. Waits until the kernel's size is no larger, or the file is.
     /// The call that lowers the size then waits for the fill's pages, so its end is not waited for.
-    pub(super) async fn shrink_below(&self, end: u64) -> bool {
-        let mut touching = None;
-        for attempt in 0.. {
-            let Ok(Seen { size, epoch }) = self.look_at_size().await else { return false };
+    pub(super) async fn shrink_below(&self, end: u64) -> Shrinking {
+        let (mut touching, mut looks_in_vain) = (None, 0);
+        for attempt in 0..LOOKS_AT_MOST {
+            let Ok(Seen { size, epoch }) = self.look_at_size().await else { return Shrinking::Impossible };
             let (kept_end, most) = self.with(|state| (state.size.end, state.size.most));
             if most <= end || size.min(kept_end) > end {
-                return true;
+                return Shrinking::Done;
+            }
+            // Looks are counted, and not time, since a slow rank or a starved thread is no reason to give up.
+            let is_on_its_way = |state: &mut State| {
+                state.writes.is_in_cache() || (kept_end <= end && state.size.is_being_set())
+            };
+            looks_in_vain += u32::from(!self.with(is_on_its_way));
+            if looks_in_vain == LOOKS_IN_VAIN {
+                break;
             }
             if kept_end > end || self.with(|state| !state.size.is_being_set()) {
                 let pages = self.clone();
                 let touch = touching.get_or_insert_with(|| tokio::spawn(async move { pages.touch().await }));
                 if let Ok(touched) = timeout(LOOK_AT_SHRINKING_EVERY, touch).await {
-                    return touched.unwrap_or(false);
+                    return if touched.unwrap_or(false) { Shrinking::Done } else { Shrinking::Impossible };
                 }
                 // The lock's holder may be waiting for the fill's pages.
                 if attempt == LOOKS_AT_A_TOUCH && kept_end > end {
@@ -261,7 +282,9 @@ impl Pages {
                 }
             }
             if kept_end <= end {
-                let Ok(kernels) = self.kernel().helper.size(self.id, attempt).await else { return false };
+                let looking =
+                    timeout(PATIENCE_WITH_A_LATE_HELPER, self.kernel().helper.size(self.id, attempt));
+                let Ok(Ok(kernels)) = looking.await else { return Shrinking::Impossible };
                 if kernels <= end {
                     self.with(|state| state.size.note_taken(epoch, kernels));
                 } else {
@@ -269,7 +292,7 @@ impl Pages {
                 }
             }
         }
-        unreachable!("its caller's patience ends first")
+        Shrinking::Deadlocked
     }
 
     /// Has the helper make a `setattr`, and says whether the kernel has then taken a size.
