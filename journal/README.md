@@ -199,7 +199,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A14 | [`umount` returns before anything is safe](bug-A14-umount-does-not-wait.md) | mended |
 | A15 | [`rankfs down` drops closed files, and exits 0](bug-A15-down-drops-closed-files.md) | mended |
 | A16 | [With `-o sync`, changes of names can still be undone](bug-A16-sync-mount-changes-names-early.md) | mended |
-| A17 | [`sync` and `syncfs` succeed and save nothing](bug-A17-syncfs-saves-nothing.md) | **partly mended** |
+| A17 | [`sync` and `syncfs` succeed and save nothing](bug-A17-syncfs-saves-nothing.md) | **mended as far as FUSE allows** |
 | A18 | [`fsync` gives EIO because librados sent a block twice](bug-A18-block-sent-twice.md) | mended |
 | A19 | [An outage of the name server fails a mount's first write](bug-A19-name-outage-fails-a-write.md) | mended |
 | A20 | [`rankfs_disconnect` gives -EIO after 30 s, though nothing is lost](bug-A20-disconnect-gives-up.md) | mended |
@@ -289,7 +289,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A315 | [A change that a paused mount was about to send lands after its lock has gone](bug-A315-paused-mounts-change-outlasts-its-lock.md) | mended |
 | A321 | [The health check for Slurm misses a mount, or resumes a node without it](bug-A321-slurms-check-resumes-a-broken-node.md) | mended |
 | A322 | [Overlapping calls of `syncfs` succeed on a full store](bug-A322-syncfs-succeeds-on-a-full-store.md) | mended |
-| A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | **open, before Linux 6.18** |
+| A323 | [`syncfs` can succeed on a mount that has stopped or died](bug-A323-syncfs-succeeds-on-a-stopped-mount.md) | mended |
 | A324 | [A mount that is killed during its unmount hangs every `sync` on the machine](bug-A324-a-killed-unmount-hangs-every-sync.md) | mended |
 | A351 | [A script's steps lose their order if one runs in a process group of its own](bug-A351-steps-in-two-process-groups.md) | mended |
 | A360 | [A second import replaces a file that was saved in rankfs](bug-A360-a-second-import-replaces-a-saved-file.md) | mended |
@@ -482,8 +482,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C282 | [Inode numbers collide in programs that keep them as doubles](bug-C282-inode-numbers-collide-as-doubles.md) | mended |
 | C290 | [Copies fill a file's holes, and the store](bug-C290-copies-fill-holes.md) | mended |
 | C450 | [A read moves no time of access, if another node has just set that back](bug-C450-a-second-read-moves-no-atime.md) | mended |
-| C332 | [Clients that only read use up a rank's inode numbers](bug-C332-readers-use-up-inode-numbers.md) | **open** |
-| C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | mended, but for a limit |
+| C332 | [Clients that only read use up a rank's inode numbers](bug-C332-readers-use-up-inode-numbers.md) | mended |
+| C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | **mended, but for a limit** |
 | C420 | [A snapshot's program and the present file give each other ETXTBSY](bug-C420-a-snapshots-program-is-busy.md) | mended |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |
 
@@ -559,6 +559,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E263 | [An erasure-coded metadata pool is accepted](bug-E263-an-erasure-coded-metadata-pool.md) | mended |
 | E350 | [If `abandon-tail` fails once, the rank's deposits run without the records that they build on](bug-E350-abandoned-tail-keeps-its-deposits.md) | mended |
 | E352 | [`rankfs check` misses damaged deposits](bug-E352-check-misses-damaged-deposits.md) | mended |
+| E480 | [A new field spoils the deposits that store 12 has kept](bug-E480-a-new-field-spoils-stored-deposits.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -642,13 +643,16 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G220 | [A holder that alone gets ENOSPC keeps its rank](bug-G220-a-holder-alone-finds-no-room.md) | mended |
 | G266 | [A moved monitor leaves `status` healthy, and then no takeover comes](bug-G266-a-moved-monitor-stops-takeovers.md) | mended |
 | G268 | [A server's unit cannot take an IPv6 address](bug-G268-the-unit-escapes-an-address.md) | mended |
-| G300 | [After a takeover, `status` warns of a dead client for ten minutes](bug-G300-status-warns-of-a-dead-client-for-ten-minutes.md) | **open** |
+| G300 | [After a takeover, `status` warns of a dead client for ten minutes](bug-G300-status-warns-of-a-dead-client-for-ten-minutes.md) | mended |
 | G462 | [`status` hides that a silent OSD cannot be marked down](bug-G462-status-hides-a-watch-that-cannot-act.md) | mended |
 | G470 | [A silent OSD stops jobs for 25 s](bug-G470-a-silent-osd-stops-jobs-for-25-s.md) | mended |
 | G320 | [A server of a copied site joins the original](bug-G320-a-copys-server-joins-the-original.md) | mended |
 | G430 | [Early replies end at a session's 256th change while the journal stalls](bug-G430-early-replies-end-with-a-sessions-numbers.md) | mended |
 | G460 | [One rack could have a rank's holder, its witness and its standby](bug-G460-a-rack-takes-holder-and-witness.md) | mended |
 | G461 | [A server that limps keeps its rank, or is given one](bug-G461-a-limping-server-keeps-its-rank.md) | mended |
+| G480 | [A limping holder evicts nobody](bug-G480-a-limping-holder-evicts-nobody.md) | mended |
+| G481 | [Stuttering nodes keep a dead node's lock](bug-G481-stutterers-keep-a-dead-nodes-lock.md) | mended |
+| G482 | [A killed mount's locks stay though its path is mounted again](bug-G482-a-killed-mounts-locks-outlast-the-next-mount.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -727,3 +731,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I300 | [The simulator's judge blames an eviction after a broken path and a pause](bug-I300-the-judge-counts-too-little-silence.md) | mended |
 | I430 | [The simulator's judge takes old news for a second eviction](bug-I430-the-judge-hears-of-one-eviction-twice.md) | mended |
 | I301 | [Other tests' programs commit a part of a test's write](bug-I301-a-test-forbids-a-part-that-fits.md) | mended |
+| I480 | [A test races its own pause](bug-I480-a-test-races-its-own-pause.md) | mended |

@@ -114,6 +114,10 @@ async fn one_of_two_dead_ranks_serves_all_but_the_names_in_doubt() {
         tokio::spawn(async move { paths.rename(from, to, NoReplace).await })
     };
 
+    // A rank begins no transaction with a peer that has been silent for 3 s, and new sessions wait for the disk.
+    for (from, _) in &moves[..2] {
+        renamer.stat(from).await.unwrap();
+    }
     let voter = rig.holder(3).await.unwrap();
     rig.pause(&voter);
     let renames: Vec<_> = moves.iter().cloned().map(rename).collect();
