@@ -170,6 +170,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
 - 198 [Bringing a stopped node back under Slurm](198-bringing-a-stopped-node-back.md)
 - 199 [What the stop, the lease on pages and access lists cost together](199-what-these-mends-cost.md)
+- 200 [A truncation locks the file on every node that reads it](200-a-truncation-locks-the-file-on-every-node.md)
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
 - 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
 - 230 [Racks](230-racks.md)
