@@ -171,3 +171,22 @@ def a_second_read_counts_after_another_node_has_set_the_atime_back(cluster, a, b
     aged(a / "f")
     (b / "f").read_bytes()
     return has_moved(a / "f"), f"its atime is {atime(a / 'f')}"
+
+
+@case("B480")
+def a_new_file_keeps_its_last_byte_until_its_first_commit(cluster, a, b):
+    wrong = []
+    for number in range(40):
+        path = a / str(number)
+        writer = os.open(path, [os.O_WRONLY, os.O_RDWR][number % 2] | os.O_CREAT)
+        os.pwrite(writer, b"x" * 1368, 0), os.pwrite(writer, b"y" * 200000, 4000000)
+        os.pwrite(writer, b"z" * 14456, 8541568)
+        for step, flags in enumerate([os.O_RDONLY, os.O_RDWR] * 2):
+            if step == number // 2 % 4:
+                os.fsync(writer)
+            reader = os.open(path, flags)
+            if (found := os.pread(reader, 1 << 20, 8541568)) != b"z" * 14456:
+                wrong.append(found[-2:])
+            os.fstat(reader), os.stat(path), os.close(reader)
+        os.close(writer)
+    return not wrong, f"{len(wrong)} of 160 reads were wrong, and ended in {set(wrong)}"

@@ -273,7 +273,7 @@ impl Files {
     /// It never waits, so the size may lack another client's appends.
     pub fn core_with_own_writes(&self, ino: Ino, core: Core) -> Core {
         let attr = Attr { handle: Handle { ino, rank: 0 }, core, counts: Counts::default() };
-        self.0.client.contents(|contents| contents.with_own_writes(attr)).core
+        self.0.client.contents(|contents| as_written(contents, attr)).core
     }
 
     /// Fails for as long as an opening that has lost writes to the file stays open. It is for a client that has only one job.
