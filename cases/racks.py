@@ -37,13 +37,13 @@ def stopped(pids):
 
 
 @contextlib.contextmanager
-def limping(pid):
-    """It runs for 7 ms in every 707."""
+def limping(pid, pause=0.7):
+    """It runs for 7 ms between pauses."""
 
     def limp():
         while not is_over.wait(0.007):
             with stopped([pid]):
-                time.sleep(0.7)
+                time.sleep(pause)
 
     is_over, thread = threading.Event(), threading.Thread(target=limp)
     thread.start()
@@ -124,16 +124,21 @@ def status_names_the_rack_that_the_cluster_cannot_lose(cluster, a, b):
 
 
 @case("G461")
-def a_limping_holder_is_replaced(cluster, a, b):
+def a_limping_holder_is_replaced(cluster, a, b, pause=0.7):
     """That should take under 10 s. On a busy machine it may first have to wait until a standby is punctual."""
     time.sleep(3)
     ill = cluster.status()["ranks"][1]
-    with limping(ill["pid"]):
+    with limping(ill["pid"], pause):
         took = seconds_until(lambda: cluster.status()["ranks"][1]["server"] != ill["server"], 90)
     return (
         took is not None,
         f"the rank moved after {took} s, for the cause {cluster.status()['takeovers'][-1]['cause']}",
     )
+
+
+@case("G461")
+def a_holder_that_limps_in_short_steps_is_replaced(cluster, a, b):
+    return a_limping_holder_is_replaced(cluster, a, b, pause=0.1)
 
 
 @case("G461")

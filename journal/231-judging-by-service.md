@@ -11,7 +11,11 @@ Beacons come from the thread that serves, every 200 ms. A gap of 350 ms is late.
 |---|---|
 | The longest gap, which was already recorded | One pause of 0.8 s looks just like a limp |
 | The rate of requests, or clients' waits | Both also follow the load and the store, and a standby has neither to compare with |
-| How far the server oversleeps its timers | It would see pauses of under 150 ms, which beacons miss. But a sound holder with long turns oversleeps too. Not built |
+| How far the serving thread oversleeps its timers | A sound holder with long turns does that too |
+
+**Gaps alone were not enough.** A review kept a holder at 1 to 3% of its rate with pauses of 300 ms, and a cgroup's quota makes shorter ones still. So does `worst-day`: I had taken its pass for proof that the frozen server was seen to limp,
+but that was only remembered for its first long pause. When one pause no longer counted, the case failed. So each server now has a thread that only sleeps for 10 ms at a time, and adds up each nap that takes 40 or more.
+Beacons carry that sum, and one counts as late if it has grown by half of the gap.
 
 ## No moves back and forth
 An idle standby is punctual even on an overloaded machine, since the scheduler favours sleepers. So if the load is the cause, each deposed holder looks sound, and each successor ill.
@@ -29,8 +33,9 @@ Under a load that makes any holder limp, each server is thus tried once.
 A replay runs on other threads than the beacons, so a starved one may be punctual. Beacons now say which bytes of the journal a server has read. The rank goes to a warm standby if the replay has taken 2 s,
 would take 2 s more at its rate so far, and is 4 MiB behind. "No progress for some seconds" would have been wrong both ways: a starved replay does progress, and one that waits for a silent OSD does not, though nobody would do better.
 
-A holder that falls silent in its replay is waited for up to 8 s if the only standby is cold and has had late beacons. That one would begin again, and probably be deposed in its turn.
-The cost: if that holder is really dead, the rank waits up to 7 s longer.
+A holder that falls silent in its replay is waited for up to 8 s if the only standby is cold and keeps having late beacons. That one would begin again, and probably be deposed in its turn.
+The cost: if that holder is really dead, the rank waits up to 7 s longer. At first one late beacon in the last 8 s was enough for that. A review found that a single pause of 0.45 s then turned
+a wait of 1.95 s into 8.7. The standby now counts again as soon as it has been punctual for a second.
 
 ## Measured
 Debug builds on four cores of a shared machine, at a load of 45 to 50, once each. "Before" is `44879182`, at higher loads.
@@ -40,3 +45,11 @@ Debug builds on four cores of a shared machine, at a load of 45 to 50, once each
 | Twenty synced files, after a holder dies whose standby limps | 17 s | 0.9 s | The choice of successor |
 | A job's wait for a starved replay of 1 GiB | 20 and 23 s | 7.3 s, of which the sound server needed 5.0 | The overtaken replay |
 | Moves of a rank in `worst-day --scale 0.03`, with its successor stopped for 4 s | 3 | 1 | The wait for a silent replay |
+
+## Review
+By a non-author, with [230](230-racks.md). No rank moved while two monitors limped, while all servers did, or under a benchmark that overloaded one core. A limp that followed the rank moved it twice among three servers. It found:
+- A holder was killed, its standby was silent, and the other standby had paused once for 0.45 s. The wait for a silent replay then cost 8.7 s, where the build before took 2.0.
+- A holder that runs for 3 ms in every 303, or 2 in 342, is not noticed, and keeps its rank at 1 to 3% of the rate.
+- A cluster's only server is never said to limp.
+
+All three were then mended, as is said above. The last is so only for pauses of under a second, and was not tried again.

@@ -30,3 +30,6 @@ But with its tiny cache any row on the way up can be cold, and that branch is th
 | `cp -al` of Python's library, with 95 directories | 1,881 | 11 | 24 |
 | `rm -r` of it | 1,501 | 10 | 19 |
 | `rm -r` of 200 directories of three files | 801 | 8 | 46 |
+
+**Review.** By a non-author, with [230](230-racks.md). `cp -al`, `chmod -R` and `rm -r` came out right through five kills of holder and witness together. On another node's tree of 300 branches they waited for the store 81, 152 and 126 times,
+against 7, 8 and 10 before, and `touch` of every file 302 times against 5. The changed scripts are as strict as they were.
