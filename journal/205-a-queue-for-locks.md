@@ -15,3 +15,14 @@ The old polls remain as renewals of a place, and each says how long its caller h
 A rank cannot hold a client's request back for that client's own waiter, since a client asks for one of a file's locks at a time. So a newcomer that finds others waiting on its node goes straight to the queue.
 
 **Cost.** Fairness has a price: a holder can no longer take the lock again at once, so every turn is a change of hands.
+
+**Figures.** `rankfs bench locks --stages turns`, with 32 jobs on four mounts. Single runs of different lengths, with the whole cluster on four cores of a machine at a load of 65 to 225. So they show the order, and not the speed.
+
+| | Median from an unlock to the next lock | Longest wait |
+|---|---|---|
+| Polling, on the local store, in a debug build | 7 ms, mostly by the same job | 1.6 s, which was most of the run |
+| The queue, there | 10 ms; 7 and 11 optimised | 0.4 to 0.5 s, which is one round |
+| The queue, with the store in memory | 2.2 and 3.0 ms | 0.2 s |
+| The queue on RADOS, optimised | 19 and 24 ms | 0.8 and 1.1 s |
+
+The journal's writes are most of it, and 10 ms on RADOS was not shown. The next step would be early replies for locks, once a witness has them.

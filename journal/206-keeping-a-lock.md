@@ -27,3 +27,16 @@ There are two bounds. A holder that stays in touch and does not answer is believ
 | **Read them once, and then only the counts of faults and children** | Chosen (`mount/src/ops/unmapped_jobs.rs`) |
 
 **What is left.** A query five levels down makes 35 trips out of the kernel, of which four are for locks. Most of the others are SQLite's two looks for a journal by its whole path. Queries that are over 25 ms apart gain nothing, and so a very busy machine loses some of the gain: at a load of over 170, 2,000 queries made 622 changes, where at 90 they made 30.
+
+**Figures.** Single runs on four cores of a machine at a load of 90 to 180, on the local store, five levels down. Trust the counts.
+
+| | Requests for 1,000 queries | Queries a second | If opened read-only |
+|---|---|---|---|
+| Before, in a debug build | 4,031 | 45 | 54 |
+| With kept locks, optimised | 26 | 139 | 1,180 |
+| With no needless write-back too | 4 | 930 to 1,410 | 1,290 |
+| The same at the mount's top, where a query makes 11 trips | 5 | 2,420 to 2,670 | 3,400 |
+
+The last two rows are of 5,000 queries. Shorter runs of `rankfs bench locks` gave 410 and 700, and 230 to 410 with Ceph on the same cores. So 5,000 a second was not reached.
+
+**Tried and dropped.** Keeping the two files of `/proc` open between unlocks gained nothing that could be measured: 1.2 and 1.3 s of the mount's processor time for 5,000 queries, against 1.3.
