@@ -42,3 +42,6 @@ Somebody who wrote none of it attacked this and [the waits of held stores](164-a
 Six chains of 10 to 25 steps went to and fro between a sound rank and a stalled one: writes, appends, renames and stores through a mapping, each in a process group of its own, by two users, and some in a container. The power then failed, and every step was there.
 Beside a job that kept writing to the stalled rank, another user's changes on the sound one took 0.2 s at most. **But not with a limited credential** ([D450](bug-D450-one-job-fills-the-deposits.md)).
 The changed tests are as strict as the new rule allows. The judge of evictions is looser, but only where the wire shows the whole silence.
+
+## New seeds
+61,500 were run, in batches of 500 of each kind in turn, where 100,000 were wanted. The 38,000 before carried steps and early votes all passed. Of the 23,500 after, one failed, by a missing notice ([journal 216](216-carrying-earlier-steps.md)). The last 8,000 came after its mend.
