@@ -33,7 +33,7 @@ The kernel uses one number for both, so 512 KiB is a compromise. Only root's mou
 | Change | Before | After |
 |---|---|---|
 | **Extents outlast a `close`.** Requests for reading 200 small files again, round the page cache | 200 | 0 |
-| **The first 42 MiB of a file stay in the client's cache as they are written.** The mount's time for `samtools index` of a file of some 70 MiB that was just sorted | 0.21 s | 0.08 s |
+| **The first 42 MiB of a file stay in the client's cache as they are written.** The mount's time for `samtools index` of a file of 63 MiB that was just sorted | 0.21 s | 0.08 s |
 | **A read-only mount uses the page cache,** which [B381](bug-B381-a-read-only-mount-shows-zeros.md) had taken from it. Bytes that the mount serves for a second reading | All | None |
 
 A warm start of Python with 151 modules made 1 to 3 requests both before and after, since the page cache had its files. Its 7,600 trips did not change. Seven or so for each file are for the opening. Saving those would take attributes that the kernel may keep, and `FOPEN_NOFLUSH` would lose the unlock at `close`.
@@ -43,3 +43,7 @@ Extents are dropped whenever a session ends, since only then can a version come 
 ## Reading again
 A GiB from the cache takes 9 trips, and the mount has no part in the rest. It is still about three times slower than from ext4's large folios. FUSE has none in Linux 7.3, and nothing lets a mount ask for them. Passthrough would give them, but cannot be recalled.
 An `open` asks the rank once if the node has asked nothing for a second, as close-to-open needs. The reads ask nothing.
+
+## Linux 6.1
+Under emulation, nine runs in turn, by default and with `-o async`. The aim was a ratio of 1.2. `tar -x` of 66 entries took 10.1 and 8.9 s in the median, which is 1.13.
+`seq 1000000 > f` took 2.30 and 1.90 s, which is 1.21, but its runs ranged from 1.5 to 4.5 s and from 1.4 to 3.7 s. So that one is not settled.
