@@ -80,6 +80,12 @@ def no_way_into_a_lent_directory_gets_past_a_stopped_mount(cluster, a, b):
     def hold(path, flags=os.O_PATH, **more):
         return f"/proc/self/fd/{os.open(path, flags, **more)}"
 
+    def reopen(path):
+        first = os.open(path, os.O_DIRECTORY | os.O_NONBLOCK)
+        again = hold(f"/proc/self/fd/{first}")
+        os.close(first)
+        return again
+
     def mount(point, *words):
         point.mkdir(exist_ok=True)
         subprocess.run(["mount", *words, point], check=True)
@@ -95,7 +101,7 @@ def no_way_into_a_lent_directory_gets_past_a_stopped_mount(cluster, a, b):
         "o_path_by_a_link": lambda path: hold(link_to(path)),
         "o_path_up": lambda path: hold(path / "old/.."),
         "o_path_at": lambda path: hold("four/five", dir_fd=os.open(path.parents[1], os.O_RDONLY)),
-        "reopen": lambda path: hold(hold(path, os.O_DIRECTORY | os.O_NONBLOCK)),
+        "reopen": reopen,
         "bind": lambda path: mount(cluster.folder / "bind", "--bind", path),
         "out_of_a_bind": lambda path: enter(mount(path / "inner", "--bind", "/usr")) + "/..",
     }
