@@ -52,3 +52,15 @@ By a non-author, with [230](230-racks.md). No rank moved while two monitors limp
 - A cluster's only server is never said to limp.
 
 All three were then mended, as is said above. The last is so only for pauses of under a second, and was not tried again.
+
+**Review of those mends,** by another non-author: 26 runs on real processes in 6 minutes, on four shared cores at a load of 105 to 152. Pauses were made with `SIGSTOP`. In each run one mount wrote, synced and renamed files,
+and another read each at once and all at the end. None was lost or wrong.
+- Sound: a holder that ran for 7 ms between pauses of 100 or 700 was replaced in 4.6 s. A sole server with pauses of 100 ms was named in 4.4 s, and no longer 4.1 s after they ended. No rank moved in 40 s with no fault,
+  after all processes paused together for 0.8, 5 or 10 s, or when all daemons limped together. A limp that followed the rank at once moved it once.
+- A load in bursts moves a rank back and forth: [G490](bug-G490-bursts-move-a-rank-back-and-forth.md).
+- A standby's slight pauses delay takeovers: [G491](bug-G491-a-standbys-slight-pauses-delay-takeovers.md).
+- A single pause of 5 s had a standby named as limping for 4 s, once in three tries. By the code, what is left over of the stall makes the next two beacons late, which gives three gaps.
+- Not named in 20 s: a holder that stood still for 93% of the time in pauses of 25 ms, which is below the documented 40, and a sole server with pauses of 1.5 s, which `docs/operating.md` does not except.
+
+The tests that changed with G28 were read against `e32640a2`, not run. `shared_directories`, `stored_formats` and chaos with racks are as strict: no assertion is gone, and no released layout has a field of `()`.
+The script of the prepared move gains an assertion, but no longer runs with a tiny cache.

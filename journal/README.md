@@ -655,6 +655,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G480 | [A limping holder evicts nobody](bug-G480-a-limping-holder-evicts-nobody.md) | mended |
 | G481 | [Stuttering nodes keep a dead node's lock](bug-G481-stutterers-keep-a-dead-nodes-lock.md) | mended |
 | G482 | [A killed mount's locks stay though its path is mounted again](bug-G482-a-killed-mounts-locks-outlast-the-next-mount.md) | mended |
+| G490 | [A load in bursts moves a rank back and forth between throttled servers](bug-G490-bursts-move-a-rank-back-and-forth.md) | **open** |
+| G491 | [A standby's slight pauses delay takeovers](bug-G491-a-standbys-slight-pauses-delay-takeovers.md) | **open** |
 
 ### H. Access
 | | Bug | State |
