@@ -73,3 +73,14 @@ Somebody who had not written it attacked it for 30 minutes on real processes, as
 
 `rankfs chaos` then found EINTR beside **a holder that only limped.** The second that a short read waits for the size included its waits for the rank. It now counts only the looks at which nothing is on its way.
 A case that stopped the holder for 0.6 s at a time did not show it in 3,700 reads, since the kernel tries once more after a read-ahead, and was not kept.
+
+## The race tester
+All 16 shapes at `4eac87dd`, with EINTR counted as a failure, on one or two cores of a machine at a load of about 100. No round failed, and no `read` showed zeros, even beside a truncation.
+
+| Linux | Time | Rounds | Calls | `sendfile` showed zeros beside a truncation |
+|---|---|---|---|---|
+| 7.3 | An hour | 13,920 | 5.3 million | 90 |
+| 6.1, emulated | Ten minutes | 90 | 7,000 | 1 |
+| 6.12, emulated | Ten minutes | 109 | 5,600 | 0 |
+
+The emulated machines were starved, so their runs show little. On 7.3 the slowest call was a truncation of 1.14 s in `truncations`, which looks like a lapse and was not traced. In the other shapes it took 0.6 s.

@@ -378,7 +378,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B90 | [`close` moves the mtime of a fragmented file](bug-B90-close-moves-the-mtime-of-a-fragmented-file.md) | mended |
 | B91 | [The C library's `stat` misses a write that a full store has refused](bug-B91-the-librarys-stat-misses-a-refused-write.md) | mended |
 | B240 | [Each job fetches its own copy of a file, and one user's locks hold up all opens](bug-B240-each-job-fetches-its-own-copy.md) | mended |
-| B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | mended |
+| B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | **partly mended** |
 | B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | mended |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
 | B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **mended, but for a limit** |

@@ -1,6 +1,6 @@
 # B241. A truncation beside another node's dirty pages takes a second or more
 
-State: mended
+State: partly mended
 
 **How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). With no fault, the races `truncations`, `log-cut` and `anything` have calls of 1 to 3 s, where none of `truncations` took over 56 ms before. No byte was wrong.
 
@@ -13,3 +13,5 @@ State: mended
 **Test.** The races report their slow rounds.
 
 With the mend, the slowest calls of those three took 0.25 to 0.37 s, at a load of about 100.
+
+**What is left.** In 680 later rounds of `truncations`, the slowest call took 1.14 s. Its cause is not known.
