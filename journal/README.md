@@ -177,6 +177,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 231 [Judging servers by their service](231-judging-by-service.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
 - 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
+- 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
