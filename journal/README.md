@@ -193,6 +193,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
 - 236 [Taking handshakes and maps out of a takeover](236-spare-connections-and-map-updates.md)
 - 237 [A quicker replay, and an allowance that does not compound](237-bounding-the-replay.md)
+- 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -672,6 +673,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G480 | [A limping holder evicts nobody](bug-G480-a-limping-holder-evicts-nobody.md) | mended |
 | G481 | [Stuttering nodes keep a dead node's lock](bug-G481-stutterers-keep-a-dead-nodes-lock.md) | mended |
 | G482 | [A killed mount's locks stay though its path is mounted again](bug-G482-a-killed-mounts-locks-outlast-the-next-mount.md) | mended |
+| G490 | [A load in bursts moves a rank back and forth between throttled servers](bug-G490-bursts-move-a-rank-back-and-forth.md) | **open** |
+| G491 | [A standby's slight pauses delay takeovers](bug-G491-a-standbys-slight-pauses-delay-takeovers.md) | **open** |
 
 ### H. Access
 | | Bug | State |
