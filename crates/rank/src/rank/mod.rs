@@ -178,7 +178,7 @@ impl Rank {
             catalog_change: (0, 0),
         };
         let mut coherence = Coherence::new(&cx);
-        let sessions = Sessions::inherit(&mut cx, &mut coherence, &limits);
+        let sessions = Sessions::inherit(&mut cx, &mut coherence, limits.silence, limits.crowd);
         let mut rank = Rank {
             takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
             background: Background::new(

@@ -28,7 +28,6 @@ use rankfs_proto::{
 pub use self::silence::Contacts;
 use self::stragglers::Stragglers;
 use crate::{
-    Limits,
     accounts::{Account, Charge},
     coherence::Coherence,
     context::Context,
@@ -143,7 +142,12 @@ impl Session {
 
 impl Sessions {
     /// Takes over the sessions in the ledger.
-    pub fn inherit(cx: &mut Context, coherence: &mut Coherence, limits: &Limits) -> Sessions {
+    pub fn inherit(
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        longest_silence: Duration,
+        crowd: usize,
+    ) -> Sessions {
         let now = cx.now.instant;
         let sessions = cx.db.ledger().sessions.clone().into_iter().map(|(no, record)| {
             let account = cx.accounts.open(&record.credential);
@@ -155,8 +159,8 @@ impl Sessions {
         stragglers.note_outage(now);
         Sessions {
             sessions: sessions.collect(),
-            longest_silence: limits.silence,
-            crowd: limits.crowd,
+            longest_silence,
+            crowd,
             stragglers,
             stalled_for: Duration::ZERO,
             counted_silence_at: None,
