@@ -319,8 +319,9 @@ def lists_cost_more_than_a_trip_for_each_step(cluster, a, b):
         after = counters(top)
         return [round((after[name] - before[name]) / rounds) for name in ("trips", "requests", "group_reads")]
 
-    without_lists, unchecked = (mount_with(cluster, option, option) for option in ("noacl", "nodefault_permissions"))
-    seen = [cost(a, OWNER), *(cost(top, STRANGER) for top in (a, without_lists, unchecked))]
+    options = ("nolend", "nolend,noacl", "nodefault_permissions")
+    plain, without_lists, unchecked = (mount_with(cluster, option, option) for option in options)
+    seen = [cost(plain, OWNER), *(cost(top, STRANGER) for top in (plain, without_lists, unchecked))]
     return verdict(seen, [[trips * steps + 1, 0, 0] for trips in (2, 3, 2, 1)])
 
 

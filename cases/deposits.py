@@ -175,8 +175,9 @@ def steps_of_many_users_and_sessions_survive_as_a_prefix(cluster, a, b):
     mend = stall_rank_one(cluster, a, open_to_all)
     step = "setsid -w setpriv --reuid $((1000 + n % 3)) touch $(shuf -en1 zero one)/step.$n"
     job = subprocess.Popen(["sh", "-ec", f"for n in $(seq 9999); do {step}; done"], cwd=a, stderr=subprocess.DEVNULL)
+    gives_up_at = time.monotonic() + 5 * PATIENCE
     while len(list(b.glob("zero/step.*"))) < 40:
-        assert job.poll() is None
+        assert job.poll() is None and time.monotonic() < gives_up_at
         time.sleep(0.1)
     fail_the_power(cluster, a, mend)
     kept = sorted(int(path.suffix[1:]) for path in b.glob("*/step.*"))

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import random
 import signal
 import subprocess
 import threading
@@ -204,3 +205,27 @@ def worst_day_survives_a_pause_of_the_successor(cluster, a, b):
     report = json.loads(bench.communicate()[0])
     moves = sum(log.count("taking over rank=1") for log in logs("s*").values()) - 1
     return moves <= 2, f"rank 1 moved {moves} times, and jobs waited {report['stall_s']:.1f} s"
+
+
+@case("G461")
+@by_hand
+@shape("--ranks", 3, "--standbys", 3, "--racks", 3)
+def overload_moves_no_rank_and_evicts_nobody(cluster, a, b):
+    """Ten minutes of a benchmark beside four busy loops for each core. Daemons and a mount keep pausing."""
+    for _ in range(4 * len(os.sched_getaffinity(0))):
+        subprocess.Popen(["sh", "-c", "while :; do :; done"], start_new_session=True)
+    keep_writing([a, b])
+    status = cluster.status()
+    daemons = [it["pid"] for it in servers(status) + status["monitors"]]
+    words = ["bench", "pipeline", "--ranks", "3", "--seconds", "600", "--json"]
+    bench = subprocess.Popen([*cluster.command, *words], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    while bench.poll() is None:
+        pid, longest = (cluster.mounts[b].pid, 10) if random.random() < 0.05 else (random.choice(daemons), 0.5)
+        with stopped([pid]):
+            time.sleep(random.uniform(0.1, longest))
+        time.sleep(random.random())
+    status = cluster.status()
+    moves = [it["cause"] for it in status["takeovers"] if it["from"]]
+    evictions = sum(rank["status"]["counters"]["evictions_total"] for rank in status["ranks"])
+    is_well = not moves and not evictions and not bench.returncode
+    return is_well, f"moves: {moves}; {evictions} evictions; the benchmark's status was {bench.returncode}"

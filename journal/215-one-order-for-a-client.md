@@ -30,7 +30,7 @@ They wait for the rank itself only if no deposit can be stored. That cannot be a
 | Two, on a rank each | 5.5 to 5.9 | 26 to 40 |
 | Eight, on two ranks | 13 to 14 | 26 to 29 |
 
-That is the worst case, in which both do nothing but make changes. A job that computes for 10 ms between its changes holds up nobody for long.
+That is the worst case, in which both do nothing but make changes. A job that computes for 10 ms between its changes holds up nobody for long. [Journal 216](216-carrying-earlier-steps.md) takes that wait away.
 
 ## Tests that the rule reverses
 `sync_waits_for_a_stalled_rank_only_if_its_job_has_used_it` wanted another process group to go on while no deposit could be stored, which is A351 itself.
@@ -42,3 +42,6 @@ Somebody who wrote none of it attacked this and [the waits of held stores](164-a
 Six chains of 10 to 25 steps went to and fro between a sound rank and a stalled one: writes, appends, renames and stores through a mapping, each in a process group of its own, by two users, and some in a container. The power then failed, and every step was there.
 Beside a job that kept writing to the stalled rank, another user's changes on the sound one took 0.2 s at most. **But not with a limited credential** ([D450](bug-D450-one-job-fills-the-deposits.md)).
 The changed tests are as strict as the new rule allows. The judge of evictions is looser, but only where the wire shows the whole silence.
+
+## New seeds
+61,500 were run, in batches of 500 of each kind in turn, where 100,000 were wanted. The 38,000 before carried steps and early votes all passed. Of the 23,500 after, one failed, by a missing notice ([journal 216](216-carrying-earlier-steps.md)). The last 8,000 came after its mend.

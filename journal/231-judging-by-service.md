@@ -27,6 +27,7 @@ An idle standby is punctual even on an overloaded machine, since the scheduler f
 | The same, unless the holder **collapses**: it served punctually for 3 s, and now loses four fifths of its time | **Kept.** A load that is too much is so from the start |
 
 Under a load that makes any holder limp, each server is thus tried once.
+`overload_moves_no_rank_and_evicts_nobody` ran for ten minutes, with a benchmark and 16 busy loops on four cores, pauses of up to 0.5 s in daemons and of up to 10 s in a mount. No rank moved, and nobody was evicted. It has not run for an hour.
 
 ## Replays
 A replay runs on other threads than the beacons, so a starved one may be punctual. Beacons now say which bytes of the journal a server has read. The rank goes to a warm standby if the replay has taken 2 s,

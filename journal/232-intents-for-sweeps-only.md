@@ -23,7 +23,13 @@ Only sweeping keeps that alive. A session that works in many directories gets an
 **What went wrong.** A script that earned its subtree by three creates was given three unlinks, and its planted breach then went unnoticed. I blamed a wait for inode numbers, and then a cold count of branches.
 But with its tiny cache any row on the way up can be cold, and that branch is then not counted. The script now has a real cache, and asserts that it has the intent.
 
-**Measured.** The stranger's read took 0.0 s.
+**Measured.** The stranger's read took 0.0 s. Changes that waited for the store for lack of an intent, through a mount, once each:
+
+| | Changes | Before | After |
+|---|---|---|---|
+| `cp -al` of Python's library, with 95 directories | 1,881 | 11 | 24 |
+| `rm -r` of it | 1,501 | 10 | 19 |
+| `rm -r` of 200 directories of three files | 801 | 8 | 46 |
 
 **Review.** By a non-author, with [230](230-racks.md). `cp -al`, `chmod -R` and `rm -r` came out right through five kills of holder and witness together. On another node's tree of 300 branches they waited for the store 81, 152 and 126 times,
 against 7, 8 and 10 before, and `touch` of every file 302 times against 5. The changed scripts are as strict as they were.

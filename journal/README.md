@@ -171,12 +171,28 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 198 [Bringing a stopped node back under Slurm](198-bringing-a-stopped-node-back.md)
 - 199 [What the stop, the lease on pages and access lists cost together](199-what-these-mends-cost.md)
 - 200 [A truncation locks the file on every node that reads it](200-a-truncation-locks-the-file-on-every-node.md)
+- 201 [What a stream costs a mount](201-what-a-stream-costs-a-mount.md)
+- 210 [Caching the counts of hard-linked files](210-caching-hard-linked-files.md)
+- 211 [Fewer requests to make and remove a tree](211-what-a-reply-leases.md)
+- 212 [Fetching ahead of a scan](212-scanning-ahead.md)
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
+- 226 [Reads on many cores](226-readers.md)
+- 227 [A leaner path for a request](227-a-leaner-path.md)
+- 205 [A queue for those who wait for a lock](205-a-queue-for-locks.md)
+- 206 [Keeping a lock for a loop](206-keeping-a-lock.md)
+- 207 [Appends to a shared log](207-appends-to-a-shared-log.md)
 - 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
+- 216 [A change carries its client's earlier steps](216-carrying-earlier-steps.md)
+- 217 [Early votes, and why a popular file's link still takes two commits](217-early-votes.md)
+- 218 [The balancer acts only for a rank that is short of time](218-balancing-only-when-short.md)
+- 220 [Lending directories to the kernel](220-lending-directories-to-the-kernel.md)
 - 230 [Racks](230-racks.md)
 - 231 [Judging servers by their service](231-judging-by-service.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
+- 233 [Overlapping the timers of a takeover](233-overlapping-the-timers.md)
 - 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
+- 236 [Taking handshakes and maps out of a takeover](236-spare-connections-and-map-updates.md)
+- 237 [A quicker replay, and an allowance that does not compound](237-bounding-the-replay.md)
 - 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
 
 ## Bugs
@@ -489,6 +505,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | **mended, but for a limit** |
 | C420 | [A snapshot's program and the present file give each other ETXTBSY](bug-C420-a-snapshots-program-is-busy.md) | mended |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |
+| C441 | [Each step of a path takes up to three trips](220-lending-directories-to-the-kernel.md) | partly mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |

@@ -21,3 +21,4 @@ A drain also waits for a client that appeals against the drained rank, and `stat
 
 Two ways to end the wait were thought through, and neither was built. Moving the rank to a standby that the client reaches would let one client's broken link depose a sound holder, and is no help if it reaches only monitors.
 Carrying its replays through a monitor would put up to a window of changes on the connection whose orders and beacons decide the holder's fate.
+[Deposits](168-deposits.md) now offer a third, which is not built either: a standby could store the appellant's requests, and the holder replay them. It needs the client's word that these are all, and a model, since reading the document closes it to every other client.

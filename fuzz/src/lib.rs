@@ -89,6 +89,7 @@ impl<M: Machine> Rig<M> {
 
     fn perform(&mut self, effect: Effect<M::Done>) -> Option<Event<M::Done>> {
         match effect {
+            Effect::Delegate { .. } => {}
             Effect::Run(job) => return Some(Event::Done(block_on(job.future))),
             Effect::Dial { conn, .. } => self.open.push(conn),
             Effect::Close { conn } => self.open.retain(|open| *open != conn),

@@ -5,7 +5,11 @@ use std::{fmt, path::PathBuf, str::FromStr};
 use rankfs_proto::RankId;
 use rankfs_testbed::StoreArgs;
 
-use super::{layout::MAX_RANKS, scenario::Dying, workload::Sharing};
+use super::{
+    layout::MAX_RANKS,
+    scenario::{Dying, Silenced},
+    workload::Sharing,
+};
 
 #[derive(Clone, clap::Args)]
 pub struct Options {
@@ -57,6 +61,9 @@ pub struct Options {
     /// Which machines die in the deaths scenario
     #[arg(long, help_heading = "Sizes", value_enum, value_delimiter = ',', default_value = "nodes")]
     pub dying: Vec<Dying>,
+    /// What falls silent in the machines scenario [default: each in turn]
+    #[arg(long, help_heading = "Sizes", value_enum, value_delimiter = ',')]
+    pub silence: Vec<Silenced>,
     /// How many seconds the load runs on after each recovery
     #[arg(long, help_heading = "Sizes", default_value_t = 2.0, value_parser = positive)]
     pub calm: f64,

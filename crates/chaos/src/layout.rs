@@ -129,6 +129,11 @@ impl Layout {
         (0..PRIVATE_CELLS).map(|index| Cell::Private(seat, index)).collect()
     }
 
+    /// One in each branch of the deep cells' tree. Changing their modes earns an intent for all of that.
+    pub fn swept_files(&self) -> impl Iterator<Item = String> {
+        (0..BRANCHES).map(|branch| format!("{}/tree/branch{branch}/swept", self.root))
+    }
+
     pub fn deep_cells() -> Vec<Cell> {
         (0..DEEP_CELLS).map(Cell::Deep).collect()
     }

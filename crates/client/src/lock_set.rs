@@ -23,6 +23,16 @@ impl<T: Copy + PartialEq> LockSet<T> {
         self.0.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether the owner of `range` has some lock on each of its bytes.
+    pub fn covers(&self, range: FileLock) -> bool {
+        let bytes = |lock: FileLock| u128::from(lock.last - lock.first) + 1;
+        self.within(range).map(|(held, _)| bytes(held.clipped_to(&range))).sum::<u128>() == bytes(range)
+    }
+
     /// By owner, and then by range.
     pub fn iter(&self) -> impl Iterator<Item = (FileLock, T)> {
         self.0.values().copied()

@@ -4,8 +4,9 @@
 //! proved the lease, the rank would then answer nothing, though most calls need nothing from the store.
 //!
 //! So a rank has several empty *fence* objects, which the store spreads over its disks. A successor seals them all
-//! before it begins to outwait the lease. A holder that seals any one again with its own epoch, and is not refused, has
+//! before it begins to outwait the lease. A holder that writes to any one under its own epoch, and is not refused, has
 //! therefore proved as much as by an append that was sent at the same moment. It does so only while its appends are late.
+//! The write moves the fence's position, by which a successor can tell that there has been none (`follower/quiet.rs`).
 //!
 //! A read would not do. A disk that has been cut off and replaced may go on answering reads, but its copies take no write.
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rankfs_proto::{Epoch, Instant, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
+use rankfs_store::Guard;
 
 use crate::{
     failure::{Failure, Fallible},
@@ -22,11 +24,19 @@ use crate::{
 
 /// Even if half of all objects hang, one rank in 256 has none left.
 const FENCES: u8 = 8;
-/// They are sealed again once this little is left of the lease.
+/// They are written once this little is left of the lease.
 const MARGIN: Duration = HOLDER_LEASE.checked_div(2).unwrap();
 const RENEW_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
 
-pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<()> {
+/// One for each fence.
+pub type Guards = Vec<Guard>;
+
+pub async fn guards(objects: &Objects) -> Option<Guards> {
+    try_join_all((0..FENCES).map(|number| objects.guard(Object::Fence(number)))).await.ok()
+}
+
+/// Returns their guards afterwards, unless one had to be made anew or cannot be read.
+pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<Option<Guards>> {
     let seal = async |fence| match objects.seal(fence, epoch).await {
         // Nobody can keep a lease by one that is lost or cannot be read.
         Err(failure) if failure.is_damage() => {
@@ -35,12 +45,21 @@ pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<()> {
                 objects.store.delete_up_to(&objects.name(fence), epoch).await.map_err(Failure::Store)?;
             }
             objects.ensure(fence, epoch, Default::default()).await?;
-            objects.seal(fence, epoch).await
+            objects.seal(fence, epoch).await.map(|()| false)
         }
-        other => other,
+        other => other.map(|()| true),
     };
     let spared = u8::from(Breach::UnsealedFence.planted() && epoch > 1);
-    try_join_all((spared..FENCES).map(|number| seal(Object::Fence(number)))).await.map(drop)
+    let were_sound = try_join_all((spared..FENCES).map(|number| seal(Object::Fence(number)))).await?;
+    Ok(if were_sound.contains(&false) { None } else { guards(objects).await })
+}
+
+async fn write(objects: &Objects, fence: Object, epoch: Epoch) -> Fallible<()> {
+    let found = objects.guard(fence).await?;
+    if found.epoch < epoch {
+        objects.seal(fence, epoch).await?;
+    }
+    objects.swap(fence, Guard { epoch, ..found }, Default::default()).await
 }
 
 pub struct Renewal {
@@ -81,7 +100,7 @@ impl Fences {
         let renew = |number| {
             let objects = objects.clone();
             Job::light(async move {
-                let is_ours = objects.seal(Object::Fence(number), epoch).await.is_ok();
+                let is_ours = write(&objects, Object::Fence(number), epoch).await.is_ok();
                 Renewal { number, sent: now, is_ours }
             })
         };

@@ -54,6 +54,7 @@ impl Judge {
             | Query::IsRunning { file: ino, .. }
             | Query::Extents { file: ino, .. }
             | Query::AwaitLock { file: ino, .. }
+            | Query::QueueForLock { file: ino, .. }
             | Query::TestOtherClients { file: ino, .. }
             | Query::TestLock { file: ino, .. } => self.is_not_inside(*ino),
             Query::Writers { seal, .. } => self.is_not_inside(seal.top.ino),

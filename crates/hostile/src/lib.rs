@@ -199,9 +199,13 @@ impl Machine for Hostile {
                     .for_each(|&at| self.sessions[at].hear(conn, &message, env));
             }
             Event::Message { message: Message::Control(control), .. } => {
-                if let Control::Map(map) = *control {
-                    (env.map, self.resubscribe_at) = (map, env.now + 2 * REPEAT_MAP_EVERY);
+                let mut known = env.map.clone().into();
+                match *control {
+                    Control::Map(map) => known = map.into(),
+                    Control::MapUpdate(update) => update.apply(&mut known),
+                    _ => return,
                 }
+                (env.map, self.resubscribe_at) = (known.map, env.now + 2 * REPEAT_MAP_EVERY);
             }
             Event::Closed { conn } => {
                 self.squatter.lose(conn, env.now);

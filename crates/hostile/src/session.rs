@@ -131,6 +131,10 @@ impl Session {
                     );
                 }
             }
+            ToClient::Outline { census, .. } if env.mood.answers_censuses => {
+                self.send(ToRank::Knows { census, parts: env.rng.random() }, env)
+            }
+            ToClient::MayRest(_) => self.send(ToRank::Rests, env),
             ToClient::WriterCensus(census) if env.mood.answers_censuses => {
                 let claims = env.inventor.inodes().into_iter().map(|file| (file, None));
                 self.send(ToRank::Writing { census, open: claims.collect() }, env);
@@ -226,14 +230,20 @@ impl Session {
                         .collect(),
                 )
             }
-            _ if env.rng.random_bool(0.5) => self.deposit(env),
+            _ if env.rng.random_bool(0.5) => match (self.deposit(env), env.rng.random_range(0..4)) {
+                (steps, 0) if !steps.replies.is_empty() => {
+                    ToRank::Carrying { request: Box::new(steps.replies[0].0.clone()), steps: vec![steps] }
+                }
+                (steps, 1) if env.rng.random_bool(env.mood.garble) => ToRank::Carried(vec![steps]),
+                (deposit, _) => ToRank::Deposit(deposit),
+            },
             _ => ToRank::Flush,
         };
         self.send(message, env);
     }
 
     /// Its true early replies or some of them, for any rank and any epoch, and now and then with a false one.
-    fn deposit(&mut self, env: &mut Env) -> ToRank {
+    fn deposit(&mut self, env: &mut Env) -> Deposit {
         let rank = env.rng.random_range(0..=env.map.ranks.len());
         let known = env.map.ranks.get(rank).map_or(0, |slot| slot.epoch);
         let epoch = one_of(&mut env.rng, &[0, known, known, u64::MAX]);
@@ -242,7 +252,7 @@ impl Session {
             request.caller.uid ^= 1;
         }
         let session = self.token.unwrap_or(SessionToken(0));
-        ToRank::Deposit(Deposit { rank: rank as RankId, epoch, session, number: self.attempt, replies })
+        Deposit { rank: rank as RankId, epoch, session, number: self.attempt, replies }
     }
 
     fn open_query(&mut self, mut query: Query, env: &mut Env) -> ToRank {

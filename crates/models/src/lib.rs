@@ -3,8 +3,10 @@
 
 #![cfg(test)]
 
+mod carrying;
 mod commit;
 mod deposits;
+mod early_votes;
 mod fencing;
 mod witnesses;
 

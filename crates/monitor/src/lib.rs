@@ -152,7 +152,7 @@ impl Monitor {
         if self.published.replace(record.version) == Some(record.version) {
             return;
         }
-        if self.subscribers.set_map(&record.map) {
+        if self.subscribers.set_map(&record.map, record.successors()) {
             self.drop_revoked(now, &record.map, out);
         }
         self.watch.publish(now, &record, out);

@@ -62,7 +62,11 @@ pub enum Handover {
 
 impl Record {
     pub fn first(ranks: u16, key: ClusterKey) -> Record {
-        let mut record = Record { key, ..Record::default() };
+        let mut record = Record {
+            key,
+            map: Arc::new(RankMap { balancer: true, ..RankMap::default() }),
+            ..Record::default()
+        };
         record.add_ranks(usize::from(ranks.clamp(1, MAX_RANKS)));
         Arc::make_mut(&mut record.map).version = 1;
         record

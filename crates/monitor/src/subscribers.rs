@@ -7,7 +7,7 @@ use std::{
 
 use rankfs_proto::{
     Instant,
-    control::{Control, REPEAT_MAP_EVERY, RankMap},
+    control::{Control, MapUpdate, Published, REPEAT_MAP_EVERY, RankMap},
     machine::Conn,
 };
 
@@ -19,7 +19,13 @@ const TURNS: u32 = 16;
 
 #[derive(Default)]
 pub struct Subscribers {
-    map: Option<Arc<RankMap>>,
+    /// The map alone, which is what a new subscriber gets first.
+    bare: Option<Arc<Published>>,
+    current: Arc<Published>,
+    /// What each has been sent so far.
+    sent: BTreeMap<Conn, Arc<Published>>,
+    /// The update to `current` that was last worked out, and from what. Nearly all need the same one.
+    last_update: Option<(Arc<Published>, Arc<MapUpdate>)>,
     /// When each is next due a repeat.
     due: BTreeMap<Conn, Instant>,
     schedule: BTreeSet<(Instant, Conn)>,
@@ -44,16 +50,18 @@ impl Subscribers {
     }
 
     pub fn remove(&mut self, conn: Conn) {
+        self.sent.remove(&conn);
         if let Some(due) = self.due.remove(&conn) {
             self.schedule.remove(&(due, conn));
         }
     }
 
     /// Says whether the map is new.
-    pub fn set_map(&mut self, map: &Arc<RankMap>) -> bool {
-        let new = self.map.as_ref().is_none_or(|old| old.version != map.version);
+    pub fn set_map(&mut self, map: &Arc<RankMap>, successors: Vec<Option<String>>) -> bool {
+        let new = self.bare.take_if(|old| old.map.version != map.version).is_some() || self.bare.is_none();
+        let bare = self.bare.get_or_insert_with(|| Arc::new(Arc::new(map.without_revoked()).into()));
+        (self.current, self.last_update) = (Arc::new(Published { map: bare.map.clone(), successors }), None);
         if new {
-            self.map = Some(map.without_revoked().into());
             self.behind = self.due.keys().copied().collect();
         }
         new
@@ -65,7 +73,7 @@ impl Subscribers {
             if let Some(conn) = self.behind.pop() {
                 self.push(conn, out);
             } else if let Some(&(due, conn)) = self.schedule.first().filter(|(due, _)| *due <= now) {
-                self.remove(conn);
+                self.schedule.pop_first();
                 // Keeps its turn, even if the monitor has slept through several.
                 let missed = (now - due).as_millis() / REPEAT_MAP_EVERY.as_millis();
                 self.book(conn, due + REPEAT_MAP_EVERY * (missed as u32 + 1));
@@ -84,9 +92,16 @@ impl Subscribers {
         self.schedule.insert((due, conn));
     }
 
-    pub fn push(&self, conn: Conn, out: &mut Out) {
-        if let Some(map) = self.map.as_ref().filter(|_| self.due.contains_key(&conn)) {
-            send(out, conn, Control::Map(map.clone()));
-        }
+    pub fn push(&mut self, conn: Conn, out: &mut Out) {
+        let Some(bare) = self.bare.as_ref().filter(|_| self.due.contains_key(&conn)) else { return };
+        let Some(sent) = self.sent.get_mut(&conn) else {
+            self.sent.insert(conn, bare.clone());
+            return send(out, conn, Control::Map(bare.map.clone()));
+        };
+        let known = std::mem::replace(sent, self.current.clone());
+        self.last_update.take_if(|(from, _)| !Arc::ptr_eq(from, &known));
+        let work_out = || (known.clone(), MapUpdate::between(&known, &self.current).into());
+        let (_, update) = self.last_update.get_or_insert_with(work_out);
+        send(out, conn, Control::MapUpdate(update.clone()));
     }
 }

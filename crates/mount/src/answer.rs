@@ -25,6 +25,7 @@ use crate::{
 
 /// The kernel asks again each time, and the client's cache answers.
 pub const NO_CACHING: Duration = Duration::ZERO;
+pub const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
 /// Inode numbers are never reused.
 pub const GENERATION: Generation = Generation(0);
 
@@ -112,9 +113,13 @@ impl Answer<Attr> for ReplyAttr {
     }
 }
 
-impl Answer<Option<Attr>> for ReplyAttr {
-    fn answer(self, mount: &Shared, attr: Option<Attr>) {
+/// With whether they are lent.
+impl Answer<(Option<Attr>, bool)> for ReplyAttr {
+    fn answer(self, mount: &Shared, (attr, is_lent): (Option<Attr>, bool)) {
         match attr {
+            Some(Attr { handle, core, counts }) if is_lent => {
+                self.attr(&FOR_GOOD, &convert::file_attr(convert::shown(handle.ino), &core, &counts))
+            }
             Some(attr) => self.answer(mount, attr),
             None => self.error(fuser::Errno::ESTALE),
         }

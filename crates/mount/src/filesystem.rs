@@ -28,6 +28,8 @@ use crate::{
 
 /// The longest read or write that the kernel sends.
 pub const MAX_TRANSFER_BYTES: u32 = 1 << 20;
+/// The kernel also reads this much around each fault in a mapping, so more would slow random access. See journal 201.
+pub const READ_AHEAD_BYTES: u32 = 512 << 10;
 /// The kernel has one queue for the requests that no caller waits for, and lets only this many of them out at once,
 /// whoever's they are. So none may wait for a rank if we can help it: reads are [kept out](BACKGROUND_READS), and
 /// releases are answered at once. That leaves the writing back of mapped pages.
@@ -193,7 +195,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.kernel.note_no_rename(req.pid());
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve(req, reply, |call| call.getattr_sealed(node, file.is_some())),
-            None => self.0.serve(req, reply, |call| call.getattr_or_check(id, file, is_within_a_walk)),
+            None => self.0.serve(req, reply, |call| call.getattr_or_lend(id, file, is_within_a_walk)),
         }
     }
 

@@ -6,7 +6,7 @@
 //! A request does not say all about its caller, so [`groups`], [`jobs`] and [`kills`] look at its [`process`].
 //!
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
-//! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything.
+//! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything. Elsewhere it gets busy directories as [`loans`].
 //!
 //! Once an eviction has robbed the client of something, the mount [stops](stop).
 
@@ -19,6 +19,7 @@ mod handles;
 mod jobs;
 mod kernel;
 mod kills;
+mod loans;
 mod mount_points;
 mod ops;
 mod options;
@@ -100,7 +101,7 @@ impl Mount {
         let is_read_only = options.is_read_only() || writing == Err(Errno::ReadOnly);
         client.prove_data_pool(!is_read_only).await.map_err(Error::DataPool)?;
         let guards_access = options.kernel_checks_permissions()
-            && !(is_read_only && root_reads_all)
+            && !((is_read_only || options.lend_sealed) && root_reads_all)
             && process::can_see_every_check();
         let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
         let shared = Arc::new(Shared::new(client, root, path.to_owned(), options, sealed));
@@ -136,6 +137,9 @@ impl Mount {
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);
+        if let Err(error) = entry.set_read_ahead(filesystem::READ_AHEAD_BYTES) {
+            tracing::debug!("the kernel will read ahead only a little: {error}");
+        }
         Ok(Mount { session, tripwire, shared, entry, accepts_unsaved_syncs, fallback })
     }
 

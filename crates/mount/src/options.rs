@@ -33,6 +33,19 @@ pub struct Options {
     pub sealed: bool,
     /// Serves a busy program on its own core, if the mount has the privilege that this takes.
     pub follow_callers: bool,
+    /// Lets the kernel keep busy directories, if it checks permissions and the mount can see its callers' system calls.
+    lend: bool,
+    // Off by default. A start of Snakemake then takes 25,000 trips in place of 43,000.
+    // It is off because a program can reopen a
+    // listed directory through `/proc/self/fd` with `O_PATH`, or bind it from there, and the mount hears nothing of that. Calls
+    // through what it gets can then see old directories. Turn it on where no program does so. See journal 220.
+    /// Also lends the attributes of directories that `opendir` has opened, once they are closed.
+    pub lend_listed: bool,
+    // Off by default. It saves up to two trips for each step of a path in a sealed tree, and one for each `stat`.
+    // It is off because `access` then tells root and a sealed file's owner that
+    // they may write, which `open` refuses. Turn it on if other users run the sealed software. See journals 220 and bug-C30.
+    /// Lets the kernel keep the attributes of all that is in a sealed tree.
+    pub lend_sealed: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,
     // `nodefault_permissions` is off by default. It saves a trip for each step of a path: in a user's own tree,
@@ -62,6 +75,9 @@ impl Options {
             allow_other: false,
             sealed: false,
             follow_callers: true,
+            lend: true,
+            lend_listed: false,
+            lend_sealed: false,
             snapshot: None,
             default_permissions: None,
             acl: true,
@@ -78,6 +94,9 @@ impl Options {
             ("default_permissions" | "nodefault_permissions", "") => {
                 self.default_permissions = Some(option == "default_permissions")
             }
+            ("lend" | "nolend", "") => self.lend = option == "lend",
+            ("lend_listed", "") => self.lend_listed = true,
+            ("lend_sealed", "") => self.lend_sealed = true,
             ("acl" | "noacl", "") => self.acl = option == "acl",
             ("diratime" | "nodiratime", "") => self.nodiratime = option == "nodiratime",
             ("sealed", "") => self.sealed = true,
@@ -103,6 +122,14 @@ impl Options {
     pub(crate) fn kernel_checks_permissions(&self) -> bool {
         let is_shared = self.allow_other && rustix::process::geteuid().is_root();
         self.sealed || self.flags.contains(&MountOption::Dev) || self.default_permissions.unwrap_or(is_shared)
+    }
+
+    pub(crate) fn lends(&self) -> bool {
+        self.lend
+            && self.kernel_checks_permissions()
+            && !self.sealed
+            && self.snapshot.is_none()
+            && crate::process::can_see_every_check()
     }
 
     /// On a sealed tree's own mount nobody else checks, and the kernel asks only once for each list.

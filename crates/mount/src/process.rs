@@ -6,6 +6,7 @@
 
 mod family;
 mod paths;
+mod purposes;
 mod transfers;
 
 use std::{
@@ -22,8 +23,9 @@ use rankfs_proto::{Caller, Core, Kind};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, uses_of},
+    family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, threads, uses_of},
     paths::{may_be_renaming_to, names_a_directory, unmounts},
+    purposes::{Purpose, Purposes, has_left},
     transfers::{Mapping, Transfer, read_shared_mappings},
 };
 use crate::readers::spawn_blocking;

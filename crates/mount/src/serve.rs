@@ -19,7 +19,7 @@ use futures::{FutureExt, future::Either};
 use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
 use rankfs_net::Threads;
-use rankfs_proto::{Caller, Errno, Handle};
+use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -31,6 +31,7 @@ use crate::{
     jobs::Jobs,
     kernel::{Kernel, PageCache, Pages},
     kills::Kills,
+    loans::Loans,
     mount_points::MountPoints,
     ops::{Closings, DirectoryLocks, ListingShares, LockWaits, OpenDirectory, OpenFiles},
     options::Atimes,
@@ -77,6 +78,7 @@ pub struct Shared {
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
     pub sealed: Sealed,
+    pub loans: Option<Arc<Loans>>,
     pub atimes: Atimes,
     pub readers: OnceLock<Arc<Readers>>,
     /// How many requests the kernel has made.
@@ -124,7 +126,11 @@ impl Shared {
         // Threads that a reader started later could inherit its scheduling class and its core.
         Client::start_transfer_threads();
         let (files, kernel) = (Files::new(client.clone()), Arc::new(Kernel::new(root, mount_point)));
+        let is_root_squashed = client.may(&Caller::root(), READ, &Core::new(Kind::File, 0)).is_err();
         Shared {
+            loans: options
+                .lends()
+                .then(|| Loans::new(client.clone(), kernel.clone(), is_root_squashed, options.lend_listed)),
             page_cache: PageCache::new(kernel.clone(), client.clone(), files.clone()),
             files,
             client,

@@ -28,6 +28,17 @@ impl Mounted {
         String::from_utf8_lossy(&self.device).into_owned()
     }
 
+    /// Lets the kernel read this far ahead in the mount's files. FUSE itself can only lower that, from 128 KiB. It takes root.
+    pub(crate) fn set_read_ahead(&self, bytes: u32) -> std::io::Result<()> {
+        let set = |suffix| {
+            std::fs::write(
+                format!("/sys/class/bdi/{}{suffix}/read_ahead_kb", self.device()),
+                (bytes >> 10).to_string(),
+            )
+        };
+        set("-fuseblk").or_else(|_| set(""))
+    }
+
     /// Returns once it has no path left in this namespace. The kernel ends a mount only after that.
     pub(crate) fn until_detached(&self) -> io::Result<()> {
         let table = fs::File::open(TABLE)?;

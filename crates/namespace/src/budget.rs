@@ -26,6 +26,8 @@ pub struct WorkLimits {
     pub branches: usize,
     /// A session that reads in this many new directories within a second may cache at once in further ones.
     pub new_directories: usize,
+    /// A rank that gets this many queries a second has readers on other threads answer what they can.
+    pub busy_queries: u64,
 }
 
 impl Default for WorkLimits {
@@ -39,6 +41,7 @@ impl Default for WorkLimits {
             quiet_seconds: 2,
             branches: 3,
             new_directories: 8,
+            busy_queries: 20_000,
         }
     }
 }
@@ -54,6 +57,7 @@ impl WorkLimits {
             quiet_seconds: 0,
             branches: 2,
             new_directories: 3,
+            busy_queries: 0,
         }
     }
 

@@ -29,8 +29,8 @@ mod stop;
 mod view;
 
 pub use budget::{Budget, Peaks, WorkLimits, cost_of_row};
-pub use stop::{Obstacle, Step, Stop, require};
+pub use stop::{Obstacle, Step, Stop, Writer, require};
 pub use view::{
     Adjust, Area, Claim, FileLocks, Holders, Host, Mode, Node, Part, Pending, Plan, RemoteRows, Rows,
-    TaskName, Use, View, Visitor, shadows,
+    ShareKind, TaskName, Use, View, Visitor, shadows,
 };

@@ -31,11 +31,17 @@ pub enum Obstacle {
     Block(Cold),
     Lock(Resource),
     /// Changes to what it touches may have been lost, and this writer has yet to send them again.
-    Writer(u64),
+    Writer(Writer),
     /// A directory that is to leave the rank is still in use.
     Occupied(Ino),
     /// Too many of a file's locks have owners that are gone.
     DeadLocks(Ino),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writer {
+    Session(u64),
+    Coordinator(RankId),
 }
 
 pub type Step<T> = Result<T, Stop>;

@@ -61,7 +61,7 @@ pub struct Identity {
 }
 
 /// One credential on one machine. A client can pose as many clients, but not as many nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Node(u64);
 
 impl Identity {

@@ -13,10 +13,13 @@ pub const MAX_LOCKS_REPLACED: usize = 256;
 /// The most locks that one request may name as its grounds.
 pub const MAX_LOCKS_NAMED: usize = 32;
 
-/// A waiter asks again within this time.
+/// A waiter renews its place in the queue within this time, and has as long to come when it is called.
 pub const POLLED_WITHIN: Duration = Duration::from_millis(150);
-/// Once it has waited this long, others leave the lock free until it does.
-pub const STARVED_AFTER: Duration = Duration::from_millis(500);
+
+/// How long a client keeps a [keepable](FileLock::is_keepable) lock that its owner has given up.
+pub const KEPT_FOR: Duration = Duration::from_millis(25);
+/// In a lock's `pid`. Linux has no process with so high a number.
+const KEEPABLE: u32 = 1 << 31;
 
 /// How long a refusal waits for the lock's holder to say that it still has it.
 pub const HOLDERS_TIME: Duration = Duration::from_secs(3);
@@ -51,6 +54,30 @@ impl FileLock {
     /// Whether they cover a common byte and are of one family, whoever owns them.
     pub fn overlaps(&self, other: &FileLock) -> bool {
         self.family == other.family && self.first <= other.last && other.first <= self.last
+    }
+
+    /// Whether two owners could not have both.
+    pub fn excludes(&self, other: &FileLock) -> bool {
+        let modes = [self.mode, other.mode];
+        self.overlaps(other) && modes.contains(&LockMode::Exclusive) && !modes.contains(&LockMode::Unlock)
+    }
+
+    /// Its client may keep it after its owner has given it up, so only that client knows whether it is held.
+    pub fn is_keepable(&self) -> bool {
+        self.pid & KEEPABLE != 0
+    }
+
+    pub fn keepable(self) -> FileLock {
+        FileLock { pid: self.pid | KEEPABLE, ..self }
+    }
+
+    /// As its owner asked for it.
+    pub fn unmarked(self) -> FileLock {
+        FileLock { pid: self.pid & !KEEPABLE, ..self }
+    }
+
+    pub fn clipped_to(self, range: &FileLock) -> FileLock {
+        FileLock { first: self.first.max(range.first), last: self.last.min(range.last), ..self }
     }
 
     /// What is left of it once its client has been granted `new`, which replaces the owner's locks in its range.

@@ -1,7 +1,7 @@
 //! The contract between a state machine and its driver: events and time in, effects out.
 //! The daemons and the simulator drive the same machines through it.
 
-use std::{future::Future, pin::Pin};
+use std::{future::Future, pin::Pin, sync::Arc};
 
 use crate::{Identity, Instant, Message, Now, Role};
 
@@ -18,20 +18,26 @@ pub struct Job<T> {
     pub future: Pin<Box<dyn Future<Output = T> + Send>>,
     /// It computes for long stretches, and must not share a thread with sockets.
     pub heavy: bool,
+    /// A rank serves nobody until this heavy job is done, so it gives way to nothing.
+    pub is_pressing: bool,
 }
 
 impl<T: 'static> Job<T> {
     pub fn light(future: impl Future<Output = T> + Send + 'static) -> Job<T> {
-        Job { future: Box::pin(future), heavy: false }
+        Job { future: Box::pin(future), heavy: false, is_pressing: false }
     }
 
     pub fn heavy(future: impl Future<Output = T> + Send + 'static) -> Job<T> {
-        Job { future: Box::pin(future), heavy: true }
+        Job { future: Box::pin(future), heavy: true, is_pressing: false }
     }
 
     pub fn map<U>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Job<U> {
         let future = self.future;
-        Job { future: Box::pin(async move { wrap(future.await) }), heavy: self.heavy }
+        Job {
+            future: Box::pin(async move { wrap(future.await) }),
+            heavy: self.heavy,
+            is_pressing: self.is_pressing,
+        }
     }
 }
 
@@ -77,6 +83,11 @@ pub enum Effect<T> {
         conn: Conn,
     },
     Run(Job<T>),
+    /// Lets a reader see the connection's messages first. A connection gets one at most, and a driver may ignore it.
+    Delegate {
+        conn: Conn,
+        reader: Arc<dyn Reader>,
+    },
 }
 
 impl<T: 'static> Effect<T> {
@@ -87,6 +98,7 @@ impl<T: 'static> Effect<T> {
             Effect::Send { conn, message } => Effect::Send { conn, message },
             Effect::Close { conn } => Effect::Close { conn },
             Effect::Run(job) => Effect::Run(job.map(wrap)),
+            Effect::Delegate { conn, reader } => Effect::Delegate { conn, reader },
         }
     }
 }
@@ -102,4 +114,31 @@ pub trait Machine {
     /// Called at the start, after each batch of events, and when the time that it last returned has
     /// come. Timers fire here, and work gathered from a batch is submitted.
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<Self::Done>>) -> Instant;
+}
+
+/// A second machine, which deals with some of one connection's messages while the first runs on another thread.
+///
+/// The driver shows it a message only when the machine has handled all earlier ones. From then until the last step, whatever
+/// the machine sends on that connection waits behind the reader's answer.
+pub trait Reader: Send + Sync {
+    fn read(self: Arc<Self>, now: Now, message: &Message) -> Reading;
+}
+
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most end in a message, and a box would cost each an allocation"
+)]
+pub enum Reading {
+    /// The message is for the machine after all.
+    Declined,
+    /// With the answer, if it needs one.
+    Done(Option<Message>),
+    /// The machine may act between two steps. They are apart so that the simulator can have it do so.
+    Next(Box<dyn FnOnce() -> Reading>),
+}
+
+impl Reading {
+    pub fn next(step: impl FnOnce() -> Reading + 'static) -> Reading {
+        Reading::Next(Box::new(step))
+    }
 }

@@ -14,7 +14,6 @@ pub const WIRE_VERSION: u16 = 8;
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "changes are the common case, and boxing each would cost more")]
 pub enum Message {
     ToRank(ToRank),
     ToClient(ToClient),

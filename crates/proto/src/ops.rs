@@ -17,7 +17,7 @@ use crate::{
 };
 
 pub const MAX_PAGE_ENTRIES: u32 = 1024;
-pub const MAX_LAYOUTS: usize = 16;
+pub const MAX_LAYOUTS: usize = 64;
 pub const MAX_SYMLINK_BYTES: usize = 4095;
 /// For all of an inode's extended attributes together, names included.
 pub const MAX_XATTR_BYTES: usize = 128 << 10;
@@ -129,6 +129,12 @@ pub enum Query {
     IsRunning {
         file: Ino,
         how: ProgramUse,
+    },
+    /// A `TestLock` that takes or renews a place in the queue. A waiter that has been called first counts as in the way.
+    QueueForLock {
+        file: Ino,
+        lock: FileLock,
+        waited: std::time::Duration,
     },
     /// A `TestLock` that passes over all of this client's locks, whoever owns them.
     TestOtherClients {
@@ -379,6 +385,7 @@ impl Query {
             Extents { file, .. }
             | TestLock { file, .. }
             | TestOtherClients { file, .. }
+            | QueueForLock { file, .. }
             | IsRunning { file, .. } => Some(file),
             NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),
@@ -388,6 +395,18 @@ impl Query {
 }
 
 impl Change {
+    /// The directory whose names it changes, if there is just one.
+    pub fn only_directory(&self) -> Option<Ino> {
+        match self {
+            Change::Make { dir, .. }
+            | Change::Link { dir, .. }
+            | Change::Unlink { dir, .. }
+            | Change::Rmdir { dir, .. } => Some(dir.ino),
+            Change::Rename { from_dir, to_dir, .. } if from_dir.ino == to_dir.ino => Some(to_dir.ino),
+            _ => None,
+        }
+    }
+
     /// It takes whatever has the name, as do the next two.
     pub fn unlink(dir: Handle, name: Name) -> Change {
         Change::Unlink { dir, name, expected: Expected::Anything }

@@ -80,6 +80,8 @@ pub enum Breach {
     NoLease,
     /// A successor leaves one of the rank's fences unsealed.
     UnsealedFence,
+    /// A successor takes a journal that has stopped growing for a lease that has not been renewed.
+    UnheededFences,
     /// A retry runs again.
     NoResults,
     /// A change is called safe before it is durable.
@@ -90,10 +92,18 @@ pub enum Breach {
     NoRevoke,
     /// A client reads its cache after its lease has ended.
     EndlessCacheLease,
+    /// What a client has lent on from its cache outlasts the lease.
+    EndlessLoans,
+    /// It outlasts a revoke.
+    UnrecalledLoans,
     /// A change of a file does not wait for other nodes to drop its pages.
     NoRecall,
     /// A truncation does not wait for other nodes to lock the file.
     UnfencedTruncation,
+    /// A client says that it holds a lock which it only keeps.
+    KeptLockRefuses,
+    /// A client takes a kept lock again, though it may have been evicted.
+    KeptWithoutLease,
     /// A client trusts its leases on pages after it has lost the connection on which they would have been recalled.
     UndoubtedPages,
     /// A change goes past a silent client's cache, and no successor is told.
@@ -114,6 +124,8 @@ pub enum Breach {
     ShallowIntents,
     /// A successor takes a roaming session's read grants to be complete.
     UnheededRoaming,
+    /// The counts of a file with several names change under the caches that have them.
+    LinksRevokeNothing,
     /// An early change may write what another session's undurable replay has read.
     ReplaysReadNothing,
     /// An intent reaches through a directory that a prepared transaction may move away.
@@ -122,6 +134,10 @@ pub enum Breach {
     NoHiding,
     /// A cross-rank change is answered before its participants have applied it.
     EagerReply,
+    /// A coordinator does not send a participant the shares that it has lost.
+    ForgottenShares,
+    /// A participant serves the directories in which it may have lost a share.
+    UnguardedShares,
     /// A sync does not wait.
     EagerSync,
     /// A sync of an inode waits only for the rank that its handle names.
@@ -132,6 +148,10 @@ pub enum Breach {
     UnreadDeposits,
     /// A deposit is taken although an eviction has closed its document.
     UnclosedDeposits,
+    /// A session that owes replays is evicted without the steps that other ranks have carried.
+    UncollectedSteps,
+    /// A rank carries a step although its source's successor has collected.
+    LateCarrying,
     /// Writes that are lost before their commit are reported only to the descriptors that are open just then.
     ForgottenWrites,
     /// A client goes on after an eviction has robbed it of a change, bytes or a lock.
@@ -174,6 +194,10 @@ pub enum Breach {
     HeldTreeGoes,
     /// An answer to the census stays good, although its client has opened the file since.
     StaleCensus,
+    /// A client says that it knows no part of a census's outline.
+    NothingSeen,
+    /// A rank holds the rest that it has allowed against its client.
+    RestIsSilence,
     /// Ranks cut a snapshot as soon as they are told to, and go on with their changes and transactions.
     UnpausedSnapshot,
     /// A snapshot does not wait for clients that alone know of their early replies.
@@ -218,6 +242,10 @@ pub enum Breach {
     NothingOwed,
     /// A successor that adopts a tail forgets the replays that were owed before it.
     AdoptionForgives,
+    /// A reader does not check that its rows are still posted once it has entered their capabilities.
+    UnconfirmedRead,
+    /// Readers answer after their holder's lease has ended.
+    ReaderWithoutLease,
 }
 
 #[cfg(debug_assertions)]

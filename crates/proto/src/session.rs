@@ -5,7 +5,8 @@
 //! **Joining.** The client dials the holder in its newest rank map, never returns to an older epoch,
 //! and sends `Hello`, each `Replay`, each `Rejoin` and `Ready`. It sends requests only after
 //! `Welcome`, starting with those that were never answered. It renews from `Hello` on, every
-//! `RENEW_EVERY`, answered or not: that is how the rank knows that it lives.
+//! `RENEW_EVERY`, answered or not: that is how the rank knows that it lives. A crowded rank says that it `MayRest`. A session
+//! with no lock then lets its changes stand for renewals, and says that it `Rests` once it has none open.
 //!
 //! **Changes** are numbered from 0 without gaps, and at most `WINDOW` are open at once. One is forgotten
 //! only once it is safe. Early replies become safe, and are replayed, in the order of their arrival.
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Caller, Epoch, Ino, Instant, RankId, Resource, Timestamp,
+    Caller, Counts, Epoch, Ino, Instant, RankId, Resource, Timestamp,
     lock::{FileLock, WaitMark},
     ops::{Answer, Change, Outcome, ProgramUse, Query},
     snapshot::SnapshotId,
@@ -35,6 +36,8 @@ use crate::{
 
 /// How many changes, and how many queries, a session may have open.
 pub const WINDOW: u64 = 1024;
+/// Of the steps that one change carries, as [`Deposit::check_carried`] counts them. Beyond that it waits for them.
+pub const MAX_CARRIED_BYTES: usize = 32 << 10;
 /// The most resources in one message.
 pub const MAX_RESOURCES: usize = 16 << 10;
 /// A rank gives a session no more capabilities than this.
@@ -88,7 +91,21 @@ pub struct Candidates {
     pub are_trees: bool,
 }
 
+/// A bit for each part of an outline, from the lowest up.
+pub type PartsMask = u64;
+
+/// Inodes that one session has made at about one time share it.
+pub fn stretch_of(ino: Ino) -> Ino {
+    Ino(ino.0 >> 12)
+}
+
 impl Candidates {
+    pub fn parts_with(outline: &[Candidates], is_known: impl Fn(Ino) -> bool) -> PartsMask {
+        let known =
+            (0..PartsMask::BITS).zip(outline).filter(|(_, stretches)| stretches.iter().any(&is_known));
+        known.map(|(bit, _)| 1 << bit).sum()
+    }
+
     pub fn new(inodes: &[Ino], are_trees: bool) -> Candidates {
         let before = [&Ino(0)].into_iter().chain(inodes);
         let distances = inodes.iter().zip(before).map(|(ino, before)| ino.0.wrapping_sub(before.0)).collect();
@@ -137,6 +154,15 @@ pub struct Request {
     /// need not revoke them from it either.
     pub kept: SmallVec<[Resource; 2]>,
     pub proviso: Proviso,
+}
+
+/// What an early reply leases in the directory whose names it has changed. Its caller's next call would ask for that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeasedInDirectory {
+    /// The name of a new directory or link.
+    pub name: bool,
+    /// Only if the request has [kept](Request::kept) something of the directory.
+    pub counts: Option<Counts>,
 }
 
 /// One session's early replies, for another rank to store. They are then replayed before that session can be evicted.
@@ -190,6 +216,13 @@ pub enum ToRank {
         sent: Instant,
         acked: Acked,
     },
+    /// Its renewals will be as rare as `MayRest` allows, until its next change or connection.
+    Rests,
+    /// Answers an `Outline`. The client has met no inode of the other parts, and caches nothing from answers that are still due.
+    Knows {
+        census: u64,
+        parts: PartsMask,
+    },
     /// Answers every `Revoke` up to this serial.
     Revoked {
         serial: u64,
@@ -234,6 +267,11 @@ pub enum ToRank {
         file: Ino,
         request: RequestId,
     },
+    /// It gives up its place in the queue for this lock.
+    WaitsNoMore {
+        file: Ino,
+        lock: FileLock,
+    },
     /// If this change is still waiting at the rank, it is refused as if it had come [abandoned](Proviso::Abandoned).
     Withdraw(RequestId),
     /// The client uses this program, or has lately. Each connection begins with none.
@@ -251,6 +289,25 @@ pub enum ToRank {
     ReleasePages(Ino),
     /// The same for only the pages.
     KeepOnlySize(Ino),
+    /// A change that must not outlive these unsafe requests at other ranks. If the rank will not journal them too, it says
+    /// [`ToClient::NotCarried`] and does nothing.
+    Carrying {
+        steps: Vec<Deposit>,
+        request: Box<Request>,
+    },
+    /// What the `Replay` just before this was carrying when it was answered.
+    Carried(Vec<Deposit>),
+}
+
+impl ToRank {
+    /// The new change that it asks for.
+    pub fn request(&self) -> Option<&Request> {
+        match self {
+            ToRank::Change(request) => Some(request),
+            ToRank::Carrying { request, .. } => Some(request),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -277,6 +334,7 @@ pub enum ToClient {
         outcome: Outcome,
         early: Option<Receipt>,
         cacheable: bool,
+        directory: LeasedInDirectory,
         /// An early one goes with the next append whoever waits for it, so a [`ToRank::Flush`] would add nothing.
         /// A busy rank is spared one packet in four.
         hurried: bool,
@@ -289,6 +347,13 @@ pub enum ToClient {
     Renewed {
         sent: Instant,
         lease: Option<Duration>,
+    },
+    /// How long a session with no lock may leave between renewals, on this connection.
+    MayRest(Option<Duration>),
+    /// A question of a census: the [stretches](stretch_of) of each of several parts. Answer with `Knows`.
+    Outline {
+        census: u64,
+        parts: Arc<[Candidates]>,
     },
     /// No resources means all. It may come before `Welcome`. Serials start anew with each connection.
     Revoke {
@@ -331,6 +396,11 @@ pub enum ToClient {
     },
     /// Whether the store has room only for the writes that clients have accepted already. A `Welcome` says that it has more.
     StoreFull(bool),
+    /// It is the turn of the one who waits for this lock.
+    LockFree {
+        file: Ino,
+        lock: FileLock,
+    },
     /// This use of a program is in somebody's way. Send `Uses` again if it goes on, and `UsesNoMore` once it has ended.
     ProgramWanted(Ino, ProgramUse),
     /// The deposit is in the store.
@@ -348,6 +418,12 @@ pub enum ToClient {
     SizeUnleased(Ino),
     /// There is no room for the lease on this file's pages that the client has claimed, or is asking for.
     PagesRefused(Ino),
+    NotCarried(RequestId),
+    /// Like `Answer`, but it does not renew the cache lease, since it may have passed a `Revoke` that waits at the rank.
+    AnswerWithoutLease {
+        id: u64,
+        answer: Answer,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,6 +24,8 @@ pub const RECALL_PATIENCE: Duration = Duration::from_secs(1);
 pub const SLOW_STORE_CACHE_LEASE: Duration = Duration::from_secs(10);
 /// How often a session says that it lives, even if it has nothing to ask.
 pub const RENEW_EVERY: Duration = Duration::from_secs(3);
+/// How seldom it does so at most while it rests. A connection that has been silent for 37 s is closed, so this leaves slack.
+pub const LONGEST_REST: Duration = Duration::from_secs(24);
 /// After this much of its own silence, a session is evicted as soon as somebody waits for what it holds.
 pub const EVICT_AFTER: Duration = Duration::from_secs(45);
 /// After this much it is evicted in any case. Until then a dead client only puts off the freeing of deleted files.

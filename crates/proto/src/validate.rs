@@ -15,7 +15,9 @@ use crate::{
     name::MAX_NAME,
     ops::{Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
     seal::{MAX_WRITERS, SealStep, Span},
-    session::{Acked, MAX_CANDIDATES, MAX_RESOURCES, Proviso, Request, ToRank, WINDOW},
+    session::{
+        Acked, Deposit, MAX_CANDIDATES, MAX_CARRIED_BYTES, MAX_RESOURCES, Proviso, Request, ToRank, WINDOW,
+    },
     snapshot::{self, SnapshotRequest},
 };
 
@@ -59,6 +61,8 @@ impl ToRank {
                 let own = at_most(&deposit.replies, WINDOW as usize, Errno::TooBig)?;
                 Ok(own + deposit.replies.iter().map(|(request, ..)| request.check()).sum::<Checked>()?)
             }
+            ToRank::Carrying { steps, request } => Ok(Deposit::check_carried(steps)? + request.check()?),
+            ToRank::Carried(steps) => Deposit::check_carried(steps),
             ToRank::Query { caller, query, .. } => Ok(caller.check()? + query.check()?),
             ToRank::Rejoin(resources) | ToRank::Release(resources) => {
                 at_most(resources, MAX_RESOURCES, Errno::TooBig)
@@ -72,15 +76,28 @@ impl ToRank {
             ToRank::Writing { open, .. } => at_most(open, MAX_WRITERS, Errno::TooBig),
             ToRank::Renew { acked, .. } => acked.check(),
             ToRank::Ready
+            | ToRank::Rests
+            | ToRank::Knows { .. }
             | ToRank::Revoked { .. }
             | ToRank::LocksKept { .. }
             | ToRank::LockGivenUp { .. }
+            | ToRank::WaitsNoMore { .. }
             | ToRank::Withdraw(_)
             | ToRank::Uses { .. }
             | ToRank::UsesNoMore(..)
             | ToRank::Goodbye
             | ToRank::Flush => Ok(0),
         }
+    }
+}
+
+impl Deposit {
+    pub fn check_carried(steps: &[Deposit]) -> Checked {
+        let mut bytes = size_of_val(steps);
+        for reply in steps.iter().flat_map(|deposit| &deposit.replies) {
+            bytes += size_of_val(reply) + reply.0.check()?;
+        }
+        if bytes <= MAX_CARRIED_BYTES { Ok(bytes) } else { Err(Errno::TooBig) }
     }
 }
 
@@ -138,6 +155,7 @@ impl Query {
             | Query::Extents { .. }
             | Query::TestLock { .. }
             | Query::TestOtherClients { .. }
+            | Query::QueueForLock { .. }
             | Query::AwaitLock { .. }
             | Query::Usage
             | Query::Writers { .. }

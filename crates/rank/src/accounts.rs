@@ -2,7 +2,7 @@
 //!
 //! A request carries its [`Charge`] wherever it waits, and gives it back by being dropped, so no path can forget
 //! to. Results, grants and capabilities end in too many places for that. They are counted as they
-//! come, and measured afresh twice a second. A change cannot be refused once it has run, so room for its
+//! come, and measured afresh in each round of upkeep. A change cannot be refused once it has run, so room for its
 //! result is set aside when it is let in.
 //!
 //! As a credential nears its limit it first gets no more capabilities, then no more sessions, and last is told
@@ -102,12 +102,27 @@ impl CredentialAccount {
     }
 }
 
-#[derive(Default)]
 struct SessionAccount {
     credential: Arc<CredentialAccount>,
     requests: AtomicUsize,
-    /// How many are counted in the credential's `measured`.
+    /// How many are counted in `measured`.
     results: AtomicUsize,
+    /// Its part of the credential's.
+    measured: AtomicUsize,
+}
+
+impl SessionAccount {
+    fn recount(&self, added: usize, removed: usize) {
+        for measured in [&self.measured, &self.credential.measured] {
+            measured.fetch_add(added.wrapping_sub(removed), Relaxed);
+        }
+    }
+}
+
+impl Drop for SessionAccount {
+    fn drop(&mut self) {
+        self.recount(0, self.measured.load(Relaxed));
+    }
 }
 
 /// One session's.
@@ -121,7 +136,7 @@ impl Account {
 
     /// Counts them until the next measurement, since a session can get a million before that.
     pub fn count_capabilities(&self, count: usize) {
-        self.0.credential.measured.fetch_add(count * CAPABILITY_BYTES, Relaxed);
+        self.0.recount(count * CAPABILITY_BYTES, 0);
     }
 
     fn charge(&self, cost: Cost) -> Charge {
@@ -179,8 +194,7 @@ impl Charge {
     pub fn count_results(&mut self, count: usize) {
         let credential = &self.account.0.credential;
         let before = self.account.0.results.swap(count, Relaxed);
-        credential.measured.fetch_add(count * RESULT_BYTES, Relaxed);
-        credential.measured.fetch_sub(before * RESULT_BYTES, Relaxed);
+        self.account.0.recount(count * RESULT_BYTES, before * RESULT_BYTES);
         if std::mem::take(&mut self.cost.has_result) {
             credential.requests.fetch_sub(RESULT_BYTES, Relaxed);
         }
@@ -241,8 +255,10 @@ impl Accounts {
 
     pub fn open(&mut self, credential: &str) -> Account {
         let credential = self.credentials.entry(credential.to_owned()).or_default().clone();
-        credential.measured.fetch_add(2 * self.limits.prepaid, Relaxed);
-        Account(Arc::new(SessionAccount { credential, ..SessionAccount::default() }))
+        let (requests, results, measured) = Default::default();
+        let account = SessionAccount { credential, requests, results, measured };
+        account.recount(2 * self.limits.prepaid, 0);
+        Account(Arc::new(account))
     }
 
     /// For a request from a session that has yet to acknowledge `results`. None if it must wait.
@@ -282,18 +298,17 @@ impl Accounts {
         self.credentials.get(credential).map_or(0, |account| account.total())
     }
 
-    pub fn measure<'a>(&mut self, sessions: impl Iterator<Item = (&'a Account, &'a SessionRecord, usize)>) {
+    pub fn forget_unused_credentials(&mut self) {
         self.credentials.retain(|_, account| Arc::strong_count(account) > 1);
-        self.credentials.values().for_each(|account| account.measured.store(0, Relaxed));
-        for (account, record, capabilities) in sessions {
-            let bytes = 2 * self.limits.prepaid
-                + record.weight_of_results() * RESULT_BYTES
-                + (record.read_grants.len() + record.intents.len() + record.blocks.ranges())
-                    * LEDGER_ITEM_BYTES
-                + capabilities * CAPABILITY_BYTES;
-            account.0.results.store(record.results.len(), Relaxed);
-            account.0.credential.measured.fetch_add(bytes, Relaxed);
-        }
+    }
+
+    pub fn measure(&self, account: &Account, record: &SessionRecord, capabilities: usize) {
+        let bytes = 2 * self.limits.prepaid
+            + record.weight_of_results() * RESULT_BYTES
+            + (record.read_grants.len() + record.intents.len() + record.blocks.ranges()) * LEDGER_ITEM_BYTES
+            + capabilities * CAPABILITY_BYTES;
+        account.0.results.store(record.results.len(), Relaxed);
+        account.0.recount(bytes, account.0.measured.load(Relaxed));
     }
 }
 

@@ -10,6 +10,7 @@ use rankfs_proto::{
     control::{RankCounters, RankMap, Service},
     machine::Conn,
     ops::Outcome,
+    probe::Breach,
     token::ClusterKey,
 };
 
@@ -113,6 +114,13 @@ impl Context {
     pub fn newest_snapshots(&self) -> u64 {
         let (seq, before) = self.catalog_change;
         if seq > self.db.durable() { before } else { self.db.ledger().newest_snapshots }
+    }
+
+    /// A coordinator has this version of the catalog.
+    pub fn hear_of_snapshots(&mut self, version: u64) {
+        if version > self.db.ledger().newest_snapshots && !Breach::UninformedCollector.planted() {
+            self.edit_ledger(Edit::NewerSnapshots(version));
+        }
     }
 
     pub fn heir(&self) -> Option<RankId> {

@@ -2,7 +2,8 @@
 
 use rankfs_database::{Database, Key as RawKey, Miss, Seq, Wanted};
 use rankfs_namespace::{
-    Area, Holders, Host, Obstacle, Plan, RemoteRows, Step, TaskName, Use, View, Visitor, rows::SessionNo,
+    Area, Holders, Host, Obstacle, Plan, RemoteRows, ShareKind, Step, TaskName, Use, View, Visitor, Writer,
+    rows::{SessionNo, scope_of_links},
 };
 use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource};
 
@@ -87,7 +88,7 @@ impl Host for RankHost<'_> {
     }
 
     fn awaits_writers(&self) -> bool {
-        !self.is_replay && !self.db.ledger().owe_replays.is_empty()
+        !self.is_replay && self.db.ledger().awaits_lost_changes()
     }
 
     fn wait_for_writers(&mut self, area: Area) -> Step<()> {
@@ -95,12 +96,24 @@ impl Host for RankHost<'_> {
             return Ok(());
         }
         let writer = self.coherence.absent_writer(self.db, self.rank, self.actor, area)?;
-        writer.map_or(Ok(()), |session| Err(Obstacle::Writer(session).into()))
+        writer.map_or(Ok(()), |session| Err(Obstacle::Writer(Writer::Session(session)).into()))
+    }
+
+    /// No early change has touched what such a share has, so replays need not wait.
+    fn wait_for_coordinators(&self, dir: Option<Ino>, kind: ShareKind) -> Step<()> {
+        let owing = self.db.ledger().owing_coordinator_in(dir, kind).filter(|_| !self.is_replay);
+        owing.map_or(Ok(()), |rank| Err(Obstacle::Writer(Writer::Coordinator(rank)).into()))
     }
 
     fn lease(&mut self, resource: Resource, scope: Ino, seen: Seq, worth_a_grant: bool) -> bool {
         let Some(lessor) = &mut self.lessor else { return false };
-        let steady = seen <= self.db.durable() && !self.locks.holders(resource).may_change_it();
+        // A lost share has had its revokes, and comes back with none.
+        let ledger = self.db.ledger();
+        let is_owed = |dir| ledger.owing_coordinator_in(Some(dir), ShareKind::Unanswered).is_some();
+        let steady = seen <= self.db.durable()
+            && !is_owed(scope)
+            && !is_owed(scope_of_links(scope))
+            && !self.locks.holders(resource).may_change_it();
         self.coherence.lease(
             lessor,
             self.db.ledger(),

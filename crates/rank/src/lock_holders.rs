@@ -1,7 +1,7 @@
 //! What a rank asks and tells the client whose file lock is in another's way.
 //!
 //! A mount hears of an opening's end only after its `close` has returned. So before a lock is refused, its holder is
-//! asked whether it still has it. One that does not answer is waited for once.
+//! asked whether it still has it. One that does not answer is waited for once, unless its lock is one that it may only be keeping.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,6 +18,8 @@ use crate::context::Context;
 
 /// To the holders of one credential, so that one which never answers leaves room to ask the others.
 const MAX_INQUIRIES: usize = 4096;
+/// For a holder that stays in touch and does not answer. One that has fallen silent is known for that sooner.
+const KEEPERS_TIME: Duration = Duration::from_secs(10);
 const SILENCE_KEPT_FOR: Duration = Duration::from_secs(60);
 /// For each holder, so that no reader of a file can flood one.
 const MARKS_PER_SECOND: u32 = 256;
@@ -46,17 +48,24 @@ pub type Holder = (SessionNo, Option<Conn>);
 
 impl LockHolders {
     /// Whether a request that first met this holder's lock at `since` may be refused now.
-    pub fn confirms(&mut self, cx: &mut Context, file: Ino, (no, conn): Holder, since: Instant) -> bool {
+    pub fn confirms(
+        &mut self,
+        cx: &mut Context,
+        file: Ino,
+        (no, conn): Holder,
+        since: Instant,
+        may_be_kept: bool,
+    ) -> bool {
         let Some(record) = cx.db.ledger().sessions.get(&no) else { return true };
         let (now, open) =
             (cx.now.instant, self.by_credential.get(&record.credential).map_or(0, |open| *open));
         match self.inquiries.get(&(file, no)) {
-            _ if now >= since + HOLDERS_TIME => return true,
+            _ if now >= since + if may_be_kept { KEEPERS_TIME } else { HOLDERS_TIME } => return true,
             Some(last) if last.is_answered && last.asked_at >= since => return true,
             Some(last) if !last.is_answered && last.conn == conn => {
-                return now >= last.asked_at + HOLDERS_TIME;
+                return !may_be_kept && now >= last.asked_at + HOLDERS_TIME;
             }
-            None if open >= MAX_INQUIRIES => return true,
+            None if open >= MAX_INQUIRIES => return !may_be_kept,
             None => _ = self.by_credential.insert(record.credential.clone(), open + 1),
             _ => {}
         }

@@ -1,85 +1,135 @@
-//! Keeps a file lock for a client that has waited long for it.
+//! The queues of those who wait for file locks.
 //!
-//! Waiters poll, so a holder that locks again at once would never let them in. When a lock that one of them has
-//! long been asking after is free, others' requests for it wait a moment. None is refused, so no answer changes.
+//! When a lock is given up, the longest waiters that could now have theirs are *called*, and ask for them. Other clients'
+//! requests for the same bytes wait a moment for that. None is refused, so no answer changes.
+//!
+//! The queues are only in memory. A waiter renews its place several times a second, and says for how long it has waited.
+//! So a successor has the same order, a dead waiter drops out, and one that finds no room here still gets its lock in the end.
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Ino, Instant,
-    lock::{FileLock, LockMode, POLLED_WITHIN, STARVED_AFTER},
+    lock::{FileLock, POLLED_WITHIN},
 };
 
-const MAX_FILES: usize = 4096;
-/// A waiter that has been silent for this long has given up.
+const MAX_FILES: usize = 16 << 10;
+const MAX_PER_FILE: usize = 1024;
+const MAX_PER_SESSION: usize = 256;
+/// A waiter that has been silent for this long has gone.
 const GONE_AFTER: Duration = POLLED_WITHIN.saturating_mul(2);
-const LOOK_EVERY: Duration = Duration::from_millis(5);
 
-/// One for each file. When that is done, the next to ask takes its place.
 #[derive(Default)]
-pub struct LockWaiters(BTreeMap<Ino, Waiter>);
+pub struct LockWaiters {
+    /// The longest wait comes first.
+    queues: BTreeMap<Ino, Vec<Place>>,
+    /// At least how many places each session has.
+    counts: BTreeMap<SessionNo, usize>,
+}
 
-struct Waiter {
-    client: u64,
-    lock: FileLock,
-    since: Instant,
-    asked_at: Instant,
-    /// Once others have begun to wait for it, when they stop.
-    kept_until: Instant,
+#[derive(Clone, Copy, PartialEq)]
+pub struct Waiter {
+    pub session: SessionNo,
+    pub lock: FileLock,
+}
+
+struct Place {
+    waiter: Waiter,
+    waited: Duration,
+    joined_at: Instant,
+    gone_at: Instant,
+    is_called: bool,
 }
 
 impl Waiter {
-    fn is_waiting(&self, now: Instant) -> bool {
-        now < self.kept_until.min(self.asked_at + GONE_AFTER)
+    fn excludes(&self, other: &Waiter) -> bool {
+        (self.session, self.lock.owner) != (other.session, other.lock.owner)
+            && self.lock.excludes(&other.lock)
     }
 }
 
 impl LockWaiters {
-    /// The client was told that something is in the way of this lock.
-    pub fn note_turned_away(&mut self, file: Ino, client: u64, lock: FileLock, now: Instant) {
-        let is_full = self.0.len() >= MAX_FILES;
-        match self.0.get_mut(&file).filter(|waiter| waiter.is_waiting(now)) {
-            Some(waiter) if (waiter.client, waiter.lock) == (client, lock) => waiter.asked_at = now,
-            Some(_) => {}
-            None if is_full => {}
-            None => {
-                _ = self.0.insert(
-                    file,
-                    Waiter { client, lock, since: now, asked_at: now, kept_until: Instant::NEVER },
-                )
-            }
+    pub fn join(&mut self, file: Ino, waiter: Waiter, waited: Duration, now: Instant) {
+        if self.queues.len() >= MAX_FILES && !self.queues.contains_key(&file) {
+            return;
+        }
+        let (queue, count) =
+            (self.queues.entry(file).or_default(), self.counts.entry(waiter.session).or_default());
+        queue.retain(|place| now < place.gone_at);
+        if let Some(place) = queue.iter_mut().find(|place| place.waiter == waiter) {
+            // One that is called and never asks must not hold up the others for good.
+            place.gone_at = if place.is_called { place.gone_at } else { now + GONE_AFTER };
+        } else if queue.len() < MAX_PER_FILE && *count < MAX_PER_SESSION {
+            *count += 1;
+            let at =
+                queue.partition_point(|place| place.waited.saturating_add(now - place.joined_at) >= waited);
+            queue.insert(
+                at,
+                Place { waiter, waited, joined_at: now, gone_at: now + GONE_AFTER, is_called: false },
+            );
         }
     }
 
-    /// Another client's long wait that this grant would prolong. The grant ends its own client's.
-    pub fn rival(
-        &mut self,
+    /// For one that has got its lock, or has given up. Says whether it had been called.
+    pub fn leave(&mut self, file: Ino, waiter: Waiter) -> bool {
+        let Some(queue) = self.queues.get_mut(&file) else { return false };
+        let Some(at) = queue.iter().position(|place| place.waiter == waiter) else { return false };
+        self.counts.entry(waiter.session).and_modify(|count| *count -= 1);
+        queue.remove(at).is_called
+    }
+
+    /// Those that have been called, and have yet to come.
+    fn called(&self, file: Ino, now: Instant) -> impl Iterator<Item = Waiter> {
+        self.places(file, now).filter(|place| place.is_called).map(|place| place.waiter)
+    }
+
+    /// Those of them that this one's lock would be in the way of.
+    pub fn called_before(&self, file: Ino, asker: Waiter, now: Instant) -> impl Iterator<Item = Waiter> {
+        self.called(file, now).filter(move |called| called.excludes(&asker))
+    }
+
+    /// The first that wants any of the `freed` bytes and has no call in its way, apart from the ones that have been `tried`.
+    pub fn next_to_call(
+        &self,
         file: Ino,
-        client: u64,
-        lock: &FileLock,
+        freed: &FileLock,
+        tried: &[Waiter],
         now: Instant,
-    ) -> Option<(u64, FileLock)> {
-        let waiter = self.0.get(&file)?;
-        if (waiter.client, waiter.lock) == (client, *lock) {
-            self.0.remove(&file);
-            return None;
-        }
-        let modes = [waiter.lock.mode, lock.mode];
-        let clashes = modes.contains(&LockMode::Exclusive) && !modes.contains(&LockMode::Unlock);
-        let is_starved = waiter.is_waiting(now) && waiter.since + STARVED_AFTER <= now;
-        (is_starved && waiter.client != client && clashes && waiter.lock.overlaps(lock))
-            .then_some((waiter.client, waiter.lock))
+    ) -> Option<Waiter> {
+        let called: Vec<_> = self.called(file, now).collect();
+        let mut uncalled = self.places(file, now).filter(|place| !place.is_called).map(|place| place.waiter);
+        uncalled.find(|waiter| {
+            waiter.lock.overlaps(freed)
+                && !called.iter().any(|it| it.excludes(waiter))
+                && !tried.contains(waiter)
+        })
     }
 
-    /// The rival's lock is free. Returns when the other request should look again.
-    pub fn keep(&mut self, file: Ino, now: Instant) -> Instant {
-        self.0
-            .entry(file)
-            .and_modify(|waiter| waiter.kept_until = waiter.kept_until.min(now + POLLED_WITHIN));
-        now + LOOK_EVERY
+    pub fn note_called(&mut self, file: Ino, waiter: Waiter, now: Instant) {
+        for place in self.queues.get_mut(&file).into_iter().flatten().filter(|place| place.waiter == waiter) {
+            (place.is_called, place.gone_at) = (true, now + POLLED_WITHIN);
+        }
+    }
+
+    /// A lock has been granted. Its owner leaves, and anyone whom it has overtaken waits for another call.
+    pub fn note_granted(&mut self, file: Ino, holder: Waiter) {
+        self.leave(file, holder);
+        for place in self.queues.get_mut(&file).into_iter().flatten() {
+            place.is_called &= !place.waiter.excludes(&holder);
+        }
+    }
+
+    fn places(&self, file: Ino, now: Instant) -> impl Iterator<Item = &Place> {
+        self.queues.get(&file).into_iter().flatten().filter(move |place| now < place.gone_at)
     }
 
     pub fn sweep(&mut self, now: Instant) {
-        self.0.retain(|_, waiter| waiter.is_waiting(now));
+        self.counts.clear();
+        self.queues.retain(|_, queue| {
+            queue.retain(|place| now < place.gone_at);
+            queue.iter().for_each(|place| *self.counts.entry(place.waiter.session).or_default() += 1);
+            !queue.is_empty()
+        });
     }
 }

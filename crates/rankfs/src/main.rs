@@ -1,6 +1,7 @@
 //! The `rankfs` command. `commands` has a module for each subcommand, and `web` serves the status page and metrics.
 //! `threads` keeps librados from aborting it.
 
+mod allocator;
 mod commands;
 mod threads;
 mod web;

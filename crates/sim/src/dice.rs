@@ -16,6 +16,7 @@ pub const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+#[derive(Clone)]
 pub struct Dice(SmallRng);
 
 impl Dice {

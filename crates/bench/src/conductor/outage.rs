@@ -50,6 +50,16 @@ impl Conductor<'_> {
         self.pids_of("standby")?.into_iter().try_for_each(|pid| send_signal(pid, Signal::KILL))
     }
 
+    /// Their calls count in no stall from now on. Returns their processes, and their mount's, which may then be stopped.
+    pub fn set_doomed_clients_apart(&mut self) -> Result<Vec<u32>> {
+        let mount = self.pids_of("mount")?.pop();
+        Ok(self.pools.iter_mut().flat_map(WorkerPool::set_doomed_apart).chain(mount).collect())
+    }
+
+    pub fn take_doomed_clients_back(&mut self) {
+        self.pools.iter_mut().for_each(WorkerPool::take_doomed_back);
+    }
+
     /// The processes of one kind that run on this machine.
     pub fn pids_of(&mut self, kind: &str) -> Result<Vec<u32>> {
         let processes = self.testbed.processes()?;

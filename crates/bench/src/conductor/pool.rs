@@ -32,6 +32,8 @@ pub struct Accesses<'a> {
 
 pub struct WorkerPool {
     workers: Vec<Worker>,
+    /// They keep working, but get no orders and are not counted.
+    apart: Vec<Worker>,
     /// In all parts together.
     pub clients: usize,
     pub levels: Levels,
@@ -57,7 +59,13 @@ impl WorkerPool {
         let doomed = (workload.doomed_teams() > 0).then(|| ((survivors..workload.teams()).collect(), true));
 
         let clients = workload.teams() * workload.team_size();
-        let mut pool = WorkerPool { workers: Vec::new(), clients, levels: Levels::default(), requests: 0 };
+        let mut pool = WorkerPool {
+            workers: Vec::new(),
+            apart: Vec::new(),
+            clients,
+            levels: Levels::default(),
+            requests: 0,
+        };
         for (teams, doomed) in shares.chain(doomed) {
             let access = if doomed { access.doomed } else { access.living }.clone();
             pool.workers.push(Worker::spawn(&Plan { access, layout, workload, teams }, doomed)?);
@@ -93,6 +101,16 @@ impl WorkerPool {
     /// Takes no more notice of the doomed workers, and returns them still running.
     pub fn abandon_doomed(&mut self) -> Vec<Worker> {
         self.workers.extract_if(.., |worker| worker.doomed).collect()
+    }
+
+    /// Returns their processes.
+    pub fn set_doomed_apart(&mut self) -> Vec<u32> {
+        self.apart = self.abandon_doomed();
+        self.apart.iter().map(Worker::pid).collect()
+    }
+
+    pub fn take_doomed_back(&mut self) {
+        self.workers.append(&mut self.apart);
     }
 
     /// Lets the clients end their sessions. Dropping the pool just kills them.

@@ -26,16 +26,22 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     let jobs = start(conductor, Layout { ranks: projects, letter: 'u', ..layout }, &[])?;
     conductor.measure("one_rank", window_s)?;
     conductor.testbed.set_balancer(true)?;
+    watch(conductor, "", WINDOWS, window_s)?;
+    conductor.audit(jobs)
+}
+
+/// Measures so many windows, and notes how many directories move in each.
+pub fn watch(conductor: &mut Conductor, prefix: &str, windows: usize, window_s: f64) -> Result<()> {
     let mut moved = directories_moved(conductor)?;
-    for window in 1..=WINDOWS {
-        let name = format!("by_{:03.0}_s", window as f64 * window_s);
+    for window in 1..=windows {
+        let name = format!("{prefix}by_{:03.0}_s", window as f64 * window_s);
         conductor.measure(&name, window_s)?;
         let before = std::mem::replace(&mut moved, directories_moved(conductor)?);
         if conductor.leads() {
             conductor.note(&format!("directories_moved_{name}"), moved.saturating_sub(before) as f64);
         }
     }
-    conductor.audit(jobs)
+    Ok(())
 }
 
 /// The rank of each project, busiest first: always the one that has least so far.

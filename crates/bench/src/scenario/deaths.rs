@@ -6,7 +6,7 @@ use clap::ValueEnum;
 
 use super::{kestrel, pipeline};
 use crate::{
-    conductor::{Conductor, Outage},
+    conductor::{Conductor, Outage, PoolId},
     options::Target,
     workload::{Commons, Pipeline, Placement, Stage, Workload},
 };
@@ -32,23 +32,7 @@ pub enum Dying {
 pub fn run(conductor: &mut Conductor) -> Result<()> {
     let (options, layout) = (conductor.options, conductor.layout);
     let dies = |what| options.dying.contains(&what);
-    ensure!(
-        matches!(options.target, Target::Rankfs | Target::RankfsMount),
-        "this scenario needs the target rankfs or rankfs-mount"
-    );
-    let (clients, per_directory) = (options.clients(kestrel::CLIENTS), 10 * Commons::MEMBERS);
-    let commons = Commons { directories: clients.div_ceil(per_directory), are_doomed: dies(Dying::Nodes) };
-    let pipeline = Pipeline::new(clients.saturating_sub(commons.clients()), layout, Placement::Skewed);
-    let share = commons.clients() as f64 / (commons.clients() + pipeline.teams * Pipeline::TEAM) as f64;
-    let rate = options.rate(kestrel::RATE);
-
-    let sharers = conductor.start_workers(Workload::Commons(commons))?;
-    let jobs = pipeline::start_at(conductor, pipeline, rate.map(|rate| rate * (1.0 - share)))?;
-    conductor.begin(sharers, Stage::Load, rate.map(|rate| rate * share))?;
-    conductor.record.offered_rate = rate;
-    conductor.record.dead_clients = if commons.are_doomed { commons.directories } else { 0 };
-    kestrel::warm_up(conductor)?;
-    conductor.measure("steady", options.seconds(10.0))?;
+    let pools = start_load(conductor, (kestrel::CLIENTS, kestrel::RATE), dies(Dying::Nodes))?;
 
     let busiest = (dies(Dying::Holder) || dies(Dying::HolderMachine)).then_some(layout.busiest());
     let ranks: Vec<_> = busiest.into_iter().chain(dies(Dying::Root).then_some(0)).collect();
@@ -79,6 +63,32 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
     }
     conductor.wait(options.seconds(SILENCE_S) - outage.seconds())?;
     outage.end(conductor)?;
-    conductor.audit(sharers)?;
-    conductor.audit(jobs)
+    pools.into_iter().try_for_each(|pool| conductor.audit(pool))
+}
+
+/// Takes the usual number of clients and their rate, and whether some are to fail. Returns once the load has been measured.
+pub fn start_load(
+    conductor: &mut Conductor,
+    (clients, rate): (u32, u32),
+    are_doomed: bool,
+) -> Result<[PoolId; 2]> {
+    let (options, layout) = (conductor.options, conductor.layout);
+    ensure!(
+        matches!(options.target, Target::Rankfs | Target::RankfsMount),
+        "this scenario needs the target rankfs or rankfs-mount"
+    );
+    let (clients, per_directory) = (options.clients(clients), 10 * Commons::MEMBERS);
+    let commons = Commons { directories: clients.div_ceil(per_directory), are_doomed };
+    let pipeline = Pipeline::new(clients.saturating_sub(commons.clients()), layout, Placement::Skewed);
+    let share = commons.clients() as f64 / (commons.clients() + pipeline.teams * Pipeline::TEAM) as f64;
+    let rate = options.rate(rate);
+
+    let sharers = conductor.start_workers(Workload::Commons(commons))?;
+    let jobs = pipeline::start_at(conductor, pipeline, rate.map(|rate| rate * (1.0 - share)))?;
+    conductor.begin(sharers, Stage::Load, rate.map(|rate| rate * share))?;
+    conductor.record.offered_rate = rate;
+    conductor.record.dead_clients = if commons.are_doomed { commons.directories } else { 0 };
+    kestrel::warm_up(conductor)?;
+    conductor.measure("steady", options.seconds(10.0))?;
+    Ok([sharers, jobs])
 }

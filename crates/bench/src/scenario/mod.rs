@@ -10,9 +10,12 @@ mod double_failure;
 mod failover;
 mod handover;
 mod hot_file;
+mod hot_spots;
 mod imports;
 mod kestrel;
+mod locks;
 mod long_journal;
+mod machines;
 mod mdtest;
 mod overload;
 mod pipeline;
@@ -24,6 +27,7 @@ mod silent;
 mod slow_store;
 mod small_files;
 mod storm;
+mod streams;
 mod trees;
 mod workflow;
 mod worst_day;
@@ -33,7 +37,7 @@ use std::path::Path;
 use anyhow::Result;
 use clap::ValueEnum;
 
-pub use self::deaths::Dying;
+pub use self::{deaths::Dying, machines::Silenced};
 use super::{
     conductor::{Conductor, conduct},
     options::{Options, Target},
@@ -49,6 +53,10 @@ pub enum Scenario {
     Programs,
     /// Through mounts, beside the local disk: software trees, task directories, conda and a workflow, each at two sizes
     Trees,
+    /// Through mounts, beside the local disk: writing, reading and querying one file, at two sizes
+    Streams,
+    /// Through mounts, beside the local disk: SQLite, a contended lock, arrays under locks and a shared log, each at two sizes
+    Locks,
     /// Through mounts: pages of a large file are written at random, each with fsync, and then read at random
     RandomIo,
     /// Through mounts: time a program of your own, named after --. It is given a stage and a directory on each mount
@@ -85,6 +93,8 @@ pub enum Scenario {
     Kestrel,
     /// The load of kestrel, with shared directories, while the machines that --dying names die at once
     Deaths,
+    /// The load of deaths on 4 ranks in 3 racks, while each kind of machine and each rack falls silent, 20 times
+    Machines,
     /// Thousands of clients start one Python environment while it is upgraded
     Imports,
     /// Skewed and cold reads over 112 million imported files in one rank, and what a file costs
@@ -93,6 +103,8 @@ pub enum Scenario {
     BigDirectory,
     /// Jobs that all start on one rank and are left to the balancer, against the same pinned by hand
     Balance,
+    /// A steady load with no pins, 30% of which moves to one file and then to one subtree
+    HotSpots,
     /// 10 million small files are written and read, and nine in ten deleted: what they take in the store
     SmallFiles,
     /// As many small files as one rank will take, beside other clients and through takeovers, the last one cold
@@ -105,11 +117,13 @@ impl Scenario {
     pub fn run(self, options: &Options, cluster: Option<&Path>) -> Result<Record> {
         let ranks = |usual| options.ranks.unwrap_or(usual);
         let warm = |usual| Shape::with_standbys(ranks(usual));
-        let cold = |usual| Shape { ranks: ranks(usual), standbys: 0, hold_checkpoints: true };
+        let cold = |usual| Shape { ranks: ranks(usual), standbys: 0, racks: 0, hold_checkpoints: true };
         let (shape, script): (Shape, Script) = match self {
             Scenario::Workflow => (warm(4), workflow::run),
             Scenario::Programs => (warm(4), programs::run),
             Scenario::Trees => (warm(4), trees::run),
+            Scenario::Streams => (warm(1), streams::run),
+            Scenario::Locks => (warm(1), locks::run),
             Scenario::RandomIo => (warm(1), random_io::run),
             Scenario::Command => (warm(4), command::run),
             Scenario::Pipeline => (warm(4), pipeline::run),
@@ -129,9 +143,11 @@ impl Scenario {
             Scenario::HotFile => (warm(16), hot_file::run),
             Scenario::Kestrel => (warm(16), kestrel::run),
             Scenario::Deaths => (warm(16), deaths::run),
+            Scenario::Machines => (Shape { racks: machines::RACKS, ..warm(4) }, machines::run),
             Scenario::Imports => (warm(1), imports::run),
             Scenario::Archive => (warm(1), archive::run),
             Scenario::BigDirectory => (warm(2), big_directory::run),
+            Scenario::HotSpots => (warm(4), hot_spots::run),
             Scenario::Balance => (warm(4), balance::run),
             Scenario::SmallFiles => (Shape { standbys: 1, ..warm(2) }, small_files::run),
             Scenario::Flood => (warm(3), small_files::flood),
@@ -142,6 +158,8 @@ impl Scenario {
             Scenario::Workflow
                 | Scenario::Programs
                 | Scenario::Trees
+                | Scenario::Streams
+                | Scenario::Locks
                 | Scenario::RandomIo
                 | Scenario::Command
         );

@@ -1,6 +1,6 @@
 //! Trees of small files, at two sizes. An ordinary user runs each stage on the local disk, and then through the mounts.
 
-use std::{fs, os::unix::fs::chown, process::Command, thread, time::Instant};
+use std::{fs, os::unix::fs::chown, path::Path, process::Command, thread, time::Instant};
 
 use anyhow::{Result, ensure};
 use rustix::{
@@ -31,57 +31,61 @@ const SIZES: [Size; 2] = [
     Size { name: "large", copies: 5, task_directories: 10_000, samples: 100 },
 ];
 
-type Group = fn(&mut Run) -> Result<()>;
+type Group = fn(&mut Comparison, &Software, &Size) -> Result<()>;
 
 const GROUPS: [(&str, Group); 4] =
     [("software", software), ("scan", scan), ("conda", conda), ("workflow", workflow)];
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
-    let (options, layout, scratch) = (conductor.options, conductor.layout, tempfile::tempdir()?);
+    let (options, scratch) = (conductor.options, tempfile::tempdir()?);
     let is_known = |stage: &String| stage == "run" || GROUPS.iter().any(|(name, _)| name == stage);
     ensure!(
         options.stages.iter().all(is_known),
         "the stages are {}",
         GROUPS.map(|(name, _)| name).join(", ")
     );
-    let sites = [Nodes::local(scratch.path()), Nodes::of(conductor.testbed.access())?];
+    let sites = sites(conductor, scratch.path())?;
+    let software = Software::pack()?;
+    for size in &SIZES {
+        let mut run = Comparison { conductor, sites: &sites, size: size.name };
+        let wanted =
+            GROUPS.iter().filter(|(name, _)| options.stages.iter().any(|it| it == "run" || it == name));
+        wanted.into_iter().try_for_each(|(_, group)| group(&mut run, &software, size))?;
+    }
+    Ok(())
+}
+
+/// The local disk under `scratch`, and the file system under test.
+pub(super) fn sites(conductor: &Conductor, scratch: &Path) -> Result<[Nodes; 2]> {
+    let (layout, sites) = (conductor.layout, [Nodes::local(scratch), Nodes::of(conductor.testbed.access())?]);
     for nodes in &sites {
         for top in (0..layout.ranks).map(|rank| nodes.path(0, &layout.subtree(rank))) {
             fs::create_dir_all(&top)?;
             chown(top, geteuid().is_root().then_some(NOBODY), None)?;
         }
     }
-    let software = Software::pack()?;
-    for size in &SIZES {
-        let mut run = Run { conductor, sites: &sites, software: &software, size };
-        let wanted =
-            GROUPS.iter().filter(|(name, _)| options.stages.iter().any(|it| it == "run" || it == name));
-        wanted.into_iter().try_for_each(|(_, group)| group(&mut run))?;
-    }
-    Ok(())
+    Ok(sites)
 }
 
-struct Run<'a, 'b> {
-    conductor: &'a mut Conductor<'b>,
-    /// The local disk, and the file system under test.
-    sites: &'a [Nodes; 2],
-    software: &'a Software,
-    size: &'a Size,
+/// Stages of one size, each on both [`sites`].
+pub(super) struct Comparison<'a, 'b> {
+    pub conductor: &'a mut Conductor<'b>,
+    pub sites: &'a [Nodes; 2],
+    pub size: &'static str,
 }
 
-impl Run<'_, '_> {
+impl Comparison<'_, '_> {
     /// Five levels down, as at a real site.
-    fn place(&self, name: &str) -> Place {
-        self.conductor.layout.subtree(0).join(format_args!("projects/{}/{name}", self.size.name))
+    pub fn place(&self, name: &str) -> Place {
+        self.conductor.layout.subtree(0).join(format_args!("projects/{}/{name}", self.size))
     }
 
-    fn prepare(&self, work: impl Fn(&Nodes) -> Result<()> + Sync) -> Result<()> {
+    pub fn prepare(&self, work: impl Fn(&Nodes) -> Result<()> + Sync) -> Result<()> {
         self.sites.iter().try_for_each(|nodes| as_ordinary_user(|| work(nodes)))
     }
 
-    fn time(&mut self, stage: &str, work: impl Fn(&Nodes) -> Result<()> + Sync) -> Result<()> {
-        let ([disk, mounts], name, began) =
-            (self.sites, format!("{}_{stage}", self.size.name), Instant::now());
+    pub fn time(&mut self, stage: &str, work: impl Fn(&Nodes) -> Result<()> + Sync) -> Result<()> {
+        let ([disk, mounts], name, began) = (self.sites, format!("{}_{stage}", self.size), Instant::now());
         as_ordinary_user(|| work(disk))?;
         let on_disk = began.elapsed().as_secs_f64();
         self.conductor.time(&name, || as_ordinary_user(|| work(mounts)))?;
@@ -93,10 +97,9 @@ impl Run<'_, '_> {
 }
 
 /// Each stage runs on another node than the one before, which has the tree cached.
-fn software(run: &mut Run) -> Result<()> {
-    let (software, [tree, links, copy]) =
-        (run.software, ["tree", "links", "copy"].map(|name| run.place(name)));
-    let copies: Vec<_> = (0..run.conductor.options.scaled(run.size.copies)).map(|it| tree.join(it)).collect();
+fn software(run: &mut Comparison, software: &Software, size: &Size) -> Result<()> {
+    let [tree, links, copy] = ["tree", "links", "copy"].map(|name| run.place(name));
+    let copies: Vec<_> = (0..run.conductor.options.scaled(size.copies)).map(|it| tree.join(it)).collect();
     run.time("unpack", |nodes| copies.iter().try_for_each(|it| software.unpack(&nodes.path(0, it))))?;
     run.conductor.wait(SETTLING_S)?;
     run.time("read", |nodes| copies.iter().try_for_each(|it| software.verify(&nodes.path(1, it)).map(drop)))?;
@@ -119,8 +122,8 @@ fn software(run: &mut Run) -> Result<()> {
     run.prepare(|nodes| Ok(fs::remove_dir_all(nodes.path(3, &copy))?))
 }
 
-fn scan(run: &mut Run) -> Result<()> {
-    let (work, count) = (run.place("work"), run.conductor.options.scaled(run.size.task_directories));
+fn scan(run: &mut Comparison, _: &Software, size: &Size) -> Result<()> {
+    let (work, count) = (run.place("work"), run.conductor.options.scaled(size.task_directories));
     let tasks = TaskTree { seed: run.conductor.layout.seed, count };
     run.prepare(|nodes| tasks.make(&nodes.path(0, &work)))?;
     run.conductor.wait(SETTLING_S)?;
@@ -129,13 +132,13 @@ fn scan(run: &mut Run) -> Result<()> {
     run.time("clean", |nodes| jobs::run(Command::new("rm").arg("-r").arg(nodes.path(3, &work))).map(drop))
 }
 
-fn conda(run: &mut Run) -> Result<()> {
+fn conda(run: &mut Comparison, software: &Software, size: &Size) -> Result<()> {
     if !CondaPackage::can_be_installed() {
         eprintln!("micromamba is not installed, so its stages are left out");
         return Ok(());
     }
-    let (software, root) = (run.software, run.place("conda"));
-    let package = CondaPackage::build(software, run.conductor.options.scaled(run.size.copies))?;
+    let root = run.place("conda");
+    let package = CondaPackage::build(software, run.conductor.options.scaled(size.copies))?;
     run.time("conda_create", |nodes| package.install(&nodes.path(0, &root), "first"))?;
     run.time("conda_create_again", |nodes| package.install(&nodes.path(1, &root), "second"))?;
     run.conductor.wait(SETTLING_S)?;
@@ -145,10 +148,10 @@ fn conda(run: &mut Run) -> Result<()> {
     run.time("conda_warm_start", |nodes| software.start(&nodes.path(3, &python)))
 }
 
-fn workflow(run: &mut Run) -> Result<()> {
-    let (software, tree, layout) = (run.software, run.place("python"), run.conductor.layout);
-    let (first, slots) = (run.size.samples as usize, thread::available_parallelism()?.get());
-    let count = run.conductor.options.scaled(run.size.samples) as usize;
+fn workflow(run: &mut Comparison, software: &Software, size: &Size) -> Result<()> {
+    let (tree, layout) = (run.place("python"), run.conductor.layout);
+    let (first, slots) = (size.samples as usize, thread::available_parallelism()?.get());
+    let count = run.conductor.options.scaled(size.samples) as usize;
     let on = |nodes: &Nodes| Workflow {
         layout,
         // Each size has samples of its own.

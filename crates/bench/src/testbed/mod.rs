@@ -29,13 +29,14 @@ const ONLY_RANKFS: &str = "only rankfs can run this scenario";
 pub struct Shape {
     pub ranks: RankId,
     pub standbys: u16,
+    pub racks: u16,
     /// Journals are not trimmed, except by servers from [`Testbed::start_cold_standbys`].
     pub hold_checkpoints: bool,
 }
 
 impl Shape {
     pub fn with_standbys(ranks: RankId) -> Shape {
-        Shape { ranks, standbys: ranks, hold_checkpoints: false }
+        Shape { ranks, standbys: ranks, racks: 0, hold_checkpoints: false }
     }
 }
 
@@ -69,6 +70,16 @@ impl Process {
     }
 }
 
+#[derive(Clone, Copy)]
+pub enum Machines {
+    Holder(RankId),
+    Witnesses(RankId),
+    LeadingMonitor,
+    /// These two count round and round. The OSDs are dealt out over the racks as the daemons are.
+    Osd(usize),
+    Rack(usize),
+}
+
 pub trait Testbed {
     fn access(&self) -> Access;
 
@@ -93,6 +104,21 @@ pub trait Testbed {
 
     /// Starts a planned move of the rank to a standby.
     fn hand_over(&mut self, rank: RankId) -> Result<()>;
+
+    /// Those of their processes that run on this machine.
+    fn pids(&mut self, _machines: Machines) -> Result<Vec<u32>> {
+        bail!(ONLY_RANKFS)
+    }
+
+    /// Kills the OSDs that are among these processes, and starts them again.
+    fn restart_osds(&mut self, _pids: &[u32]) -> Result<()> {
+        bail!(ONLY_RANKFS)
+    }
+
+    /// Whether nothing is left of an earlier fault. It may wait for the store to have all its copies.
+    fn is_whole(&mut self) -> Result<bool> {
+        bail!(ONLY_RANKFS)
+    }
 
     fn start_cold_standbys(&mut self, _count: u16) -> Result<()> {
         bail!(ONLY_RANKFS)

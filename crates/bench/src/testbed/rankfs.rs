@@ -17,13 +17,13 @@ use rankfs_client::{Client, Options, Paths};
 use rankfs_net::{ClusterConfig, Tuning};
 use rankfs_proto::{
     Caller, RankId,
-    control::{Action, ClusterStatus, Phase, RankInfo},
+    control::{Action, ClusterStatus, Phase, Rack, RankInfo},
 };
 use rankfs_store::{SharedStore, StoreConfig};
-use rankfs_testbed::{Launch, LocalCluster, Plan, StoreChoice};
+use rankfs_testbed::{Launch, LocalCluster, Plan, StoreChoice, ceph::OSDS};
 use tokio::runtime::Handle;
 
-use super::{Process, RankState, Shape, Testbed, ceph_processes, mounts::Mounts};
+use super::{Machines, Process, RankState, Shape, Testbed, ceph_processes, mounts::Mounts};
 use crate::{
     layout::{Layout, Place},
     session::Access,
@@ -57,7 +57,7 @@ impl Rankfs {
             ..Tuning::default()
         };
         let tuning = Tuning { witnesses, ..if shape.hold_checkpoints { held } else { Tuning::default() } };
-        let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, racks: 0, store, tuning };
+        let plan = Plan { ranks: shape.ranks, standbys: shape.standbys, racks: shape.racks, store, tuning };
         let local = wait(LocalCluster::start(&dir, plan, Launch::tied(env::current_exe()?)))?;
         Rankfs::new(dir, Some(local), scratch, mounts)
     }
@@ -226,6 +226,41 @@ impl Testbed for Rankfs {
     fn hand_over(&mut self, rank: RankId) -> Result<()> {
         let epoch = self.status()?.ranks[usize::from(rank)].epoch;
         wait(self.admin.act(Action::HandOver { rank, epoch }))
+    }
+
+    fn pids(&mut self, machines: Machines) -> Result<Vec<u32>> {
+        let (status, local) =
+            (self.status()?, self.local.as_ref().context("the cluster is not on this machine")?);
+        let rank = |rank: RankId| &status.ranks[usize::from(rank)];
+        let rack = |number| Rack::dealt(number, local.racks());
+        ensure!(!matches!(machines, Machines::Rack(_)) || local.racks() > 0, "the cluster has no racks");
+        let nodes = local.nodes().into_iter().filter(|name| match machines {
+            Machines::Holder(its) => rank(its).server.as_ref() == Some(name),
+            Machines::Witnesses(its) => status.witnesses_of(rank(its)).contains(&name.as_str()),
+            Machines::LeadingMonitor => status.monitors.iter().any(|it| it.leader && it.name == *name),
+            Machines::Osd(_) => false,
+            Machines::Rack(number) => local.rack_of(name) == rack(number),
+        });
+        let osds = (0..OSDS).filter(|&id| match machines {
+            Machines::Osd(number) => number % OSDS as usize == id as usize,
+            Machines::Rack(number) => rack(id as usize) == rack(number),
+            _ => false,
+        });
+        let osds = osds.filter_map(|id| local.ceph()?.osd_pid(id));
+        Ok(nodes.filter_map(|name| local.pid(&name)).chain(osds).collect())
+    }
+
+    fn restart_osds(&mut self, pids: &[u32]) -> Result<()> {
+        let Some(ceph) = self.local.as_ref().and_then(LocalCluster::ceph) else { return Ok(()) };
+        let mut osds = (0..OSDS).filter(|&id| ceph.osd_pid(id).is_some_and(|pid| pids.contains(&pid)));
+        osds.try_for_each(|id| ceph.kill_osd(id).and_then(|()| ceph.start_osd(id)))
+    }
+
+    fn is_whole(&mut self) -> Result<bool> {
+        self.local.iter().filter_map(LocalCluster::ceph).try_for_each(|ceph| ceph.wait_until_clean())?;
+        let status = self.status()?;
+        let has_monitors = status.monitors.iter().all(|monitor| monitor.pid.is_some());
+        Ok(status.is_serving() && has_monitors && self.standbys_ready()?)
     }
 
     fn start_cold_standbys(&mut self, count: u16) -> Result<()> {

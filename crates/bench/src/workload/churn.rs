@@ -14,7 +14,7 @@ use crate::{
     probe::Probe,
 };
 
-const MOST_SHELVES: usize = 64;
+const READERS_OF_A_SHELF: usize = 64;
 /// Too many for a client's cache, and for a lease on the whole directory.
 const FILES_ON_A_SHELF: u64 = 2048;
 
@@ -29,7 +29,7 @@ impl Churn {
     pub(super) const CACHE: usize = 64;
 
     pub(super) fn client(self, layout: Layout, number: usize) -> Client {
-        let shelves = self.clients.min(MOST_SHELVES);
+        let shelves = self.clients.div_ceil(READERS_OF_A_SHELF);
         let shelf = |number: usize| layout.subtree(self.rank).join(format_args!("shelf{}", number % shelves));
         Client {
             own_shelf: (number < shelves).then(|| shelf(number)),

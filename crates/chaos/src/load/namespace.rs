@@ -54,6 +54,9 @@ pub async fn prepare(cluster: &Path, layout: &Layout) -> Result<()> {
             paths.setattr(layout.directory(cell, 0), SetAttr { uid: Some(1), ..SetAttr::default() }).await?;
         }
     }
+    for file in layout.swept_files().filter(|_| layout.wandering) {
+        paths.create(file, 0o644).await?;
+    }
     for slot in 0..SLOTS {
         paths.create(layout.lock_file(slot), 0o644).await?;
         for cell in layout.cells().into_iter().filter(|cell| cell.usage().is_lasting()) {

@@ -71,6 +71,15 @@ impl Session {
         }
     }
 
+    /// It changes nothing that the history is about, so it is not recorded.
+    pub async fn sweep(&self) {
+        let Interface::Library(library) = &self.interface else { return };
+        for file in self.layout.swept_files() {
+            let same_mode = rankfs_proto::ops::SetAttr { mode: Some(0o644), ..Default::default() };
+            _ = library.paths.setattr(file, same_mode).await;
+        }
+    }
+
     /// Gives whatever has the name `from` the name `to` as well.
     pub async fn link(&self, cell: Cell, from: Slot, to: Slot) -> Option<JoinHandle<()>> {
         match &self.interface {

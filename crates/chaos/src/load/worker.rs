@@ -68,6 +68,8 @@ enum Job {
     Probe(Cell),
     /// Changes the deep cells, and reads nothing, since a read would wait for a jammed journal.
     Wander,
+    /// Keeps the intent under which that is done.
+    Sweep,
     /// Makes all of an island's names at once, so that some follow the change that earns the intent. It removes them on
     /// its next visit, since nobody could notice the loss of a visit that left the island as it was.
     Visit(Seat),
@@ -85,7 +87,7 @@ impl Job {
             Job::Recount | Job::Claim => 20,
             Job::Probe(_) | Job::Lock | Job::Watch => 50,
             Job::Resize => 100,
-            Job::Peek => 400,
+            Job::Peek | Job::Sweep => 400,
             Job::Sync(_) => 1000,
         })
     }
@@ -110,7 +112,7 @@ pub async fn run(cluster: &Path, Args { history, seed, seat, mount }: Args) -> R
             &if layout.islands(seat).is_empty() {
                 vec![]
             } else {
-                vec![Job::Wander, Job::Wander, Job::Wander, Job::Visit(seat)]
+                vec![Job::Wander, Job::Wander, Job::Wander, Job::Sweep, Job::Visit(seat)]
             },
         ]
         .concat(),
@@ -221,6 +223,7 @@ impl Worker<'_> {
                     .hold_lock(slot, self.random.random_range(Duration::ZERO..Duration::from_secs(1)))
                     .await
             }
+            Job::Sweep => self.session.sweep().await,
             Job::Wander => self.work(&Layout::deep_cells(), 1.0).await,
             Job::Visit(seat) => {
                 let islands = self.session.layout.islands(seat);

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::Result;
 use rankfs_net::Tuning;
+use rankfs_store::CephOsds;
 use rankfs_testbed::{
     Launch, LocalCluster, Place, Plan, StoreChoice, TiedCeph,
     ceph::{self, LocalCeph},
@@ -62,6 +63,7 @@ impl Testbed {
             let usual = ceph::Options::default();
             let host = network.as_ref().map_or(usual.host, |network| network.address(network::STORE));
             ceph.start(&ceph::Options { host, ..usual })?;
+            CephOsds::of(folder, &ceph.store_config()).expect("the store is Ceph").prepare()?;
             store = StoreChoice::Given(ceph.store_config());
         }
         let plan = Plan {
@@ -102,6 +104,7 @@ fn restless() -> Tuning {
         checkpoint_bytes: Some(256 << 10),
         segment_bytes: Some(64 << 10),
         threads: Some(2),
+        readers_from: Some(0),
         ..Tuning::default()
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use rankfs_net::{PerProcess, Threads};
-use rankfs_proto::{Caller, Core, Errno, Handle, Ino, Instant, Now};
+use rankfs_proto::{Attr, Caller, Core, Errno, Handle, Ino, Instant, Now};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -103,6 +103,10 @@ impl Client {
 
     pub(crate) fn keep_to_sealed(&self, opening: OpeningId, core: Core) {
         self.0.driver.read(|shell, _| shell.contents.machine.keep_to_sealed(opening, core));
+    }
+
+    pub(crate) fn note_made(&self, attr: Attr) {
+        self.0.driver.read(|shell, now| shell.contents.machine.note_made(now.instant, attr));
     }
 
     pub(crate) fn note_begun(&self, opening: OpeningId) {

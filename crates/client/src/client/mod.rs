@@ -3,6 +3,8 @@
 mod changes;
 mod contents;
 mod data_pool;
+mod loans;
+mod lock_queue;
 mod pages;
 pub(crate) mod programs;
 mod reads;
@@ -292,6 +294,11 @@ impl Client {
     /// See [`ClientMachine::refer_lock_news`].
     pub fn lock_news(&self) -> tokio::sync::mpsc::Receiver<LockNews> {
         self.0.driver.read(|shell, _| shell.refer_lock_news())
+    }
+
+    /// See [`ClientMachine::stop_keeping`].
+    pub(crate) fn stop_keeping(&self, file: Ino, like: rankfs_proto::lock::FileLock) -> bool {
+        self.0.driver.read(|shell, _| shell.machine.stop_keeping(file, (like.family, like.owner)))
     }
 
     pub fn confirm_locks(&self, inquiry: Inquiry) {

@@ -138,6 +138,16 @@ impl Client {
         read!(self, caller, Read::TestLock { file, lock }, Lock)
     }
 
+    pub(super) async fn queue_for_lock(
+        &self,
+        caller: &Caller,
+        file: Handle,
+        lock: FileLock,
+        waited: std::time::Duration,
+    ) -> Result<Option<FileLock>> {
+        read!(self, caller, Read::QueueForLock { file, lock, waited }, Lock)
+    }
+
     pub async fn test_other_clients(
         &self,
         caller: &Caller,

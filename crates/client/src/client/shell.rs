@@ -4,12 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_net::Credential;
 use rankfs_proto::{
-    Instant, Now,
+    Ino, Instant, Now,
+    lock::FileLock,
     machine::{Effect, Event, Machine},
 };
 use rankfs_store::Watch;
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, SetOnce, broadcast, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, SetOnce, broadcast, mpsc, oneshot};
 
 use super::{contents::ContentsShell, reply::Fate};
 use crate::{
@@ -55,6 +56,8 @@ pub(super) struct Shell {
     /// A rank asks one at a time.
     questions: Option<mpsc::UnboundedSender<Question>>,
     lock_news: Option<mpsc::Sender<LockNews>>,
+    /// Wakes those who wait for each lock.
+    pub lock_calls: FxHashMap<(Ino, FileLock), Arc<Notify>>,
     page_news: Option<mpsc::UnboundedSender<PageNews>>,
 }
 
@@ -79,6 +82,7 @@ impl Shell {
             session_ends: None,
             questions: None,
             lock_news: None,
+            lock_calls: FxHashMap::default(),
             page_news: None,
         }
     }
@@ -166,7 +170,7 @@ impl Shell {
                     "this client has lost {loss}, so all its calls fail from now on: mount or connect again"
                 );
             }
-            Notice::Deposited { .. } => {}
+            Notice::Deposited { .. } | Notice::Carried { .. } => {}
             Notice::SessionEnded(end) => {
                 let lost = end.changes.iter().filter(|change| change.fate.is_err()).count();
                 if lost > 0 || end.why == Ending::Evicted {
@@ -211,6 +215,9 @@ impl Machine for Shell {
             && let Some(news) = self.machine.next_lock_news()
         {
             _ = listener.try_send(news);
+        }
+        while let Some(wanted) = self.machine.next_lock_call() {
+            self.lock_calls.get(&wanted).into_iter().for_each(|call| call.notify_one());
         }
         while let Some(news) = self.machine.next_page_news() {
             self.page_news.iter().for_each(|listener| _ = listener.send(news));

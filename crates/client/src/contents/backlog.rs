@@ -71,6 +71,8 @@ pub struct Piece {
     is_told: bool,
     /// The memory that it is charged for.
     pub cost: usize,
+    /// No less than its extents hold. Each write asks for the sum, and small writes leave thousands of extents.
+    most_bytes: usize,
     /// Its writer has gone, and this is the last that was known of the file by then. If this is not itself `late`, the piece
     /// was never acknowledged, and is withdrawn if it is overtaken.
     late: Option<Seen>,
@@ -329,6 +331,7 @@ impl Backlog {
                 writer,
                 is_told: false,
                 cost,
+                most_bytes: bytes,
                 late: None,
                 changed: Vec::new(),
             });
@@ -653,8 +656,8 @@ impl Backlog {
 
     /// The most bytes that it can add to the file's extents.
     pub fn most_bytes_gained(&self) -> u64 {
-        let pieces = self.pieces.iter().flat_map(|piece| &piece.extents);
-        pieces.chain(self.buffers.values().flat_map(Buffer::extents)).map(Extent::length).sum()
+        let pieces = self.pieces.iter().map(|piece| piece.most_bytes);
+        pieces.chain(self.buffers.values().map(Buffer::written)).sum::<usize>() as u64
     }
 }
 

@@ -38,6 +38,10 @@ impl Buffer {
         self.extents.last().map_or(0, Extent::end)
     }
 
+    pub fn written(&self) -> usize {
+        self.written
+    }
+
     pub fn cost(&self) -> usize {
         self.cost
     }

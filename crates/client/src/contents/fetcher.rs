@@ -142,7 +142,15 @@ impl Fetcher {
     }
 
     /// Begins to fetch what will soon be read, as far as the share has room. Returns the offset where it stopped.
-    pub fn prefetch(&mut self, outbox: &mut Outbox, share: Share, extents: &[Extent]) -> Option<u64> {
+    /// A long way ahead it takes whole blocks, each of which is one read of the store in place of seven.
+    pub fn prefetch(
+        &mut self,
+        outbox: &mut Outbox,
+        share: Share,
+        extents: &[Extent],
+        is_far: bool,
+    ) -> Option<u64> {
+        let step = if is_far { self.settings.block_bytes } else { self.settings.fetch_step_bytes };
         for extent in extents {
             let Data::Block { block, skip, length } = extent.data else { continue };
             let (mut at, end) = (skip, skip.saturating_add(length).min(block.size));
@@ -153,7 +161,7 @@ impl Fetcher {
 
                     return Some(extent.offset + u64::from(at - skip));
                 }
-                at = self.entry_for(&block, at..end, self.settings.fetch_step_bytes as u32, share).end;
+                at = self.entry_for(&block, at..end, step as u32, share).end;
             }
         }
         None
@@ -169,8 +177,8 @@ impl Fetcher {
         }
         let next = self.entries.range((id, wanted.start)..=(id, u32::MAX)).next();
         let start = before.end.max(wanted.start - wanted.start % align);
-        let end =
-            wanted.end.min(start.saturating_add(self.settings.fetch_step_bytes as u32)).max(wanted.start + 1);
+        let longest = align.max(self.settings.fetch_step_bytes as u32);
+        let end = wanted.end.min(start.saturating_add(longest)).max(wanted.start + 1);
         let end = end.checked_next_multiple_of(align).unwrap_or(end);
         let end = end.min(next.map_or(block.size, |(&(_, start), _)| start));
         self.entries.insert((id, start), Entry { end, state: State::Coming(Vec::new()) });
@@ -225,11 +233,13 @@ impl Fetcher {
         ended
     }
 
-    /// Keeps a small block that was just written, since the next step of a build often reads it back.
+    /// Keeps a block that was just written, since the next step of a pipeline often reads it back. Of a long stream it keeps only
+    /// the beginning, or that would push out what is being read ahead.
     pub fn keep_written(&mut self, stored: &[Extent], written: &[Extent]) {
         let [Extent { data: Data::Block { block, .. }, .. }] = stored else { return };
         let is_small = block.size as usize <= self.settings.fetch_step_bytes;
-        for extent in written.iter().filter(|_| is_small) {
+        let is_early = stored[0].end() <= self.settings.cache_bytes as u64 / 3;
+        for extent in written.iter().filter(|_| is_small || is_early) {
             if let Data::Inline(bytes) = &extent.data {
                 self.keep((block.name.id, (extent.offset - stored[0].offset) as u32), bytes.clone(), None);
             }

@@ -1,4 +1,4 @@
-//! The committed extents of the parts of open files that were read lately. They hold for one version of a file.
+//! The committed extents of the parts of files that were read lately. They hold for one version of a file, open or not.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -56,10 +56,6 @@ impl Layouts {
             mark!("contents: extents leave the cache");
             self.windows.remove(&oldest);
         }
-    }
-
-    pub fn forget(&mut self, file: Ino) {
-        self.remove_where(file, |_, _| true);
     }
 
     fn remove_where(&mut self, file: Ino, is_useless: impl Fn(u64, &Window) -> bool) {

@@ -193,6 +193,11 @@ impl Contents {
         self.openings.entry(id).and_modify(|opening| opening.has_begun = true);
     }
 
+    /// For an open file that this client has just made.
+    pub fn note_made(&mut self, now: Instant, attr: Attr) {
+        self.files.entry(attr.handle.ino).and_modify(|file| file.on_changed(now, attr));
+    }
+
     pub fn note_read_only(&mut self, id: OpeningId) {
         self.openings.entry(id).and_modify(|opening| opening.is_read_only = true);
     }
@@ -217,7 +222,7 @@ impl Contents {
         if let Op::Read { opening, offset: 0, .. } = op
             && let Some((caller, file)) = self.openings.get(&opening).map(|it| (it.caller.clone(), it.file))
         {
-            self.read_neighbours(&caller, file.ino);
+            self.read_neighbours(client, &caller, file);
         }
         match Running::new(id, op, &self.openings, self.losses) {
             Some(running) => {
@@ -265,8 +270,10 @@ impl Contents {
                     Purpose::Release(held) => self.reservations.on_used(client, held),
                 }
             }
-            Notice::Settled { .. } | Notice::Deposited { .. } => {}
+            Notice::Settled { .. } | Notice::Deposited { .. } | Notice::Carried { .. } => {}
             Notice::SessionEnded(end) => {
+                // A lost change or a restore gives a version to other contents, and either ends the session.
+                self.layouts = Layouts::new(self.settings.layout_bytes);
                 if end.why == Ending::Evicted {
                     self.files.values_mut().for_each(|file| file.has_outlasted_an_eviction = true);
                 }
@@ -423,7 +430,6 @@ impl Contents {
         if self.files[&ino].is_unused() {
             self.retired_serial = self.retired_serial.max(self.files[&ino].backlog.last_serial());
             self.files.remove(&ino);
-            self.layouts.forget(ino);
             client.let_go(ino);
         }
     }

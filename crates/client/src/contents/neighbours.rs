@@ -3,16 +3,18 @@
 //! Programs go in the order of the listing, or in that of the inode numbers, as `cp -r` does. Each file that is read
 //! in its turn earns the right to fetch two more. So whoever picks a few files from a listing, as Python does,
 //! causes no reading ahead, and at most two files are fetched in vain for each one that is read.
+//!
+//! A scan may instead read the file of one name in each directory, such as a task's exit code. It gets those *namesakes* ahead.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use rankfs_proto::{
     Caller, Handle, Ino, RankId, mark,
-    ops::{Answer, Layout, Query},
+    ops::{Answer, Layout, MAX_LAYOUTS, Query},
 };
 
 use super::{Contents, outbox::Purpose, shares::Share};
-use crate::{Error, Extents, Read, Value};
+use crate::{Error, Extents, Read, Value, machine::ClientMachine};
 
 /// A walk through a tree has one listing unfinished at each level, and each listing has two orders.
 const MAX_ORDERS: usize = 64;
@@ -89,8 +91,16 @@ impl Contents {
     }
 
     /// For a read that begins at the start of its file.
-    pub(super) fn read_neighbours(&mut self, caller: &Caller, file: Ino) {
-        if let Some((rank, files)) = self.neighbours.note_read(file, self.settings.files_ahead) {
+    pub(super) fn read_neighbours(&mut self, client: &mut ClientMachine, caller: &Caller, file: Handle) {
+        let wanted = match client.note_scanned_file(file) {
+            None => self.neighbours.note_read(file.ino, self.settings.files_ahead),
+            Some(_) if self.layouts.get(file.ino, 0, 0..1).is_some() => None,
+            Some(name) => (client.namesakes(file, &name, MAX_LAYOUTS))
+                .filter(|_| self.neighbours.asking.insert(file.rank))
+                .map(|files| (file.rank, files))
+                .or_else(|| self.neighbours.note_read(file.ino, self.settings.files_ahead)),
+        };
+        if let Some((rank, files)) = wanted {
             let (share, query) = (Share { rank, uid: caller.uid }, Query::Layouts { files });
             self.outbox.read(Purpose::Neighbours(share), caller, Read::Raw { rank, query });
         }
@@ -102,7 +112,7 @@ impl Contents {
         for Layout { ino, core, extents } in layouts {
             mark!("contents: a file is read ahead of its opening");
             if core.size <= self.settings.fetch_step_bytes as u64 {
-                self.fetcher.prefetch(&mut self.outbox, share, &extents);
+                self.fetcher.prefetch(&mut self.outbox, share, &extents, false);
             }
             self.layouts.insert(ino, 0, Extents { core, extents, next_chunk: None });
         }

@@ -288,7 +288,8 @@ impl Contents {
         data: &Bytes,
     ) -> Step<()> {
         if run.progress != Progress::Buffered {
-            let core = self.prepare_write(client, run, (opening, caller), offset, data)?;
+            self.prepare_write(client, run, (opening, caller), offset, data)?;
+            let core = self.core(client, run)?;
             if data.is_empty() {
                 return Ok(());
             }
@@ -369,14 +370,18 @@ impl Contents {
         (opening, caller): (OpeningId, &Caller),
         offset: Option<u64>,
         data: &Bytes,
-    ) -> Step<Core> {
+    ) -> Step<()> {
         self.check_opening(opening)?;
-        // Knowing the version at every write is what tells a late commit which changes came after it.
-        let core = self.core(client, run)?;
+        // Knowing the version at every write is what tells a late commit which changes came after it. An `Append` is never
+        // late, and to a shared log it names no version. There the query would double its trips.
+        let file = &self.files[&run.file().ino];
+        let joins_others = matches!(run.op, Op::Append { .. }) && self.now.instant < file.is_shared_until;
+        let size =
+            if joins_others && !run.has_answer() { file.seen().size } else { self.core(client, run)?.size };
         if data.len() > self.settings.max_write() {
             return Err(Errno::Invalid.into());
         }
-        if offset.unwrap_or(core.size).saturating_add(data.len() as u64) > MAX_FILE_BYTES {
+        if offset.unwrap_or(size).saturating_add(data.len() as u64) > MAX_FILE_BYTES {
             return Err(Errno::FileTooBig.into());
         }
         if matches!(run.op, Op::Write { .. } | Op::Append { .. }) {
@@ -393,7 +398,7 @@ impl Contents {
             }
             self.room_to_write(run, caller)?;
         }
-        Ok(core)
+        Ok(())
     }
 
     /// If a job and its rerun are both killed before they commit, only the versions that they saw can order their writes.

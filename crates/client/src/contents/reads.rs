@@ -162,7 +162,8 @@ impl Contents {
         if !ahead.is_empty()
             && let Some((_, later)) = self.layouts.get(ino, core.version, ahead.clone())
         {
-            let stopped_at = self.fetcher.prefetch(&mut self.outbox, share, &later);
+            let is_far = ahead.end - wanted.start >= 2 * self.settings.block_bytes as u64;
+            let stopped_at = self.fetcher.prefetch(&mut self.outbox, share, &later, is_far);
             self.opening(opening)?.read_ahead.fetched_to = stopped_at.unwrap_or(ahead.end);
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rankfs_proto::{
     content::{CHUNK_BYTES, MAX_CHUNKS_WRITTEN, Room, SMALL_FILE_BYTES},
-    ops::{MAX_LAYOUTS, MAX_RESERVED_BLOCKS},
+    ops::MAX_RESERVED_BLOCKS,
 };
 
 /// A write is taken whole, so this is also how far one can overshoot the bound on buffers.
@@ -73,7 +73,7 @@ impl Default for Settings {
             compactions: 4,
             read_ahead_bytes: 32 << 20,
             fetch_step_bytes: 1 << 20,
-            files_ahead: MAX_LAYOUTS,
+            files_ahead: 16,
         }
     }
 }

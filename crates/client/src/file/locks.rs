@@ -1,4 +1,4 @@
-//! File locks. The rank only ever says yes or no, so waiting is polling.
+//! File locks. The rank only ever says yes or no. A waiter takes a place in its queue, and asks again when it is called.
 //!
 //! A lock ends in one of three ways: it is unlocked, its owner closes any descriptor of the file, or the opening
 //! through which it was taken ends. The last must go by the opening and not by the owner. The kernel names some
@@ -24,7 +24,7 @@ use futures::{
 use parking_lot::Mutex;
 use rankfs_proto::{
     Caller, Errno, Ino,
-    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED, POLLED_WITHIN, STARVED_AFTER, WaitMark},
+    lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED, WaitMark},
     ops::Query,
 };
 use rustc_hash::FxHashMap;
@@ -36,7 +36,9 @@ use tokio::{
 use super::{File, Files, Result, Shared, inode::Inode};
 use crate::{Error, SessionId, lock_set::LockSet, machine::Inquiry};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(1);
+/// After a wait for one of a file's locks, the next goes straight to the queue for this long. A refusal would cost a journal record.
+const CONTENDED_FOR: Duration = Duration::from_millis(100);
+/// Between a waiter's renewals of its place.
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// A wait is given up in the middle of a request only after this long, since a lock that is free should be had.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(200);
@@ -102,8 +104,9 @@ struct Table {
     /// These keep each owner's requests in order. It keeps its turn while its job passes on, which may take long and
     /// must hold up no other owner.
     owners_turns: FxHashMap<Owner, Weak<Turn>>,
-    /// The locks that callers are waiting for, and since when.
-    waits: Vec<Weak<(FileLock, Instant)>>,
+    /// The locks that callers are waiting for.
+    waits: Vec<Weak<FileLock>>,
+    last_wait: Option<Instant>,
     last_unlock: Option<Instant>,
 }
 
@@ -187,35 +190,42 @@ impl File {
         if lock.mode == LockMode::Unlock {
             return self.try_lock_for(job, lock).await;
         }
-        // A rank sees to those who wait on other clients.
-        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
-        while self.inode.locks.table.lock().starves_another(lock) && began.elapsed() < POLLED_WITHIN {
-            sleep(FIRST_PAUSE).await;
-        }
-        let wait = Arc::new((lock, Instant::now()));
-        self.inode.locks.table.lock().waits.push(Arc::downgrade(&wait));
+        let (began, wait, mut place) = (Instant::now(), Arc::new(lock), None);
+        let mut may_be_free = self.inode.locks.table.lock().begin_wait(&wait);
         loop {
-            // It could not be taken back.
-            let is_downgrade = self.inode.locks.table.lock().is_downgrade(lock);
-            match unless(|| !is_downgrade && give_up(), self.try_lock_for(job, lock)).await? {
-                Err(Errno::Again) => {}
-                outcome => return outcome,
+            if may_be_free {
+                // It could not be taken back.
+                let is_downgrade = self.inode.locks.table.lock().is_downgrade(lock);
+                match unless(|| !is_downgrade && give_up(), self.try_lock_for(job, lock)).await? {
+                    Err(Errno::Again) => {}
+                    outcome => return outcome,
+                }
             }
             if lock.family == LockFamily::Flock {
                 // As on Linux, or two holders of a shared lock that both upgrade would wait for ever.
                 self.unlock(job, Selection::Range(FileLock { mode: LockMode::Unlock, ..lock })).await?;
             }
-            // Asking whether it is free costs the rank no journal record.
-            loop {
-                sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-                pause = MAX_PAUSE.min(pause * 2);
-                let in_the_way = unless(&give_up, self.test_lock(lock)).await??;
-                if give_up() {
-                    return Err(Errno::Again);
+            let place =
+                place.get_or_insert_with(|| self.client().queue_place(self.inode.handle, lock, began));
+            let renewing = async {
+                while !unless(&give_up, place.renew(&self.caller)).await??
+                    && !self.locker.ended.load(Ordering::SeqCst)
+                {
+                    if give_up() {
+                        return Err(Errno::Again);
+                    }
+                    self.inode.locks.table.lock().last_wait = Some(Instant::now());
+                    sleep(MAX_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
                 }
-                if in_the_way.is_none() || self.locker.ended.load(Ordering::SeqCst) {
-                    break;
-                }
+                Ok(())
+            };
+            tokio::select! {
+                biased;
+                renewed = renewing => renewed?,
+                () = place.called() => {}
+            }
+            if std::mem::replace(&mut may_be_free, true) && give_up() {
+                return Err(Errno::Again);
             }
         }
     }
@@ -244,8 +254,15 @@ impl File {
     /// Drops this owner's `fcntl` locks, as each `close` must. It is free if there are none.
     pub async fn unlock_owner_for(&self, job: &impl Job, owner: u64) -> Result<()> {
         let (family, mode) = (LockFamily::Fcntl, LockMode::Unlock);
-        self.unlock(job, Selection::Range(FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX }))
-            .await
+        let all = FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX };
+        let has_unlocked = self.inode.locks.table.lock().last_unlock.is_some();
+        let keeps_any = has_unlocked && self.client().stop_keeping(self.inode.handle.ino, all);
+        let unlocked = self.unlock(job, Selection::Range(all)).await;
+        if keeps_any {
+            let (inode, caller) = (self.inode.clone(), self.caller.clone());
+            run_to_completion(async move { inode.give_back_kept(&caller, all).await }).await?;
+        }
+        unlocked
     }
 
     pub async fn unlock_opening_for(&self, job: &impl Job) -> Result<()> {
@@ -386,7 +403,7 @@ impl Inode {
         if has_changed && !(is_awaited && taken.is_ok()) {
             let freed = gaps(FileLock { mode: LockMode::Unlock, ..lock }, had.iter().map(|(old, _)| *old));
             let changed = had.iter().filter(|(old, _)| old.mode != lock.mode);
-            let restored = changed.map(|&(old, by)| (clipped(old, lock), by));
+            let restored = changed.map(|&(old, by)| (old.clipped_to(&lock), by));
             for (undo, by) in freed.into_iter().map(|gap| (gap, 0)).chain(restored).collect::<Vec<_>>() {
                 _ = self.ask(caller, undo, by).await;
             }
@@ -400,6 +417,16 @@ impl Inode {
         let unlocks = self.locks.table.lock().unlocks(selection);
         for unlock in unlocks {
             self.ask(caller, unlock, 0).await?;
+        }
+        Ok(())
+    }
+
+    /// So that a job which has ended leaves nothing for which its node's death would make others wait.
+    async fn give_back_kept(&self, caller: &Caller, all: FileLock) -> Result<()> {
+        let _turn = self.owners_turn((all.family, all.owner)).await;
+        // Another of its threads may have locked the file anew.
+        if self.locks.table.lock().held.within(all).next().is_none() {
+            self.ask(caller, all, 0).await?;
         }
         Ok(())
     }
@@ -426,15 +453,11 @@ impl Inode {
 
 /// For two locks of one client.
 fn clash(one: FileLock, other: FileLock) -> bool {
-    one.owner != other.owner && one.overlaps(&other) && [one.mode, other.mode].contains(&LockMode::Exclusive)
+    one.owner != other.owner && one.excludes(&other)
 }
 
 fn whole_file(lock: FileLock) -> FileLock {
     FileLock { first: 0, last: u64::MAX, ..lock }
-}
-
-fn clipped(lock: FileLock, range: FileLock) -> FileLock {
-    FileLock { first: lock.first.max(range.first), last: lock.last.min(range.last), ..lock }
 }
 
 /// The parts of `range` outside these locks of its owner, which are in order.
@@ -462,15 +485,13 @@ async fn unless<T>(give_up: impl Fn() -> bool, work: impl Future<Output = T>) ->
 }
 
 impl Table {
-    /// Whether taking this would be in the way of a long wait, which nothing else on this client is.
-    fn starves_another(&mut self, lock: FileLock) -> bool {
+    /// Says whether to ask for the lock before queueing. The rank would let that request overtake this client's own waiters.
+    fn begin_wait(&mut self, lock: &Arc<FileLock>) -> bool {
         self.waits.retain(|wait| wait.strong_count() > 0);
-        let mut waits = self.waits.iter().filter_map(Weak::upgrade).map(|wait| *wait);
-        waits.any(|(wanted, since)| {
-            since.elapsed() >= STARVED_AFTER
-                && clash(lock, wanted)
-                && !self.held.iter().any(|(held, _)| clash(held, wanted))
-        })
+        let is_contended = self.waits.iter().filter_map(Weak::upgrade).any(|wanted| clash(**lock, *wanted))
+            || self.last_wait.is_some_and(|at| at.elapsed() < CONTENDED_FOR);
+        self.waits.push(Arc::downgrade(lock));
+        !is_contended || self.held.within(**lock).next().is_some()
     }
 
     fn is_downgrade(&self, lock: FileLock) -> bool {
@@ -509,7 +530,7 @@ impl Table {
         // None stands for a lock that stays, which no request may span.
         let selected: Vec<Option<FileLock>> = match selection {
             Selection::Range(range) => {
-                self.held.within(range).map(|(lock, _)| Some(clipped(lock, range))).collect()
+                self.held.within(range).map(|(lock, _)| Some(lock.clipped_to(&range))).collect()
             }
             Selection::Opening(id) => self.held.iter().map(|(lock, by)| (by == id).then_some(lock)).collect(),
         };

@@ -169,7 +169,7 @@ impl Files {
             let missed_holds = self.0.client.missed_holds();
             match self.0.client.create(caller, dir, name, mode).await.map_err(Errno::from) {
                 Ok(made) => {
-                    let mut file = self.share(caller, made.outcome.handle, access).begun();
+                    let mut file = self.share(caller, made.outcome.handle, access).made(made.outcome.clone());
                     if access.write {
                         file.program = self.begin_writing(caller, file.handle(), &made.outcome.core).await?;
                     }

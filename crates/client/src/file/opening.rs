@@ -3,7 +3,7 @@
 use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use rankfs_proto::{Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops::Seen};
+use rankfs_proto::{Attr, Caller, Core, Errno, Handle, content::CHUNK_BYTES, ops::Seen};
 
 use super::{Result, holes::Survey, inode::Inode, locks::Locker};
 use crate::{
@@ -43,6 +43,12 @@ impl File {
     pub(super) fn kept_to_sealed(self, core: Core) -> File {
         self.client().keep_to_sealed(self.opening, core);
         self
+    }
+
+    /// It has just made the file.
+    pub(super) fn made(self, attr: Attr) -> File {
+        self.client().note_made(attr);
+        self.begun()
     }
 
     /// It has made the file, or emptied it.

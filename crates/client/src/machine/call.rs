@@ -121,6 +121,8 @@ pub enum Read {
     TestLock { file: Handle, lock: FileLock },
     /// `Lock`, and never one of this client's.
     TestOtherClients { file: Handle, lock: FileLock },
+    /// `Lock`. It takes or renews a place in the queue for that lock. None means that it is time to ask for it.
+    QueueForLock { file: Handle, lock: FileLock, waited: std::time::Duration },
     /// `Usage`. It waits about a second at most.
     Usage,
     /// `Raw`: that rank's own answer, errors and `Moved` included, never from the cache.
@@ -205,6 +207,11 @@ pub enum Notice {
     /// A change that was answered early is not safe yet, but no eviction can lose it any more. `Settled` still follows.
     Deposited {
         ticket: Ticket,
+    },
+    /// That rank has journaled this early change, so none of the client's later changes there can outlive it.
+    Carried {
+        ticket: Ticket,
+        by: RankId,
     },
     /// It follows the notices about the changes that it lists.
     SessionEnded(SessionEnd),

@@ -106,6 +106,17 @@ impl ClientMachine {
         !self.held.is_empty() || self.censuses.referred.is_some()
     }
 
+    pub(super) fn on_outline(&mut self, rank: RankId, census: u64, outline: &[Candidates]) {
+        let Some(session) = self.sessions.get_mut(&rank) else { return };
+        // A caller may hold an inode whose number it had from elsewhere.
+        self.env.seen.note(self.held.keys().copied());
+        session.cache.distrust_answers_due();
+        self.censuses.unanswered.remove(&rank);
+        self.censuses.note_missed_holds();
+        let parts = Candidates::parts_with(outline, |stretch| self.env.seen.has(stretch));
+        session.link.send(ToRank::Knows { census, parts }, &mut self.env);
+    }
+
     pub(super) fn on_census(&mut self, rank: RankId, conn: Conn, number: u64) {
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let question = Question { candidates: mem::take(&mut session.candidates), rank, conn, number };

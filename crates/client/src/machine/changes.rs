@@ -6,13 +6,14 @@ use std::{mem, time::Duration};
 use rankfs_proto::{
     Errno, Handle, Ino, Kind, RankId, mark,
     ops::{Change, Expected, Outcome},
-    session::RequestId,
+    session::{LeasedInDirectory, RequestId},
     token::Receipt,
 };
 
 use super::{
     ClientMachine, Notice, SessionId, TICK, Ticket, Value,
     routes::{self, Routes},
+    sequences::Cargo,
     window::{Early, Order, Sent},
 };
 use crate::{Error, Lost};
@@ -47,7 +48,7 @@ impl ClientMachine {
         }
         let Some(mut order) = self.hold_for_earlier_steps(order, rank) else { return };
         let through = self.session(rank).0.id;
-        order.grounds = self.locks.grounds(&order.change, through);
+        order.grounds = self.locks.grounds(&order.change, through, &self.env.kept);
         let (session, env) = self.session(rank);
         session.order(order, env);
     }
@@ -85,10 +86,13 @@ impl ClientMachine {
         id: RequestId,
         outcome: Outcome,
         early: Option<Receipt>,
-        cacheable: bool,
         hurried: bool,
     ) {
-        self.learn_from_reply(rank, id, outcome.clone(), cacheable);
+        if let Some(session) = self.sessions.get(&rank).filter(|_| early.is_some())
+            && let Some(cargo) = session.window.get(id).and_then(|sent| Cargo::of(sent, &outcome))
+        {
+            self.note_carried(session.id, cargo);
+        }
         let env = &mut self.env;
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
@@ -117,14 +121,21 @@ impl ClientMachine {
     }
 
     /// Brings the cache and the routes up to date.
-    fn learn_from_reply(&mut self, rank: RankId, id: RequestId, outcome: Outcome, cacheable: bool) {
+    pub(super) fn learn_from_reply(
+        &mut self,
+        rank: RankId,
+        id: RequestId,
+        outcome: &Outcome,
+        cacheable: bool,
+        directory: LeasedInDirectory,
+    ) {
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let Some(sent) = session.window.get_mut(id) else { return };
         if sent.early.is_none() {
             let (now, change, touched) = (self.env.now, &sent.order.change, mem::take(&mut sent.touched));
             session.served_at = now;
             session.deferrals.note_progress();
-            session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome.clone()));
+            session.cache.learn_reply(sent.stamp, change, &touched, cacheable.then_some(outcome), directory);
         }
         if let Outcome::Node(attr) = outcome {
             self.routes.note_sighting(attr.handle);
@@ -156,6 +167,9 @@ impl ClientMachine {
     pub(super) fn settle(&mut self, session: SessionId, sent: Sent, fate: Result<Outcome, Lost>) {
         let ticket = sent.order.ticket;
         self.steps_have_settled |= sent.early.is_some();
+        if let Some(cargo) = fate.as_ref().ok().and_then(|outcome| Cargo::of(&sent, outcome)) {
+            self.note_carried(session, cargo);
+        }
         if let (Change::Lock { file, lock }, Ok(Outcome::Done)) = (&sent.order.change, fate.clone()) {
             self.locks.granted(file.ino, lock, session, &sent.order.caller);
         }

@@ -35,9 +35,15 @@ impl ClientMachine {
         if !other.link.is_welcomed() || other.link.is_unanswered(env) {
             return;
         }
-        let session = self.sessions.get_mut(&late).expect("it was just there");
+        let session = &self.sessions[&late];
+        let mut before = Vec::new();
         let (acked, mut replies, mut number, mut bytes) = (session.window.acked(), Vec::new(), 0, 0);
         for (id, sent, early) in session.window.early().filter(|(_, _, early)| !early.is_deposited) {
+            // A deposit leaves out what its requests have carried, so those steps must be out of danger first.
+            before = self.ranks_of_steps_before(&sent.order, late, 0);
+            if !before.is_empty() {
+                break;
+            }
             let request = sent.request(id, acked.clone());
             (number, bytes) =
                 (early.serial, bytes + size_of_val(&request) + request.check().unwrap_or_default());
@@ -47,8 +53,13 @@ impl ClientMachine {
             }
         }
         if replies.is_empty() {
+            for earlier in before {
+                self.flush(earlier);
+                self.deposit_if_late(earlier, through);
+            }
             return;
         }
+        let session = self.sessions.get_mut(&late).expect("it was just there");
         mark!("deposit: a client hands in a late rank's requests");
         let deposit =
             Deposit { rank: late, epoch: session.welcomed_in, session: session.token, number, replies };

@@ -90,6 +90,7 @@ impl ClientMachine {
         let reason = if let Error::Refused(reason) = &refusal { reason.clone() } else { refusal.to_string() };
         self.monitors.close(&mut self.env);
         self.appeals.close(&mut self.env);
+        self.close_spares();
         self.fail_reads(&refusal);
         while let Some(&rank) = self.sessions.keys().next() {
             self.end_session(rank, Ending::Refused(reason.clone()), None);
@@ -157,6 +158,7 @@ impl ClientMachine {
         self.fail_resting(&Error::Closed);
         self.goodbyes.give_up(&mut self.env);
         self.monitors.close(&mut self.env);
+        self.close_spares();
         self.appeals.close(&mut self.env);
         self.finish_syncs();
         let lost = self.check_nothing_lost().err();
@@ -220,7 +222,12 @@ impl ClientMachine {
             {
                 let fate = told.clone().map_or(fate.clone(), |told| fate_of_early(told, fate.clone()));
                 let (ticket, change) = (sent.order.ticket, sent.order.change.clone());
-                casualties.push(Casualty { ticket, change, told, fate });
+                casualties.extend((!self.is_giving_back(ticket)).then_some(Casualty {
+                    ticket,
+                    change,
+                    told,
+                    fate,
+                }));
             }
             // The others may be placed again, which must wait until it is known whether anything was lost.
             if sent.told().is_some() || fate == Ok(Outcome::Done) {

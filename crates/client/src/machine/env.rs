@@ -8,7 +8,10 @@ use rankfs_proto::{
     machine::{Conn, Effect},
 };
 
-use super::{Config, Notice, Out, Stats, Ticket, Value, pages::PageLeases, programs::Programs, waits::Waits};
+use super::{
+    Config, Notice, Out, Stats, Ticket, Value, kept_locks::KeptLocks, pages::PageLeases, programs::Programs,
+    spares::Spares, waits::Waits,
+};
 use crate::Result;
 
 /// Who is at the far end of a connection. It is kept in the low bits of the connection's number.
@@ -36,6 +39,7 @@ pub(super) struct Env {
     pub config: Config,
     /// The same in all of this client's sessions.
     pub secret: u64,
+    pub seen: super::seen::Seen,
     pub now: Instant,
     /// When timers next fire.
     pub wake: Instant,
@@ -46,6 +50,8 @@ pub(super) struct Env {
     pub waits: Waits,
     pub programs: Programs,
     pub pages: PageLeases,
+    pub spares: Spares,
+    pub kept: KeptLocks,
     serial: u64,
 }
 
@@ -55,6 +61,7 @@ impl Env {
         Env {
             config,
             secret: rng.random(),
+            seen: <_>::default(),
             now: Instant(0),
             wake: Instant(0),
             rng,
@@ -64,6 +71,8 @@ impl Env {
             waits: Waits::default(),
             programs: Programs::default(),
             pages: PageLeases::default(),
+            spares: Spares::default(),
+            kept: KeptLocks::default(),
             serial: 0,
         }
     }
@@ -111,7 +120,9 @@ impl Env {
 
     pub fn finish(&mut self, ticket: Ticket, result: Result<Value>) {
         self.waits.end(ticket, self.now);
-        self.notices.push_back(Notice::Done { ticket, result });
+        if !self.kept.on_finish(ticket, &result, self.now) {
+            self.notices.push_back(Notice::Done { ticket, result });
+        }
     }
 }
 

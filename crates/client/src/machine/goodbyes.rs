@@ -53,7 +53,7 @@ impl Goodbyes {
         self.end(env, |goodbye| map.resolve(goodbye.rank) != goodbye.rank);
         for Goodbye { rank, token, link, .. } in &mut self.0 {
             // It has nothing to renew, but must give up a connection that has gone silent.
-            link.tick(None, env);
+            link.tick(None, false, env);
             if link.follow(*rank, map.ranks.get(usize::from(*rank)), env) {
                 mark!("client: said goodbye again");
                 link.say_hello(*rank, *token, false, env);

@@ -1,7 +1,7 @@
 //! One session's connection to its rank's holder: when to dial, to renew, and to try another.
 //! It never gives the session up. Only the rank can end that.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use rankfs_proto::{
     Epoch, Instant, RankId,
@@ -38,7 +38,7 @@ pub(super) struct Link {
     welcomed: bool,
     /// The newest seen.
     epoch: Epoch,
-    /// When this connection was dialed.
+    /// When this connection was dialed, or taken from the spares. Its hello was sent then.
     pub dialed_at: Instant,
     /// The last sign of life from the rank, or news of a new holder.
     heard_at: Instant,
@@ -58,6 +58,12 @@ pub(super) struct Link {
     doubt_at: Instant,
     /// When a connection last broke, or could not be made.
     broke_at: Option<Instant>,
+    /// What the rank allows between renewals, on this connection.
+    pub may_rest: Option<Duration>,
+    /// The rank has been told so.
+    is_resting: bool,
+    /// When the last change was sent that stands for a renewal.
+    changed_at: Instant,
 }
 
 impl Link {
@@ -90,7 +96,34 @@ impl Link {
 
     /// The holder may be swamped, or a relay may be swallowing what it is sent.
     pub fn is_unanswered(&self, env: &mut Env) -> bool {
-        env.is_due(self.heard_at + RENEW_EVERY + PATH_TIMEOUT)
+        match self.may_rest {
+            Some(_) => self.unanswered_since.is_some_and(|since| env.is_due(since + PATH_TIMEOUT)),
+            None => env.is_due(self.heard_at + RENEW_EVERY + PATH_TIMEOUT),
+        }
+    }
+
+    /// For a session with no lock and no open change, before it renews.
+    pub fn begin_rest(&mut self, env: &mut Env) {
+        if self.may_rest.is_some() && !mem::replace(&mut self.is_resting, true) {
+            mark!("client: lets a session rest");
+            self.send(ToRank::Rests, env);
+        }
+    }
+
+    /// A lock is doubted by how long ago a renewal was answered, so it stands for none.
+    pub fn on_change(&mut self, is_lock: bool, env: &mut Env) {
+        self.changed_at = if is_lock { Instant(0) } else { env.now };
+        if mem::take(&mut self.is_resting) || (is_lock && self.may_rest.is_some()) {
+            env.wake_by(env.now.max(self.changed_at + RENEW_EVERY));
+        }
+    }
+
+    fn regular_renewal_at(&self, has_locks: bool) -> Instant {
+        let Some(rest) = self.may_rest.filter(|_| !has_locks && self.unconfirmed_since.is_none()) else {
+            return self.next_at;
+        };
+        let expected_at = if self.is_resting { Instant::NEVER } else { self.changed_at + RENEW_EVERY };
+        expected_at.min(self.renewed_at + rest).max(self.next_at)
     }
 
     /// Whether the holder has long granted no lease. It may have been deposed, with nobody to tell it or us.
@@ -157,7 +190,7 @@ impl Link {
     }
 
     pub fn on_closed(&mut self, env: &mut Env) {
-        self.take();
+        self.take(env.now);
         self.broke_at = Some(env.now);
         self.next_at = env.now + env.jitter(backoff(FIRST_REDIAL, self.failures, SLOWEST_REDIAL));
         self.failures += 1;
@@ -168,7 +201,12 @@ impl Link {
         env.wake_by(self.next_at.min(self.doubt_at));
     }
 
-    fn take(&mut self) -> Option<Conn> {
+    fn take(&mut self, now: Instant) -> Option<Conn> {
+        // The rank has had nothing to answer meanwhile.
+        if let Some(rest) = self.may_rest.take() {
+            self.heard_at = self.heard_at.max((self.heard_at + rest).min(now.minus(FIRST_REDIAL)));
+        }
+        self.is_resting = false;
         (self.welcomed, self.blind_renewals_left) = (false, 0);
         self.conn.take()
     }
@@ -183,7 +221,8 @@ impl Link {
         let Some(holder) = slot.holder.as_ref().filter(|_| self.is_down() && env.is_due(self.next_at)) else {
             return false;
         };
-        self.conn = Some(env.dial(Peer::Rank(rank), holder.address.clone()));
+        let spare = env.spares.take(rank, &holder.address);
+        self.conn = Some(spare.unwrap_or_else(|| env.dial(Peer::Rank(rank), holder.address.clone())));
         self.dialed_at = env.now;
         self.unanswered_since = Some(env.now);
         self.next_at = env.now + env.jitter(RENEW_EVERY);
@@ -194,7 +233,7 @@ impl Link {
 
     /// Drops a connection that has been silent for too long. Returns whether a renewal is due: the regular one, or
     /// one that the cache has `wanted_at` an earlier time.
-    pub fn tick(&mut self, wanted_at: Option<Instant>, env: &mut Env) -> bool {
+    pub fn tick(&mut self, wanted_at: Option<Instant>, has_locks: bool, env: &mut Env) -> bool {
         if self.is_down() {
             return false;
         }
@@ -208,8 +247,8 @@ impl Link {
         }
         // A rank that has not answered the last is not helped by more.
         let wanted_at = wanted_at.filter(|_| self.welcomed && self.unanswered_since.is_none());
-        let due =
-            wanted_at.map_or(self.next_at, |at| at.max(self.renewed_at + CLOSEST_RENEWALS).min(self.next_at));
+        let regular = self.regular_renewal_at(has_locks);
+        let due = wanted_at.map_or(regular, |at| at.max(self.renewed_at + CLOSEST_RENEWALS).min(regular));
         if !env.is_due(due) {
             return false;
         }
@@ -223,7 +262,7 @@ impl Link {
     }
 
     pub fn close(&mut self, env: &mut Env) {
-        if let Some(conn) = self.take() {
+        if let Some(conn) = self.take(env.now) {
             env.close(conn);
         }
     }

@@ -22,7 +22,7 @@ use rankfs_proto::{
     session::ToRank,
 };
 
-use super::{ClientMachine, Ending, Out, SessionId, session::Session, window::Order};
+use super::{ClientMachine, Ending, Out, SessionId, kept_locks::KeptLocks, session::Session, window::Order};
 use crate::lock_set::LockSet;
 
 /// Well before a rank may evict a silent session, so that what was buffered by then has been committed.
@@ -46,6 +46,8 @@ pub struct Inquiry {
 pub(super) struct Locks {
     /// For the machine's owner, if it has asked for them.
     news: Option<VecDeque<LockNews>>,
+    /// The waits whose turn has come.
+    pub calls: VecDeque<(Ino, FileLock)>,
     /// When the client last learnt of an eviction. An administrator's is by all ranks at once.
     evicted_at: Instant,
     /// Each is one row at the rank, with the same range.
@@ -78,14 +80,26 @@ impl Locks {
         }
     }
 
+    /// The rank's locks that the owner of `range` has in it, each with its session.
+    pub fn within(&self, file: Ino, range: FileLock) -> impl Iterator<Item = (FileLock, SessionId)> {
+        let held = self.held.get(&file).into_iter().flat_map(move |held| held.within(range));
+        held.map(|(lock, by)| (lock, by.session))
+    }
+
+    pub fn covers(&self, file: Ino, range: FileLock) -> bool {
+        self.held.get(&file).is_some_and(|held| held.covers(range))
+    }
+
     pub fn any_through(&self, session: SessionId) -> bool {
         self.held.values().flat_map(LockSet::iter).any(|(_, by)| by.session == session)
     }
 
     /// The locks that a change through `session` must name. Each session that has one is among them.
-    pub fn grounds(&self, change: &Change, session: SessionId) -> Box<[FileLock]> {
+    pub fn grounds(&self, change: &Change, session: SessionId, kept: &KeptLocks) -> Box<[FileLock]> {
         let Some(held) = self.held.get(&change.home().ino) else { return Box::default() };
-        let is_foreign = |(_, by): &(FileLock, Grant)| by.session != session;
+        let is_foreign = |(lock, by): &(FileLock, Grant)| {
+            by.session != session && kept.true_mode(change.home().ino, *lock) != LockMode::Unlock
+        };
         let mut grounds: Vec<_> = match change {
             Change::Lock { lock, .. } => held.within(*lock).filter(is_foreign).collect(),
             _ if alters_contents(change) => held.iter().filter(is_foreign).collect(),
@@ -96,18 +110,22 @@ impl Locks {
         grounds.into_iter().take(MAX_LOCKS_NAMED).map(|(lock, _)| lock).collect()
     }
 
-    fn any_exclusive_through(&self, session: SessionId) -> bool {
-        let mut locks = self.held.values().flat_map(LockSet::iter);
-        locks.any(|(lock, by)| by.session == session && lock.mode == LockMode::Exclusive)
+    fn any_exclusive_through(&self, session: SessionId, kept: &KeptLocks) -> bool {
+        self.held.iter().any(|(&file, held)| {
+            held.iter()
+                .any(|(lock, by)| by.session == session && kept.true_mode(file, lock) == LockMode::Exclusive)
+        })
     }
 
-    /// Forgets the locks that went with the session, and says which files had any.
-    fn take_those_of(&mut self, session: SessionId) -> Vec<Ino> {
+    /// Forgets the locks that went with the session, and says which files had any that were not merely kept.
+    fn take_those_of(&mut self, session: SessionId, kept: &mut KeptLocks) -> Vec<Ino> {
         let mut files = Vec::new();
         self.held.retain(|&file, held| {
-            if !held.take_where(|by| by.session == session).is_empty() {
+            let lost = held.take_where(|by| by.session == session);
+            if lost.iter().any(|&(lock, _)| kept.true_mode(file, lock) != LockMode::Unlock) {
                 files.push(file);
             }
+            lost.into_iter().for_each(|(lock, _)| kept.on_lost(file, lock));
             !held.is_empty()
         });
         files
@@ -122,7 +140,7 @@ impl ClientMachine {
         };
         self.sessions
             .values()
-            .any(|session| is_unsure(session) && self.locks.any_exclusive_through(session.id))
+            .any(|session| is_unsure(session) && self.locks.any_exclusive_through(session.id, &self.env.kept))
     }
 
     /// It must come before any change is sent again.
@@ -148,7 +166,7 @@ impl ClientMachine {
 
     /// For a session that has ended, once its last locks and unlocks have been settled.
     pub(super) fn end_locks(&mut self, session: SessionId, why: &Ending) {
-        let files = self.locks.take_those_of(session);
+        let files = self.locks.take_those_of(session, &mut self.env.kept);
         if *why != Ending::Closed {
             files.into_iter().for_each(|file| self.stop_for_lost_lock(file));
         }
@@ -182,6 +200,18 @@ impl ClientMachine {
         self.locks.news.as_mut()?.pop_front()
     }
 
+    /// A lock that [is queued for](super::Read::QueueForLock), and should now be asked for.
+    pub fn next_lock_call(&mut self) -> Option<(Ino, FileLock)> {
+        self.locks.calls.pop_front()
+    }
+
+    pub fn leave_lock_queue(&mut self, file: Handle, lock: FileLock, out: &mut Out) {
+        if let Some(session) = self.sessions.get(&self.rank_of(file)).filter(|it| it.link.is_welcomed()) {
+            session.link.send(ToRank::WaitsNoMore { file: file.ino, lock }, &mut self.env);
+            out.append(&mut self.env.out);
+        }
+    }
+
     pub fn confirm_locks(&mut self, Inquiry { file, conn, number }: Inquiry, out: &mut Out) {
         if self.sessions.values().any(|session| session.link.is(conn)) {
             self.env.send(conn, ToRank::LocksKept { file, number });
@@ -204,6 +234,9 @@ impl ClientMachine {
     }
 
     pub(super) fn on_lock_wanted(&mut self, conn: Conn, file: Ino, number: u64) {
+        if self.put_off_inquiry(conn, file, number) {
+            return;
+        }
         match &mut self.locks.news {
             Some(news) => news.push_back(LockNews::Wanted(Inquiry { file, conn, number })),
             None => self.env.send(conn, ToRank::LocksKept { file, number }),
@@ -231,7 +264,8 @@ impl ClientMachine {
         let is_leaving =
             |id: SessionId| self.sessions.get(&id.rank).is_some_and(|it| it.id == id && it.leaving);
         let held = self.locks.held.get(&file).into_iter().flat_map(LockSet::iter);
-        held.filter(move |(_, by)| is_leaving(by.session))
+        // One that is kept is about to be given back, and must not be taken anew.
+        held.filter(move |(lock, by)| is_leaving(by.session) && !self.env.kept.has_part_of(file, *lock))
             .map(|(lock, by)| (lock, Caller { uid: by.uid, ..Caller::root() }))
     }
 
@@ -244,7 +278,7 @@ impl ClientMachine {
         );
         drop(open);
         // Otherwise this client may have changed that lock itself, after the order had left.
-        if !is_changing && self.locks.grounds(&order.change, session) == order.grounds {
+        if !is_changing && self.locks.grounds(&order.change, session, &self.env.kept) == order.grounds {
             mark!("client: a rank refused a change under a lost lock");
             self.stop_for_lost_lock(file);
         }

@@ -4,13 +4,16 @@
 //! |---|---|
 //! | `monitors` | keeps the rank map fresh |
 //! | `link` | one session's connection: dialing, renewing, giving up on it |
+//! | `spares` | connections to standbys, made ahead of a takeover |
 //! | `session`, `window`, `shares`, `deferrals` | one rank's requests: joining, sending in turns by user, sending again, replaying |
 //! | `cache`, `hits` | what each rank has leased to us, and answering from it |
+//! | `loans` | what a mount has lent on from the cache to its kernel |
 //! | `pages` | leases on the file contents that a mount's kernel keeps |
 //! | `sealed` | what we have read of sealed directories, which needs no lease |
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
+//! | `scans` | fetches directories ahead of a program that goes through many |
 //! | `changes`, `syncs` | changes, from routing to safety |
 //! | `stop` | fails every call, once an eviction has robbed the client of something |
 //! | `sequences`, `deposits` | keep the client's steps in their order across ranks, even past a dead one |
@@ -33,7 +36,9 @@ mod endings;
 mod env;
 mod goodbyes;
 mod hits;
+mod kept_locks;
 mod link;
+mod loans;
 mod locks;
 mod lulls;
 mod monitors;
@@ -42,11 +47,14 @@ mod programs;
 mod reads;
 mod recent;
 mod routes;
+mod scans;
 mod sealed;
+mod seen;
 mod sequences;
 mod session;
 mod shadows;
 mod shares;
+mod spares;
 mod stop;
 mod syncs;
 mod tokens;
@@ -64,12 +72,13 @@ use std::{
 };
 
 pub use call::*;
+pub use loans::{Loan, LoanKey};
 pub use locks::{Inquiry, LockNews};
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
     machine::{Conn, Effect, Event, Machine},
-    session::ToClient,
+    session::{RequestId, ToClient},
     time::CACHE_LEASE,
     token::OpenToken,
 };
@@ -85,6 +94,7 @@ use self::{
     monitors::Monitors,
     reads::OpenRead,
     routes::Routes,
+    scans::Scan,
     sealed::SealedCache,
     session::Session,
     stop::Stop,
@@ -114,13 +124,17 @@ pub struct ClientMachine {
     /// Ranks that have lent us a shadow. The cache looks there when the owner's table has nothing.
     lenders: Vec<RankId>,
     reads: FxHashMap<Ticket, OpenRead>,
+    scan: Scan,
     tallies: Tallies,
     /// Changes that rest until this time: they were sent on once too often, or wait for another rank's replies.
     resting: Vec<(Instant, Order)>,
     /// Since the held changes were last placed, an early reply has become safe or been deposited.
     steps_have_settled: bool,
+    /// Changes that have their numbers, and that a rank has refused for what they carried.
+    uncarried: Vec<(SessionId, RequestId)>,
     syncs: Vec<Sync>,
     locks: Locks,
+    loans: loans::Loans,
     /// How often each inode is held open.
     held: BTreeMap<Ino, usize>,
     /// How often each file is open for writing.
@@ -147,12 +161,15 @@ impl ClientMachine {
             routes: Routes::default(),
             sessions: BTreeMap::new(),
             lenders: Vec::new(),
+            scan: Scan::default(),
             reads: FxHashMap::default(),
             tallies: Tallies::default(),
             resting: Vec::new(),
             steps_have_settled: false,
+            uncarried: Vec::new(),
             syncs: Vec::new(),
             locks: Locks::default(),
+            loans: loans::Loans::default(),
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
             censuses: Censuses::default(),
@@ -191,6 +208,14 @@ impl ClientMachine {
                 self.env.finish(ticket, Err(Errno::ReadOnly.into()))
             }
             _ if self.is_unmapped(&call) => self.await_map(ticket, call),
+            _ if self.is_giving_back(ticket) => self.route(call, ticket),
+            _ => self.offer_to_kept_locks(ticket, call).into_iter().for_each(|call| self.route(call, ticket)),
+        }
+    }
+
+    fn route(&mut self, call: Call, ticket: Ticket) {
+        match call {
+            Call::Close { .. } => unreachable!("it goes to no rank"),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
@@ -199,6 +224,8 @@ impl ClientMachine {
                     serial,
                     named,
                     is_held: false,
+                    carried: Vec::new(),
+                    has_waited: false,
                     caller,
                     grounds: Box::default(),
                     change,
@@ -343,10 +370,11 @@ impl ClientMachine {
     fn on_message(&mut self, conn: Conn, message: Message) {
         match (Peer::of(conn), message) {
             (Peer::Monitor, Message::Control(control)) => match *control {
-                Control::Map(map) => {
-                    self.monitors.on_map(conn, map.version, &mut self.env);
-                    self.on_map(map);
-                    self.review_unmapped();
+                Control::Map(map) => self.hear_map(conn, map),
+                Control::MapUpdate(update) => {
+                    if let Some(map) = self.monitors.on_update(conn, &update) {
+                        self.hear_map(conn, map);
+                    }
                 }
                 Control::Lull(lull) => {
                     let there = self.sessions.values_mut().filter(|session| session.host == lull.rank);
@@ -358,6 +386,12 @@ impl ClientMachine {
             (Peer::Rank(rank), Message::ToClient(message)) => self.on_rank_message(rank, conn, message),
             _ => tracing::debug!(?conn, "ignoring a message that is not for a client"),
         }
+    }
+
+    fn hear_map(&mut self, conn: Conn, map: Arc<RankMap>) {
+        self.monitors.on_map(conn, &map, &mut self.env);
+        self.on_map(map);
+        self.review_unmapped();
     }
 
     fn on_map(&mut self, map: Arc<RankMap>) {
@@ -392,25 +426,29 @@ impl ClientMachine {
             return;
         };
         session.link.heard(env);
+        env.seen.note_message(&message);
         self.censuses.note_progress(rank, &message, &mut session.link);
+        let renews = matches!(message, ToClient::Answer { .. });
         match message {
             ToClient::Welcome if session.link.is_welcomed() => {}
             ToClient::Welcome => self.on_welcome(rank),
             ToClient::Evicted { committed } => self.end_session(rank, Ending::Evicted, committed),
             ToClient::Refused { reason } => self.end_session(rank, Ending::Refused(reason), None),
-            ToClient::Answer { id, answer } => {
-                if let Some(asked) = session.on_answer(id, &answer, env) {
+            ToClient::Answer { id, answer } | ToClient::AnswerWithoutLease { id, answer } => {
+                if let Some(asked) = session.on_answer(id, &answer, renews, env) {
                     self.on_answer(rank, asked, answer);
                     self.trim_cache();
                 }
             }
-            ToClient::Reply { id, outcome, early, cacheable, hurried } => {
-                self.on_reply(rank, id, outcome, early, cacheable, hurried);
+            ToClient::Reply { id, outcome, early, cacheable, directory, hurried } => {
+                self.learn_from_reply(rank, id, &outcome, cacheable, directory);
+                self.on_reply(rank, id, outcome, early, hurried);
                 self.trim_cache();
             }
             ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),
             ToClient::Busy(request) => session.deferrals.add(request, env),
             ToClient::Deposited { rank, number } => self.on_deposited(rank, number),
+            ToClient::NotCarried(id) => self.on_not_carried(rank, id),
             ToClient::Safe { through } => self.on_safe(rank, through),
             ToClient::Renewed { sent, lease: Some(lease) } => {
                 session.link.on_lease();
@@ -430,6 +468,11 @@ impl ClientMachine {
             ToClient::RecallSize(file) => self.on_size_recall(rank, file),
             ToClient::SizeUnleased(file) => self.on_size_unleased(rank, file),
             ToClient::PagesRefused(file) => self.on_pages_refused(file),
+            ToClient::MayRest(rest) => {
+                session.link.may_rest = rest;
+                env.wake_by(env.now);
+            }
+            ToClient::Outline { census, parts } => self.on_outline(rank, census, &parts),
             ToClient::Candidates(candidates) => session.candidates = candidates,
             ToClient::Census(census) => self.on_census(rank, conn, census),
             ToClient::WriterCensus(census) => self.on_writer_census(conn, census, Bound::Unbounded),
@@ -437,6 +480,7 @@ impl ClientMachine {
                 self.on_writer_census(conn, census, Bound::Excluded(after))
             }
             ToClient::LockWanted { file, number } => self.on_lock_wanted(conn, file, number),
+            ToClient::LockFree { file, lock } => self.locks.calls.push_back((file, lock)),
             ToClient::LockAwaited { file, held, mark, hops } => self.on_lock_awaited(file, held, mark, hops),
             ToClient::StoreFull(is_full) => session.is_store_full = is_full,
             ToClient::ProgramWanted(file, how) => self.on_program_wanted(conn, (file, how)),
@@ -468,7 +512,10 @@ impl ClientMachine {
             }
             Peer::Rank(rank) => match self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) {
                 Some(session) => session.link.on_closed(&mut self.env),
-                None => self.goodbyes.on_closed(conn, &mut self.env),
+                None => {
+                    self.env.spares.on_closed(conn);
+                    self.goodbyes.on_closed(conn, &mut self.env);
+                }
             },
         }
     }
@@ -484,11 +531,13 @@ impl ClientMachine {
             let (held, writing) = (&self.held, &self.writing);
             let speak =
                 |link: &_, env: &mut _| self.censuses.speak_unasked(held, writing, &self.tokens, link, env);
-            session.tick(&self.routes.map, speak, &mut self.env);
+            let has_locks = session.link.may_rest.is_some() && self.locks.any_through(session.id);
+            session.tick(&self.routes.map, has_locks, speak, &mut self.env);
             worried |= session.is_overdue(&mut self.env);
         }
         if self.shut_out.is_none() {
             self.review_waits();
+            self.review_spares();
             self.ask_after_locks();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
             let sessions = self.sessions.values().map(Box::as_ref);
@@ -496,6 +545,7 @@ impl ClientMachine {
         }
         self.tick_reads();
         self.tick_changes();
+        self.tick_kept_locks();
         self.tallies.tick(&mut self.env);
         self.tick_censuses();
         self.withdraw_programs(self.env.now);
@@ -543,6 +593,7 @@ impl Machine for ClientMachine {
             self.tick();
         }
         self.place_held_changes();
+        self.follow_kept_locks();
         self.finish_syncs();
         self.leave_if_stopped();
         self.go_on_closing();

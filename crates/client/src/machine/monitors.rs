@@ -5,12 +5,12 @@
 //! If no monitor is heard, the servers are asked in turn, since a client that cannot learn of a new holder would be
 //! evicted by it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use rand::Rng;
 use rankfs_proto::{
-    Instant,
-    control::{ClientWait, Control, MonitorList, RankMap},
+    Instant, RankId,
+    control::{ClientWait, Control, MapUpdate, MonitorList, Published, RankMap},
     machine::Conn,
     mark,
 };
@@ -45,6 +45,7 @@ struct Subscription {
     serial: u64,
     /// Of the last map on this connection.
     version: Option<u64>,
+    published: Published,
 }
 
 impl Subscription {
@@ -59,6 +60,7 @@ impl Subscription {
             self.at = env.now;
         }
         self.version = None;
+        self.published.successors.clear();
     }
 }
 
@@ -103,9 +105,22 @@ impl Monitors {
         }
     }
 
-    pub fn on_map(&mut self, conn: Conn, version: u64, env: &mut Env) {
+    /// Returns the map that the monitor has now, unless the subscription has been ended.
+    pub fn on_update(&mut self, conn: Conn, update: &MapUpdate) -> Option<Arc<RankMap>> {
+        let subscription =
+            self.subscriptions.iter_mut().find(|it| it.conn == Some(conn) && it.version.is_some())?;
+        update.apply(&mut subscription.published);
+        Some(subscription.published.map.clone())
+    }
+
+    pub fn successor(&self, rank: RankId) -> Option<&String> {
+        self.subscriptions.get(self.chosen)?.published.successors.get(usize::from(rank))?.as_ref()
+    }
+
+    pub fn on_map(&mut self, conn: Conn, map: &Arc<RankMap>, env: &mut Env) {
         if let Some(index) = self.index_of(conn) {
-            let subscription = &mut self.subscriptions[index];
+            let (subscription, version) = (&mut self.subscriptions[index], map.version);
+            subscription.published.map = map.clone();
             // A monitor that has just started must not say healthy until the next report.
             if subscription.version.is_none() && self.waiting.is_some() {
                 env.send(conn, Control::Waiting(self.waiting.clone()));

@@ -2,7 +2,7 @@
 //! so does a name whose inode is on another rank.
 
 use rankfs_proto::{
-    Attr, Caller, Entry, Errno, Handle, Ino, Instant, RankId, mark,
+    Attr, Caller, Entry, Errno, Handle, Ino, Instant, Kind, RankId, mark,
     ops::{Answer, Listed, MAX_PAGE_ENTRIES, Node, Query, WholeDirectory},
     seal::Span,
 };
@@ -70,6 +70,9 @@ impl OpenRead {
             Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
             Read::TestLock { file, lock } => (file, Query::TestLock { file: file.ino, lock }),
             Read::TestOtherClients { file, lock } => (file, Query::TestOtherClients { file: file.ino, lock }),
+            Read::QueueForLock { file, lock, waited } => {
+                (file, Query::QueueForLock { file: file.ino, lock, waited })
+            }
             Read::Raw { rank, query } => (Handle { ino: Ino::ROOT, rank }, query),
             Read::SealedLookup { .. } | Read::SealedList { .. } => unreachable!("they have a span"),
             Read::Usage => unreachable!("usage is a tally"),
@@ -105,7 +108,14 @@ impl ClientMachine {
                 let entry = self.cached_entry(&caller, *dir, name).and_then(Result::ok);
                 let found =
                     entry.filter(|entry| self.routes.rank_of(entry.handle) != self.routes.rank_of(*dir));
-                (found, found.is_none().then(|| self.note_miss(*dir, name)).flatten())
+                let child = entry.filter(|entry| found.is_none() && entry.kind == Kind::Directory);
+                let whole =
+                    child.and_then(|child| self.descend((ticket, &caller), (*dir, name), child.handle));
+                (found, whole.or_else(|| found.is_none().then(|| self.note_miss(*dir, name)).flatten()))
+            }
+            &Read::GetAttr { node } => {
+                let page = self.table_of(node).and_then(|table| table.note_miss_of_counts(node.ino));
+                (None, page.map(|(ino, query)| (Handle { ino, rank: self.routes.rank_of(node) }, query)))
             }
             _ => (None, None),
         };
@@ -184,7 +194,9 @@ impl ClientMachine {
     }
 
     pub(super) fn on_answer(&mut self, rank: RankId, asked: Asked, answer: Answer) {
+        self.continue_scan(rank, &asked, &answer);
         match asked.purpose {
+            Purpose::Ahead => {}
             Purpose::Shadow => self.on_shadow(rank, asked.ticket, answer),
             Purpose::Tally => self.tallies.on_answer(rank, asked.ticket, &answer, &mut self.env),
             Purpose::Read { .. } => {

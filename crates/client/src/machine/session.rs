@@ -7,7 +7,7 @@ use rankfs_proto::{
     Caller, Epoch, Ino, Instant, RankId, Resource,
     control::RankMap,
     mark,
-    ops::{Answer, Query},
+    ops::{Answer, Change, Query},
     probe::Breach,
     session::{Candidates, Deferred, MAX_RESOURCES, SessionToken, ToRank, WINDOW},
     time::CACHE_LEASE,
@@ -50,6 +50,8 @@ pub(super) enum Purpose {
     Read {
         round: u32,
     },
+    /// No call waits for it.
+    Ahead,
     Shadow,
     Tally,
 }
@@ -67,6 +69,8 @@ pub(super) struct Session {
     pub is_store_full: bool,
     /// How many commits are being prepared with blocks that it reserved.
     pub stays: usize,
+    /// Loans that rest on its lease are in use, and that is running out.
+    pub loans_want_renewal: bool,
     pub link: Link,
     pub cache: Table,
     /// For the census that follows them.
@@ -98,6 +102,7 @@ impl Session {
             leaving: false,
             is_store_full: false,
             stays: 0,
+            loans_want_renewal: false,
             link: Link::new(env),
             cache: Table::new(rank, env.config.cache_entries),
             candidates: Candidates::default(),
@@ -134,6 +139,7 @@ impl Session {
     pub fn ask(&mut self, asked: Asked, env: &mut Env) {
         self.get_busy(env);
         env.waits.sent(asked.ticket, self.id.rank);
+        env.seen.note(asked.query.subject());
         self.unasked.push(asked.caller.uid, asked);
         env.wake_by(env.now + OVERDUE);
         self.send_queries(env);
@@ -146,10 +152,20 @@ impl Session {
         self.send_changes(env);
     }
 
-    pub fn tick(&mut self, map: &RankMap, speak_unasked: impl FnOnce(&Link, &mut Env), env: &mut Env) {
+    pub fn tick(
+        &mut self,
+        map: &RankMap,
+        has_locks: bool,
+        speak_unasked: impl FnOnce(&Link, &mut Env),
+        env: &mut Env,
+    ) {
         let wanted_at = self.renewal_wanted_at();
-        if self.link.tick(wanted_at, env) {
+        if self.link.tick(wanted_at, has_locks, env) {
+            if !has_locks && !self.has_changes() {
+                self.link.begin_rest(env);
+            }
             self.cache.forget_revokes();
+            self.loans_want_renewal = false;
             if self.link.must_speak_unasked() {
                 speak_unasked(&self.link, env);
             }
@@ -163,6 +179,9 @@ impl Session {
     /// that is behind already. So a session whose queries wait asks for renewals, which skip the rank's queue.
     fn renewal_wanted_at(&self) -> Option<Instant> {
         let half_spent = self.cache.lease_end().minus(CACHE_LEASE / 2);
+        if self.loans_want_renewal {
+            return Some(half_spent);
+        }
         (!self.asked.is_empty()).then(|| half_spent.max(self.busy_since + OVERDUE))
     }
 
@@ -178,7 +197,7 @@ impl Session {
             }
             Deferred::Change(id) => {
                 if let Some(sent) = self.window.get_mut(id).filter(|sent| sent.early.is_none()) {
-                    self.link.send(ToRank::Change(sent.request(id, acked)), env);
+                    self.link.send(sent.message(id, acked), env);
                     env.stats.requests_sent += 1;
                 }
             }
@@ -220,7 +239,7 @@ impl Session {
         for (id, sent) in self.window.unanswered() {
             mark!("client: resent an unanswered change");
             sent.stamp = self.cache.stamp();
-            self.link.send(ToRank::Change(sent.request(id, acked.clone())), env);
+            self.link.send(sent.message(id, acked.clone()), env);
             env.stats.requests_sent += 1;
         }
         self.send_changes(env);
@@ -229,9 +248,11 @@ impl Session {
     }
 
     /// Caches what the answer leases, and says what it answers.
-    pub fn on_answer(&mut self, id: u64, answer: &Answer, env: &mut Env) -> Option<Asked> {
+    pub fn on_answer(&mut self, id: u64, answer: &Answer, renews: bool, env: &mut Env) -> Option<Asked> {
         let (sent, asked) = self.asked.remove(&id)?;
-        self.cache.renew(sent + CACHE_LEASE);
+        if renews {
+            self.cache.renew(sent + CACHE_LEASE);
+        }
         self.deferrals.note_progress();
         self.unasked.release(asked.caller.uid, &asked);
         self.served_at = env.now;
@@ -272,9 +293,11 @@ impl Session {
             Sent { order, touched, stamp: self.cache.stamp(), early: None }
         };
         while self.link.is_welcomed()
-            && let Some(request) = self.window.open_next(&mut prepare)
+            && let Some(message) = self.window.open_next(&mut prepare)
         {
-            self.link.send(ToRank::Change(request), env);
+            let is_lock = message.request().is_some_and(|it| matches!(it.change, Change::Lock { .. }));
+            self.link.on_change(is_lock, env);
+            self.link.send(message, env);
             env.stats.requests_sent += 1;
         }
     }
@@ -332,6 +355,9 @@ impl Session {
                 },
                 env,
             );
+            if !sent.order.carried.is_empty() {
+                self.link.send(ToRank::Carried(sent.order.carried.clone()), env);
+            }
         }
     }
 

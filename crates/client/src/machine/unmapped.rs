@@ -71,6 +71,7 @@ fn highest_rank(call: &Call) -> RankId {
             Read::Extents { file, .. }
             | Read::Pages { file, .. }
             | Read::TestLock { file, .. }
+            | Read::QueueForLock { file, .. }
             | Read::TestOtherClients { file, .. } => file.rank,
             Read::Raw { rank, .. } => *rank,
             Read::Usage => 0,

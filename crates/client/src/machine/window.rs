@@ -6,7 +6,7 @@ use rankfs_proto::{
     Caller, Ino, Instant,
     lock::FileLock,
     ops::{Change, Outcome, Write, WriteKind},
-    session::{Acked, Proviso, Request, RequestId, WINDOW},
+    session::{Acked, Deposit, Proviso, Request, RequestId, ToRank, WINDOW},
     token::Receipt,
 };
 
@@ -28,6 +28,10 @@ pub(super) struct Order {
     pub caller: Caller,
     /// It rests until an earlier step at another rank can no longer be lost.
     pub is_held: bool,
+    /// The unsafe steps at other ranks that its rank must journal before it.
+    pub carried: Vec<Deposit>,
+    /// Its rank has refused those, and they have since become safe or been deposited.
+    pub has_waited: bool,
     pub change: Change,
     /// What the name that it removes or moves led to, and the name that it replaces, as far as is known.
     pub named: [Option<Ino>; 2],
@@ -46,7 +50,8 @@ pub(super) struct Order {
 
 impl Placed for Order {
     fn places(&self) -> usize {
-        1 + self.change.check().unwrap_or_default() / BYTES_PER_PLACE
+        let carried = Deposit::check_carried(&self.carried).unwrap_or_default();
+        1 + (self.change.check().unwrap_or_default() + carried) / BYTES_PER_PLACE
     }
 
     fn process_group(&self) -> Option<u32> {
@@ -119,6 +124,16 @@ impl Sent {
         self.early.clone().map(|early| early.outcome).filter(|outcome| !matches!(outcome, Outcome::Moved(_)))
     }
 
+    /// For one that has had no answer.
+    pub fn message(&self, id: RequestId, acked: Acked) -> ToRank {
+        let request = self.request(id, acked);
+        if self.order.carried.is_empty() || self.order.has_waited || request.proviso == Proviso::Abandoned {
+            ToRank::Change(request)
+        } else {
+            ToRank::Carrying { steps: self.order.carried.clone(), request: Box::new(request) }
+        }
+    }
+
     pub fn request(&self, id: RequestId, acked: Acked) -> Request {
         let Order { caller, change, .. } = &self.order;
         let proviso = match &self.order.grounds {
@@ -150,12 +165,14 @@ pub(super) struct Window {
     early: VecDeque<RequestId>,
     /// One has arrived since the rank was last asked to hurry.
     unflushed: bool,
+    /// The rank has carried all the other ranks' early replies with a lower serial that were unsafe.
+    pub has_carried_below: u64,
 }
 
 impl Default for Window {
     fn default() -> Window {
         let (unsent, sent, early) = (Shares::new(WINDOW as usize), BTreeMap::new(), VecDeque::new());
-        Window { unsent, sent, next_id: 0, safe_end: 0, early, unflushed: false }
+        Window { unsent, sent, next_id: 0, safe_end: 0, early, unflushed: false, has_carried_below: 0 }
     }
 }
 
@@ -178,12 +195,12 @@ impl Window {
     }
 
     /// Numbers the next change that has a place, if there is one.
-    pub fn open_next(&mut self, prepare: impl FnOnce(Order) -> Sent) -> Option<Request> {
+    pub fn open_next(&mut self, prepare: impl FnOnce(Order) -> Sent) -> Option<ToRank> {
         let (sent, id) = (prepare(self.unsent.pop()?), self.next_id);
-        let request = sent.request(id, self.acked());
+        let message = sent.message(id, self.acked());
         self.sent.insert(id, sent);
         self.next_id += 1;
-        Some(request)
+        Some(message)
     }
 
     /// Says whether the call's change had not been sent, and so is gone.
@@ -200,6 +217,10 @@ impl Window {
 
     pub fn take_unsent(&mut self) -> Vec<Order> {
         self.unsent.take_waiting()
+    }
+
+    pub fn get(&self, id: RequestId) -> Option<&Sent> {
+        self.sent.get(&id)
     }
 
     pub fn get_mut(&mut self, id: RequestId) -> Option<&mut Sent> {

@@ -244,7 +244,14 @@ fn a_sync_asks_the_rank_to_hurry_unless_the_last_early_reply_said_that_it_does()
         stage.request(0);
         stage.tell(
             0,
-            ToClient::Reply { id, outcome: Outcome::Done, early: Some(EARLY), cacheable: false, hurried },
+            ToClient::Reply {
+                id,
+                outcome: Outcome::Done,
+                early: Some(EARLY),
+                cacheable: false,
+                directory: <_>::default(),
+                hurried,
+            },
         );
         stage.call(Call::Sync { caller: Caller::root(), of: None });
         assert_eq!(stage.sent(0).len(), usize::from(!hurried));

@@ -62,7 +62,14 @@ fn a_deposed_holder_and_an_older_map_are_ignored() {
     assert!(!stage.wires[&old].open);
     stage.tell_on(
         old,
-        ToClient::Reply { id: 0, outcome: Outcome::Done, early: None, cacheable: false, hurried: false },
+        ToClient::Reply {
+            id: 0,
+            outcome: Outcome::Done,
+            early: None,
+            cacheable: false,
+            directory: <_>::default(),
+            hurried: false,
+        },
     );
     assert_eq!(stage.result(ticket), None);
 

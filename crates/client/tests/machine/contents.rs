@@ -9,7 +9,7 @@ use rankfs_proto::{
     Attr, BlockId, Caller, Errno, Now,
     block::Place,
     ops::{Change, Outcome, SetAttr},
-    session::{ToClient, WINDOW},
+    session::{Deposit, ToClient, ToRank, WINDOW},
 };
 
 use crate::stage::*;
@@ -82,13 +82,20 @@ struct Jobs {
     contents: Contents,
     attr: Attr,
     last_id: u64,
+    carried: Vec<Deposit>,
 }
 
 impl Jobs {
     fn new() -> Jobs {
         let (stage, mut attr) = (Stage::new(2).joined(&[0, 1]), file(5, 1));
         attr.core.size = 10;
-        Jobs { stage, contents: Contents::new(Settings::default(), [0; 32]), attr, last_id: 0 }
+        Jobs {
+            stage,
+            contents: Contents::new(Settings::default(), [0; 32]),
+            attr,
+            last_id: 0,
+            carried: Vec::new(),
+        }
     }
 
     fn write(&mut self, caller: &Caller, offset: u64) -> OpeningId {
@@ -112,7 +119,15 @@ impl Jobs {
                 }
                 Output::Call { ticket, call } => {
                     let commit = self.stage.call(call);
-                    let mut sent = self.stage.requests(1);
+                    let request_in = |message| match message {
+                        ToRank::Change(request) => request,
+                        ToRank::Carrying { steps, request } => {
+                            self.carried.extend(steps);
+                            *request
+                        }
+                        other => panic!("{other:?}"),
+                    };
+                    let mut sent: Vec<_> = self.stage.sent(1).into_iter().map(request_in).collect();
                     assert!(sent.len() <= 1, "one commit was sent as {sent:?}");
                     self.stage.reply_early(1, sent.pop()?.id, Outcome::Node(self.attr.clone()));
                     (ticket, self.stage.result(commit).unwrap())
@@ -135,13 +150,14 @@ fn a_commit_counts_for_every_job_whose_writes_it_has() {
 }
 
 #[test]
-fn an_overwrite_waits_for_its_jobs_copy_whoever_else_has_written_to_its_commit() {
+fn an_overwrite_carries_its_jobs_copy_whoever_else_has_written_to_its_commit() {
     let (mut jobs, second) = (Jobs::new(), job(1, 2));
     jobs.stage.call(Call::Change { caller: second.clone(), change: create(ROOT, "copy"), session: None });
     jobs.stage.reply_early(0, 0, Outcome::Done);
     jobs.write(&job(1, 1), 10);
     let opening = jobs.write(&second, 0);
-    assert_eq!(jobs.run(Op::Flush { opening }), None);
+    assert_eq!(jobs.run(Op::Flush { opening }), Some(Ok(())));
+    assert_eq!(jobs.carried[0].replies[0].0.change, create(ROOT, "copy"));
 }
 
 #[test]

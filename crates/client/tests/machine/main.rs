@@ -8,6 +8,7 @@ mod endings;
 mod locks;
 mod order;
 mod reads;
+mod spares;
 mod stage;
 mod stops;
 mod syncs;

@@ -2,9 +2,9 @@
 
 use rankfs_client::{Ticket, Value, machine::Call};
 use rankfs_proto::{
-    Caller, RankId,
-    ops::{Change, Write, WriteKind},
-    session::{Deposit, ToClient, ToRank},
+    Caller, Errno, RankId,
+    ops::{Change, Outcome, Write, WriteKind},
+    session::{Deposit, Proviso, ToClient, ToRank},
 };
 
 use crate::stage::*;
@@ -14,14 +14,26 @@ fn output(name: &str) -> Change {
 }
 
 impl Stage {
+    /// For a change at rank 0, which refuses to carry what came before it.
     fn begin_as(&mut self, caller: &Caller, change: Change) -> Ticket {
-        self.call(Call::Change { caller: caller.clone(), change, session: None })
+        let ticket = self.call(Call::Change { caller: caller.clone(), change, session: None });
+        let (_, id) = self.carrying(0);
+        self.tell(0, ToClient::NotCarried(id));
+        ticket
+    }
+
+    /// The ids of the steps that the rank has been sent, and of the one change that carries them.
+    pub fn carrying(&mut self, rank: RankId) -> (Vec<u64>, u64) {
+        match &self.sent(rank)[..] {
+            [ToRank::Carrying { steps, request }] => (steps.iter().flat_map(ids).collect(), request.id),
+            other => panic!("{other:?}"),
+        }
     }
 
     /// The deposits that have been sent to the rank, which must have been sent no change.
     fn deposits(&mut self, rank: RankId) -> Vec<Deposit> {
         let deposit = |message| match message {
-            ToRank::Change(request) => panic!("{request:?} was not held back"),
+            ToRank::Change(_) | ToRank::Carrying { .. } => panic!("{message:?} was not held back"),
             ToRank::Deposit(deposit) => Some(deposit),
             _ => None,
         };
@@ -52,6 +64,11 @@ fn a_removal_or_a_marker_leaves_only_once_its_jobs_step_at_another_rank_is_safe(
 
         if is_lost {
             stage.tell(1, ToClient::Evicted { committed: Some(Vec::new()) });
+            let sent = stage.sent(0);
+            assert!(
+                matches!(&sent[..], [ToRank::Withdraw(0), ToRank::Change(it)] if it.proviso == Proviso::Abandoned)
+            );
+            stage.reply(0, 0, Outcome::Error(Errno::Again));
         } else {
             stage.tell(1, ToClient::Safe { through: 0 });
         }
@@ -123,4 +140,30 @@ fn a_step_comes_after_those_of_every_user_and_process_group() {
             assert_eq!(stage.result(sync), Some(Ok(Value::Done)));
         }
     }
+}
+
+#[test]
+fn a_change_carries_each_earlier_step_until_its_rank_is_known_to_have_that() {
+    let mut stage = Stage::new(2).joined(&[0, 1]);
+    let remove = |stage: &mut Stage, name| {
+        stage.call(Call::Change { caller: job(2, 2), change: unlink(name), session: None })
+    };
+    stage.answered_early(1, &job(1, 1), output("out"));
+    for (id, name) in (0..).zip(["first", "beside it"]) {
+        remove(&mut stage, name);
+        assert_eq!(stage.carrying(0), (vec![0], id));
+    }
+    stage.reply_early(0, 0, Outcome::Done);
+    remove(&mut stage, "later");
+    assert_eq!(stage.request(0).id, 2);
+}
+
+#[test]
+fn a_change_waits_for_more_steps_than_it_can_carry() {
+    let (mut stage, caller) = (Stage::new(2).joined(&[0, 1]), job(1, 1));
+    (0..100).for_each(|number| stage.answered_early(1, &caller, output(&number.to_string())));
+    stage.call(Call::Change { caller, change: unlink("in"), session: None });
+    assert!(!stage.has_sent_a_change(0));
+    stage.tell(1, ToClient::Safe { through: 97 });
+    assert_eq!(stage.carrying(0).0, [98, 99]);
 }

@@ -98,7 +98,7 @@ impl Stage {
                 }
                 Effect::Send { conn, message } => self.wires.get_mut(&conn).unwrap().sent.push(message),
                 Effect::Close { conn } => self.wires.get_mut(&conn).unwrap().open = false,
-                Effect::Run(_) => panic!("the client runs no jobs"),
+                Effect::Run(_) | Effect::Delegate { .. } => panic!("the client has no jobs or readers"),
             }
         }
         for (conn, sent) in renewals {
@@ -220,11 +220,31 @@ impl Stage {
     }
 
     pub fn reply(&mut self, rank: RankId, id: RequestId, outcome: Outcome) {
-        self.tell(rank, ToClient::Reply { id, outcome, early: None, cacheable: true, hurried: false });
+        self.tell(
+            rank,
+            ToClient::Reply {
+                id,
+                outcome,
+                early: None,
+                cacheable: true,
+                directory: <_>::default(),
+                hurried: false,
+            },
+        );
     }
 
     pub fn reply_early(&mut self, rank: RankId, id: RequestId, outcome: Outcome) {
-        self.tell(rank, ToClient::Reply { id, outcome, early: Some(EARLY), cacheable: true, hurried: false });
+        self.tell(
+            rank,
+            ToClient::Reply {
+                id,
+                outcome,
+                early: Some(EARLY),
+                cacheable: true,
+                directory: <_>::default(),
+                hurried: false,
+            },
+        );
     }
 
     pub fn call(&mut self, call: Call) -> Ticket {

@@ -23,7 +23,7 @@ impl Stage {
     }
 
     pub fn has_sent_a_change(&mut self, rank: u16) -> bool {
-        self.sent(rank).iter().any(|message| matches!(message, ToRank::Change(_)))
+        self.sent(rank).iter().any(|message| matches!(message, ToRank::Change(_) | ToRank::Carrying { .. }))
     }
 
     fn sync_waits(&mut self, caller: &Caller, node: Handle) -> bool {

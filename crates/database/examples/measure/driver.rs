@@ -94,7 +94,7 @@ impl<M> Driven<M> {
             .for_each(|done| finish(&mut self.machine, now(), done));
         poll(&mut self.machine, now(), &mut jobs);
         self.longest_turn = self.longest_turn.max(thread_time() - started);
-        for Job { future, heavy } in jobs {
+        for Job { future, heavy, .. } in jobs {
             let (results, runtime) = (self.results.0.clone(), self.runtime.clone());
             let job = async move { _ = results.send(future.await) };
             if heavy {

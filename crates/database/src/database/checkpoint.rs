@@ -30,6 +30,8 @@ pub struct Checkpoints {
     /// The journal's volume at the one in the stored manifest.
     published: u64,
     /// Debt from a predecessor. It throttles nobody, or a long replay would be followed by a long stall.
+    /// Only one predecessor's counts. Or holders that each die before their first checkpoint would each add to the last
+    /// one's allowance, and the journal would have no bound.
     excused: u64,
     /// Rows of the sample that were deleted since the last one began. A few short records can free a great deal.
     pub deleted_samples: u64,
@@ -50,12 +52,17 @@ pub struct Written {
 
 impl Checkpoints {
     /// Nobody has counted the deletions in a predecessor's journal, so that is checkpointed by `inherited_due_at`.
-    pub fn new(latest: Checkpoint, journal_end: Position, inherited_due_at: Instant) -> Checkpoints {
+    pub fn new(
+        latest: Checkpoint,
+        journal_end: Position,
+        excused: u64,
+        inherited_due_at: Instant,
+    ) -> Checkpoints {
         let published = latest.position.volume;
         Checkpoints {
             latest,
             published,
-            excused: journal_end.volume - published,
+            excused,
             deleted_samples: 0,
             due_at: if journal_end.seq > latest.position.seq { inherited_due_at } else { Instant::NEVER },
             writing: None,

@@ -86,6 +86,7 @@ pub struct Database<L: Ledger> {
     /// Of the layer or ledger that was begun last.
     last_id: Id,
     sealed_at: Option<Instant>,
+    quiet_since: Option<Instant>,
     handover: Option<Leaving>,
     /// The journal once had this record, by a witness's account.
     witnessed: Seq,
@@ -139,6 +140,7 @@ pub struct Inheritance<L: Ledger> {
     pub guard: Guard,
     /// Every fence was sealed by then.
     pub fenced_at: Instant,
+    pub quiet_since: Option<Instant>,
     /// The last name of a segment that the takeover may have tried to create.
     pub claim: Id,
 }
@@ -161,6 +163,7 @@ impl<L: Ledger> Database<L> {
             version,
             guard,
             fenced_at,
+            quiet_since,
             claim,
         } = inherited;
         let (at, end) = (chain.at, chain.end.expect("the journal's end was sealed"));
@@ -178,6 +181,7 @@ impl<L: Ledger> Database<L> {
                 || chain.label.is_some_and(|label| label.handover == Some(Handover::NoLeaseLeft)));
         let abandoned = chain.label.map_or(0, |label| label.abandoned)
             + if end.is_abandoned { end.offset - at.offset } else { 0 };
+        let excused = chain.longest_term(checkpoint.position.volume);
         Database {
             witnessed: 0,
             owner: Owner::default(),
@@ -193,6 +197,7 @@ impl<L: Ledger> Database<L> {
             checkpoints: Checkpoints::new(
                 checkpoint,
                 at,
+                excused,
                 end.sealed_at + tuning.tidy_after * garbage::ROUTINE_LISTING,
             ),
             compactions: Compactions::default(),
@@ -203,6 +208,7 @@ impl<L: Ledger> Database<L> {
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
             wards: Wards::default(),
             last_id: Id { epoch: guard.epoch, number: 0 },
+            quiet_since,
             sealed_at: (!no_lease).then_some(end.sealed_at.max(fenced_at)),
             handover: None,
             largest_record: 0,
@@ -325,6 +331,11 @@ impl<L: Ledger> Database<L> {
     /// Any predecessor's lease began before this. `None` if the rank is new, or was handed over.
     pub fn sealed_at(&self) -> Option<Instant> {
         self.sealed_at
+    }
+
+    /// The same or earlier, if it had been following the rank for long enough to tell.
+    pub fn quiet_since(&self) -> Option<Instant> {
+        self.quiet_since.or(self.sealed_at)
     }
 
     /// Ends the lease now, journals all that was committed and a handover, and then halts. Meanwhile it tells the

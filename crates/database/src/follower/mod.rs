@@ -3,11 +3,13 @@
 //! Taking over is tailing with a seal before each read. It is complete when the fences are sealed, the manifest was read
 //! after its seal, and a segment that was read after its seal names no next.
 
+mod quiet;
 mod replay;
 
 use std::ops::Range;
 
 use futures::future::join;
+use quiet::Quiet;
 use rankfs_proto::{Epoch, Instant, RankId, control::Reached, ids::Generation, machine::Job, mark};
 use rankfs_store::{Guard, SharedStore};
 use replay::Replay;
@@ -44,6 +46,9 @@ pub struct Follower<L: Ledger> {
     missing: Option<String>,
     /// The furthest that it has seen the journal come, or has been told of.
     reached: Option<Reached>,
+    quiet: Quiet,
+    /// As they were once it had sealed them.
+    sealed_fences: Option<fences::Guards>,
     backoff: Backoff,
     rest_until: Instant,
     halt: Option<Halt>,
@@ -67,6 +72,9 @@ pub enum Access {
 
 pub enum Finished<L: Ledger> {
     Manifest(Access, Fallible<Option<(Manifest, Guard, u64)>>),
+    /// The same for a takeover, with the sealed fences.
+    Claimed(Fallible<((Manifest, Guard, u64), Option<fences::Guards>)>),
+    Fences(Option<fences::Guards>),
     Ledger(Fallible<L>),
     Stretch(Ticket, Fallible<Stretch<L::Edit>>),
     Merged(Merged),
@@ -94,6 +102,8 @@ impl<L: Ledger> Follower<L> {
             replay: None,
             missing: None,
             reached: None,
+            quiet: Quiet::default(),
+            sealed_fences: None,
             backoff: Backoff::default(),
             rest_until: Instant(0),
             halt: None,
@@ -140,6 +150,10 @@ impl<L: Ledger> Follower<L> {
         if self.claim.is_none() {
             jobs.run(self.rows.recent.merge(&self.tuning), Finished::Merged);
             self.row_cache.touch_more();
+            if replay.chain.has_rested() && self.quiet.start_look(now) {
+                let objects = self.objects.clone();
+                jobs.run(Job::light(async move { fences::guards(&objects).await }), Finished::Fences);
+            }
             self.rows.tables.maintain(now, None);
             while let Some(job) = self.rows.fetcher.next_job(&self.rows.tables, &self.objects, None) {
                 jobs.run(job, Finished::Fetched);
@@ -198,6 +212,9 @@ impl<L: Ledger> Follower<L> {
         assert!(self.is_ready(), "the takeover is not complete");
         let KnownManifest { contents, guard, read_at, .. } = self.manifest.expect("it is ready");
         let (chain, ledger) = self.replay.and_then(Replay::into_parts).expect("it is ready");
+        let claim = self.claim.expect("it is ready");
+        let sealed = chain.sealed_volume().zip(self.sealed_fences);
+        let quiet_since = sealed.and_then(|(volume, fences)| self.quiet.since(claim.epoch, volume, &fences));
         self.rows.forget_jobs();
         let (objects, tuning, rows) = (self.objects, self.tuning, self.rows);
         Database::new(Inheritance {
@@ -216,7 +233,8 @@ impl<L: Ledger> Follower<L> {
             version: contents.version,
             guard,
             fenced_at: read_at,
-            claim: self.claim.expect("it is ready"),
+            quiet_since,
+            claim,
         })
     }
 
@@ -232,9 +250,9 @@ impl<L: Ledger> Follower<L> {
                     let fenced = fences::seal_all(&objects, first_segment.epoch);
                     let (claimed, fenced) =
                         join(Manifest::claim(&objects, first_segment, has_served), fenced).await;
-                    claimed.and_then(|claimed| fenced.map(|()| Some(claimed)))
+                    claimed.and_then(|claimed| fenced.map(|fences| (claimed, fences)))
                 });
-                jobs.run(job, |result| Finished::Manifest(Access::Sealed, result));
+                jobs.run(job, Finished::Claimed);
             }
             return;
         }
@@ -262,6 +280,15 @@ impl<L: Ledger> Follower<L> {
                     None => self.rest_until = now + self.tuning.tail_every,
                 }
             }
+            (Finished::Claimed(result), _) => {
+                self.sealed_fences = result.as_ref().ok().and_then(|(_, fences)| fences.clone());
+                self.absorb(
+                    now,
+                    Finished::Manifest(Access::Sealed, result.map(|(claimed, _)| Some(claimed))),
+                )?;
+            }
+            (Finished::Fences(_), _) if self.claim.is_some() => {}
+            (Finished::Fences(guards), _) => self.quiet.see_fences(now, guards),
             (Finished::Ledger(result), Some(replay)) => replay.ledger_returned(result)?,
             (Finished::Stretch(ticket, result), Some(replay)) => {
                 replay.chain.deliver(ticket, result);
@@ -313,6 +340,7 @@ impl<L: Ledger> Follower<L> {
             let seen =
                 replay.chain.label.map(|label| Reached { epoch: label.epoch, seq: replay.chain.at.seq });
             self.reached = self.reached.max(seen);
+            self.quiet.see_journal(now, replay.chain.at.volume);
             if stretch.cuts_earlier {
                 self.start_afresh();
             } else {
@@ -337,6 +365,7 @@ impl<L: Ledger> Follower<L> {
     /// Forgets all but the cache.
     fn start_afresh(&mut self) {
         self.owner = Owner::default();
+        self.quiet = Quiet::default();
         (self.manifest, self.reading_manifest) = (None, None);
         self.rows.trash.put((self.replay.take(), std::mem::take(&mut self.rows.recent)));
         self.rows.forget_jobs();

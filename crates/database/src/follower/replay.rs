@@ -26,7 +26,7 @@ pub struct Replay<L: Ledger> {
     pub chain: Chain<L::Edit>,
     stored: StoredLedger,
     ledger: Whereabouts<L>,
-    edits: Vec<Vec<L::Edit>>,
+    edits: Vec<Vec<Vec<L::Edit>>>,
 }
 
 enum Whereabouts<L> {
@@ -49,25 +49,27 @@ impl<L: Ledger> Replay<L> {
         tuning: &Tuning,
         jobs: &mut Jobs<L>,
     ) {
+        let is_pressing = seal.is_some();
         match std::mem::replace(&mut self.ledger, Whereabouts::InJob) {
             Whereabouts::InStore => {
                 let (stored, objects) = (self.stored, objects.clone());
-                jobs.run(Job::heavy(async move { stored.read(&objects).await }), Finished::Ledger);
+                let read = Job::heavy(async move { stored.read(&objects).await });
+                jobs.run(Job { is_pressing, ..read }, Finished::Ledger);
             }
             Whereabouts::Here(mut ledger) if !self.edits.is_empty() => {
                 let edits = std::mem::take(&mut self.edits);
                 let apply = async move {
-                    edits.into_iter().flatten().for_each(|edit| ledger.apply(edit));
+                    edits.into_iter().flatten().flatten().for_each(|edit| ledger.apply(edit));
                     Ok(ledger)
                 };
-                jobs.run(Job::heavy(apply), Finished::Ledger);
+                jobs.run(Job { is_pressing, ..Job::heavy(apply) }, Finished::Ledger);
             }
             unchanged => self.ledger = unchanged,
         }
         while self.edits.len() < MAX_WAITING_STRETCHES
             && let Some((ticket, job)) = self.chain.next_read(now, seal, objects, tuning)
         {
-            jobs.run(job, move |result| Finished::Stretch(ticket, result));
+            jobs.run(Job { is_pressing, ..job }, move |result| Finished::Stretch(ticket, result));
         }
     }
 

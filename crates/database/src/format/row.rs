@@ -61,7 +61,11 @@ pub fn successor(key: &[u8]) -> Key {
 /// The first `N` bytes, padded with zeros. Where two of these differ, they order as the keys do.
 #[inline]
 pub fn head<const N: usize>(key: &[u8]) -> [u8; N] {
-    key.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|i| key.get(i).copied().unwrap_or(0)))
+    key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; N];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    })
 }
 
 pub fn put_length(out: &mut Vec<u8>, mut length: usize) {

@@ -1,7 +1,7 @@
 //! Follows the chain of segments. When it is behind, it guesses the next names and reads them in parallel;
 //! a guess is used only once the segment before it has named it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rankfs_proto::{Epoch, Instant, machine::Job, mark};
 use serde::de::DeserializeOwned;
@@ -19,7 +19,8 @@ use crate::{
 
 /// A new follower has a few segments to read as a rule.
 const FIRST_PARALLEL_READS: usize = 4;
-const MAX_PARALLEL_READS: usize = 12;
+/// More than a server has threads for a replay, since some wait for the store and some for their turn to be applied.
+const MAX_PARALLEL_READS: usize = 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Ticket(u64);
@@ -30,6 +31,8 @@ pub struct Chain<N> {
     pub segments: Vec<Id>,
     /// Of the last frame read.
     pub label: Option<Label>,
+    /// The volume at which each writer has left off. A stretch counts for the last that wrote in it.
+    terms: BTreeMap<Epoch, u64>,
     reads: VecDeque<Read<N>>,
     /// Doubles with each segment that turns out to be complete.
     width: usize,
@@ -65,6 +68,7 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
             at,
             segments,
             label: None,
+            terms: BTreeMap::new(),
             reads,
             width: FIRST_PARALLEL_READS,
             tickets: 0,
@@ -86,6 +90,18 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
     /// The journal's volume up to its sealed end, with any tail that is to be cut.
     pub fn sealed_volume(&self) -> Option<u64> {
         self.end.map(|end| self.at.volume + end.offset - self.at.offset)
+    }
+
+    /// The most that any one holder has written after the volume `since`.
+    pub fn longest_term(&self, since: u64) -> u64 {
+        let ends = self.terms.values().map(|end| since.max(*end));
+        [since]
+            .into_iter()
+            .chain(ends.clone())
+            .zip(ends)
+            .map(|(start, end)| end.saturating_sub(start))
+            .max()
+            .unwrap_or(0)
     }
 
     /// Stops resting, and stops waiting for reads that cannot find the sealed end.
@@ -166,6 +182,7 @@ impl<N: DeserializeOwned + Send + 'static> Chain<N> {
         self.at.advance(stretch.end, last.next);
         self.segments.extend(last.next);
         self.label = Some(last);
+        self.terms.insert(last.epoch, self.at.volume);
         Ok(stretch)
     }
 }

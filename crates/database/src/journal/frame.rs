@@ -98,12 +98,12 @@ pub fn visit<'a, N: DeserializeOwned>(
     let (mut rest, mut whole) = (records, true);
     while let Some((&tag, after)) = rest.split_first() {
         (rest, whole) = (after, tag == END);
-        visit(match tag {
-            END => Item::EndOfRecord,
-            ROW => Item::Row(Row::take(&mut rest)?),
-            EDIT => Item::Edit(format::take(&mut rest)?),
+        match tag {
+            END => visit(Item::EndOfRecord),
+            ROW => visit(Item::Row(Row::take(&mut rest)?)),
+            EDIT => visit(Item::Edit(format::take(&mut rest)?)),
             _ => return Err(Flaw::Malformed),
-        });
+        }
     }
     if whole { Ok(()) } else { Err(Flaw::Malformed) }
 }

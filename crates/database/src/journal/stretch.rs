@@ -14,6 +14,8 @@ use crate::{
     objects::{Id, Object, Objects},
 };
 
+const EDITS_PER_BATCH: usize = 128;
+
 #[derive(Clone, Copy)]
 pub struct Request {
     pub segment: Id,
@@ -28,7 +30,8 @@ pub struct Stretch<N> {
     pub labels: Option<(Label, Label)>,
     pub records: u64,
     pub rows: Option<Run>,
-    pub edits: Vec<N>,
+    /// In batches, since one vector would be copied each time that it grew, and edits are large.
+    pub edits: Vec<Vec<N>>,
     /// Where the sound frames end, and where the segment does. A tail that is to be cut lies between.
     pub end: u64,
     pub position: u64,
@@ -85,7 +88,7 @@ pub fn digest<N: DeserializeOwned>(
     let Frames { sound, end, rot, cuts_earlier } = frames;
     let labels = sound.first().zip(sound.last()).map(|(first, last)| (first.label, last.label));
     let first: Seq = labels.map_or(0, |(first, _)| first.after);
-    let (mut rows, mut edits, mut records) = (Vec::new(), Vec::new(), 0);
+    let (mut rows, mut edits, mut records) = (Vec::new(), Vec::<Vec<N>>::new(), 0);
     for frame in &sound {
         let in_order = first.checked_add(records) == Some(frame.label.after);
         let outlives_segment = frame.label.next.is_some() && frame.end < position;
@@ -94,7 +97,12 @@ pub fn digest<N: DeserializeOwned>(
         }
         let visited = frame.visit(|item| match item {
             Item::Row(row) => rows.push(row),
-            Item::Edit(edit) => edits.push(edit),
+            Item::Edit(edit) => {
+                if edits.last().is_none_or(|batch| batch.len() == EDITS_PER_BATCH) {
+                    edits.push(Vec::with_capacity(EDITS_PER_BATCH));
+                }
+                edits.last_mut().expect("there is a batch with room").push(edit)
+            }
             Item::EndOfRecord => records += 1,
         });
         visited.map_err(|flaw| flaw.at(name, frame.offset))?;

@@ -6,6 +6,7 @@
 mod memtable;
 mod row_cache;
 mod run;
+mod sort;
 
 use std::sync::Arc;
 

@@ -1,9 +1,10 @@
 //! Sorted rows in memory, at about the size that they have in the journal.
 
+use super::sort::latest_in_order;
 use crate::format::{
     block::{Block, BlockBuilder},
     filter::{Filter, Hashed},
-    row::{Row, head},
+    row::Row,
 };
 
 pub struct Run {
@@ -35,13 +36,7 @@ impl Run {
 
     /// From rows in the order of their writing.
     pub fn from_history(rows: &[Row], block_bytes: usize) -> Run {
-        let sort_key = |(age, row): (usize, &Row)| (u128::from_be_bytes(head(row.key)), age);
-        let mut order: Vec<(u128, usize)> = rows.iter().enumerate().map(sort_key).collect();
-        order.sort_unstable_by(|a, b| {
-            a.0.cmp(&b.0).then_with(|| rows[a.1].key.cmp(rows[b.1].key)).then(b.1.cmp(&a.1))
-        });
-        order.dedup_by(|a, b| a.0 == b.0 && rows[a.1].key == rows[b.1].key);
-        Run::from_sorted(order.iter().map(|(_, age)| rows[*age]), block_bytes)
+        Run::from_sorted(latest_in_order(rows).into_iter(), block_bytes)
     }
 
     pub fn bytes(&self) -> usize {

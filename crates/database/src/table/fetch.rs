@@ -126,7 +126,7 @@ impl Fetcher {
                 let contents = objects.as_holder(holder.unwrap_or(Epoch::MAX), contents).await;
                 Fetched { cold, contents }
             });
-            return Some(Job { future, heavy });
+            return Some(Job { future, heavy, is_pressing: false });
         }
         None
     }

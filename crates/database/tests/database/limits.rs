@@ -39,9 +39,9 @@ fn a_warm_takeover_takes_a_handful_of_operations_and_a_cold_one_reads_no_table()
     world.run(300);
     world.log.clear();
     world.take_over(standby);
-    // The fences are sealed side by side with the manifest.
+    // The fences are sealed and read side by side with the manifest.
     let fences = world.log.iter().filter(|(_, _, name, _)| name.contains("fence")).count();
-    assert!(fences <= 8 && world.log.len() - fences <= 5, "{:?}", world.log);
+    assert!(fences <= 16 && world.log.len() - fences <= 5, "{:?}", world.log);
     let cold = world.cold_takeover();
     assert_eq!(table_reads(&world, cold), 0);
     assert!(world.log.iter().all(|(_, verb, ..)| *verb != "list"));
@@ -280,4 +280,27 @@ fn rows_that_come_and_go_leave_nothing_for_a_scan_to_step_over() {
         world.toggle(holder, numbered(number));
     }
     assert_eq!(world.database(holder).scan(&[1], &[2], |_, _| panic!("these are all deleted")), Ok(None));
+}
+
+#[test]
+fn holders_that_each_die_before_their_first_checkpoint_do_not_lengthen_the_journal_for_ever() {
+    let mut world = World::new(1, Tuning { checkpoint_bytes: 6000, ..Tuning::tiny() });
+    world.hanging = Some(("create", "ledger".into()));
+    let mut numbers = 0..;
+    for term in 0..12 {
+        let holder = world.cold_takeover();
+        assert!(term != 1 || !world.database(holder).throttled(), "the first successor has room");
+        while !world.database(holder).throttled() {
+            world.commit(holder, vec![(numbered(numbers.next().unwrap()), Some([7; 100][..].into()))]);
+            world.sync(holder);
+            world.run(10);
+        }
+        let length = world.database(holder).sizes().journal_bytes;
+        assert!((4 * 6000..11 * 6000).contains(&length), "{length} bytes in term {term}");
+        world.kill(holder);
+    }
+    world.hanging = None;
+    let holder = world.cold_takeover();
+    fill(&mut world, holder, 0..10, None);
+    world.check_everything(holder);
 }

@@ -91,13 +91,17 @@ impl Pings {
         self.wanted = wanted;
     }
 
+    fn awake_at(&self, now: Instant) -> Duration {
+        self.awake + (now - self.polled).min(2 * TICK)
+    }
+
     fn interval(&self) -> Duration {
         TICK.max(Duration::from_secs(self.wanted.len() as u64) / MAX_PINGS_PER_SECOND)
     }
 
     /// Returns those to ping now. They are all pinged together, so those of one rack fall silent together.
     pub fn poll(&mut self, now: Instant) -> Vec<OsdId> {
-        self.awake += (now - self.polled).min(2 * TICK);
+        self.awake = self.awake_at(now);
         self.polled = now;
         if now < self.next {
             return Vec::new();
@@ -114,12 +118,13 @@ impl Pings {
     }
 
     pub fn finish(&mut self, now: Instant, osd: OsdId, is_answered: bool) {
+        let awake = self.awake_at(now);
         let pinged = self.osds.get_mut(&osd).expect("no OSD is forgotten");
-        let Some(Ping { sent, .. }) = pinged.open.take().filter(|_| is_answered) else { return };
+        let Some(Ping { sent, sent_after }) = pinged.open.take().filter(|_| is_answered) else { return };
         pinged.answered = Some(sent);
         // A longer delay was an outage, and must not slow the verdicts that follow.
-        if (pinged.delay_of_late(now)..LONGEST_SILENCE).contains(&(now - sent)) {
-            pinged.worst_delay = (now - sent, now);
+        if (pinged.delay_of_late(now)..LONGEST_SILENCE).contains(&(awake - sent_after)) {
+            pinged.worst_delay = (awake - sent_after, now);
         }
     }
 

@@ -315,6 +315,19 @@ fn while_most_osds_are_late_each_gets_longer() {
 }
 
 #[test]
+fn a_monitors_own_pause_does_not_make_the_osds_look_late() {
+    let mut world = World::new();
+    // So that pings are open as it stops.
+    world.cut(0..OSDS, 1..2, 1000);
+    world.run(100);
+    world.nodes[1].paused_until = world.now + millis(3000);
+    world.run(5000);
+    world.silence(0..3, 9000);
+    world.nodes[0].paused_until = Instant::NEVER;
+    assert_eq!(world.run(1800), [0, 1, 2]);
+}
+
+#[test]
 fn monitors_on_one_host_judge_only_its_own_osds() {
     let mut world = World::with_monitors(["rack0:1", "rack0:2", "rack0:3"]);
     world.silence(4..5, 3000);

@@ -231,6 +231,7 @@ impl World {
                 ),
                 Effect::Send { conn, message } => self.send((node, conn), message),
                 Effect::Close { conn } => self.close((node, conn)),
+                Effect::Delegate { .. } => {}
                 Effect::Run(job) => self.monitors.get_mut(&index).unwrap().jobs.push(job),
             }
         }

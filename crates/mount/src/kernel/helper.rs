@@ -71,6 +71,8 @@ const OUTWAIT: &str = "outwait";
 const NO_ATTRIBUTE: &str = "system.rankfs.none";
 const FSYNC: &str = "fsync";
 const WALK: &str = "walk";
+/// Also the name of the thread that does it.
+const OPEN_AGAIN: &str = "open-again";
 const DIRTY: &str = "dirty";
 const SYNC: &str = "sync";
 /// An offset follows it.
@@ -131,6 +133,17 @@ impl Kernel {
     pub fn is_the_helper(&self, thread: u32) -> bool {
         let pid = self.helper.running.lock().as_ref().map(|running| running.pid.as_raw_nonzero());
         pid.is_some_and(|pid| Path::new(&format!("/proc/{pid}/task/{thread}")).exists())
+    }
+
+    /// Has the helper open a directory, and from there this name, for a [recall](crate::loans).
+    pub async fn open_again(&self, dir: PathBuf, name: &[u8]) {
+        _ = self.helper.send(OPEN_AGAIN, &hexadecimal(&dir.join(std::ffi::OsStr::from_bytes(name)))).await;
+    }
+
+    pub fn is_opening_again(&self, thread: u32) -> bool {
+        self.is_the_helper(thread)
+            && std::fs::read_to_string(format!("/proc/{thread}/comm"))
+                .is_ok_and(|name| name.trim() == OPEN_AGAIN)
     }
 
     pub fn is_helpers_opening(&self, thread: u32, flags: i32) -> bool {
@@ -261,11 +274,7 @@ impl Helper {
 
     /// Starts a walk from the mount's top, as `touch` does.
     pub fn walk(&self, path: PathBuf) -> impl Future<Output = io::Result<()>> + use<> {
-        self.send(
-            WALK,
-            &path.as_os_str().as_bytes().iter().map(|byte| format!("{byte:02x}")).collect::<String>(),
-        )
-        .map_ok(drop)
+        self.send(WALK, &hexadecimal(&path)).map_ok(drop)
     }
 
     /// The same for a look-up that needs this directory's lock.
@@ -357,6 +366,21 @@ pub(super) fn is_look_up((dir, name): Place) -> bool {
 
 fn directory_name(secret: i64) -> String {
     format!(".rankfs-{secret:x}")
+}
+
+fn hexadecimal(path: &Path) -> String {
+    path.as_os_str().as_bytes().iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn open_again(top: &Path, path: &Path) -> rustix::io::Result<()> {
+    let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let step =
+        |from, to: &Path| openat2(from, to, flags, mode, ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV);
+    let mut dir = open(top, flags, mode)?;
+    if let Some(parent) = path.parent().filter(|parent| parent != &Path::new("")) {
+        dir = step(dir, parent)?;
+    }
+    step(dir, path.file_name().unwrap_or_default().as_ref()).map(drop)
 }
 
 fn path_from_hexadecimal(digits: &str) -> PathBuf {
@@ -456,7 +480,11 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 kernels_size(path.as_ref(), AtFlags::empty())
             })
         };
+        let again = (errand == OPEN_AGAIN).then(|| path_from_hexadecimal(id));
         let run_at = move |top: &Path| {
+            if let Some(path) = &again {
+                return open_again(top, path).map(|()| 0);
+            }
             if let Some(path) = &walk {
                 let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
                 return openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS)
@@ -496,7 +524,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             });
             answer(&own_serial, outcome.unwrap_or_else(|errno| -i64::from(errno.raw_os_error())));
         };
-        if thread::Builder::new().spawn(touch).is_err() {
+        if thread::Builder::new().name(errand.into()).spawn(touch).is_err() {
             answer(serial, -i64::from(libc::EAGAIN));
         }
     }

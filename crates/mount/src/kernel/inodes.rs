@@ -16,6 +16,7 @@ use super::{
     pages,
     permissions::Permissions,
     programs::Programs,
+    starts::Start,
     truncations::Truncations,
 };
 
@@ -85,6 +86,7 @@ pub(super) struct Known {
     pub truncations: Truncations,
     pub programs: Programs,
     pub links: Links,
+    pub start: Start,
     pub permissions: Permissions,
     pub sealed: Option<Arc<SealedNode>>,
     /// The sealed tree that it is known to lie in.
@@ -145,12 +147,16 @@ impl Kernel {
                 if node == Node::Shared { self.id(handle.ino) } else { directories.spare_id() }
             }
         };
+        let has_moved = core.kind == Kind::Directory && self.inodes.with(id, |known| known.found_as.0 != dir);
         let counts = if node == Node::StandIn {
             Counts::default()
         } else {
             self.inodes.count(id, found_as, handle, core, counts)
         };
         drop(directories);
+        if has_moved {
+            self.note_new_parent(id, dir);
+        }
         self.offer_size(id, size, is_helpers_look_up);
         self.prune(id);
         (id, self.counts_to_keep(dir, id, counts))
@@ -179,6 +185,9 @@ impl Kernel {
             };
             if directories.position(id).is_some() {
                 self.last_occupants.note(old.clone(), id);
+                if old.0 != place.0 {
+                    self.note_new_parent(id, place.0);
+                }
             }
             self.inodes.with(id, |known| known.note_other_place(place.clone()));
             directories.rename(id, place.clone());
@@ -382,6 +391,7 @@ impl Inodes {
             truncations: Truncations::default(),
             programs: Programs::default(),
             links: Links::default(),
+            start: Start::default(),
             permissions: Permissions::new(&core),
             sealed: None,
             tree: None,

@@ -35,6 +35,7 @@ mod programs;
 mod sealed;
 mod stale;
 mod stand_ins;
+mod starts;
 mod truncations;
 mod unlinked;
 mod unseen;
@@ -68,7 +69,9 @@ pub use self::{
     directories::Position,
     helper::{DIRECTORY as HELPER_DIRECTORY, HELPER_COMMAND, HelperLookup, run_helper},
     moves::alias_of,
-    pages::{FMODE_EXEC, Opening, PATIENCE_UNDER_A_LOCK, PageCache, Pages, Placement},
+    pages::{
+        DROPS_WAIT_FOR_WRITE_BACKS, FMODE_EXEC, Opening, PATIENCE_UNDER_A_LOCK, PageCache, Pages, Placement,
+    },
     programs::{PrivilegedProgram, Privileges},
     sealed::{Role, SealedNode, Tree},
 };

@@ -122,6 +122,13 @@ impl Kernel {
         }
     }
 
+    /// The same, but from Linux 6.2 on the entry stays, and only has to be looked up again.
+    pub fn expire_name(&self, (dir, name): Place) {
+        if self.waiting_notifier().is_some_and(|it| it.expire_entry(dir, OsStr::from_bytes(name)).is_err()) {
+            self.drop_name((dir, name));
+        }
+    }
+
     pub fn has_dropped(&self, id: INodeNo) -> bool {
         self.inodes.directories.lock().moves.get(&id).is_some_and(|moves| moves.is_dropped)
     }

@@ -28,12 +28,13 @@ impl Call {
     pub async fn get_acl(self, id: INodeNo, which: Which, room: u32) -> Result<MaybeAcl> {
         let Shared { client, kernel, .. } = &*self.mount;
         let sealed = kernel.sealed(id);
-        if self.mount.kernel_checks_acls && sealed.is_none() {
+        if self.mount.kernel_checks_acls && sealed.is_none() && !kernel.has_lent_attributes(id) {
             kernel.forbid_keeping_acl(id, self.pid).await;
         }
         let core = match sealed {
             _ if id == HELPER_DIRECTORY => return Ok(MaybeAcl(None)),
             Some(node) => node.attr.core.clone(),
+            None if self.recall().is_some() => kernel.last_core(id).ok_or(Errno::Stale)?,
             None => match client.core(&self.caller, self.handle(id)?).await.map_err(Errno::from) {
                 // The check began with a request for the attributes. If that let a purged inode pass, so must this.
                 Err(Errno::Stale) if client.snapshot().is_none() => {

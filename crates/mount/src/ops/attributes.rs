@@ -162,6 +162,9 @@ impl Call {
     pub async fn statfs(self) -> Result<StatFs> {
         // This may connect to the data pool, which starts threads. So it goes on as a task, and not on a follower's thread.
         tokio::task::yield_now().await;
+        if let Some(loans) = &self.mount.loans {
+            loans.note_statfs(self.pid).await;
+        }
         Ok(self.mount.client.statfs(&self.caller).await?)
     }
 

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use crate::{
     kernel::HELPER_DIRECTORY,
+    loans::Loans,
     process,
     serve::{Call, Result, Shared},
 };
@@ -24,9 +25,40 @@ pub(super) const CHECK: &str = "fuse_permission";
 const WALK: &str = "link_path_walk";
 
 impl Call {
-    /// For any GETATTR. None makes the kernel begin its walk again.
-    pub async fn getattr_or_check(
+    /// The mount's loans, if this request is the helper's, for a recall.
+    pub fn recall(&self) -> Option<&Loans> {
+        self.mount.loans.as_deref().filter(|loans| loans.is_recalling(self.pid))
+    }
+
+    /// For any GETATTR. Says too whether the kernel may keep the answer.
+    pub async fn getattr_or_lend(
         self,
+        id: INodeNo,
+        file: Option<FileHandle>,
+        is_within_a_walk: bool,
+    ) -> Result<(Option<Attr>, bool)> {
+        let Shared { kernel, loans, .. } = &*self.mount;
+        let Some(loans) = loans.as_ref().filter(|_| id != HELPER_DIRECTORY && kernel.directory(id).is_some())
+        else {
+            return Ok((self.getattr_or_check(id, file, is_within_a_walk).await?, false));
+        };
+        if loans.is_recalling(self.pid) {
+            return Ok((loans.answer_recalls_check(self.pid, id), false));
+        }
+        loans.begin_check(self.pid, self.caller.uid, id).await;
+        let is_in_place = is_within_a_walk || id == INodeNo::ROOT || loans.vouches_for_way_to(id);
+        let attr = self.getattr_or_check(id, file, is_in_place).await?;
+        // A check of those others may need our word.
+        let lendable = attr
+            .as_ref()
+            .filter(|it| !it.core.seal.has_marks() && !self.mount.hides_acl_from_kernel(&it.core));
+        let is_lent = loans.end_check(self.pid, id, lendable).await;
+        Ok((attr, is_lent))
+    }
+
+    /// None makes the kernel begin its walk again.
+    async fn getattr_or_check(
+        &self,
         id: INodeNo,
         file: Option<FileHandle>,
         is_within_a_walk: bool,

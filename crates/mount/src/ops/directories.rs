@@ -17,6 +17,8 @@ pub struct OpenDirectory {
     directory: tokio::sync::Mutex<Directory>,
     watched: Mutex<Option<Arc<Watched>>>,
     moves_atime: bool,
+    /// Walks may begin there only until it is closed.
+    is_brief_start: bool,
 }
 
 /// Each user's share of the memory for open directories.
@@ -43,12 +45,16 @@ impl Call {
         Ok(OpenDirectory {
             directory,
             moves_atime,
+            is_brief_start: self.mount.loans.as_ref().is_some_and(|loans| loans.note_opening(id, flags)),
             watched: self.watch_directory(self.handle(id)?, flags).into(),
         })
     }
 
     pub async fn releasedir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
-        if self.mount.open_directories.remove(dir).is_ok() {
+        if let Ok(open) = self.mount.open_directories.remove(dir) {
+            if open.is_brief_start {
+                self.mount.kernel.count_listings(id, -1);
+            }
             self.mount.kernel.note_directory_release(id);
         }
         Ok(())

@@ -19,7 +19,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{OpenFile, locks::Closers, open_files::Group, shared_memory::MemoryUse};
+use super::{
+    OpenFile,
+    locks::Closers,
+    open_files::Group,
+    shared_memory::MemoryUse,
+    unmapped_jobs::{JobWatch, Stores},
+};
 use crate::{
     jobs::{self, Process, Tenure, Writing},
     process,
@@ -46,6 +52,7 @@ pub(super) struct Locking {
     pub opener_uid: u32,
     pub closers: Mutex<Closers>,
     pub memory: MemoryUse,
+    pub job: JobWatch,
     pub is_readable: bool,
     pub(super) is_writable: bool,
     /// Who opened it, if it can have a mapping that writes.
@@ -61,6 +68,7 @@ impl Locking {
             opener_uid: opener.caller.uid,
             closers: Mutex::default(),
             memory: MemoryUse::default(),
+            job: JobWatch::default(),
             is_readable: access.read,
             is_writable: access.write,
             mapper: (access.read && access.write).then(|| opener.process()),
@@ -144,11 +152,15 @@ impl Job for Leaving {
         let caller = Some(self.call.process()).filter(|caller| caller.id().is_some());
         let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).chain(caller.clone()).collect();
         // Stores through a mapping are in the kernel alone.
-        let write_backs = mount.mapped_by(&holders).await.into_iter().map(async |id| {
-            mount.kernel.write_back_unlocked(id).await?;
-            self.call.hand_over_stores(id).await
-        });
-        let written_back: Result<()> = join_all(write_backs).await.into_iter().collect();
+        let (open, mut written_back) = (&self.locks.open, Ok(()));
+        if let Stores::Possible(seen) = mount.stores_of_job(open, &holders).await {
+            let write_backs = mount.mapped_by(&holders).await.into_iter().map(async |id| {
+                mount.kernel.write_back_unlocked(id).await?;
+                self.call.hand_over_stores(id).await
+            });
+            written_back = join_all(write_backs).await.into_iter().collect();
+            open.locking.job.note(seen.filter(|_| written_back.is_ok()));
+        }
 
         let since = tenures.iter().map(|tenure| tenure.since).min();
         let is_under_lock = |writing: &Writing| since.is_some_and(|since| since <= writing.last_at);
@@ -270,7 +282,12 @@ impl Call {
 }
 
 impl Locking {
-    fn was_opened_to_store_by(&self, holders: &[Process]) -> bool {
+    /// Whether that process opened it to store to, and nobody has closed a descriptor of it.
+    pub fn is_only_of(&self, pid: u32) -> bool {
+        self.mapper.as_ref().is_some_and(|mapper| mapper.id() == Some(pid)) && self.closers.lock().is_empty()
+    }
+
+    pub fn was_opened_to_store_by(&self, holders: &[Process]) -> bool {
         self.mapper.as_ref().is_some_and(|mapper| holders.iter().any(|holder| mapper.is_in_job_of(holder)))
     }
 }

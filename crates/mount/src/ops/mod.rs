@@ -17,6 +17,7 @@ mod names;
 mod open_files;
 mod removals;
 mod shared_memory;
+mod unmapped_jobs;
 mod writes;
 
 pub use attributes::Xattr;

@@ -57,6 +57,9 @@ impl Call {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::Invalid),
         };
+        if let Some(loans) = &self.mount.loans {
+            loans.check_not_lent(&from).and(loans.check_not_lent(&to))?;
+        }
         self.mount.kernel.note_no_rename_into(from.0);
         self.mount.kernel.note_no_rename_into(to.0);
         let (from_name, to_name) =

@@ -10,6 +10,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use rankfs_client::Read;
 use rankfs_proto::Errno;
 
 use super::{OpenFile, contents::How};
@@ -138,7 +139,10 @@ impl Call {
         // follows bytes which have an offset and are not committed: those would cover another client's append anyway.
         let file = open.file.handle();
         let matters = if has_flag { may_be_cut(offset, how, data) } else { writes.has_used_flags };
+        // A shared log's core is seldom cached, and would only show that the kernel's end is out of date.
+        let is_cached = || self.mount.client.cached(&self.caller, &Read::Core { node: file }).is_some();
         if !matters
+            && (!has_flag || is_cached())
             && let Ok(core) = self.mount.client.core(&self.caller, file).await
             && self.mount.files.core_with_own_writes(file.ino, core.clone()).size == offset
             && (has_flag || core.size < offset)

@@ -16,6 +16,10 @@ use super::{Mapping, field, read, read_shared_mappings};
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
 const MAX_KEPT: usize = 256;
 
+pub fn threads(pid: u32) -> Option<Vec<u32>> {
+    numbers_in(pid, "task")
+}
+
 /// Those of all its threads.
 pub fn children(pid: u32) -> Vec<u32> {
     let threads = numbers_in(pid, "task").unwrap_or_default();

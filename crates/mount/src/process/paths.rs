@@ -51,14 +51,18 @@ pub async fn names_a_directory(pid: u32) -> bool {
 
 /// Its number and arguments. None for a program of 32 bits, which has other numbers.
 async fn call_of(pid: u32) -> Option<(libc::c_long, [u64; 4])> {
-    let call = waiting_call(pid).await.filter(|call| stack_of(call) > Some(u32::MAX.into()))?;
+    parse_call(&waiting_call(pid).await?)
+}
+
+pub(super) fn parse_call(call: &str) -> Option<(libc::c_long, [u64; 4])> {
+    stack_of(call).filter(|&stack| stack > u32::MAX.into())?;
     let mut words = call.split_whitespace();
     let number = words.next()?.parse().ok()?;
     let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
     Some((number, [next()?, next()?, next()?, next()?]))
 }
 
-async fn path_at(pid: u32, address: u64) -> Option<Vec<u8>> {
+pub(super) async fn path_at(pid: u32, address: u64) -> Option<Vec<u8>> {
     let read = move || {
         // The read ends early at memory that is not there.
         let mut bytes = vec![0; libc::PATH_MAX as usize];

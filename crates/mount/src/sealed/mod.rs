@@ -14,7 +14,7 @@ mod listings;
 mod names;
 mod trees;
 
-use std::{sync::OnceLock, time::Duration};
+use std::sync::OnceLock;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
@@ -26,7 +26,6 @@ use self::{
     trees::{AboveRoot, Trees},
 };
 
-const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
 /// What the kernel names as the opening if it has made none, or if we have kept nothing for it.
 pub const NO_OPENING: FileHandle = FileHandle(0);
 

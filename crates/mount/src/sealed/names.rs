@@ -3,15 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use fuser::{INodeNo, ReplyAttr, ReplyEntry};
+use rankfs_client::Step;
 use rankfs_proto::{
-    Attr, Core, Counts, Errno, Handle, Kind, Name,
+    Attr, Core, Counts, Entry, Errno, Handle, Kind, Name,
     access::{WRITE, is_searchable_by_all},
     seal::Seal,
 };
 
-use super::FOR_GOOD;
 use crate::{
-    answer::{Answer, GENERATION, NO_CACHING, remember},
+    answer::{Answer, FOR_GOOD, GENERATION, NO_CACHING, remember},
     convert,
     kernel::{Found, Node, Role, SealedNode},
     ops::OldName,
@@ -33,6 +33,12 @@ pub enum Lookup {
 impl Call {
     /// A look-up in any directory.
     pub async fn find(self, dir: INodeNo, name: Name) -> Result<Lookup> {
+        if let Some(loans) = self.recall() {
+            return Ok(loans
+                .answer_recalls_look_up(self.pid, (dir, name))
+                .await
+                .map_or(Lookup::Interrupted, Lookup::Ordinary));
+        }
         self.restore_what_it_dropped((dir, &name));
         if let Some(found) = self.find_by_alias(dir, &name).await? {
             return Ok(Lookup::Ordinary(found));
@@ -158,11 +164,23 @@ impl Shared {
 /// With the thread that asked.
 impl Answer<(u32, Lookup)> for ReplyEntry {
     fn answer(self, mount: &Shared, (pid, lookup): (u32, Lookup)) {
+        if !matches!(&lookup, Lookup::Ordinary(found) if found.core.kind == Kind::File) {
+            mount.loans.iter().for_each(|loans| loans.review());
+        }
         match lookup {
             Lookup::Ordinary(found) => {
+                let Found { handle, ref core, node, .. } = found;
+                let lendable =
+                    (core.kind == Kind::Directory && node == Node::Shared && core.seal == Seal::None)
+                        .then(|| Step { entry: Entry { handle, kind: core.kind }, core: core.clone() });
                 let (place, attr) = ((found.dir, found.name.clone()), remember(mount, found));
-                mount.kernel.note_given(pid, place, attr.ino);
-                self.entry(&NO_CACHING, &attr, GENERATION)
+                mount.kernel.note_given(pid, place.clone(), attr.ino);
+                let answer =
+                    |is_lent| self.entry_with_ttls(&NO_CACHING, &kept_if(is_lent), &attr, GENERATION);
+                match mount.loans.as_ref().zip(lendable) {
+                    Some((loans, step)) => loans.answer_look_up(pid, place, (attr.ino, step), answer),
+                    None => answer(false),
+                }
             }
             Lookup::Permanent(found) => {
                 self.entry_with_ttls(&NO_CACHING, &FOR_GOOD, &remember(mount, found), GENERATION)

@@ -24,6 +24,8 @@ pub struct Survey {
     requests_per_s: u64,
     /// How many requests a second each cooler rank should get.
     offers: Vec<(RankId, u64)>,
+    /// Ranks that have lately given work away.
+    givers: Vec<RankId>,
     /// The directories to read, lowest first, each with the samples that were taken in it.
     unread: VecDeque<(Ino, u64)>,
     tree: Tree,
@@ -47,15 +49,22 @@ struct Branch {
     parent: Option<Ino>,
     children: Vec<Ino>,
     pinned: bool,
+    /// It has been on these ranks, and must not go back yet.
+    has_left: Vec<RankId>,
 }
 
 impl Survey {
-    pub fn new(samples: Vec<Ino>, requests_per_s: u64, offers: Vec<(RankId, u64)>) -> Survey {
+    pub fn new(
+        samples: Vec<Ino>,
+        requests_per_s: u64,
+        offers: Vec<(RankId, u64)>,
+        givers: Vec<RankId>,
+    ) -> Survey {
         let mut counts = BTreeMap::new();
         samples.iter().for_each(|&dir| *counts.entry(dir).or_default() += 1);
         let (tree, hottest, unnamed, moves) = Default::default();
         let (samples, unread) = (samples.len() as u64, counts.into_iter().collect());
-        Survey { samples, requests_per_s, offers, unread, tree, hottest, unnamed, moves }
+        Survey { samples, requests_per_s, offers, givers, unread, tree, hottest, unnamed, moves }
     }
 
     /// Takes a step. The last orders the moves, and returns the hottest subtrees.
@@ -98,7 +107,10 @@ impl Survey {
                 && let Some(directory) = node.inode.directory.filter(|directory| !directory.removed)
             {
                 let parent = (dir != Ino::ROOT).then_some(node.inode.parent);
-                let branch = Branch { samples, parent, children: Vec::new(), pinned: directory.pinned };
+                let has_left =
+                    node.inode.came_from.iter().copied().filter(|it| self.givers.contains(it)).collect();
+                let branch =
+                    Branch { samples, parent, children: Vec::new(), pinned: directory.pinned, has_left };
                 self.tree.dirs.insert(dir, branch);
                 self.unread.extend(parent.map(|parent| (parent, 0)));
             }
@@ -191,14 +203,16 @@ impl Tree {
         let mut open: BinaryHeap<_> = self.roots.iter().map(by_load).collect();
         let mut moves = Vec::new();
         let most_room = offers.iter().map(|&(_, room)| room).max().unwrap_or(0);
-        while let (Some((samples, dir)), Some((rank, room))) =
-            (open.pop(), offers.iter_mut().max_by_key(|(_, room)| *room))
-        {
+        while let Some((samples, dir)) = open.pop().filter(|_| !offers.is_empty()) {
             let branch = &self.dirs[&dir];
             if branch.pinned || samples < MIN_SAMPLES_TO_MOVE {
                 continue;
             }
-            if dir != Ino::ROOT && rate(samples) <= *room {
+            let takers = offers.iter_mut().filter(|(rank, _)| !branch.has_left.contains(rank));
+            if let Some((rank, room)) = takers.max_by_key(|(_, room)| *room)
+                && dir != Ino::ROOT
+                && rate(samples) <= *room
+            {
                 *room -= rate(samples);
                 moves.push((dir, *rank));
             } else if dir == Ino::ROOT || rate(samples) > most_room {
@@ -219,7 +233,7 @@ mod tests {
             samples,
             pinned,
             children: children.iter().copied().map(Ino).collect(),
-            parent: None,
+            ..Branch::default()
         };
         let dirs = [
             (1, branch(100, &[2, 3], false)),
@@ -231,11 +245,14 @@ mod tests {
             (7, branch(5, &[], false)),
             (8, branch(4, &[], false)),
         ];
-        let tree = Tree {
+        let mut tree = Tree {
             dirs: dirs.into_iter().map(|(ino, branch)| (Ino(ino), branch)).collect(),
             roots: vec![Ino::ROOT],
         };
         assert_eq!(tree.choose(vec![(1, 33), (2, 31)], |samples| samples), [(Ino(5), 1), (Ino(6), 2)]);
         assert_eq!(tree.choose(vec![(1, 40)], |samples| samples), [(Ino(4), 1)]);
+
+        tree.dirs.values_mut().for_each(|branch| branch.has_left = vec![1]);
+        assert_eq!(tree.choose(vec![(1, 40), (2, 36)], |samples| samples), [(Ino(4), 2)]);
     }
 }

@@ -1,15 +1,16 @@
 //! getattr and extended attributes.
 
 use rankfs_proto::{
-    Caller, Entry, Errno, Ino, Kind, Name, Resource,
+    Caller, Counts, Entry, Errno, Ino, Kind, Name, Resource,
     access::READ,
     acl::Which,
     ops::{self, Answer, Leased},
 };
 
+use super::directory::is_quiet;
 use crate::{
     changes::{Xattrs, check_namespace},
-    rows::{Key, ORIGIN_XATTR, StoredCounts},
+    rows::{Key, ORIGIN_XATTR, StoredCounts, scope_of_links},
     stop::{Obstacle, Step, Stop},
     view::{Node, View},
 };
@@ -37,9 +38,10 @@ impl Stat {
     /// can be had at once and kept.
     pub fn for_step(view: &mut View, entry: Entry) -> Step<Option<Stat>> {
         match Stat::if_local(view, entry, entry.kind != Kind::Directory) {
-            Ok(Some(Stat { node, counts })) => {
-                Ok(Some(Stat { node, counts: counts.filter(|counts| counts.are_steady(false)) }))
-            }
+            Ok(Some(Stat { node, counts })) => Ok(Some(Stat {
+                node,
+                counts: counts.filter(|&counts| counts.are_steady(false) || are_resting(view, counts)),
+            })),
             Err(Stop::Wait(Obstacle::Lock(_) | Obstacle::Writer(_))) => Stat::if_local(view, entry, false),
             other => other,
         }
@@ -51,15 +53,23 @@ impl Stat {
 
     pub fn lease(self, view: &mut View, worth_a_grant: bool) -> ops::Node {
         let (ino, scope, core) = (self.node.ino, self.node.scope(), self.node.core().clone());
+        let core = view.lease_if(worth_a_grant, Resource::core(ino), scope, core);
         let counts = self.counts.map(|stored| {
             let value = stored.into();
             match stored.are_steady(self.node.is_directory()) {
                 true => view.lease_if(worth_a_grant, Resource::counts(ino), scope, value),
+                false if core.cacheable && are_resting(view, stored) => {
+                    view.lease_if(worth_a_grant, Resource::counts(ino), scope_of_links(scope), value)
+                }
                 false => Leased { value, cacheable: false },
             }
         });
-        ops::Node { core: view.lease_if(worth_a_grant, Resource::core(ino), scope, core), counts }
+        ops::Node { core, counts }
     }
+}
+
+fn are_resting(view: &View, counts: StoredCounts) -> bool {
+    is_quiet(view, Counts::from(counts).ctime)
 }
 
 pub fn getattr(view: &mut View, ino: Ino, counts: bool) -> Step<Answer> {

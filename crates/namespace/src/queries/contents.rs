@@ -82,10 +82,12 @@ fn open(view: &mut View, reader: &Reader, ino: Ino) -> Step<Node> {
 pub fn test_other_clients(view: &mut View, client: u64, ino: Ino, lock: &FileLock) -> Step<Answer> {
     view.home(ino)?;
     let found = FileLocks::open(view, ino)?.conflicts_but(lock, |held| held.client == client)?;
-    Ok(Answer::Lock(found.err().map(|held| held.lock)))
+    Ok(Answer::Lock(found.err().map(|held| held.lock.unmarked())))
 }
 
 pub fn test_lock(view: &mut View, client: u64, ino: Ino, lock: &FileLock) -> Step<Answer> {
     view.home(ino)?;
-    Ok(Answer::Lock(FileLocks::open(view, ino)?.conflicts(client, lock)?.err().map(|held| held.lock)))
+    Ok(Answer::Lock(
+        FileLocks::open(view, ino)?.conflicts(client, lock)?.err().map(|held| held.lock.unmarked()),
+    ))
 }

@@ -78,6 +78,6 @@ fn files(view: &mut View, dir: &Node, entries: &[(Name, Entry)]) -> Step<Option<
 }
 
 /// Whatever has just changed is likely to change again. A clock that jumps costs only some requests.
-fn is_quiet(view: &View, changed: Timestamp) -> bool {
+pub(super) fn is_quiet(view: &View, changed: Timestamp) -> bool {
     view.time.seconds.abs_diff(changed.seconds) >= view.budget.limits().quiet_seconds
 }

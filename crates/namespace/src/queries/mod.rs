@@ -22,11 +22,24 @@ pub struct Reader<'a> {
     pub client: u64,
 }
 
+/// These read a few rows, each by its key, and their answers depend on nothing else but the caller.
+pub fn is_about_one_name(query: &Query) -> bool {
+    matches!(query, Query::Lookup { .. } | Query::GetAttr { .. })
+}
+
+pub fn about_one_name(view: &mut View, caller: &Caller, query: &Query) -> Step<Answer> {
+    match query {
+        Query::Lookup { dir, name, counts } => lookup::lookup(view, caller, *dir, name, *counts),
+        Query::GetAttr { node, counts } => attributes::getattr(view, *node, *counts),
+        _ => Err(Errno::Invalid.into()),
+    }
+}
+
 /// Questions about the rank itself are not for this function, and are invalid here.
 pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Query) -> Step<Answer> {
     let caller = reader.caller;
     match query {
-        Query::Lookup { dir, name, counts } => lookup::lookup(view, caller, *dir, name, *counts),
+        Query::Lookup { .. } | Query::GetAttr { .. } => about_one_name(view, caller, query),
         Query::Shadow { dir, name } => lookup::shadow(view, caller, *dir, name),
         Query::Parent { dir } => lookup::parent(view, *dir),
         Query::Outermost { dir } => lookup::outermost(view, *dir),
@@ -36,16 +49,15 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
             None if *or_page => list::small_page_if_at_hand(view, caller, *dir),
             whole => Ok(Answer::Directory(whole)),
         },
-        Query::GetAttr { node, counts } => attributes::getattr(view, *node, *counts),
         Query::GetXattr { node, name } => attributes::get_xattr(view, caller, *node, name),
         Query::ListXattrs { node } => attributes::list_xattrs(view, caller, *node),
         Query::Pages { file, .. } => attributes::getattr(view, *file, false),
         Query::ReadLink { node } => contents::readlink(view, *node),
         Query::Extents { file, first_chunk } => contents::extents(view, reader, *file, *first_chunk),
         Query::Layouts { files } => contents::layouts(view, reader, files),
-        Query::TestLock { file, lock } | Query::AwaitLock { file, lock, .. } => {
-            contents::test_lock(view, reader.client, *file, lock)
-        }
+        Query::TestLock { file, lock }
+        | Query::QueueForLock { file, lock, .. }
+        | Query::AwaitLock { file, lock, .. } => contents::test_lock(view, reader.client, *file, lock),
         Query::TestOtherClients { file, lock } => {
             contents::test_other_clients(view, reader.client, *file, lock)
         }

@@ -128,10 +128,19 @@ impl StoredCounts {
         self.popular && !is_directory
     }
 
-    /// Whether clients may cache them. If not, a link waits for no revoke, and for no absent client.
+    /// Whether they are leased like the rest of their directory. If not, see [`scope_of_links`].
     pub fn are_steady(&self, is_directory: bool) -> bool {
         is_directory || (self.links <= 1 && !self.popular)
     }
+}
+
+/// Stands for `dir` in the read grants under which the counts of its files with several names are cached.
+///
+/// Every job may link the same reference. That must not take back everybody's lease on its directory, nor wait after a takeover
+/// for each absent client that has looked there. So such counts are leased one by one, only while they rest, and under a
+/// grant of their own. If this number is a real directory's too, that costs only a needless wait.
+pub fn scope_of_links(dir: Ino) -> Ino {
+    Ino(!dir.0)
 }
 
 impl From<Counts> for StoredCounts {

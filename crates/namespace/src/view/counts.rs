@@ -69,15 +69,15 @@ impl View<'_> {
             if adjust.links != 0 && !is_directory {
                 self.require_a_sure_link(adjust)?;
             }
-            let revokes = is_directory || self.may_be_cached(handle)?;
+            let revokes = is_directory || self.has_steady_counts(handle)?;
             self.claim(Claim::new(key.resource(), Mode::Adjusting, scope, revokes))?;
         }
         self.part(rank).adjusts.push(adjust);
         Ok(())
     }
 
-    /// Whether a client could have a local file's counts in its cache.
-    fn may_be_cached(&mut self, file: Handle) -> Step<bool> {
+    /// Whether a client could have a local file's counts along with its directory.
+    fn has_steady_counts(&mut self, file: Handle) -> Step<bool> {
         let stored = if !self.host.awaits_writers() {
             // The answer decides nothing that the client is told, so the change need not depend on the row.
             self.host.get(&Key::Counts(file.ino).encode())?.and_then(rows::decode)

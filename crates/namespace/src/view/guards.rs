@@ -2,9 +2,9 @@
 
 use rankfs_proto::{Entry, Ino, Kind};
 
-use super::{Area, View};
+use super::{Area, ShareKind, View};
 use crate::{
-    rows::{self, Key},
+    rows::{self, Key, StoredCounts},
     stop::Step,
 };
 
@@ -35,5 +35,30 @@ impl View<'_> {
         };
         let area = if parent == dir { Area::In(dir) } else { Area::Step { parent, dir } };
         self.host.wait_for_writers(area)
+    }
+
+    /// Waits if a transaction's lost share may have changed this row, and its client may have been told so. Such a share
+    /// only counts, changes files' names and brings files.
+    pub(super) fn wait_for_shares(&mut self, key: &Key, value: Option<&[u8]>) -> Step<()> {
+        let (dir, kind) = match *key {
+            Key::Entry(dir, _)
+                if value.and_then(rows::decode).is_none_or(|it: Entry| it.kind != Kind::Directory) =>
+            {
+                (Some(dir), ShareKind::Names)
+            }
+            Key::Inode(ino) if self.whereabouts(ino)?.is_none() => (None, ShareKind::Names),
+            Key::Counts(ino) => match self.scope(key)? {
+                Some(dir) if dir == ino => (Some(dir), ShareKind::Names),
+                _ if value
+                    .and_then(rows::decode)
+                    .is_some_and(|it: StoredCounts| it.is_of_a_popular_file(false)) =>
+                {
+                    return Ok(());
+                }
+                dir => (dir, ShareKind::Counts),
+            },
+            _ => return Ok(()),
+        };
+        self.host.wait_for_coordinators(dir, kind)
     }
 }

@@ -53,6 +53,12 @@ pub trait Host {
     /// Waits if such a change may lie in this area.
     fn wait_for_writers(&mut self, area: Area) -> Step<()>;
 
+    /// Waits if another rank may have committed a share of this kind, or of a greater, that has been lost here. With no directory,
+    /// one that brings a file.
+    fn wait_for_coordinators(&self, _dir: Option<Ino>, _kind: ShareKind) -> Step<()> {
+        Ok(())
+    }
+
     // Clients' caches.
 
     /// Whether the author may cache the resource, which it is told of as of record `seen`.
@@ -124,6 +130,17 @@ pub enum Area {
     Step { parent: Ino, dir: Ino },
     /// An inode that has no row.
     Unmade(Ino),
+}
+
+/// What a transaction does in one directory of a participant's. Each kind keeps out all that those before it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum ShareKind {
+    /// It is answered only once it is durable, as for the links of a popular file. So only changes must wait for it.
+    Unanswered,
+    /// So must readers of other files' counts.
+    Counts,
+    /// So must readers of the directory's names.
+    Names,
 }
 
 /// What a background task is called. Every holder gives the same work the same name.

@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 
 pub use self::{
     chunks::blocks_in,
-    host::{Area, Holders, Host, Pending, TaskName, Use, Visitor},
+    host::{Area, Holders, Host, Pending, ShareKind, TaskName, Use, Visitor},
     lock_table::FileLocks,
     marks::Standing,
     nodes::Node,
@@ -197,6 +197,7 @@ impl<'a> View<'a> {
         }
         if self.host.awaits_writers() {
             self.wait_for_row(key, value.as_deref())?;
+            self.wait_for_shares(key, value.as_deref())?;
         }
         Ok(value)
     }
@@ -293,6 +294,7 @@ impl<'a> View<'a> {
     /// Keeps every name in a local directory, and every shadow name below it, as it is.
     pub fn claim_listing(&mut self, dir: Ino) -> Step<()> {
         self.host.wait_for_writers(Area::In(dir))?;
+        self.host.wait_for_coordinators(Some(dir), ShareKind::Names)?;
         self.claim(Claim::reading(Resource::counts(dir), Some(dir)))
     }
 
@@ -353,6 +355,7 @@ impl<'a> View<'a> {
         }
         if let Some(scope) = claim.scope.filter(|_| claim.mode != Mode::Shared) {
             self.host.wait_for_writers(Area::In(scope))?;
+            self.host.wait_for_coordinators(Some(scope), ShareKind::Unanswered)?;
         }
         // Counting a name reveals nothing of the others that were counted.
         if !claim.commutes() {

@@ -117,7 +117,7 @@ pub struct Claim {
     pub mode: Mode,
     /// The directory whose intents and grants cover the resource. None for what no client can have seen.
     pub scope: Option<Ino>,
-    /// It changes something that a client may have cached.
+    /// It changes something that a client may have cached, other than the counts of a file with several names.
     pub revokes: bool,
 }
 
@@ -130,6 +130,17 @@ impl Claim {
     /// A file's link count is not like that, because replies show it.
     pub fn commutes(&self) -> bool {
         self.mode == Mode::Adjusting && self.scope.map(Resource::counts) == Some(self.resource)
+    }
+
+    /// The claim as caches see it, if it concerns any.
+    pub fn on_caches(self) -> Option<Claim> {
+        match self.scope {
+            _ if self.revokes => Some(self),
+            Some(dir) if self.mode == Mode::Adjusting => {
+                Some(Claim { scope: Some(rows::scope_of_links(dir)), ..self })
+            }
+            _ => None,
+        }
     }
 
     pub fn reading(resource: Resource, scope: Option<Ino>) -> Claim {

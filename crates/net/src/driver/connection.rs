@@ -173,13 +173,18 @@ fn deliver<M: Machine + Send + 'static>(
     shared: &Arc<Shared<M>>,
     conn: Conn,
     link: &Arc<Link>,
-    messages: Messages,
+    mut messages: Messages,
     room: Option<OwnedSemaphorePermit>,
 ) -> usize {
     let count = messages.len();
-    if count > 0 {
+    let read = messages.iter().take_while(|message| link.offer_to_reader(message)).count();
+    if read > 0 {
+        messages.drain(..read);
+        link.flush();
+    }
+    if !messages.is_empty() {
         link.set_crowded(matches!(conn, Conn::Dialed(_)) && count >= CROWD);
-        link.undelivered.fetch_add(count, Relaxed);
+        link.undelivered.fetch_add(messages.len(), Relaxed);
         shared.submit(Arrival::Messages(conn, link.clone(), messages, room), link.urgent);
     }
     count

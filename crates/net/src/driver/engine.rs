@@ -3,6 +3,9 @@
 //! A lightly loaded machine is best run by whichever thread has the event, which spares two hand-offs. Under
 //! load that drags its code and data from core to core, and polls it once per message. So when its lock is
 //! held half the time, one thread takes it over and works in batches, until it next runs dry.
+//!
+//! Below that, clients' messages are still *gathered*: a thread first reads all its sockets that are ready, and then takes one
+//! turn for them all. That waits for nothing, and batches grow by themselves just when cores are short.
 
 use std::{
     collections::VecDeque,
@@ -43,6 +46,14 @@ pub struct Engine<T> {
 struct Inbox<T> {
     urgent: VecDeque<Arrival<T>>,
     ordinary: VecDeque<Arrival<T>>,
+    /// Some thread will come for the ordinary ones, though the engine is at rest.
+    is_owed_a_turn: bool,
+}
+
+/// When whoever has gathered an arrival must take a turn.
+pub enum TurnDue {
+    Now,
+    AfterOtherSockets,
 }
 
 /// How much of the time the machine is at work.
@@ -65,7 +76,8 @@ impl Gauge {
 
 impl<T> Engine<T> {
     pub fn new() -> Engine<T> {
-        let inbox = Mutex::new(Inbox { urgent: VecDeque::new(), ordinary: VecDeque::new() });
+        let inbox =
+            Mutex::new(Inbox { urgent: VecDeque::new(), ordinary: VecDeque::new(), is_owed_a_turn: false });
         Engine {
             running: AtomicBool::new(false),
             waiting: AtomicUsize::new(0),
@@ -86,7 +98,7 @@ impl<T> Engine<T> {
     }
 
     /// Gives the arrival back if the engine is at rest, and so has dealt with all earlier ones.
-    pub fn offer(&self, arrival: Arrival<T>, urgent: bool) -> Option<Arrival<T>> {
+    pub fn offer_urgent(&self, arrival: Arrival<T>) -> Option<Arrival<T>> {
         if !self.is_running() {
             return Some(arrival);
         }
@@ -94,9 +106,36 @@ impl<T> Engine<T> {
         if !self.is_running() {
             return Some(arrival);
         }
-        if urgent { &mut inbox.urgent } else { &mut inbox.ordinary }.push_back(arrival);
+        inbox.urgent.push_back(arrival);
         self.waiting.fetch_add(1, Ordering::Release);
         None
+    }
+
+    /// Queues an ordinary arrival. None if the engine or another thread will see to it.
+    pub fn gather(&self, arrival: Arrival<T>) -> Option<TurnDue> {
+        let mut inbox = self.inbox.lock();
+        let is_plenty = inbox.ordinary.len() + arrival.messages() >= MESSAGES_PER_SHORT_TURN;
+        inbox.ordinary.push_back(arrival);
+        self.waiting.fetch_add(1, Ordering::Release);
+        if self.is_running() {
+            None
+        } else if is_plenty {
+            Some(TurnDue::Now)
+        } else {
+            (!std::mem::replace(&mut inbox.is_owed_a_turn, true)).then_some(TurnDue::AfterOtherSockets)
+        }
+    }
+
+    /// The caller holds the machine's lock, which keeps the arrivals in order. If the engine runs they are left to that,
+    /// since it may have earlier ones in hand.
+    pub fn take_gathered(&self) -> Vec<Arrival<T>> {
+        let mut inbox = self.inbox.lock();
+        inbox.is_owed_a_turn = false;
+        if self.is_running() {
+            return Vec::new();
+        }
+        self.waiting.fetch_sub(inbox.ordinary.len(), Ordering::Release);
+        inbox.ordinary.drain(..).collect()
     }
 
     /// False if nothing came for a while and the machine has no work left over, in which case it is now at rest.

@@ -4,17 +4,22 @@ use std::{
     io, mem,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicUsize,
+            Ordering::{Acquire, Relaxed},
+        },
     },
 };
 
 use parking_lot::Mutex;
-use rankfs_proto::Message;
-use smallvec::SmallVec;
+use rankfs_proto::{
+    Message,
+    machine::{Reader, Reading},
+};
 use tokio::sync::Notify;
 
-use super::{intake::Intake, threads::IoThread};
-use crate::transport::wire::Wire;
+use super::{intake::Intake, panics::AbortOnPanic, threads::IoThread};
+use crate::{clock, transport::wire::Wire};
 
 /// Messages wait as such only for a handshake or for a thread. Then the wire's bounds take over.
 const MAX_QUEUED: usize = 1 << 18;
@@ -28,19 +33,21 @@ pub struct Link {
     pub is_from_client: bool,
     /// Tells the connection's task of unsent bytes or of an ending.
     pub changed: Notify,
-    /// Messages that have been read from it, and have not reached the machine.
+    /// Messages that have been read from it, and that the machine has not handled.
     pub undelivered: AtomicUsize,
     /// Shared with the other connections of a limited credential.
     pub intake: Option<Arc<Intake>>,
     crowded: AtomicBool,
+    reader: OnceLock<Arc<dyn Reader>>,
     wire: OnceLock<Wire>,
     queue: Mutex<Queue>,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// While there are any, some thread is on its way to flush them.
-    messages: SmallVec<[Message; 1]>,
+    /// While there are any, some thread is on its way to flush them. They are on the heap, where the memory that
+    /// was freed last is still in the cache, as an idle connection's is not.
+    messages: Vec<Message>,
     home: Home,
     closed: bool,
     failure: Option<io::Error>,
@@ -56,6 +63,7 @@ impl Link {
             changed: Notify::new(),
             undelivered: AtomicUsize::new(0),
             crowded: AtomicBool::new(false),
+            reader: OnceLock::new(),
             wire: OnceLock::new(),
             queue: Mutex::default(),
         })
@@ -93,6 +101,34 @@ impl Link {
         }
         queue.messages.push(message);
         (queue.messages.len() == 1).then_some(queue.home)
+    }
+
+    pub fn delegate(&self, reader: Arc<dyn Reader>) {
+        self.reader.get_or_init(|| reader);
+    }
+
+    /// Says whether the connection's reader has dealt with the message. The caller must then have the link flushed.
+    pub fn offer_to_reader(&self, message: &Message) -> bool {
+        let Some(reader) = self.reader.get().filter(|_| self.undelivered.load(Acquire) == 0) else {
+            return false;
+        };
+        let _abort_on_panic = AbortOnPanic::arm();
+        // While this is held, the machine's messages cannot overtake the reader's.
+        let mut queue = self.queue.lock();
+        if queue.closed || queue.overflowed {
+            return false;
+        }
+        let mut reading = reader.clone().read(clock::now(), message);
+        loop {
+            match reading {
+                Reading::Next(step) => reading = step(),
+                Reading::Declined => return false,
+                Reading::Done(answer) => {
+                    queue.messages.extend(answer);
+                    return true;
+                }
+            }
+        }
     }
 
     pub fn flush(&self) {

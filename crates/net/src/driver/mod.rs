@@ -23,7 +23,7 @@ use rankfs_proto::{
 };
 
 use self::shared::Shared;
-pub use self::threads::{Threads, spin_before_sleeping, start_threads_for_jobs};
+pub use self::threads::{Threads, spin_before_sleeping, start_threads_for_jobs, start_threads_for_replay};
 use crate::{Credential, Refusal, clock};
 
 /// Dropping it stops the machine.

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{
             AtomicU64,
-            Ordering::{Relaxed, SeqCst},
+            Ordering::{Release, SeqCst},
         },
     },
 };
@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     connection,
-    engine::{Engine, Gauge},
+    engine::{Engine, Gauge, TurnDue},
     link::{Home, Link},
     panics::{AbortOnPanic, abort},
     threads::{self, FlushBatch, Threads},
@@ -71,17 +71,16 @@ enum Deferred<T> {
 }
 
 type DeferredWork<T> = SmallVec<[Deferred<T>; 2]>;
-/// Most reads bring one.
-pub type Messages = SmallVec<[Message; 1]>;
+/// They stay where they were decoded, however many queues they pass.
+pub type Messages = Vec<Message>;
 
 /// What connections and jobs bring to the machine.
-#[allow(clippy::large_enum_variant, reason = "most are one message, and a box would cost each an allocation")]
 pub enum Arrival<T> {
     Accepted(Conn, Arc<Link>, Identity),
     /// With the room that they take in their credential's intake.
     Messages(Conn, Arc<Link>, Messages, Option<OwnedSemaphorePermit>),
     Lost(Conn),
-    Done(T),
+    Done(Box<T>),
     /// The time that the machine asked for has come.
     Alarm,
 }
@@ -102,13 +101,14 @@ impl<M: Machine> Core<M> {
                 deliver(Event::Accepted { conn, peer });
             }
             Arrival::Messages(conn, link, messages, _room) => {
-                link.undelivered.fetch_sub(messages.len(), Relaxed);
+                let count = messages.len();
                 if self.links.contains_key(&conn) {
                     messages.into_iter().for_each(|message| deliver(Event::Message { conn, message }));
                 }
+                link.undelivered.fetch_sub(count, Release);
             }
             Arrival::Lost(conn) if self.links.remove(&conn).is_some() => deliver(Event::Closed { conn }),
-            Arrival::Done(done) if !self.stopped => deliver(Event::Done(done)),
+            Arrival::Done(done) if !self.stopped => deliver(Event::Done(*done)),
             Arrival::Lost(_) | Arrival::Done(_) | Arrival::Alarm => {}
         }
     }
@@ -145,7 +145,8 @@ impl<M: Machine + Send + 'static> Shared<M> {
     /// One connection's arrivals keep their order, provided that all are equally urgent.
     pub fn submit(self: &Arc<Self>, arrival: Arrival<M::Done>, urgent: bool) {
         let declined = match &self.engine {
-            Some(engine) => engine.offer(arrival, urgent),
+            Some(engine) if urgent => engine.offer_urgent(arrival),
+            Some(engine) => return self.gather(engine, arrival),
             None => Some(arrival),
         };
         if let Some(arrival) = declined {
@@ -153,8 +154,40 @@ impl<M: Machine + Send + 'static> Shared<M> {
         }
     }
 
+    fn gather(self: &Arc<Self>, engine: &Engine<M::Done>, arrival: Arrival<M::Done>) {
+        match engine.gather(arrival) {
+            Some(TurnDue::Now) => self.turn_for_gathered(),
+            Some(TurnDue::AfterOtherSockets) => {
+                // A new task goes behind those that are ready.
+                let shared = self.clone();
+                tokio::spawn(async move {
+                    threads::note_work();
+                    shared.turn_for_gathered()
+                });
+            }
+            None => {}
+        }
+    }
+
+    fn turn_for_gathered(self: &Arc<Self>) {
+        if let Some(engine) = &self.engine {
+            let core = self.lock();
+            let arrivals = engine.take_gathered();
+            if !arrivals.is_empty() {
+                self.turn_with(core, |core, now| arrivals.into_iter().for_each(|it| core.take_in(now, it)));
+            }
+        }
+    }
+
     pub fn turn<R>(self: &Arc<Self>, act: impl FnOnce(&mut Core<M>, Now) -> R) -> R {
-        let mut core = self.lock();
+        self.turn_with(self.lock(), act)
+    }
+
+    fn turn_with<R>(
+        self: &Arc<Self>,
+        mut core: MutexGuard<Core<M>>,
+        act: impl FnOnce(&mut Core<M>, Now) -> R,
+    ) -> R {
         let abort_on_panic = AbortOnPanic::arm();
         // Leases are checked against this, so it is read after any wait for the lock.
         let now = clock::now();
@@ -195,6 +228,11 @@ impl<M: Machine + Send + 'static> Shared<M> {
                     deferred.push(Deferred::Dial { conn, link, address, role });
                 }
                 Effect::Close { conn } => core.links.remove(&conn).iter().for_each(|link| link.close()),
+                Effect::Delegate { conn, reader } => {
+                    if let Some(link) = core.links.get(&conn) {
+                        link.delegate(reader);
+                    }
+                }
                 Effect::Run(job) => deferred.push(Deferred::Run(job)),
             }
         }
@@ -236,12 +274,13 @@ impl<M: Machine + Send + 'static> Shared<M> {
     async fn run(self: Arc<Self>, job: Job<M::Done>) {
         let work = AssertUnwindSafe(job.future).catch_unwind().map(|done| done.unwrap_or_else(|_| abort()));
         let done = if job.heavy {
-            threads::heavy().spawn(self.stopped.clone().run_until_cancelled_owned(work)).await.ok().flatten()
+            let threads = if job.is_pressing { threads::for_replay() } else { threads::heavy() };
+            threads.spawn(self.stopped.clone().run_until_cancelled_owned(work)).await.ok().flatten()
         } else {
             Some(work.await)
         };
         if let Some(done) = done {
-            self.submit(Arrival::Done(done), true);
+            self.submit(Arrival::Done(Box::new(done)), true);
         }
     }
 

@@ -63,11 +63,7 @@ pub struct RankMap {
     pub revoked: BTreeSet<String>,
     /// The addresses of servers that hold no rank, for a client that has lost both its holders and the monitors.
     pub standbys: Vec<String>,
-    // Off until `rankfs balancer on`. It moves subtrees off busy ranks: with a skewed load all on one of 15 ranks,
-    // the cluster went from 17 or 18% of its hand-pinned rate to 82 to 95% in two minutes. It is off because it
-    // evens out rates whether or not a rank is short of anything: under a light load it moved 485 directories for
-    // no gain, and pins are faster. Turn it on if one rank is overloaded and you cannot say what to pin. See
-    // journal 43, and docs/scale.md for the runs.
+    /// Whether a rank that is short of time gives subtrees away. A new cluster has it on.
     pub balancer: bool,
     /// Standbys that would suit a rank's peers, but that its clients have once turned out. They are to call on it, and so
     /// show whether they reach it now.

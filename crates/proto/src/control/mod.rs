@@ -3,6 +3,7 @@
 mod admin;
 mod beacon;
 mod map;
+mod map_update;
 mod monitor_list;
 mod paths;
 mod rack;
@@ -14,7 +15,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::{admin::*, beacon::*, map::*, monitor_list::*, paths::*, rack::*, rank::*, status::*};
+pub use self::{
+    admin::*, beacon::*, map::*, map_update::*, monitor_list::*, paths::*, rack::*, rank::*, status::*,
+};
 use crate::{Epoch, Instant, RankId};
 
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
@@ -24,8 +27,12 @@ pub enum Control {
     /// To any monitor, which sends the map now and whenever it changes. A subscriber that repeats this gets the map
     /// again, if the monitor is among a majority and so knows that it is the latest.
     Subscribe,
-    /// From a monitor. It is repeated every [`REPEAT_MAP_EVERY`], so silence means that the monitor is gone.
+    /// A monitor's first answer to that, or a server's only one.
     Map(Arc<RankMap>),
+    /// All its later ones. One comes every [`REPEAT_MAP_EVERY`], so silence means that the monitor is gone.
+    MapUpdate(Arc<MapUpdate>),
+    /// From a client to a standby: keep this connection, on which a hello follows if you get the rank.
+    Spare,
     /// The first message from one rank to another. The server holds the connection until it has
     /// `to_epoch`, and closes it if it has a later one.
     PeerHello {

@@ -80,6 +80,8 @@ impl LateReplies {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RankCounters {
     pub queries_total: u64,
+    /// Those of them that were answered on the connections' own threads.
+    pub queries_by_readers_total: u64,
     pub changes_total: u64,
     pub early_replies_total: u64,
     /// Early replies that were no sooner than safe ones, because the store had their records before a witness did.

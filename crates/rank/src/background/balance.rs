@@ -1,7 +1,8 @@
 //! Finding hot subtrees, and moving some to cooler ranks.
 //!
-//! Each rank decides for itself from the loads that its peers report. It is damped: a rank gives work away
-//! only after two periods well above the mean, never more than its excess, and all rest while anything moves.
+//! Each rank decides for itself from the loads that its peers report. Changes across a cut are slow, so a rank gives work away only
+//! if it is *short* of time: requests have been left in its queue at the end of its turns. It is damped too. It acts only after two such
+//! periods well above the mean, gives no more than its excess, and none to a peer that is short itself. All rest while anything moves.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,7 +13,7 @@ use super::Background;
 use crate::{
     context::Context,
     tasks::{Goal, Work},
-    txn::{PeerMessage, Transactions},
+    txn::{Load, PeerMessage, Transactions},
 };
 
 const PERIOD: Duration = Duration::from_secs(2);
@@ -20,6 +21,8 @@ const REST: Duration = Duration::from_secs(6);
 /// A rank below either bound is left as it is.
 const BUSY_REQUESTS_PER_S: u64 = 2000;
 const HOT_PERCENT_OF_MEAN: u64 = 125;
+/// For this long after a peer has given work away, no directory that came from there goes back.
+const NO_RETURNS_FOR: Duration = Duration::from_secs(600);
 const SAMPLES: usize = 1024;
 
 #[derive(Default)]
@@ -29,7 +32,11 @@ pub struct Balancer {
     thinning: u32,
     requests: u64,
     period_began: Instant,
-    loads: BTreeMap<RankId, (u64, Instant)>,
+    loads: BTreeMap<RankId, (Load, Instant)>,
+    /// For how long in this period requests have been left waiting.
+    pub(super) backlogged: Duration,
+    short_from_percent: u32,
+    no_returns_until: BTreeMap<RankId, Instant>,
     hot_periods: u32,
     rests_until: Instant,
     /// A migration from this rank got somewhere in this period.
@@ -39,8 +46,8 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    pub(super) fn new(now: Instant) -> Balancer {
-        Balancer { period_began: now, rests_until: now + REST, ..Balancer::default() }
+    pub(super) fn new(now: Instant, short_from_percent: u32) -> Balancer {
+        Balancer { period_began: now, rests_until: now + REST, short_from_percent, ..Balancer::default() }
     }
 
     pub fn count(&mut self, dir: Option<Ino>) {
@@ -58,11 +65,12 @@ impl Balancer {
     }
 
     /// While anything moves, the loads are not what they will be: the first to receive some would seem hot.
-    pub fn peer_load(&mut self, rank: RankId, requests_per_s: u64, moving: bool, now: Instant) {
-        if moving {
+    pub fn peer_load(&mut self, rank: RankId, load: Load, now: Instant) {
+        if load.is_moving {
             self.rests_until = now + REST;
+            self.no_returns_until.insert(rank, now + NO_RETURNS_FOR);
         }
-        self.loads.insert(rank, (requests_per_s, now + 2 * PERIOD));
+        self.loads.insert(rank, (load, now + 2 * PERIOD));
     }
 }
 
@@ -76,32 +84,36 @@ impl Background {
         let requests_per_s = (std::mem::take(&mut balancer.requests) as f64 / elapsed.as_secs_f64()) as u64;
         let samples = std::mem::take(&mut balancer.samples);
         balancer.thinning = 0;
-        let moving = std::mem::take(&mut balancer.moved);
-        let offers =
-            if cx.map.balancer { self.share_load(cx, txns, requests_per_s, moving) } else { Vec::new() };
+        let is_short =
+            std::mem::take(&mut balancer.backlogged) * 100 >= elapsed * balancer.short_from_percent;
+        let own = Load {
+            requests_per_s,
+            is_short: is_short && requests_per_s >= BUSY_REQUESTS_PER_S,
+            is_moving: std::mem::take(&mut balancer.moved),
+        };
+        balancer.no_returns_until.retain(|_, until| now < *until);
+        let givers = balancer.no_returns_until.keys().copied().collect();
+        let offers = if cx.map.balancer { self.share_load(cx, txns, own) } else { Vec::new() };
         let balancer = &mut self.balancer;
         if samples.is_empty() {
             balancer.hottest.clear();
         } else if !std::mem::replace(&mut balancer.surveying, true) {
-            cx.spawn(Goal::background(Work::Survey(Survey::new(samples, requests_per_s, offers)), None));
+            cx.spawn(Goal::background(
+                Work::Survey(Survey::new(samples, requests_per_s, offers, givers)),
+                None,
+            ));
         }
     }
 
-    fn share_load(
-        &mut self,
-        cx: &mut Context,
-        txns: &mut Transactions,
-        own: u64,
-        moving: bool,
-    ) -> Vec<(RankId, u64)> {
+    fn share_load(&mut self, cx: &mut Context, txns: &mut Transactions, own: Load) -> Vec<(RankId, u64)> {
         let (now, serving) = (cx.now.instant, cx.map.serving().collect::<Vec<_>>());
         for &rank in &serving {
             if rank != cx.id {
-                txns.send_to_peer(cx, rank, PeerMessage::Load { requests_per_s: own, moving });
+                txns.send_to_peer(cx, rank, PeerMessage::Load(own));
             }
         }
         let balancer = &mut self.balancer;
-        balancer.peer_load(cx.id, own, moving, now);
+        balancer.peer_load(cx.id, own, now);
         // While a rank is silent, the others' loads are not what they will be.
         let fresh =
             |rank| balancer.loads.get(rank).filter(|(_, until)| now < *until).map(|&(load, _)| (*rank, load));
@@ -119,14 +131,15 @@ impl Background {
 }
 
 /// Every hot rank fills its own share of each cool rank's shortfall, so together they do not overfill it.
-fn offers(own: u64, loads: &[(RankId, u64)]) -> Vec<(RankId, u64)> {
-    let mean = loads.iter().map(|&(_, load)| load).sum::<u64>() / loads.len() as u64;
-    if own < BUSY_REQUESTS_PER_S || own * 100 < mean * HOT_PERCENT_OF_MEAN {
+fn offers(own: Load, loads: &[(RankId, Load)]) -> Vec<(RankId, u64)> {
+    let mean = loads.iter().map(|(_, load)| load.requests_per_s).sum::<u64>() / loads.len() as u64;
+    if !own.is_short || own.requests_per_s * 100 < mean * HOT_PERCENT_OF_MEAN {
         return Vec::new();
     }
-    let excess: u64 = loads.iter().map(|&(_, load)| load.saturating_sub(mean)).sum();
-    let cool = loads.iter().filter(|&&(_, load)| load < mean);
-    cool.map(|&(rank, load)| (rank, (mean - load) * (own - mean) / excess)).collect()
+    let excess: u64 = loads.iter().map(|(_, load)| load.requests_per_s.saturating_sub(mean)).sum();
+    let cool = loads.iter().filter(|(_, load)| load.requests_per_s < mean && !load.is_short);
+    cool.map(|&(rank, load)| (rank, (mean - load.requests_per_s) * (own.requests_per_s - mean) / excess))
+        .collect()
 }
 
 #[cfg(test)]
@@ -144,10 +157,19 @@ mod tests {
     }
 
     #[test]
-    fn only_a_busy_rank_well_above_the_mean_gives_work_away() {
+    fn only_a_short_rank_well_above_the_mean_gives_work_away_and_not_to_another() {
+        let load = |requests_per_s, is_short| Load { requests_per_s, is_short, is_moving: false };
+        assert_eq!(offers(load(9000, false), &[(0, load(9000, false)), (1, load(0, false))]), []);
+        assert_eq!(offers(load(9000, true), &[(0, load(9000, true)), (1, load(2000, true))]), []);
+
+        let offers = |own, all: &[(RankId, u64)]| {
+            offers(
+                load(own, true),
+                &Vec::from_iter(all.iter().map(|&(rank, rate)| (rank, load(rate, rate == own)))),
+            )
+        };
         assert_eq!(offers(9000, &[(0, 9000), (1, 0), (2, 0)]), [(1, 3000), (2, 3000)]);
         assert_eq!(offers(9000, &[(0, 9000), (1, 9000), (2, 0)]), [(2, 3000)]);
         assert_eq!(offers(9000, &[(0, 9000), (1, 7000)]), []);
-        assert_eq!(offers(900, &[(0, 900), (1, 0)]), []);
     }
 }

@@ -23,6 +23,8 @@ const ENOUGH_RENEWALS: u32 = 2 * BLIND_RENEWALS + 2;
 /// For a session that is heard and hardly ever renews. A correct one does so every few seconds while a connection stands.
 const LONGEST_TALK: Duration = Duration::from_secs(600);
 
+const SESSIONS_PER_TURN: usize = 256;
+
 /// What a session has been heard to send.
 #[derive(Clone, Copy)]
 pub enum Heard {
@@ -52,6 +54,8 @@ pub struct Census<Q> {
     pub questions: Q,
     began: Instant,
     awaited: HashMap<SessionNo, Awaited>,
+    /// The sessions that there were at its beginning, and that have yet to get their first question.
+    unasked: Vec<SessionNo>,
 }
 
 #[derive(Default)]
@@ -78,10 +82,36 @@ impl<Q: Questions> Census<Q> {
         questions: Q,
         is_asked: impl Fn(SessionNo) -> bool,
     ) -> Census<Q> {
-        let awaited = sessions.numbers().filter(|&no| is_asked(no)).map(|no| (no, Awaited::default()));
-        let census = Census { questions, began: cx.now.instant, awaited: awaited.collect() };
-        sessions.connections().for_each(|(no, conn)| census.ask(cx, no, conn));
+        let mut census = Census::begin_in_turns(cx, sessions, questions, is_asked);
+        while census.is_beginning() {
+            census.ask_more(cx, sessions);
+        }
         census
+    }
+
+    /// It asks nobody until [`ask_more`](Self::ask_more).
+    pub fn begin_in_turns(
+        cx: &Context,
+        sessions: &Sessions,
+        questions: Q,
+        is_asked: impl Fn(SessionNo) -> bool,
+    ) -> Census<Q> {
+        let unasked: Vec<_> = sessions.numbers().filter(|&no| is_asked(no)).collect();
+        let awaited = HashMap::with_capacity_and_hasher(unasked.len(), <_>::default());
+        Census { questions, began: cx.now.instant, awaited, unasked }
+    }
+
+    pub fn is_beginning(&self) -> bool {
+        !self.unasked.is_empty()
+    }
+
+    pub fn ask_more(&mut self, cx: &mut Context, sessions: &Sessions) {
+        for no in self.unasked.split_off(self.unasked.len().saturating_sub(SESSIONS_PER_TURN)) {
+            if sessions.stage(no).is_some() {
+                self.awaited.insert(no, Awaited::default());
+                sessions.conn(no).into_iter().for_each(|conn| self.ask(cx, no, conn));
+            }
+        }
     }
 
     /// The question waits for nothing here, so no trouble of the rank's own is held against the session.
@@ -151,7 +181,7 @@ impl<Q: Questions> Census<Q> {
     }
 
     pub fn is_over(&self) -> bool {
-        self.awaited.is_empty()
+        self.awaited.is_empty() && self.unasked.is_empty()
     }
 
     /// Whom it waits for, in words, if it has been running for so long.

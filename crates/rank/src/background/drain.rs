@@ -250,7 +250,8 @@ impl Background {
 }
 
 fn is_settled(cx: &Context, txns: &Transactions) -> bool {
-    txns.is_idle() && cx.db.ledger().open_transactions() == 0
+    let ledger = cx.db.ledger();
+    txns.is_idle() && ledger.open_transactions() == 0 && ledger.carried.values().all(|load| load.bytes == 0)
 }
 
 /// Apart from those of sessions that come and go.

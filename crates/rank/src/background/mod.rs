@@ -5,6 +5,7 @@ mod balance;
 mod census;
 mod drain;
 mod purge;
+mod questions;
 mod row_scan;
 mod writers;
 
@@ -73,7 +74,14 @@ pub struct Background {
 }
 
 impl Background {
-    pub fn new(now: Instant, rank: RankId, epoch: u64, data: SharedStore, ledger: &Ledger) -> Background {
+    pub fn new(
+        now: Instant,
+        rank: RankId,
+        epoch: u64,
+        data: SharedStore,
+        ledger: &Ledger,
+        short_from_percent: u32,
+    ) -> Background {
         Background {
             exports: RowScan::new(Table::Exports.start(), Table::Exports.end(), now),
             exporting: BTreeSet::new(),
@@ -83,7 +91,7 @@ impl Background {
             drain: Drain::new(now),
             purge: Purger::new(now, epoch),
             collector: Collector::new(now, rank, Generation::of(epoch), data, ledger),
-            balancer: Balancer::new(now),
+            balancer: Balancer::new(now, short_from_percent),
             writers: WriterCensus::new(now, epoch),
             defiant: BTreeSet::new(),
         }
@@ -147,8 +155,12 @@ impl Background {
         self.balancer.count(dir);
     }
 
-    pub fn peer_load(&mut self, rank: RankId, requests_per_s: u64, moving: bool, now: Instant) {
-        self.balancer.peer_load(rank, requests_per_s, moving, now);
+    pub fn peer_load(&mut self, rank: RankId, load: crate::txn::Load, now: Instant) {
+        self.balancer.peer_load(rank, load, now);
+    }
+
+    pub fn count_backlog(&mut self, time: std::time::Duration) {
+        self.balancer.backlogged += time;
     }
 
     pub fn hottest(&self) -> &[HotSubtree] {
@@ -284,7 +296,11 @@ impl Background {
         let vacating_due = coherence.vacate(cx);
         let Background { exports, shadows, drain, purge, .. } = self;
         let busy = [&*exports, shadows, &drain.scan, &purge.scan].into_iter().any(RowScan::is_in_stride);
-        if busy || collecting { cx.now.instant } else { vacating_due }
+        if busy || collecting || purge.census().is_some_and(|census| census.is_beginning()) {
+            cx.now.instant
+        } else {
+            vacating_due
+        }
     }
 
     /// For a task that is in quarantine.

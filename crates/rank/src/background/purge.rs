@@ -1,26 +1,17 @@
 //! Deleting unlinked inodes and stubs once nobody can be using them. Their blocks go to the collector.
 //!
-//! Opening a file seldom reaches the rank. So each round names its candidates to every session, and purges only those
+//! Opening a file seldom reaches the rank. So each round [asks](super::questions) every session, and purges only those
 //! that [nobody claims](crate::coherence::Unclaimed).
 
-use std::{mem, time::Duration};
+use std::time::Duration;
 
 use rankfs_namespace::{
     maintenance::Purging,
     rows::{self, Purge, SessionNo, Table},
 };
-use rankfs_proto::{
-    Ino, Instant, RankId,
-    machine::Conn,
-    session::{Candidates, MAX_CANDIDATES, ToClient},
-    token::OpenToken,
-};
+use rankfs_proto::{Ino, Instant, RankId, machine::Conn, session::PartsMask, token::OpenToken};
 
-use super::{
-    Background,
-    census::{Census, Questions},
-    row_scan::RowScan,
-};
+use super::{Background, census::Census, questions::Round, row_scan::RowScan};
 use crate::{coherence::Unclaimed, context::Context, sessions::Sessions, tasks::Work};
 
 /// Between choosing what to purge and the census. No promise rests on it. It lets a client that has just been given
@@ -45,6 +36,7 @@ pub struct Purger {
     /// The ranks that had not retired when the census began.
     living: Vec<RankId>,
     next_report: Instant,
+    last_census_at: Instant,
 }
 
 enum State {
@@ -60,23 +52,6 @@ enum State {
     Purging,
 }
 
-pub(super) struct Round {
-    first_number: u64,
-    parts: Vec<Candidates>,
-}
-
-impl Questions for Round {
-    /// What a client says unasked may not arrive, and lacks the files that a kernel uses without opening them.
-    const NEED_ANSWERS: bool = true;
-
-    fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient> {
-        [
-            ToClient::Candidates(self.parts[place as usize].clone()),
-            ToClient::Census(self.first_number + place),
-        ]
-    }
-}
-
 impl Purger {
     pub(super) fn new(now: Instant, epoch: u64) -> Purger {
         let scan = RowScan::new(Table::Purges.start(), Table::Purges.start(), now);
@@ -86,6 +61,7 @@ impl Purger {
             next_number: epoch << 32,
             living: Vec::new(),
             next_report: now,
+            last_census_at: now,
         }
     }
 
@@ -105,8 +81,14 @@ impl Purger {
 
 impl Background {
     pub(super) fn purge(&mut self, cx: &mut Context, unclaimed: &mut Unclaimed, sessions: &Sessions) {
+        // A census costs a crowd as much as a renewal does.
+        let is_too_soon =
+            sessions.rest().is_some_and(|rest| cx.now.instant < self.purge.last_census_at + 2 * rest)
+                && !cx.db.needs_all_room()
+                && cx.heir().is_none();
+        self.purge.census().into_iter().for_each(|census| census.ask_more(cx, sessions));
         match &self.purge.state {
-            State::Resting { until } if *until <= cx.now.instant => self.choose_round(cx),
+            State::Resting { until } if *until <= cx.now.instant && !is_too_soon => self.choose_round(cx),
             State::Listing { .. } => self.list_candidates(cx, unclaimed, sessions),
             State::Counting(census) if census.is_over() => {
                 self.purge.start_purging(cx.now.instant);
@@ -142,8 +124,8 @@ impl Background {
             tracing::warn!("{} says that it has at least {} deleted files open", cx.name_of(no), open.len());
         }
         let (Some(census), Some(identity)) = (self.purge.census(), sessions.identity(no)) else { return };
-        let Round { first_number, parts } = &census.questions;
-        if let Some(place) = census.place_of(no).filter(|place| first_number + place == number) {
+        if let Some(place) = census.place_of(no).filter(|&place| census.questions.number_of(place) == number)
+        {
             if identity.path.is_some() {
                 let genuine = tokens.iter().filter(|token| cx.key.has_signed(&identity.name, token));
                 genuine.for_each(|token| unclaimed.claim(token.file));
@@ -151,7 +133,24 @@ impl Background {
             } else {
                 open.iter().for_each(|&ino| unclaimed.claim(ino));
             }
-            let next = Some(place + 1).filter(|&next| next < parts.len() as u64);
+            let next = census.questions.next_place(no, place, None);
+            census.answered(cx, (no, conn), next, true);
+        }
+    }
+
+    /// Its answer to an outline.
+    pub fn note_known_parts(
+        &mut self,
+        cx: &mut Context,
+        (no, conn): (SessionNo, Conn),
+        number: u64,
+        parts: PartsMask,
+    ) {
+        if let Some(census) = self.purge.census()
+            && let Some(place) =
+                census.place_of(no).filter(|&place| census.questions.number_of(place) == number)
+        {
+            let next = census.questions.next_place(no, place, Some(parts));
             census.answered(cx, (no, conn), next, true);
         }
     }
@@ -202,21 +201,27 @@ impl Background {
             }
         }
         if is_complete {
-            let mut parts = Vec::new();
-            for (candidates, are_trees) in [(inodes, false), (trees, true)] {
-                candidates.sort_unstable();
-                parts.extend(candidates.chunks(MAX_CANDIDATES).map(|part| Candidates::new(part, are_trees)));
+            let mut round = Round::new(purger.next_number);
+            inodes.sort_unstable();
+            trees.sort_unstable();
+            if sessions.rest().is_some() {
+                round.add_with_outlines(inodes)
+            } else {
+                round.add(inodes, false)
             }
-            let next_number = purger.next_number + parts.len() as u64;
-            let round = Round { first_number: mem::replace(&mut purger.next_number, next_number), parts };
+            // A client may use a file inside one without having met its top.
+            round.add(trees, true);
+            purger.next_number += round.len();
             purger.living = cx.map.living().collect();
-            if round.parts.is_empty() {
+            if round.len() == 0 {
                 return purger.start_purging(cx.now.instant);
             }
             let confined = |no| sessions.identity(no).filter(|identity| identity.path.is_some());
             self.defiant.iter().filter_map(|&no| confined(no)).for_each(|it| unclaimed.claim_all_inside(it));
             let is_asked = |no| !self.defiant.contains(&no) || confined(no).is_none();
-            purger.state = State::Counting(Census::begin(cx, sessions, round, is_asked));
+            let mut census = Census::begin_in_turns(cx, sessions, round, is_asked);
+            census.ask_more(cx, sessions);
+            (purger.state, purger.last_census_at) = (State::Counting(census), cx.now.instant);
             // Nothing more is to be read until the census is over.
             purger.scan.rest();
         }

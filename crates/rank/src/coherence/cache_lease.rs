@@ -17,10 +17,11 @@ use super::Coherence;
 use crate::{context::Context, ledger::Edit};
 
 /// When a session's lease has surely ended, if a predecessor granted it. It has been running out for as long as the
-/// session has been absent.
+/// session has been absent, or else since that predecessor last renewed its own.
 pub fn inherited_lease_end(cx: &Context, absence: Duration) -> Instant {
     let longest = if cx.db.ledger().long_leases { SLOW_STORE_CACHE_LEASE } else { CACHE_LEASE };
-    let left = outwait(HOLDER_LEASE + longest).saturating_sub(absence);
+    let quiet = cx.db.quiet_since().map_or(Duration::ZERO, |since| cx.now.instant - since);
+    let left = outwait(HOLDER_LEASE + longest).saturating_sub(absence.max(quiet));
     cx.now.instant + if Breach::NoInheritedLeases.planted() { Duration::ZERO } else { left }
 }
 

@@ -4,13 +4,16 @@ use rankfs_namespace::rows::{Key, SessionNo};
 use rankfs_proto::{Instant, Resource, machine::Conn, mark};
 
 use super::{
-    Coherence, cache_lease::inherited_lease_end, capabilities::CacheId, lessor::Roaming, revokes::Revokes,
+    Coherence, cache_lease::inherited_lease_end, holders::CacheId, lessor::Roaming, readers::Delegate,
+    revokes::Revokes,
 };
 use crate::{accounts::Account, context::Context};
 
 pub struct SessionCache {
     pub cache: CacheId,
     pub conn: Option<Conn>,
+    /// That connection's.
+    pub reader: Option<Delegate>,
     /// By now its cache lease has surely ended.
     pub lease_end: Instant,
     pub revokes: Revokes,
@@ -28,6 +31,7 @@ impl Coherence {
             SessionCache {
                 cache,
                 conn: None,
+                reader: None,
                 lease_end,
                 revokes: Revokes::default(),
                 account,
@@ -75,12 +79,12 @@ impl Coherence {
     /// Repeats on a new connection the revokes that the session has yet to answer.
     pub fn connect(&mut self, cx: &mut Context, no: SessionNo, conn: Conn) {
         let Some(session) = self.sessions.get_mut(&no) else { return };
-        session.conn = Some(conn);
+        (session.conn, session.reader) = (Some(conn), None);
         session.revokes.messages().for_each(|revoke| cx.send_without_lease(conn, revoke));
     }
 
     pub fn disconnect(&mut self, no: SessionNo) {
-        self.sessions.entry(no).and_modify(|session| session.conn = None);
+        self.sessions.entry(no).and_modify(|session| (session.conn, session.reader) = (None, None));
     }
 
     /// Takes a returning session's word for what it has cached.

@@ -1,33 +1,26 @@
 //! Who may have what in cache. A capability is a hash and a number: no inode is loaded to hold one.
 
-use std::{collections::hash_map::Entry, time::Duration};
+use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use rankfs_namespace::{Mode, rows::SessionNo};
 use rankfs_proto::{
     Instant, Resource, hash::HashMap, session::MAX_CAPABILITIES, time::SLOW_STORE_CACHE_LEASE,
 };
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::reclaimed::Reclaimed;
+use super::{
+    holders::{CacheId, Holder, Holders, SHARDS},
+    reclaimed::Reclaimed,
+};
 
-/// Many small tables, so that growing or sweeping one never stalls the rank.
-const SHARDS: usize = 256;
 /// A few milliseconds' work.
 const ENTER_PER_SWEEP: usize = 128 << 10;
 /// Counts that changed under a cache are likely to change again.
 const COOLING: Duration = Duration::from_secs(1);
 
-/// One life of a session's cache. Emptying the cache retires its number, which costs nothing per capability.
-pub type CacheId = u32;
-
-/// Sorted.
-type Holders = SmallVec<[CacheId; 4]>;
-
 struct Cache {
     session: SessionNo,
-    /// One that is both in the table and among the reclaimed counts twice.
-    held: usize,
+    holder: Holder,
 }
 
 struct Contention {
@@ -39,9 +32,8 @@ struct Contention {
 }
 
 pub struct Capabilities {
-    /// `shards` and `reclaimed` hold resources as scrambled with this.
-    seed: u64,
-    shards: Vec<HashMap<Resource, Holders>>,
+    holders: Arc<Holders>,
+    /// Its resources are scrambled too.
     reclaimed: Reclaimed,
     caches: HashMap<CacheId, Cache>,
     last_cache: CacheId,
@@ -53,20 +45,10 @@ pub struct Capabilities {
     sweeps_due: usize,
 }
 
-fn shard_of(resource: Resource) -> usize {
-    (resource.0 >> 32) as usize % SHARDS
-}
-
-/// A client can choose resources, and must not be able to choose where they are kept. No two come out the same.
-fn scramble(resource: Resource, seed: u64) -> Resource {
-    Resource(xxh3_64_with_seed(&resource.0.to_le_bytes(), seed))
-}
-
 impl Capabilities {
     pub fn new(seed: u64) -> Capabilities {
         Capabilities {
-            seed,
-            shards: (0..SHARDS).map(|_| HashMap::default()).collect(),
+            holders: Arc::new(Holders::new(seed)),
             reclaimed: Reclaimed::default(),
             caches: HashMap::default(),
             last_cache: 0,
@@ -81,50 +63,50 @@ impl Capabilities {
         loop {
             self.last_cache = self.last_cache.wrapping_add(1);
             if let Entry::Vacant(free) = self.caches.entry(self.last_cache) {
-                free.insert(Cache { session, held: 0 });
+                free.insert(Cache { session, holder: Holder::new(self.last_cache) });
                 return self.last_cache;
             }
         }
     }
 
     pub fn close_cache(&mut self, cache: CacheId) {
-        if self.caches.remove(&cache).is_some_and(|cache| cache.held > 0) {
+        if self.caches.remove(&cache).is_some_and(|cache| cache.holder.held() > 0) {
             self.sweeps_due = SHARDS;
         }
     }
 
     pub fn held_by(&self, cache: CacheId) -> usize {
-        self.caches.get(&cache).map_or(0, |cache| cache.held)
+        self.holder(cache).map_or(0, Holder::held)
     }
 
     pub fn total(&self) -> u64 {
-        self.caches.values().map(|cache| cache.held as u64).sum()
+        self.caches.values().map(|cache| cache.holder.held() as u64).sum()
+    }
+
+    pub fn holders(&self) -> &Arc<Holders> {
+        &self.holders
+    }
+
+    pub fn holder(&self, cache: CacheId) -> Option<&Holder> {
+        self.caches.get(&cache).map(|cache| &cache.holder)
     }
 
     /// False if the cache is at its bound.
     pub fn add(&mut self, id: CacheId, resources: &[Resource]) -> bool {
-        resources.iter().all(|&resource| self.enter(id, scramble(resource, self.seed)))
+        resources.iter().all(|&resource| self.enter(id, self.holders.scramble(resource)))
     }
 
-    fn enter(&mut self, id: CacheId, scrambled: Resource) -> bool {
-        let Some(cache) = self.caches.get_mut(&id).filter(|cache| cache.held < MAX_CAPABILITIES) else {
-            return false;
-        };
-        let holders = self.shards[shard_of(scrambled)].entry(scrambled).or_default();
-        if let Err(at) = holders.binary_search(&id) {
-            holders.insert(at, id);
-            cache.held += 1;
-        }
-        true
+    fn enter(&self, id: CacheId, scrambled: Resource) -> bool {
+        self.holder(id).is_some_and(|holder| self.holders.enter(holder, scrambled))
     }
 
     /// Like `add`, for a session that is back.
     pub fn reclaim(&mut self, id: CacheId, resources: &[Resource]) -> bool {
         match self.caches.get_mut(&id) {
-            Some(cache) if cache.held + resources.len() <= MAX_CAPABILITIES => {
-                let scrambled = resources.iter().map(|&resource| scramble(resource, self.seed));
+            Some(cache) if cache.holder.held() + resources.len() <= MAX_CAPABILITIES => {
+                let scrambled = resources.iter().map(|&resource| self.holders.scramble(resource));
                 let left_over = self.reclaimed.add(id, scrambled);
-                cache.held += resources.len() - left_over.len();
+                cache.holder.gain(resources.len() - left_over.len());
                 left_over.into_iter().all(|resource| self.enter(id, resource))
             }
             // Those that it holds already may leave room after all.
@@ -136,8 +118,9 @@ impl Capabilities {
     pub fn release(&mut self, id: CacheId, resources: &[Resource]) {
         let Some(cache) = self.caches.get_mut(&id) else { return };
         for &resource in resources {
-            cache.held -=
-                self.reclaimed.extract(scramble(resource, self.seed), |holder| holder == id).count();
+            cache
+                .holder
+                .lose(self.reclaimed.extract(self.holders.scramble(resource), |holder| holder == id).count());
         }
         self.release_in_bulk(id, resources);
     }
@@ -145,28 +128,20 @@ impl Capabilities {
     /// Leaves those that are still among the reclaimed, since to find each would take a search. At worst such
     /// a one is revoked needlessly.
     pub fn release_in_bulk(&mut self, id: CacheId, resources: &[Resource]) {
-        let Some(cache) = self.caches.get_mut(&id) else { return };
-        for resource in resources.iter().map(|&resource| scramble(resource, self.seed)) {
-            let Entry::Occupied(mut slot) = self.shards[shard_of(resource)].entry(resource) else { continue };
-            if let Ok(at) = slot.get().binary_search(&id) {
-                slot.get_mut().remove(at);
-                cache.held -= 1;
-            }
-            if slot.get().is_empty() {
-                slot.remove();
-            }
+        if let Some(holder) = self.holder(id) {
+            self.holders.release(holder, resources);
         }
     }
 
     /// Takes a resource away from all who hold it, and names them.
     pub fn take(&mut self, resource: Resource) -> SmallVec<[SessionNo; 4]> {
-        let resource = scramble(resource, self.seed);
-        let mut holders = self.shards[shard_of(resource)].remove(&resource).unwrap_or_default();
+        let resource = self.holders.scramble(resource);
+        let mut holders = self.holders.take(resource);
         holders.extend(self.reclaimed.extract(resource, |_| true));
         holders.sort_unstable();
         let sessions = holders.into_iter().filter_map(|id| {
             let cache = self.caches.get_mut(&id)?;
-            cache.held -= 1;
+            cache.holder.lose(1);
             Some(cache.session)
         });
         let mut sessions: SmallVec<_> = sessions.collect();
@@ -177,6 +152,11 @@ impl Capabilities {
     pub fn is_contended(&self, resource: Resource, reader: SessionNo, now: Instant) -> bool {
         let bars = |it: &Contention| now < it.until && !(it.is_alone && it.author == Some(reader));
         self.contended.get(&resource).is_some_and(bars) || self.is_revoking(resource)
+    }
+
+    /// When it will be contended for no reader. None if that depends on a revoke.
+    pub fn uncontended_from(&self, resource: Resource) -> Option<Instant> {
+        (!self.is_revoking(resource)).then(|| self.contended.get(&resource).map_or(Instant(0), |it| it.until))
     }
 
     /// Lasts until the change is made, or for as long as a revoke can take.
@@ -220,7 +200,7 @@ impl Capabilities {
         {
             entered += bucket.len();
             for (resource, id) in bucket {
-                self.caches.entry(id).and_modify(|cache| cache.held -= 1);
+                self.caches.entry(id).and_modify(|cache| cache.holder.lose(1));
                 self.enter(id, resource);
             }
         }
@@ -234,12 +214,7 @@ impl Capabilities {
             return;
         }
         (self.sweeps_due, self.next_sweep) = (self.sweeps_due - 1, (self.next_sweep + 1) % SHARDS);
-        let shard = &mut self.shards[self.next_sweep];
-        shard.retain(|_, holders| {
-            holders.retain(|holder| self.caches.contains_key(holder));
-            !holders.is_empty()
-        });
-        shard.shrink_to(2 * shard.len());
+        self.holders.sweep(self.next_sweep, |id| self.caches.contains_key(id));
     }
 }
 

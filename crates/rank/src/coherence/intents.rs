@@ -16,7 +16,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rankfs_database::{Database, Miss};
+use rankfs_database::{Database, Miss, Seq};
 use rankfs_namespace::{
     Mode, Plan,
     rows::{self, Key, Place, SessionNo, StoredCounts},
@@ -220,14 +220,10 @@ impl Coherence {
         plan: &Plan,
         uncovered: &Uncovered,
     ) -> Option<Late> {
-        let durable = cx.db.durable();
+        let is_locked =
+            |resource| locks.is_held(resource) || self.undurable.includes(Grant::Unlocked(resource));
         let raced = || {
-            plan.claims.iter().any(|claim| {
-                locks.is_held(claim.resource)
-                    || self.undurable.includes(Grant::Unlocked(claim.resource))
-                    || (claim.mode != Mode::Shared
-                        && self.undurable.read_until(claim.resource, session) > durable)
-            })
+            self.races(plan, session, cx.db.durable()) || plan.claims.iter().any(|it| is_locked(it.resource))
         };
         if !plan.remote.is_empty() {
             Some(Late::AcrossRanks)
@@ -236,8 +232,15 @@ impl Coherence {
         } else if !uncovered.is_empty() {
             Some(Late::NoIntent)
         } else {
-            (plan.depends_on > durable || raced()).then_some(Late::Raced)
+            raced().then_some(Late::Raced)
         }
+    }
+
+    /// Whether it reads what another's undurable change has written, or writes what an early one has read.
+    pub fn races(&self, plan: &Plan, author: SessionNo, durable: Seq) -> bool {
+        let mut written = plan.claims.iter().filter(|claim| claim.mode != Mode::Shared);
+        plan.depends_on > durable
+            || written.any(|claim| self.undurable.read_until(claim.resource, author) > durable)
     }
 
     /// Adds to a change's record the intents that it has earned.
@@ -290,16 +293,19 @@ impl Coherence {
         }
     }
 
-    pub fn drop_idle_intents(&mut self, cx: &mut Context) {
-        let (now, intents) = (cx.now.instant, &mut self.intents);
+    pub fn age_intents(&mut self, now: Instant) {
+        let intents = &mut self.intents;
         intents.idle_at.retain(|_, idle_at| now < *idle_at);
         intents.branches.retain(|_, branches| now < branches.until);
         intents.works_until.retain(|_, until| now < *until);
         intents.linkers.retain(|_, linker| now < linker.idle_at);
-        let ledger = cx.db.ledger();
-        let present = ledger.sessions.iter().filter(|(session, _)| !ledger.owe_replays.contains(session));
+    }
+
+    pub fn drop_idle_intents(&self, cx: &mut Context, slice: &[SessionNo]) {
+        let (ledger, intents) = (cx.db.ledger(), &self.intents);
+        let present = ledger.among(slice).filter(|(session, _)| !ledger.owe_replays.contains(session));
         let held =
-            present.flat_map(|(&session, record)| record.intents.keys().map(move |&dir| (session, dir)));
+            present.flat_map(|(session, record)| record.intents.keys().map(move |&dir| (session, dir)));
         // The rest are still idle at the next upkeep.
         let idle = held.filter(|intent| !intents.idle_at.contains_key(intent)).take(cx.budget.limits().step);
         let edits: Vec<_> = idle.map(|(session, dir)| Edit::DropIntent { session, dir }).collect();
@@ -379,7 +385,7 @@ impl Intents {
             .iter()
             .filter(|claim| claim.scope == Some(dir) && claim.mode != Mode::Shared)
             .peekable();
-        // Only the counts of a file with several names change without a revoke.
+        // Only the counts of a file with several names change without their directory's revoke.
         if written.peek().is_none() || written.any(|claim| claim.revokes) {
             return false;
         }

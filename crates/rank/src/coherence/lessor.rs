@@ -12,7 +12,7 @@ use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Ino, Instant, Resource, mark};
 use smallvec::SmallVec;
 
-use super::{Coherence, caches::SessionCache, capabilities::CacheId, undurable::Grant};
+use super::{Coherence, caches::SessionCache, holders::CacheId, undurable::Grant};
 use crate::{
     context::Context,
     ledger::{Edit, Ledger, SessionRecord},
@@ -48,9 +48,11 @@ pub struct Offer {
 
 /// What one answer leases to one session.
 pub struct Lessor {
-    session: SessionNo,
+    pub(super) session: SessionNo,
     /// None while the session may take no capability at all.
-    cache: Option<CacheId>,
+    pub(super) cache: Option<CacheId>,
+    /// The first few directories in which it has leased anything.
+    pub(super) leased_in: SmallVec<[Ino; GRANTS_PER_ANSWER]>,
     /// Directories in which it lacked a read grant. It gets one for next time; nobody waits for it.
     lacking: SmallVec<[Ino; 2]>,
     granted: Option<Ino>,
@@ -69,6 +71,10 @@ impl Coherence {
                 && self.capabilities.add(cache, &[offer.resource])
         });
         lessor.leased += usize::from(cacheable);
+        if cacheable && lessor.leased_in.len() < GRANTS_PER_ANSWER && !lessor.leased_in.contains(&offer.scope)
+        {
+            lessor.leased_in.push(offer.scope);
+        }
         cacheable
     }
 
@@ -113,6 +119,7 @@ impl Coherence {
             roams,
             session: no,
             cache: session.map(|session| session.cache),
+            leased_in: SmallVec::new(),
             lacking: SmallVec::new(),
             granted: None,
             leased: 0,
@@ -154,8 +161,8 @@ impl Coherence {
 
     /// The edit follows every grant that counted at once. One whose grants a predecessor may have lost is emptying its
     /// cache, and stops roaming when it has.
-    pub fn stop_roaming(&mut self, cx: &mut Context) {
-        let roamers = cx.db.ledger().sessions.iter().filter(|(_, record)| record.roams).map(|(&no, _)| no);
+    pub fn stop_roaming(&mut self, cx: &mut Context, slice: &[SessionNo]) {
+        let roamers = cx.db.ledger().among(slice).filter(|(_, record)| record.roams).map(|(no, _)| no);
         let has_stopped =
             |cache: &SessionCache| cache.roaming.until <= cx.now.instant && !cache.revokes.is_emptying();
         let stopped = roamers.filter(|no| self.sessions.get(no).is_some_and(has_stopped));

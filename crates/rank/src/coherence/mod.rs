@@ -11,16 +11,18 @@ mod atimes;
 mod cache_lease;
 mod caches;
 mod capabilities;
+mod holders;
 mod intents;
 mod lessor;
 mod pages;
+mod readers;
 mod reclaimed;
 mod revokes;
 mod unclaimed;
 mod undurable;
 mod vacating;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rankfs_database::Seq;
 use rankfs_namespace::{Mode, Plan, rows::SessionNo};
@@ -33,6 +35,7 @@ use self::{
     capabilities::Capabilities,
     intents::Intents,
     pages::PageLeases,
+    readers::{Board, Readers},
     undurable::{Grant, Undurable},
     vacating::Vacating,
 };
@@ -48,6 +51,7 @@ use crate::context::Context;
 pub struct Coherence {
     sessions: HashMap<SessionNo, SessionCache>,
     capabilities: Capabilities,
+    readers: Readers,
     pages: PageLeases,
     revokes_queued: BTreeSet<SessionNo>,
     revokes_unanswered: BTreeSet<SessionNo>,
@@ -65,9 +69,12 @@ pub struct Coherence {
 
 impl Coherence {
     pub fn new(cx: &Context) -> Coherence {
+        let capabilities = Capabilities::new(cx.key.hash_seed());
+        let board = Arc::new(Board::new(capabilities.holders().clone()));
         Coherence {
             sessions: HashMap::default(),
-            capabilities: Capabilities::new(cx.key.hash_seed()),
+            capabilities,
+            readers: Readers::new(board.clone()),
             pages: PageLeases::default(),
             revokes_queued: BTreeSet::new(),
             revokes_unanswered: BTreeSet::new(),
@@ -78,7 +85,7 @@ impl Coherence {
             undurable: Undurable::default(),
             intents: Intents::default(),
             absent: Absent::new(cx.db.ledger()),
-            unclaimed: Unclaimed::default(),
+            unclaimed: Unclaimed::new(board),
         }
     }
 

@@ -5,7 +5,7 @@
 
 use rankfs_proto::Resource;
 
-use super::capabilities::CacheId;
+use super::holders::CacheId;
 
 /// Few enough that the end of each stays in the processor's cache.
 const BUCKETS: usize = 8 << 10;

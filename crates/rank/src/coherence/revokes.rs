@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use rankfs_database::Seq;
 use rankfs_namespace::{
-    Plan,
+    Mode, Plan,
     rows::{Key, SessionNo},
 };
 use rankfs_proto::{
@@ -125,10 +125,18 @@ impl Coherence {
         replay: bool,
         kept: &[Resource],
     ) -> Progress<()> {
+        for claim in plan.claims.iter().filter(|claim| claim.mode != Mode::Shared) {
+            self.readers.board.withdraw(claim.resource);
+        }
         if Breach::NoRevoke.planted() {
             return Ok(());
         }
-        let changed = || plan.claims.iter().filter(|claim| claim.revokes);
+        let changed = || {
+            plan.claims
+                .iter()
+                .filter_map(|claim| claim.on_caches())
+                .filter(|claim| claim.revokes || !Breach::LinksRevokeNothing.planted())
+        };
         let mut wait = None;
         for claim in changed() {
             for holder in self.capabilities.take(claim.resource) {
@@ -174,6 +182,7 @@ impl Coherence {
     pub fn empty_cache(&mut self, cx: &mut Context, no: SessionNo) {
         if let Some(session) = self.sessions.get_mut(&no).filter(|session| !session.revokes.emptying) {
             session.revokes.emptying = true;
+            session.reader.iter().for_each(|reader| reader.end_pass());
             self.send_revoke(cx, no, Vec::new());
         }
     }

@@ -8,22 +8,29 @@ use std::sync::Arc;
 use rankfs_namespace::Use;
 use rankfs_proto::{Identity, Ino, Resource, hash::HashMap};
 
+use super::readers::Board;
+
 /// A set of places in [`Unclaimed::claimants`].
 type Claimants = u64;
 
 /// A confined credential that shows no token keeps only what lies inside its path. The purge judges that.
-#[derive(Default)]
 pub struct Unclaimed {
     /// By their cores, since that is what a lease names.
     candidates: HashMap<Resource, Claimants>,
     claimants: Vec<Arc<Identity>>,
     /// Those that count as claiming every candidate.
     claiming_all: Claimants,
+    board: Arc<Board>,
 }
 
 impl Unclaimed {
+    pub(super) fn new(board: Arc<Board>) -> Unclaimed {
+        Unclaimed { candidates: HashMap::default(), claimants: Vec::new(), claiming_all: 0, board }
+    }
+
     /// Every session must be asked about it after this.
     pub fn add(&mut self, ino: Ino) {
+        self.board.withdraw(Resource::core(ino));
         self.candidates.insert(Resource::core(ino), 0);
     }
 
@@ -62,7 +69,7 @@ impl Unclaimed {
     }
 
     pub fn claim_all(&mut self) {
-        *self = Unclaimed::default();
+        *self = Unclaimed::new(self.board.clone());
     }
 
     pub fn includes(&self, core: Resource) -> bool {

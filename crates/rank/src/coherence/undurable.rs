@@ -64,6 +64,15 @@ impl Undurable {
         self.everything = seq;
     }
 
+    pub fn hides_everything(&self, durable: Seq) -> bool {
+        self.everything > durable
+    }
+
+    /// The last record that has changed the resource, or zero.
+    pub fn written_by(&self, resource: Resource) -> Seq {
+        self.resources.get(&resource).map_or(0, |uses| uses.written.seq)
+    }
+
     /// The record that must be durable before `reader` learns anything of this resource.
     pub fn hidden_until(&self, resource: Resource, reader: Option<SessionNo>) -> Seq {
         self.resources

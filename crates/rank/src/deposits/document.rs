@@ -16,7 +16,7 @@ use rankfs_store::{SharedStore, StoreError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::accounts::Tenant;
+use crate::{accounts::Tenant, ledger::CarriedStep};
 
 const FORMAT: u8 = 1;
 /// Limited credentials are not trusted to leave room for others. Together they get half, and each an eighth.
@@ -68,6 +68,19 @@ impl Entry {
     /// With the most that its other fields take.
     pub fn bytes(&self) -> usize {
         self.contents.len() + size_of::<Entry>()
+    }
+}
+
+impl From<Entry> for CarriedStep {
+    fn from(Entry { session, id, epoch, contents, .. }: Entry) -> CarriedStep {
+        CarriedStep { session, id, epoch, contents }
+    }
+}
+
+/// For a replay only, since it is charged to nobody.
+impl From<CarriedStep> for Entry {
+    fn from(CarriedStep { session, id, epoch, contents }: CarriedStep) -> Entry {
+        Entry { session, id, epoch, tenant: Tenant::default(), contents }
     }
 }
 

@@ -28,19 +28,16 @@ pub struct Handed {
     pub _charge: Charge,
 }
 
-impl Handed {
-    /// None if any receipt is false. It hashes every byte, so it is left to the job that writes.
-    fn entries(&self) -> Option<Vec<Entry>> {
-        let Deposit { epoch, session, replies, .. } = &self.deposit;
-        let entry = |(mut request, outcome, receipt): (Request, Outcome, Receipt)| {
-            authority::vet(&self.identity, &self.key, &mut request.caller);
-            let is_true = receipt == self.key.receipt(*session, &request, &outcome, receipt.time);
-            let deposited =
-                Deposited { identity: Identity::clone(&self.identity), request, time: receipt.time };
-            is_true.then(|| Entry::new(*session, *epoch, &deposited))
-        };
-        replies.iter().cloned().map(entry).collect()
-    }
+/// None if any receipt is false. It hashes every byte, so a large deposit is left to the job that writes.
+pub fn genuine_entries(deposit: &Deposit, identity: &Identity, key: &ClusterKey) -> Option<Vec<Entry>> {
+    let Deposit { epoch, session, replies, .. } = deposit;
+    let entry = |(mut request, outcome, receipt): (Request, Outcome, Receipt)| {
+        authority::vet(identity, key, &mut request.caller);
+        let is_true = receipt == key.receipt(*session, &request, &outcome, receipt.time);
+        let deposited = Deposited { identity: identity.clone(), request, time: receipt.time };
+        is_true.then(|| Entry::new(*session, *epoch, &deposited))
+    };
+    replies.iter().cloned().map(entry).collect()
 }
 
 /// For each rank whose document is being written, the deposits that wait for the next write.
@@ -75,7 +72,10 @@ impl Intake {
 }
 
 async fn write(store: SharedStore, rank: RankId, batch: Vec<Handed>, limit: usize) -> Done {
-    let genuine: Vec<_> = batch.iter().filter_map(|handed| Some((handed, handed.entries()?))).collect();
+    let genuine: Vec<_> = batch
+        .iter()
+        .filter_map(|handed| Some((handed, genuine_entries(&handed.deposit, &handed.identity, &handed.key)?)))
+        .collect();
     let deposits = || genuine.iter().map(|(_, entries)| &entries[..]);
     let taken = document::update(store, rank, |document| document.add(deposits(), limit)).await;
     let taken = taken.unwrap_or_else(|error: StoreError| {
@@ -128,7 +128,7 @@ fn a_deposit_with_one_false_receipt_is_not_taken() {
             key,
             _charge: accounts.charge_request(&account, Cost::default(), 0).unwrap(),
         };
-        handed.entries().map(|entries| entries.len())
+        genuine_entries(&handed.deposit, &handed.identity, &key).map(|entries| entries.len())
     };
     assert_eq!([taken(5), taken(0)], [Some(2), None]);
 }

@@ -1,7 +1,7 @@
 //! Deposits, by which a job keeps its order without waiting for a dead rank.
 //!
 //! A job's step at one rank must not outlive its earlier step at another. So while that one is only answered early, the
-//! client holds the later one back. If the first rank is late, the client *deposits* its unsafe requests: it hands them to
+//! later one must [carry](carrying) it, or else the client holds that back. If the first rank is late, the client *deposits* its unsafe requests: it hands them to
 //! the rank that the job needs next, which checks their receipts and adds them to the late rank's [`document`] in the store.
 //!
 //! An early reply is lost in one way only: its session is evicted while it owes replays. So before such an eviction the
@@ -11,6 +11,7 @@
 //! Nearly always the late rank recovers or the client replays by itself, and nobody needs the deposit. The holder *sweeps*
 //! those away. `crates/models/src/deposits.rs` checks these rules in every state.
 
+pub mod carrying;
 pub mod document;
 mod intake;
 
@@ -28,12 +29,13 @@ use rankfs_proto::{
 };
 use rankfs_store::{SharedStore, StoreError};
 
-pub use self::intake::Handed;
+pub use self::intake::{Handed, genuine_entries};
 use self::{
+    carrying::{Collections, Sources},
     document::{Document, Entry, object_of, update},
     intake::Intake,
 };
-use crate::ledger::Ledger;
+use crate::ledger::{CarriedStep, Ledger};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 const CLOSE_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -57,6 +59,9 @@ pub struct Deposits {
     sweep: Sweep,
     /// What an eviction waits for.
     trouble: Option<String>,
+    pub sources: Sources,
+    /// They last only as long as the closing, whose entries they add to.
+    pub collections: Collections,
 }
 
 enum Closing {
@@ -78,7 +83,18 @@ enum Sweep {
 impl Deposits {
     pub fn new(now: Instant, store: SharedStore, (rank, epoch): (RankId, Epoch), limit: usize) -> Deposits {
         let (intake, closing, sweep) = (Intake::default(), Closing::Unneeded, Sweep::Due(now + SWEEP_EVERY));
-        Deposits { store, rank, epoch, limit, intake, closing, sweep, trouble: None }
+        Deposits {
+            store,
+            rank,
+            epoch,
+            limit,
+            intake,
+            closing,
+            sweep,
+            trouble: None,
+            sources: Sources::default(),
+            collections: Collections::default(),
+        }
     }
 
     pub fn store(&mut self, handed: Handed) {
@@ -95,6 +111,13 @@ impl Deposits {
             Some(sessions.entry(session).or_default())
         } else {
             None
+        }
+    }
+
+    /// Each carrier's steps go on from those that are safe or deposited, so any number of such runs can follow each other.
+    pub fn add_collected(&mut self, step: CarriedStep) {
+        if let Closing::Over(sessions) = &mut self.closing {
+            sessions.entry(step.session).or_default().push_back(step.into());
         }
     }
 
@@ -165,6 +188,7 @@ impl Deposits {
         }
         if db.ledger().owe_replays.is_empty() {
             (self.closing, self.trouble) = (Closing::Unneeded, None);
+            self.collections = Collections::default();
         }
         Vec::new()
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rankfs_namespace::rows::{BlockIds, SessionNo};
 use rankfs_proto::{
-    BlockId, Ino, Timestamp, TxnId,
+    BlockId, Ino, RankId, Timestamp, TxnId,
     ids::Generation,
     ops::Outcome,
     probe::Breach,
@@ -16,7 +16,10 @@ use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Absence, Catalog, Decision, Ledger, Prepared, RANGE_BITS, Reach, SessionRecord, Tombstone};
+use super::{
+    Absence, CarriedStep, Catalog, Decision, EarlyVote, Ledger, PeerIntent, Prepared, RANGE_BITS, Reach,
+    SessionRecord, Spent, Tombstone, VoteNo,
+};
 
 /// Those of one record.
 pub type Edits = SmallVec<[Edit; 4]>;
@@ -151,6 +154,34 @@ pub enum Edit {
         session: SessionNo,
         request: RequestId,
     },
+    /// That rank's unsafe request.
+    Carry {
+        rank: RankId,
+        step: CarriedStep,
+    },
+    PutDown {
+        rank: RankId,
+        spent: Spent,
+    },
+    Carrier(RankId),
+    PeerIntent {
+        rank: RankId,
+        intent: PeerIntent,
+        is_held: bool,
+    },
+    /// Early, for a transaction of that rank's.
+    Voted {
+        rank: RankId,
+        number: VoteNo,
+    },
+    /// That rank's lost shares are in the records before this one.
+    PeerReplayed(RankId),
+    /// It goes with the decision.
+    KeepVote {
+        txn: TxnId,
+        rank: RankId,
+        vote: EarlyVote,
+    },
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -216,13 +247,30 @@ impl rankfs_database::Ledger for Ledger {
             Edit::TailAdopted => {
                 self.cover = Cover::Nothing;
                 self.owe_replays.retain(|_| !Breach::AdoptionForgives.planted());
+                self.dismiss_carriers();
             }
-            Edit::TailAbandoned => self.abandon_tail(),
+            Edit::TailAbandoned => {
+                self.abandon_tail();
+                self.dismiss_carriers();
+            }
+            Edit::Carry { rank, step } => self.carried.entry(rank).or_default().add(step),
+            Edit::PutDown { rank, spent } => self.carried.entry(rank).or_default().remove(spent),
+            Edit::Carrier(rank) => _ = self.carriers.insert(rank),
             Edit::Replayed { session } => _ = self.owe_replays.remove(&session),
             Edit::Prepare { txn, prepared } => _ = self.prepared.insert(txn, prepared),
             Edit::Finish { txn } => _ = self.prepared.remove(&txn),
             Edit::Decide { txn, decision } => _ = self.decisions.insert(txn, decision),
-            Edit::Forget { txn } => _ = self.decisions.remove(&txn),
+            Edit::Forget { txn } => {
+                let participants = self.decisions.remove(&txn).into_iter().flat_map(|it| it.participants);
+                participants.for_each(|rank| _ = self.early_votes.remove(&(txn, rank)));
+            }
+            Edit::KeepVote { txn, rank, vote } => _ = self.early_votes.insert((txn, rank), vote),
+            Edit::PeerIntent { rank, intent, is_held } => {
+                let intents = &mut self.coordinators.entry(rank).or_default().intents;
+                _ = if is_held { intents.insert(intent) } else { intents.remove(&intent) };
+            }
+            Edit::Voted { rank, number } => self.coordinators.entry(rank).or_default().last_vote = number,
+            Edit::PeerReplayed(rank) => _ = self.owing_coordinators.remove(&rank),
             Edit::Tombstone(Tombstone(record)) => self.adopt(record),
             Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
             Edit::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),

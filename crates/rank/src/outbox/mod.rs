@@ -7,14 +7,14 @@
 mod lease;
 mod lines;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rankfs_database::{Database, Done, Seq};
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Epoch, Identity, Instant, Message, RankId, Role, TxnId,
     hash::HashMap,
-    machine::{Conn, Effect, Job},
+    machine::{Conn, Effect, Job, Reader},
     mark,
     probe::Breach,
     session::{RequestId, ToClient},
@@ -119,6 +119,10 @@ impl Outbox {
         out.extend(self.links.into_keys().map(|conn| Effect::Close { conn }));
     }
 
+    pub fn delegate(&mut self, conn: Conn, reader: Arc<dyn Reader>) {
+        self.effects.push(Effect::Delegate { conn, reader });
+    }
+
     pub fn run(&mut self, job: Job<RankDone>) {
         self.effects.push(Effect::Run(job));
     }
@@ -155,7 +159,7 @@ impl Outbox {
     }
 
     /// An early reply also waits until any successor would find its record, or would know to wait for a replay.
-    pub fn send_early(&mut self, now: Instant, record: Seq, conn: Conn, reply: ToClient) {
+    pub fn send_early(&mut self, now: Instant, record: Seq, conn: Conn, reply: impl Into<Message>) {
         let must_wait = !Breach::Unwitnessed.planted() && self.witnesses.must_await(record);
         self.send_in_turn(
             Needs { made: Some(now), record: if must_wait { record } else { 0 } },

@@ -151,14 +151,11 @@ impl Rank {
             refusal(stop, &mut plan)
         })?;
         match (&request.change, outcome.clone()) {
-            (Change::Lock { file, lock }, Outcome::Done) => {
-                self.yield_to_waiter(file.ino, author.client, lock)?
-            }
+            (Change::Lock { file, lock }, Outcome::Done) => self.yield_to_waiter(file.ino, no, lock)?,
             (Change::Lock { file, lock }, Outcome::Error(Errno::Again))
                 if !self.lock_holders.is_given_up(file.ino, no, request.id) =>
             {
-                let since = *task.met_lock_at.get_or_insert(self.cx.now.instant);
-                self.ask_holder((file.ino, author.client, lock), since, remote)?
+                self.ask_holder((file.ino, author.client, lock), &mut task.met_lock_at, remote)?
             }
             _ => {}
         }

@@ -1,9 +1,9 @@
 //! From a plan to a journal record, and to an early reply or a safe one.
 
 use rankfs_database::Seq;
-use rankfs_namespace::{Plan, RemoteRows, Rows, rows::SessionNo};
+use rankfs_namespace::{Plan, Rows, rows::SessionNo};
 use rankfs_proto::{
-    Attr, Ino, Kind, RankId, Resource,
+    Ino, Kind, RankId,
     machine::Conn,
     ops::{Change, Outcome},
     probe::Breach,
@@ -14,7 +14,6 @@ use super::Rank;
 use crate::{
     coherence::Late,
     context::Proposal,
-    host::Actor,
     ledger::{Edit, Edits},
     outbox::Held,
     sessions::tokens,
@@ -103,6 +102,9 @@ impl Rank {
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(&plan, edits, rows, early.then_some(no));
         self.overtaken.note(&mut self.cx, (no, &request), outcome.clone(), seq);
+        if let (Change::Lock { file, lock }, Outcome::Done) = (&request.change, &outcome) {
+            self.on_locks_changed(file.ino, no, lock);
+        }
         if early || (replay.is_some() && !Breach::ReplaysReadNothing.planted()) {
             self.coherence.read_early(&plan, seq, no);
         }
@@ -126,11 +128,10 @@ impl Rank {
         }
 
         // A reply that is held back could be overtaken by a revoke, unless nobody else can see the inode yet.
-        let cacheable = match (outcome.clone(), scope) {
-            (Outcome::Node(attr), Some(scope)) if early || made_directory.is_some() => {
-                self.lease_outcome(no, &request.change, &attr, scope)
-            }
-            _ => false,
+        let (cacheable, directory) = if early || made_directory.is_some() {
+            self.lease_outcome(no, &request, &outcome, early)
+        } else {
+            <_>::default()
         };
         if matches!(request.change, Change::Make { .. }) {
             tokens::send(
@@ -149,11 +150,21 @@ impl Rank {
             outcome: outcome.clone(),
             early: receipt,
             cacheable,
+            directory,
             hurried: self.cx.db.is_hurried(),
         };
         if Breach::EagerSafe.planted() {
-            self.cx
-                .send(conn, ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false });
+            self.cx.send(
+                conn,
+                ToClient::Reply {
+                    id,
+                    outcome,
+                    early: None,
+                    cacheable: false,
+                    directory: <_>::default(),
+                    hurried: false,
+                },
+            );
         } else if early {
             self.reply_early((no, conn), id, seq, reply);
         } else {
@@ -200,28 +211,6 @@ impl Rank {
         self.cx.outbox.send_early(self.cx.now.instant, seq, conn, reply);
         self.cx.hold(seq, Held::Safe(conn, id));
         self.sessions.replied_early(no, seq);
-    }
-
-    /// Lets the author of a change cache what it made. `home` is the scope of the change's home inode.
-    fn lease_outcome(&mut self, session: SessionNo, change: &Change, attr: &Attr, home: Ino) -> bool {
-        let ino = attr.handle.ino;
-        let scope = if attr.core.kind == Kind::Directory { ino } else { home };
-        let name = match change {
-            Change::Make { .. } if scope == ino => Some((Resource::own_names(ino), ino)),
-            Change::Make { dir, name, .. } => Some((Resource::name(dir.ino, name), dir.ino)),
-            _ => None,
-        };
-        let mut lessor = self.coherence.lessor(&self.cx, session);
-        let (leased, _) =
-            self.operate(Actor::Reader(session, &mut lessor), &mut RemoteRows::default(), |view| {
-                let steady = name.is_some()
-                    || view.stored_counts(attr.handle).is_ok_and(|counts| counts.are_steady(scope == ino));
-                let mut resources =
-                    name.into_iter().chain([(Resource::core(ino), scope), (Resource::counts(ino), scope)]);
-                steady && resources.all(|(resource, scope)| view.lease(resource, scope, ()).cacheable)
-            });
-        self.coherence.grant_reads(&mut self.cx, lessor);
-        leased
     }
 }
 

@@ -18,9 +18,9 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl Rank {
     /// For those that began to wait before the client had been silent for long enough.
-    pub(super) fn judge_silence(&mut self) {
+    pub(super) fn judge_silence(&mut self, slice: &[SessionNo]) {
         let background = &self.background;
-        self.sessions.judge_silence(&mut self.cx, &self.coherence, |cx, no| {
+        self.sessions.judge_silence(&mut self.cx, &self.coherence, slice, |cx, no| {
             cx.tasks.any_wait_for(Wait::Session(no)) || background.waits_for_session(cx, no)
         });
     }

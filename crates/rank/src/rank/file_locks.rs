@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
-use rankfs_namespace::{FileLocks, RemoteRows, View, rows::HeldLock};
+use rankfs_namespace::{
+    FileLocks, RemoteRows, View,
+    rows::{HeldLock, SessionNo},
+};
 use rankfs_proto::{
     Ino, Instant,
-    lock::{FileLock, HOLDERS_TIME},
+    lock::{FileLock, HOLDERS_TIME, KEPT_FOR, LockMode},
+    mark,
+    ops::Query,
+    session::ToClient,
     time::RENEW_EVERY,
 };
 
@@ -13,69 +19,183 @@ use super::Rank;
 use crate::{
     host::Actor,
     lock_holders::Holder,
-    tasks::{Progress, Wait},
+    lock_waiters::Waiter,
+    tasks::{Progress, QueryTask, Wait},
 };
 
 const FIRST_PAUSE: Duration = Duration::from_micros(500);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const LOOK_FOR_THE_CALLED_EVERY: Duration = Duration::from_millis(2);
+/// After one unlock. The others find out when they renew their places.
+const MAX_WAITERS_TRIED: usize = 32;
 
 /// A file, a client and the lock that it asks for.
 type Wanted<'a> = (Ino, u64, &'a FileLock);
 
 impl Rank {
-    pub(super) fn yield_to_waiter(&mut self, file: Ino, client: u64, lock: &FileLock) -> Progress<()> {
-        let now = self.cx.now.instant;
-        let Some((rival, wanted)) = self.lock_waiters.rival(file, client, lock, now) else { return Ok(()) };
-        let test = |view: &mut View| FileLocks::open(view, file)?.conflicts(rival, &wanted);
-        match self.operate(Actor::Rank, &mut RemoteRows::default(), test).0 {
-            Ok(Ok(_)) => Err(Wait::Until(self.lock_waiters.keep(file, now)).into()),
-            _ => Ok(()),
-        }
-    }
-
-    /// For before a refusal. A client knows about its own openings, and could not unlock while its request is open.
-    /// One that has missed a renewal would not answer.
-    pub(super) fn ask_holder(
+    /// A client asks for one of a file's locks at a time, so its own waiter could not come while this request waits.
+    pub(super) fn yield_to_waiter(
         &mut self,
-        wanted: Wanted,
-        since: Instant,
-        remote: &mut RemoteRows,
+        file: Ino,
+        session: SessionNo,
+        &lock: &FileLock,
     ) -> Progress<()> {
-        let ((file, client, _), now) = (wanted, self.cx.now.instant);
-        if let Some((held, holder)) = self.holder_in_the_way(wanted, remote)?
-            && held.client != client
-            && self
-                .sessions
-                .contact(holder.0, now)
-                .is_some_and(|(_, silence)| silence < RENEW_EVERY + HOLDERS_TIME)
-            && !self.lock_holders.confirms(&mut self.cx, file, holder, since)
+        let now = self.cx.now.instant;
+        if self
+            .lock_waiters
+            .called_before(file, Waiter { session, lock }, now)
+            .any(|it| it.session != session)
         {
-            return Err(Wait::Until(now + FIRST_PAUSE.max((now - since) / 2)).into());
+            return Err(Wait::Until(now + LOOK_FOR_THE_CALLED_EVERY).into());
         }
         Ok(())
     }
 
-    /// If that holder has long been silent, the request waits for its eviction instead.
-    /// For one who has found another client's lock, and so may be waiting for a dead one's eviction.
-    pub(super) fn await_other_client(
-        &mut self,
-        (file, client, lock): Wanted,
-        remote: &mut RemoteRows,
-    ) -> Progress<()> {
-        let test =
-            |view: &mut View| FileLocks::open(view, file)?.conflicts_but(lock, |held| held.client == client);
-        match self.operate(Actor::Rank, remote, test).0 {
-            Ok(Err(held)) if held.rank == self.cx.id => self.await_eviction(held.session),
-            _ => Ok(()),
+    /// For a lock or an unlock that has been applied. It need not be durable, since a call promises nothing.
+    pub(super) fn on_locks_changed(&mut self, file: Ino, session: SessionNo, lock: &FileLock) {
+        self.lock_waiters.note_granted(file, Waiter { session, lock: lock.unmarked() });
+        if lock.mode != LockMode::Exclusive {
+            self.call_waiters(file, lock);
         }
     }
 
-    pub(super) fn holder_in_the_way(
+    pub(super) fn leave_lock_queue(&mut self, file: Ino, session: SessionNo, lock: FileLock) {
+        if self.lock_waiters.leave(file, Waiter { session, lock }) {
+            self.cx.budget.begin_task();
+            self.call_waiters(file, &lock);
+        }
+    }
+
+    fn call_waiters(&mut self, file: Ino, freed: &FileLock) {
+        let (now, mut tried) = (self.cx.now.instant, Vec::new());
+        while tried.len() < MAX_WAITERS_TRIED
+            && self.cx.budget.has_room()
+            && let Some(waiter) = self.lock_waiters.next_to_call(file, freed, &tried, now)
+        {
+            tried.push(waiter);
+            let Waiter { session, lock } = waiter;
+            let Some((client, conn)) = self.client_of(session).zip(self.sessions.welcomed_conn(session))
+            else {
+                continue;
+            };
+            let test = |view: &mut View| FileLocks::open(view, file)?.conflicts(client, &lock);
+            if let Ok(Ok(_)) = self.operate(Actor::Rank, &mut RemoteRows::default(), test).0 {
+                mark!("rank: calls the next who waits for a lock");
+                self.lock_waiters.note_called(file, waiter, now);
+                self.cx.send_without_lease(conn, ToClient::LockFree { file, lock });
+            }
+        }
+    }
+
+    /// For a query about locks, with the lock that its rows have in the way.
+    pub(super) fn finish_lock_query(
+        &mut self,
+        task: &mut QueryTask,
+        in_the_way: &mut Option<FileLock>,
+        remote: &mut RemoteRows,
+    ) -> Progress<()> {
+        let (Some(client), now) = (self.client_of(task.session), self.cx.now.instant) else { return Ok(()) };
+        let (Query::TestLock { file, lock }
+        | Query::TestOtherClients { file, lock }
+        | Query::AwaitLock { file, lock, .. }
+        | Query::QueueForLock { file, lock, .. }) = task.query
+        else {
+            return Ok(());
+        };
+        if let Query::QueueForLock { waited, .. } = task.query {
+            let waiter = Waiter { session: task.session, lock };
+            self.lock_waiters.join(file, waiter, waited, now);
+            if in_the_way.is_none() {
+                self.call_waiters(file, &lock);
+                *in_the_way = self.lock_waiters.called_before(file, waiter, now).next().map(|it| it.lock);
+                return Ok(());
+            }
+        }
+        let only_others = matches!(task.query, Query::TestOtherClients { .. });
+        let Some(held) =
+            in_the_way.and_then(|_| self.lock_in_the_way((file, client, &lock), only_others, remote))
+        else {
+            return Ok(());
+        };
+        let may_be_kept = held.lock.is_keepable() && held.client != client;
+        match (&task.query, self.holder_of(&held)?) {
+            (&Query::AwaitLock { mark, hops, .. }, Some(holder)) => {
+                let awaited = ToClient::LockAwaited { file, held: held.lock, mark, hops };
+                self.lock_holders.pass_mark(&mut self.cx, holder, awaited);
+            }
+            // The question alone makes it give the lock back.
+            (Query::QueueForLock { .. }, Some(holder)) if may_be_kept => {
+                self.lock_holders.confirms(&mut self.cx, file, holder, now, true);
+            }
+            (Query::TestLock { .. } | Query::TestOtherClients { .. }, holder) if may_be_kept => {
+                self.await_confirmation(file, &held, holder, &mut task.met_lock_at)?
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// For before a refusal. A client knows about its own openings, and could not unlock while its request is open.
+    pub(super) fn ask_holder(
+        &mut self,
+        wanted @ (file, client, _): Wanted,
+        since: &mut Option<Instant>,
+        remote: &mut RemoteRows,
+    ) -> Progress<()> {
+        let Some(held) = self.lock_in_the_way(wanted, false, remote) else { return Ok(()) };
+        let holder = self.holder_of(&held)?;
+        if held.client == client { Ok(()) } else { self.await_confirmation(file, &held, holder, since) }
+    }
+
+    /// A holder that has missed a renewal would not answer. It is taken to have its lock, unless it may only be keeping that:
+    /// then no answer is right until it is back or has been evicted.
+    fn await_confirmation(
+        &mut self,
+        file: Ino,
+        held: &HeldLock,
+        holder: Option<Holder>,
+        since: &mut Option<Instant>,
+    ) -> Progress<()> {
+        let (now, may_be_kept) = (self.cx.now.instant, held.lock.is_keepable());
+        let since = since.get_or_insert(now);
+        let is_in_touch = |no| {
+            self.sessions.contact(no, now).is_some_and(|(_, silence)| silence < RENEW_EVERY + HOLDERS_TIME)
+        };
+        let is_confirmed = match holder {
+            Some(holder) if is_in_touch(holder.0) => {
+                self.lock_holders.confirms(&mut self.cx, file, holder, *since, may_be_kept)
+            }
+            _ if !may_be_kept => true,
+            Some(_) => {
+                *since = now;
+                return Err(Wait::Until(now + LONGEST_PAUSE).into());
+            }
+            // The file has come here since, and its holder cannot be asked. It gives a kept lock back by itself.
+            None => now >= *since + KEPT_FOR + HOLDERS_TIME,
+        };
+        let pause = ((now - *since) / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        if is_confirmed { Ok(()) } else { Err(Wait::Until(now + pause).into()) }
+    }
+
+    fn client_of(&self, session: SessionNo) -> Option<u64> {
+        self.cx.db.ledger().sessions.get(&session).map(|record| record.client)
+    }
+
+    /// With `only_others`, all of that client's locks are passed over, whoever owns them.
+    fn lock_in_the_way(
         &mut self,
         (file, client, lock): Wanted,
+        only_others: bool,
         remote: &mut RemoteRows,
-    ) -> Progress<Option<(HeldLock, Holder)>> {
-        let test = |view: &mut View| FileLocks::open(view, file)?.conflicts(client, lock);
-        let Ok(Err(held)) = self.operate(Actor::Rank, remote, test).0 else { return Ok(None) };
+    ) -> Option<HeldLock> {
+        let is_own =
+            |held: &HeldLock| held.client == client && (only_others || held.lock.owner == lock.owner);
+        let test = |view: &mut View| FileLocks::open(view, file)?.conflicts_but(lock, is_own);
+        self.operate(Actor::Rank, remote, test).0.ok()?.err()
+    }
+
+    /// If that holder has long been silent, the request waits for its eviction instead.
+    fn holder_of(&mut self, held: &HeldLock) -> Progress<Option<Holder>> {
         let no = if held.rank == self.cx.id {
             self.await_eviction(held.session)?;
             Some(held.session)
@@ -84,6 +204,6 @@ impl Rank {
             let sessions = self.cx.db.ledger().sessions.iter();
             sessions.filter(|(_, record)| record.client == held.client).map(|(&no, _)| no).max()
         };
-        Ok(no.map(|no| (held, (no, self.sessions.welcomed_conn(no)))))
+        Ok(no.map(|no| (no, self.sessions.welcomed_conn(no))))
     }
 }

@@ -44,12 +44,11 @@ impl Rank {
             (&Link::Peer(rank, _), Message::Peer(bytes)) => {
                 let message = PeerMessage::decode(&bytes).ok_or(Violation("a malformed message"))?;
                 match &message {
-                    &PeerMessage::Load { requests_per_s, moving } => {
-                        self.background.peer_load(rank, requests_per_s, moving, self.cx.now.instant)
-                    }
+                    &PeerMessage::Load(load) => self.background.peer_load(rank, load, self.cx.now.instant),
                     PeerMessage::Snapshot(SnapshotMessage::Unused(id, ids)) => {
                         self.background.peers_unused_blocks(rank, *id, ids)
                     }
+                    PeerMessage::Carrying(it) => self.carrying_message(rank, conn, it.clone()),
                     PeerMessage::Snapshot(it) => self.snapshots.message(&mut self.cx, rank, conn, it.clone()),
                     _ => {}
                 }
@@ -131,8 +130,13 @@ impl Rank {
         let (welcomed, serving) = (self.sessions.is_welcomed_on(no, conn), self.is_serving());
         let Rank { cx, coherence, sessions, background, takeover, .. } = self;
         sessions.hear(no, cx.now.instant);
+        if message.request().is_some() {
+            sessions.set_resting(no, false);
+        }
         match message {
-            ToRank::Query { .. } | ToRank::Change(_) | ToRank::Deposit(_) if !welcomed => {
+            ToRank::Query { .. } | ToRank::Change(_) | ToRank::Carrying { .. } | ToRank::Deposit(_)
+                if !welcomed =>
+            {
                 return Err(Violation("a request before the welcome"));
             }
             ToRank::Query { id, caller, query, snapshot } => {
@@ -157,12 +161,24 @@ impl Rank {
             ToRank::Replay { request, outcome, receipt } => {
                 sessions.queue_replay(cx, no, request, *outcome, receipt, bytes)?
             }
+            ToRank::Carrying { steps, request } if sessions.may_carry(cx, no, &steps) => {
+                sessions.carry(cx, no, &steps)?;
+                let own_bytes = request.check().unwrap_or(bytes);
+                self.client_message(no, conn, ToRank::Change(*request), own_bytes)?;
+            }
+            ToRank::Carrying { steps, request } => {
+                cx.send_without_lease(conn, ToClient::NotCarried(request.id));
+                steps.iter().for_each(|deposit| self.ask_source(deposit.rank));
+            }
+            ToRank::Carried(steps) => sessions.queue_carried(cx, no, steps, bytes)?,
             ToRank::Deposit(deposit) => sessions.accept_deposit(cx, (no, conn), deposit, bytes),
             ToRank::Rejoin(resources) => sessions.reclaim_capabilities(cx, coherence, no, &resources)?,
             ToRank::Ready => sessions.start_replays(cx, coherence, no)?,
             ToRank::Renew { sent, acked } => {
                 sessions.renew(cx, coherence, (no, conn), sent, acked, serving && welcomed);
             }
+            ToRank::Rests => sessions.set_resting(no, true),
+            ToRank::Knows { census, parts } => background.note_known_parts(cx, (no, conn), census, parts),
             ToRank::Revoked { serial } => coherence.revokes_answered(cx, no, serial),
             ToRank::Release(resources) => coherence.release_in_bulk(no, &resources),
             ToRank::HoldPages(_) if sessions.identity(no).is_some_and(|it| it.path.is_some()) => {
@@ -199,6 +215,7 @@ impl Rank {
             }
             ToRank::LocksKept { file, number } => self.lock_holders.note_kept(file, no, number),
             ToRank::LockGivenUp { file, request } => self.lock_holders.note_given_up(file, no, request),
+            ToRank::WaitsNoMore { file, lock } => self.leave_lock_queue(file, no, lock),
             ToRank::Uses { file, how, token } => self.programs.add(cx, sessions, no, (file, how), token),
             ToRank::UsesNoMore(file, how) => self.programs.remove(no, (file, how)),
             ToRank::Withdraw(request) => sessions.withdraw(no, request),

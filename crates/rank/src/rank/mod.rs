@@ -1,16 +1,19 @@
 //! One holder's tenure of one rank. It owns the parts, and routes events between them.
 
 mod atimes;
+mod carrying;
 mod changes;
 mod commit;
 mod evictions;
 mod file_locks;
 mod manage;
 mod messages;
+mod outcomes;
 mod overtaken;
 mod queries;
 mod status;
 mod tasks;
+mod upkeep;
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,7 +27,7 @@ use rankfs_proto::{
     Core, Counts, Epoch, Handle, Ino, Instant, Kind, Message, Now, RankId,
     access::Node,
     control::{Phase, RankCounters, RankMap},
-    hash::HashMap,
+    hash::{HashMap, HashSet},
     machine::{Effect, Event, Machine},
     probe::Breach,
     session::ToClient,
@@ -65,11 +68,21 @@ pub struct Limits {
     pub memory: MemoryLimits,
     /// How long a client that nobody waits for may be silent. It counts only from `EVICT_AFTER` up.
     pub silence: Duration,
+    /// The balancer acts for a rank that has requests left waiting for this much of the time.
+    pub short_from_percent: u32,
+    /// With twice this many sessions, a rank lets them rest, and purges less often and with outlines.
+    pub crowd: usize,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { work: <_>::default(), memory: <_>::default(), silence: EVICT_REGARDLESS_AFTER }
+        Limits {
+            work: <_>::default(),
+            memory: <_>::default(),
+            silence: EVICT_REGARDLESS_AFTER,
+            short_from_percent: 30,
+            crowd: 1000,
+        }
     }
 }
 
@@ -109,6 +122,7 @@ pub struct Rank {
     lock_holders: LockHolders,
     lock_waiters: LockWaiters,
     programs: Programs,
+    upkeep: upkeep::Upkeep,
 
     may_be_out_of_reach: bool,
     map_changed: bool,
@@ -118,6 +132,8 @@ pub struct Rank {
     next_tick: Instant,
     ticks: u64,
     handover: Handover,
+    /// When the last turn began, if it has left tasks waiting.
+    backlogged_at: Option<Instant>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -162,10 +178,18 @@ impl Rank {
             catalog_change: (0, 0),
         };
         let mut coherence = Coherence::new(&cx);
-        let sessions = Sessions::inherit(&mut cx, &mut coherence, limits.silence);
+        let sessions = Sessions::inherit(&mut cx, &mut coherence, limits.silence, limits.crowd);
         let mut rank = Rank {
             takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
-            background: Background::new(now.instant, cx.id, epoch, data, cx.db.ledger()),
+            background: Background::new(
+                now.instant,
+                cx.id,
+                epoch,
+                data,
+                cx.db.ledger(),
+                limits.short_from_percent,
+            ),
+            backlogged_at: None,
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),
@@ -174,6 +198,7 @@ impl Rank {
             ready_pages: ReadyPages::default(),
             may_be_out_of_reach: false,
             overtaken: <_>::default(),
+            upkeep: <_>::default(),
             map_changed: true,
             is_store_full: false,
             durable: cx.db.durable(),
@@ -187,7 +212,7 @@ impl Rank {
         if rank.cx.id == 0 && rank.cx.db.ledger().inodes == 0 {
             rank.make_root();
         }
-        rank.sessions.measure_accounts(&mut rank.cx, &rank.coherence);
+        rank.sessions.measure_accounts(&rank.cx, &rank.coherence, &Vec::from_iter(rank.sessions.numbers()));
         rank.txns.resolve(&mut rank.cx);
         rank
     }
@@ -220,9 +245,8 @@ impl Rank {
         self.sessions.has_lately_counted_silence(self.cx.now.instant)
     }
 
-    /// With repeats.
-    pub fn nodes_heard_within(&self, time: Duration) -> impl Iterator<Item = Node> {
-        self.sessions.nodes_heard_since(self.cx.now.instant.minus(time))
+    pub fn nodes_heard_lately(&self) -> &HashSet<Node> {
+        &self.upkeep.contacts.nodes
     }
 
     pub fn offer_witnesses(&mut self, addresses: &[String]) {
@@ -312,16 +336,17 @@ impl Rank {
         self.coherence.lapse_recalls(&mut self.cx);
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
         self.txns.tick(&mut self.cx);
+        self.tick_carrying();
         self.coherence.sweep(self.cx.now.instant);
+        self.coherence.tend_readers(&mut self.cx, self.txns.locks(), TICK);
         self.lock_holders.sweep(self.cx.now.instant);
         self.lock_waiters.sweep(self.cx.now.instant);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.txns.remind(&mut self.cx, None);
+            self.txns.drop_idle_intents(&mut self.cx);
             self.coherence.fit_leases_to_the_store(&mut self.cx);
-            self.judge_silence();
-            self.sessions.measure_accounts(&mut self.cx, &self.coherence);
-            self.coherence.drop_idle_intents(&mut self.cx);
-            self.coherence.stop_roaming(&mut self.cx);
+            self.coherence.age_intents(self.cx.now.instant);
+            self.begin_round();
             self.programs.sweep(&self.cx);
         }
     }
@@ -329,6 +354,10 @@ impl Rank {
     /// Returns when there is more to do.
     fn work(&mut self) -> Instant {
         self.cx.budget.begin_turn();
+        if let Some(since) = self.backlogged_at.take() {
+            // A pause of the whole process is no shortage.
+            self.background.count_backlog(TICK.min(self.cx.now.instant - since));
+        }
         if std::mem::take(&mut self.map_changed) {
             self.cx.db.look_after(self.cx.map.wards_of(self.cx.id).collect());
             self.txns.follow_map(&mut self.cx);
@@ -340,6 +369,7 @@ impl Rank {
         if self.next_tick <= self.cx.now.instant {
             self.tick();
         }
+        let upkeep_due = self.continue_round();
         if let Some(job) = self.cx.quarantine.poll(self.cx.now.instant) {
             self.cx.outbox.run(job.map(RankDone::Incidents));
         }
@@ -370,9 +400,15 @@ impl Rank {
             self.cx.db.hand_over();
         }
         if self.cx.tasks.has_work(self.is_serving()) && !Breach::StallWithPeer.planted() {
+            self.backlogged_at = Some(self.cx.now.instant);
             return self.cx.now.instant;
         }
-        self.next_tick.min(phase_ends).min(snapshot_due).min(background_due).min(self.cx.tasks.next_alarm())
+        self.next_tick
+            .min(upkeep_due)
+            .min(phase_ends)
+            .min(snapshot_due)
+            .min(background_due)
+            .min(self.cx.tasks.next_alarm())
     }
 }
 
@@ -422,6 +458,7 @@ impl Machine for Rank {
         if !self.has_stopped() {
             due = due.min(self.cx.outbox.tend_witnesses(now.instant, &mut self.cx.db));
         }
+        self.coherence.open_board(&self.cx, self.takeover.phase() == Phase::Active);
         let mut jobs = Vec::new();
         let database_due = self.cx.db.poll(now.instant, &mut jobs);
         self.cx.outbox.flush(out);

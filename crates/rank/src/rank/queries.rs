@@ -32,7 +32,7 @@ use crate::{
 };
 
 impl Rank {
-    pub(super) fn answer(&mut self, task: &QueryTask, remote: &mut RemoteRows) -> Progress<()> {
+    pub(super) fn answer(&mut self, task: &mut QueryTask, remote: &mut RemoteRows) -> Progress<()> {
         if !self.sessions.is_welcomed_on(task.session, task.conn) {
             return Ok(());
         }
@@ -70,19 +70,8 @@ impl Rank {
         {
             self.coherence.unclaimed.claim(node);
         }
-        if let (Query::AwaitLock { file, lock, .. } | Query::TestLock { file, lock }, Answer::Lock(Some(_))) =
-            (&task.query, &answer)
-            && let Some(client) = self.cx.db.ledger().sessions.get(&task.session).map(|record| record.client)
-            && let Some((held, holder)) = self.holder_in_the_way((*file, client, lock), remote)?
-            && let Query::AwaitLock { mark, hops, .. } = task.query
-        {
-            let awaited = ToClient::LockAwaited { file: *file, held: held.lock, mark, hops };
-            self.lock_holders.pass_mark(&mut self.cx, holder, awaited);
-        }
-        if let (Query::TestOtherClients { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
-            && let Some(client) = self.cx.db.ledger().sessions.get(&task.session).map(|record| record.client)
-        {
-            self.await_other_client((*file, client, lock), remote)?;
+        if let (Answer::Lock(in_the_way), None) = (&mut answer, task.snapshot) {
+            self.finish_lock_query(task, in_the_way, remote)?;
         }
         let cx = &mut self.cx;
         if let (&Query::IsRunning { file, how }, Answer::IsRunning(is_used)) = (&task.query, &mut answer) {
@@ -92,11 +81,6 @@ impl Rank {
             if how == ProgramUse::Run && absent.any(|&no| programs::counts(cx, &self.sessions, no)) {
                 *is_used = Running::Perhaps.max(*is_used);
             }
-        }
-        if let (&Query::TestLock { file, lock }, Answer::Lock(Some(_))) = (&task.query, &answer)
-            && let Some(record) = cx.db.ledger().sessions.get(&task.session)
-        {
-            self.lock_waiters.note_turned_away(file, record.client, lock, cx.now.instant);
         }
         let depends_on = match task.query {
             Query::Manage(Manage::CutOff { .. } | Manage::Evict { .. } | Manage::Dead { .. }) => {
@@ -124,6 +108,10 @@ impl Rank {
             (&task.identity, task.snapshot),
             tokens::shown_by_answer(&task.query, &answer).filter(|_| !plan.earns_no_tokens),
         );
+        // A limited credential's queries need tokens, and count against its share.
+        if task.snapshot.is_none() && !task.identity.is_limited() {
+            self.coherence.share_with_readers(cx, self.txns.locks(), &lessor, &task.query, &answer);
+        }
         cx.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
         self.coherence.grant_reads(cx, lessor);
         self.sessions.query_answered(task.session);
@@ -290,9 +278,10 @@ fn run_in_snapshot(view: &mut View, task: &QueryTask) -> Step<Answer> {
     confine::check_query(view, identity, caller, query)?;
     match query {
         Query::Rows { from } => dump_rows(view, from),
-        Query::TestLock { .. } | Query::TestOtherClients { .. } | Query::AwaitLock { .. } => {
-            Ok(Answer::Lock(None))
-        }
+        Query::TestLock { .. }
+        | Query::TestOtherClients { .. }
+        | Query::AwaitLock { .. }
+        | Query::QueueForLock { .. } => Ok(Answer::Lock(None)),
         _ => queries::run(view, &mut ReadyPages::default(), &Reader { identity, caller, client: 0 }, query),
     }
 }

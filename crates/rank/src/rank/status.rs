@@ -137,14 +137,16 @@ impl Rank {
             });
         }
         waits.extend(self.cx.deposits.trouble());
+        waits.extend(self.absent_carriers());
         waits.extend(self.longest_block());
-        waits.extend(self.sessions.silent_clients(&self.cx));
+        waits.extend(self.upkeep.contacts.silent_clients(&self.cx));
         waits.extend(self.background.drain_waits_for(&self.cx));
         waits.extend(self.background.migration_waits_for(&self.cx));
         waits.extend(self.background.purge_waits_for(&self.cx, &self.sessions));
         waits.extend(self.background.seal_waits_for(&self.cx));
         let mut in_doubt = BTreeMap::<_, usize>::new();
         let coordinators = self.cx.db.ledger().prepared.keys().map(|txn| txn.coordinator);
+        let coordinators = coordinators.chain(self.cx.db.ledger().owing_coordinators.iter().copied());
         let counting = self.txns.names_locked_until().map(|(_, rank)| rank);
         let awaited = self
             .cx

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rankfs_proto::{Identity, Instant, access::Node};
+use rankfs_proto::{Identity, Instant, access::Node, hash::HashSet};
 
 use crate::Rank;
 
-/// A session that has missed two renewals may be cut off.
+/// For as long as a session counts as heard.
 const LATELY: Duration = Duration::from_secs(8);
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 /// The monitors repeat their count much more often.
@@ -31,11 +31,9 @@ impl Audience {
         if now >= self.next_count {
             self.next_count = now + COUNT_EVERY;
             self.newcomers.retain(|_, connected| now - *connected < LATELY);
-            let mut nodes: Vec<_> = self.newcomers.keys().copied().collect();
-            nodes.extend(rank.into_iter().flat_map(|rank| rank.nodes_heard_within(LATELY)));
-            nodes.sort_unstable();
-            nodes.dedup();
-            self.size = nodes.len() as u32;
+            let heard = rank.map(Rank::nodes_heard_lately);
+            let others = self.newcomers.keys().filter(|node| heard.is_none_or(|heard| !heard.contains(node)));
+            self.size = (heard.map_or(0, HashSet::len) + others.count()) as u32;
         }
     }
 

@@ -1,6 +1,7 @@
 //! Where a connection stays until the rank that its hello names is ready for it.
 //!
-//! Clients hear of a new holder as soon as it does, so their handshakes and uploads overlap its replay.
+//! Clients hear of a new holder as soon as it does, so their uploads overlap its replay. Most have made their
+//! handshakes long before, on connections that wait here as spares.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -41,6 +42,8 @@ struct Guest {
     limited: Option<String>,
     is_confined: bool,
     since: Instant,
+    /// A client keeps it in case of a takeover, so it may wait for its hello for ever.
+    is_spare: bool,
     wants: Option<Seat>,
     messages: VecDeque<(Message, usize)>,
     bytes: usize,
@@ -102,6 +105,7 @@ impl Backlog {
             limited,
             is_confined,
             since: now,
+            is_spare: false,
             wants: None,
             messages: [].into(),
             bytes: 0,
@@ -138,6 +142,10 @@ impl Backlog {
         let peer = self.guests.get(&conn).and_then(|guest| guest.peer.as_ref());
         peer.is_some_and(|peer| peer.role == Role::Server && !self.map.revoked.contains(&peer.name))
             && self.take_newcomer(conn).is_some()
+    }
+
+    pub fn keep_as_spare(&mut self, conn: Conn) {
+        self.guests.entry(conn).and_modify(|guest| guest.is_spare = true);
     }
 
     fn turn_away(&mut self, conn: Conn, out: &mut Out) {
@@ -205,6 +213,12 @@ impl Backlog {
     }
 
     pub fn expire(&mut self, now: Instant, out: &mut Out) {
+        // A spare's time begins with its hello, or with the revocation of its credential.
+        for guest in self.guests.values_mut().filter(|guest| guest.is_spare && guest.wants.is_none()) {
+            if guest.peer.as_ref().is_some_and(|peer| !self.map.revoked.contains(&peer.name)) {
+                guest.since = now;
+            }
+        }
         let expected = |guest: &Guest| guest.wants.is_some() && guest.wants == self.seat;
         let late = self.guests.iter().filter(|(_, guest)| now - guest.since > PATIENCE && !expected(guest));
         for conn in late.map(|(conn, _)| *conn).collect::<Vec<_>>() {

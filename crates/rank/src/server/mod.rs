@@ -275,6 +275,7 @@ impl Server {
     /// Most of these are for the server itself, whatever its post.
     fn hear_control(&mut self, now: Now, conn: Conn, control: Control, out: &mut Out) {
         match control {
+            Control::Spare if self.backlog.has(conn) => self.backlog.keep_as_spare(conn),
             Control::Relay(wait) if self.backlog.has(conn) => self.relay(conn, wait, out),
             Control::Call if self.calls.is_caller(conn) || self.backlog.take_server(conn) => {
                 self.calls.answer(self.now, conn, &self.id, out)

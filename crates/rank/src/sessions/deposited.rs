@@ -64,6 +64,22 @@ impl Sessions {
     /// None if the next cannot begin yet.
     fn replay_next_deposited(&mut self, cx: &mut Context, no: SessionNo) -> Option<Replayed> {
         let (session, record) = (self.sessions.get_mut(&no)?, cx.db.ledger().sessions.get(&no)?);
+        cx.deposits.inherited(cx.now.instant, record.token)?;
+        let carriers = cx
+            .db
+            .ledger()
+            .carriers
+            .iter()
+            .copied()
+            .filter(|&rank| cx.map.resolve(rank) == rank && !Breach::UncollectedSteps.planted());
+        if !cx.deposits.collections.are_complete(
+            cx.now.instant,
+            cx.epoch,
+            (record.token, record.client),
+            carriers,
+        ) {
+            return None;
+        }
         let entries = cx.deposits.inherited(cx.now.instant, record.token)?;
         let is_done = |entry: &Entry| record.acked.covers(entry.id) || record.results.contains_key(&entry.id);
         while entries.front().is_some_and(is_done) {

@@ -15,7 +15,7 @@ use rankfs_proto::{
     mark,
     ops::Outcome,
     probe::Breach,
-    session::{Hello, Request, SessionToken, ToClient, WINDOW},
+    session::{Deposit, Hello, Request, SessionToken, ToClient, WINDOW},
     token::Receipt,
 };
 
@@ -126,7 +126,7 @@ impl Sessions {
         self.end_absence(cx, no);
         cx.outbox.set_link(conn, Link::Client(no));
         let Some(session) = self.sessions.get_mut(&no) else { return };
-        session.conn = Some(conn);
+        (session.conn, session.may_rest, session.is_resting) = (Some(conn), None, false);
         session.stage = Stage::Rejoining(VecDeque::new());
         (session.attempt, session.identity) = (hello.attempt, Arc::new(identity));
         self.hear(no, cx.now.instant);
@@ -163,11 +163,33 @@ impl Sessions {
                 authority::vet(&session.identity, &cx.key, &mut request.caller);
                 let genuine = receipt == cx.key.receipt(record.token, &request, &outcome, receipt.time)
                     || Breach::UncheckedReplays.planted();
-                replays.push_back(Replay { request, time: genuine.then_some(receipt.time), charge });
+                replays.push_back(Replay {
+                    request,
+                    time: genuine.then_some(receipt.time),
+                    charge,
+                    carried: Vec::new(),
+                    _carried_charge: None,
+                });
                 Ok(())
             }
             _ => Err(Violation("a replay out of turn")),
         }
+    }
+
+    pub fn queue_carried(
+        &mut self,
+        cx: &mut Context,
+        no: SessionNo,
+        steps: Vec<Deposit>,
+        bytes: usize,
+    ) -> Result<(), Violation> {
+        let Some(session) = self.sessions.get_mut(&no) else { return Ok(()) };
+        let last = if let Stage::Rejoining(replays) = &mut session.stage { replays.back_mut() } else { None };
+        let replay = last.ok_or(Violation("carried steps that follow no replay"))?;
+        let charge = cx.accounts.charge_replay(&session.account, bytes);
+        replay._carried_charge = Some(charge.ok_or(Violation("more replays than there is room for"))?);
+        replay.carried = steps;
+        Ok(())
     }
 
     pub fn reclaim_capabilities(
@@ -203,11 +225,12 @@ impl Sessions {
         while let Some(session) = self.sessions.get_mut(&no)
             && let (Stage::Replaying(replays), Some(conn)) = (&mut session.stage, session.conn)
         {
-            let Some(Replay { request, time, charge }) = replays.front_mut() else {
+            let Some(Replay { request, time, charge, carried, .. }) = replays.front_mut() else {
                 session.stage = Stage::Settling;
                 return cx.spawn(Goal::Welcome(no, conn));
             };
             let (request, time, charge) = (request.clone(), *time, charge.take());
+            let carried = std::mem::take(carried);
             let record = cx.db.ledger().sessions.get(&no);
             let done = record.is_none_or(|record| {
                 record.acked.covers(request.id) || record.results.contains_key(&request.id)
@@ -219,7 +242,10 @@ impl Sessions {
             }
             // Only the early replies in an abandoned tail can be missing from the results.
             let replay = time.filter(|_| cx.db.ledger().owe_replays.contains(&no));
-            if let Err(violation) = self.accept_change(cx, (no, conn), request, replay, charge) {
+            let carried = self.carry(cx, no, if replay.is_some() && !done { &carried } else { &[] });
+            if let Err(violation) =
+                carried.and_then(|()| self.accept_change(cx, (no, conn), request, replay, charge))
+            {
                 violation.report(cx.id, conn);
                 return self.close(cx, coherence, conn);
             }

@@ -1,11 +1,13 @@
 //! A client's session with this rank: joining, staying alive and leaving.
 //! `rankfs_proto::session` describes the conversation.
 
+mod carried;
 mod deposited;
 mod expulsion;
 mod join;
 mod leave;
 mod requests;
+mod rests;
 mod silence;
 mod stragglers;
 pub mod tokens;
@@ -23,6 +25,7 @@ use rankfs_proto::{
     time::outwait,
 };
 
+pub use self::silence::Contacts;
 use self::stragglers::Stragglers;
 use crate::{
     accounts::{Account, Charge},
@@ -45,6 +48,7 @@ pub struct Sessions {
     sessions: HashMap<SessionNo, Session>,
     /// Of a client that nobody waits for.
     longest_silence: Duration,
+    crowd: usize,
     stragglers: Stragglers,
     /// For how long the store has been stalled.
     stalled_for: Duration,
@@ -64,6 +68,9 @@ struct Session {
     heard: Instant,
     /// The same, with no silence excused.
     last_message_at: Instant,
+    /// What it has been told on this connection.
+    may_rest: Option<Duration>,
+    is_resting: bool,
     /// Until when it is known to live by its appeals, and not by what this holder has heard.
     vouched_until: Instant,
     /// How long it was silent to predecessors, until this holder first hears it.
@@ -99,6 +106,8 @@ pub struct Replay {
     /// Of its early reply. None if its receipt is false, in which case it is judged like any new change.
     time: Option<Timestamp>,
     charge: Charge,
+    carried: Vec<rankfs_proto::session::Deposit>,
+    _carried_charge: Option<Charge>,
 }
 
 impl Session {
@@ -111,6 +120,8 @@ impl Session {
             account,
             heard: now,
             last_message_at: now,
+            may_rest: None,
+            is_resting: false,
             vouched_until: Instant(0),
             inherited_silence: None,
             running: HashMap::default(),
@@ -131,7 +142,12 @@ impl Session {
 
 impl Sessions {
     /// Takes over the sessions in the ledger.
-    pub fn inherit(cx: &mut Context, coherence: &mut Coherence, longest_silence: Duration) -> Sessions {
+    pub fn inherit(
+        cx: &mut Context,
+        coherence: &mut Coherence,
+        longest_silence: Duration,
+        crowd: usize,
+    ) -> Sessions {
         let now = cx.now.instant;
         let sessions = cx.db.ledger().sessions.clone().into_iter().map(|(no, record)| {
             let account = cx.accounts.open(&record.credential);
@@ -144,6 +160,7 @@ impl Sessions {
         Sessions {
             sessions: sessions.collect(),
             longest_silence,
+            crowd,
             stragglers,
             stalled_for: Duration::ZERO,
             counted_silence_at: None,
@@ -160,8 +177,8 @@ impl Sessions {
         self.rows_written
     }
 
-    pub fn connections(&self) -> impl Iterator<Item = (SessionNo, Conn)> {
-        self.sessions.iter().filter_map(|(&no, session)| Some((no, session.conn?)))
+    pub fn conn(&self, no: SessionNo) -> Option<Conn> {
+        self.sessions.get(&no)?.conn
     }
 
     pub fn welcomed_conn(&self, no: SessionNo) -> Option<Conn> {
@@ -196,11 +213,17 @@ impl Sessions {
         }
     }
 
-    pub fn measure_accounts(&self, cx: &mut Context, coherence: &Coherence) {
-        let records = &cx.db.ledger().sessions;
-        cx.accounts.measure(self.sessions.iter().filter_map(|(&no, session)| {
-            Some((&session.account, &**records.get(&no)?, coherence.capabilities_of(no)))
-        }));
+    /// Those that have not ended.
+    fn among<'a>(&'a self, slice: &'a [SessionNo]) -> impl Iterator<Item = (SessionNo, &'a Session)> {
+        slice.iter().filter_map(|no| Some((*no, self.sessions.get(no)?)))
+    }
+
+    pub fn measure_accounts(&self, cx: &Context, coherence: &Coherence, slice: &[SessionNo]) {
+        for (no, session) in self.among(slice) {
+            if let Some(record) = cx.db.ledger().sessions.get(&no) {
+                cx.accounts.measure(&session.account, record, coherence.capabilities_of(no));
+            }
+        }
     }
 
     pub fn tell_all_welcomed(&self, cx: &mut Context, message: ToClient) {
@@ -231,6 +254,7 @@ impl Sessions {
             // and hold up the replies behind it.
             let length = length.checked_sub(outwait(cx.outbox.lease().lacking(cx.now.instant)));
             cx.send_without_lease(conn, ToClient::Renewed { sent, lease: length });
+            self.offer_rest(cx, no, conn);
         }
         if !lease || !cx.has_lease() {
             cx.outbox.send_at_once(conn, ToClient::Renewed { sent, lease: None });

@@ -66,7 +66,17 @@ impl Sessions {
         cx.counters.queries_total += 1;
         cx.spawn_for(
             charge.tenant(),
-            Goal::Query(QueryTask { session: no, conn, identity, id, caller, query, snapshot, charge }),
+            Goal::Query(QueryTask {
+                session: no,
+                conn,
+                identity,
+                id,
+                caller,
+                query,
+                snapshot,
+                met_lock_at: None,
+                charge,
+            }),
         );
         Ok(())
     }
@@ -102,7 +112,14 @@ impl Sessions {
             cx.send_after(
                 seq,
                 conn,
-                ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false },
+                ToClient::Reply {
+                    id,
+                    outcome,
+                    early: None,
+                    cacheable: false,
+                    directory: <_>::default(),
+                    hurried: false,
+                },
             );
             return Ok(());
         }

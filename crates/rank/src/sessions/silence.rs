@@ -12,6 +12,7 @@ use rankfs_proto::{
     Identity, Instant,
     access::Node,
     control::{BEACON_EVERY, VOUCH_EVERY},
+    hash::HashSet,
     mark,
     probe::Breach,
     time::{EVICT_AFTER, EVICT_REGARDLESS_AFTER, SLOWEST_STORE},
@@ -40,16 +41,33 @@ enum Verdict {
     Evict,
 }
 
+/// Who is in touch with this rank.
+#[derive(Default)]
+pub struct Contacts {
+    /// Those that it has heard lately.
+    pub nodes: HashSet<Node>,
+    /// Only those that appeal, or whose connection stands. One that was closed was most likely closed by its process's death.
+    pub silent: Vec<SessionNo>,
+}
+
+impl Contacts {
+    pub fn silent_clients(&self, cx: &Context) -> Option<String> {
+        let first = self.silent.iter().find(|no| cx.db.ledger().sessions.contains_key(no))?;
+        let (first, count) = (cx.name_of(*first), self.silent.len());
+        Some(format!("clients that have fallen silent and may be cut off: {count}, among them {first}"))
+    }
+}
+
 impl Session {
     /// For administrators, who should see it grow although the client appeals.
     pub fn silence(&self, now: Instant) -> Duration {
-        self.inherited_silence.unwrap_or_default().proven + (now - self.heard)
+        self.inherited_silence.unwrap_or_default().proven + (now - self.silent_since())
     }
 
     /// As a holder that is caught up would journal it.
     fn absence(&self, now: Instant) -> Absence {
         let (earlier, since) =
-            (self.inherited_silence.unwrap_or_default(), now - self.heard.max(self.vouched_until));
+            (self.inherited_silence.unwrap_or_default(), now - self.silent_since().max(self.vouched_until));
         Absence { proven: earlier.proven + since, total: earlier.total + since }
     }
 
@@ -93,7 +111,8 @@ impl Session {
     /// Returns its silence if it is a straggler, as each is that follows a takeover.
     pub fn hear(&mut self, now: Instant) -> Option<Duration> {
         self.last_message_at = now;
-        let silence = now - std::mem::replace(&mut self.heard, now);
+        let silence = now - self.silent_since();
+        self.heard = now;
         (self.inherited_silence.take().is_some() || silence >= STRAGGLING).then_some(silence.max(STRAGGLING))
     }
 }
@@ -144,20 +163,15 @@ impl Sessions {
         self.sessions.get(&no).is_some_and(|session| session.absence(now).proven < EVICT_AFTER)
     }
 
-    pub fn nodes_heard_since(&self, time: Instant) -> impl Iterator<Item = Node> {
-        let heard =
-            self.sessions.values().filter(move |it| it.inherited_silence.is_none() && it.heard >= time);
-        heard.map(|session| session.identity.node())
-    }
-
-    /// Only those that appeal, or whose connection stands. One that was closed was most likely closed by its process's death.
-    pub fn silent_clients(&self, cx: &Context) -> Option<String> {
-        let now = cx.now.instant;
-        let appeals = |it: &Session| it.vouched_until > it.heard && now - it.vouched_until < REPORT_AFTER;
-        let is_silent = |it: &Session| (it.conn.is_some() || appeals(it)) && now - it.heard >= REPORT_AFTER;
-        let mut silent = self.sessions.iter().filter(|(_, session)| is_silent(session));
-        let (first, count) = (cx.name_of(*silent.next()?.0), 1 + silent.count());
-        Some(format!("clients that have fallen silent and may be cut off: {count}, among them {first}"))
+    pub fn note_contacts(&self, now: Instant, slice: &[SessionNo], contacts: &mut Contacts) {
+        for (no, it) in self.among(slice) {
+            let appeals = it.vouched_until > it.heard && now - it.vouched_until < REPORT_AFTER;
+            if now - it.heard < REPORT_AFTER {
+                contacts.nodes.extend(it.inherited_silence.is_none().then(|| it.identity.node()));
+            } else if now - it.silent_since() >= REPORT_AFTER && (it.conn.is_some() || appeals) {
+                contacts.silent.push(no);
+            }
+        }
     }
 
     /// A welcome waits for this edit, so an absence in the journal proves that no lease has been granted since.
@@ -169,13 +183,16 @@ impl Sessions {
 
     /// Whether this holder would have heard that session by now.
     fn is_caught_up(&self, cx: &Context, session: &Session) -> bool {
-        !self.stragglers.may_hide(cx.now.instant, cx.now.instant - session.heard.max(session.vouched_until))
+        !self
+            .stragglers
+            .may_hide(cx.now.instant, cx.now.instant - session.silent_since().max(session.vouched_until))
     }
 
     pub fn judge_silence(
         &mut self,
         cx: &mut Context,
         coherence: &Coherence,
+        slice: &[SessionNo],
         is_awaited: impl Fn(&Context, SessionNo) -> bool,
     ) {
         let is_crowded = self.sessions.len() > MAX_SESSIONS / 2;
@@ -193,11 +210,11 @@ impl Sessions {
             }
             Verdict::Evict => true,
         };
-        let overdue = self.sessions.iter().filter(|&(&no, session)| is_overdue(no, session));
-        for no in overdue.map(|(&no, _)| no).collect::<Vec<_>>() {
+        let overdue = self.among(slice).filter(|&(no, session)| is_overdue(no, session));
+        for no in overdue.map(|(no, _)| no).collect::<Vec<_>>() {
             self.queue_eviction(cx, no);
         }
-        self.journal_absences(cx);
+        self.journal_absences(cx, slice);
     }
 
     /// Somebody needs what this session holds. Returns whether it has been silent for long enough to be evicted for that.
@@ -239,9 +256,9 @@ impl Sessions {
     }
 
     /// Only of sessions with no connection, since those cannot come back without a hello.
-    fn journal_absences(&mut self, cx: &mut Context) {
-        let away = self.sessions.iter().filter(|(_, session)| session.conn.is_none());
-        let grown = away.filter_map(|(&no, session)| {
+    fn journal_absences(&mut self, cx: &mut Context, slice: &[SessionNo]) {
+        let away = self.among(slice).filter(|(_, session)| session.conn.is_none());
+        let grown = away.filter_map(|(no, session)| {
             let journaled = cx.db.ledger().sessions.get(&no)?.absence;
             let absence = session.grown_absence(journaled, cx.now.instant, self.is_caught_up(cx, session))?;
             Some(Edit::Absent { session: no, absence })

@@ -177,7 +177,8 @@ impl Part {
     ) -> Result<Option<Report>, &'static str> {
         let ledger = cx.db.ledger();
         let has_transactions =
-            (txns.is_coordinating() || !ledger.prepared.is_empty()) && !Breach::UnpausedSnapshot.planted();
+            (txns.is_coordinating() || !ledger.prepared.is_empty() || !ledger.owing_coordinators.is_empty())
+                && !Breach::UnpausedSnapshot.planted();
         let lacks_replays = !ledger.owe_replays.is_empty() && !Breach::SnapshotWithoutReplays.planted();
         let (next_block, state) = (ledger.next_block(cx.id), cx.db.snapshot_state(self.id));
         let report;

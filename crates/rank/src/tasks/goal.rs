@@ -36,6 +36,8 @@ pub struct QueryTask {
     pub caller: Caller,
     pub query: Query,
     pub snapshot: Option<SnapshotId>,
+    /// When it first found a lock that its client may only be keeping.
+    pub met_lock_at: Option<Instant>,
     pub charge: Charge,
 }
 

@@ -113,7 +113,7 @@ impl Tasks {
     }
 
     pub fn pop(&mut self, serving: bool) -> Option<Task> {
-        self.settling.pop_front().or_else(|| serving.then(|| self.ready.pop())?)
+        self.settling.pop_front().or_else(|| serving.then(|| self.ready.pop().map(|task| *task))?)
     }
 
     /// Says how much the turn has done, now that a task has run.
@@ -139,7 +139,7 @@ impl Tasks {
             Goal::Background(_) => Class::Sessions(task.tenant, None),
             Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Class::Peers(task.tenant),
         };
-        self.ready.push(class, task);
+        self.ready.push(class, Box::new(task));
     }
 
     pub fn park(&mut self, wait: Wait, task: Task) {
@@ -162,7 +162,7 @@ impl Tasks {
                 limited += usize::from(task.tenant.is_limited());
                 !task.tenant.is_limited() || limited <= LIMITED_FIRST
             });
-            first.into_iter().rev().for_each(|task| self.ready.push(Class::First, task));
+            first.into_iter().rev().for_each(|task| self.ready.push(Class::First, Box::new(task)));
             rest.into_iter().for_each(|task| self.push(task));
         } else {
             woken.for_each(|task| self.push(task));

@@ -25,12 +25,13 @@ const PEERS: usize = 0;
 const SESSIONS: usize = 1;
 const MIGRATION: usize = 2;
 
+/// Tasks are boxed, since a ring of large ones would put each in memory that has long left the cache.
 #[derive(Default)]
 pub struct ReadyQueue {
-    first: VecDeque<Task>,
-    peers: Tenants<Task>,
-    sessions: Tenants<Task>,
-    migration: VecDeque<Task>,
+    first: VecDeque<Box<Task>>,
+    peers: Tenants<Box<Task>>,
+    sessions: Tenants<Box<Task>>,
+    migration: VecDeque<Box<Task>>,
     /// How much more work each of those three has done than the one that is furthest behind.
     spent: [usize; 3],
     /// Which ran last, and how much of the turn has been charged.
@@ -38,7 +39,7 @@ pub struct ReadyQueue {
 }
 
 impl ReadyQueue {
-    pub fn push(&mut self, class: Class, task: Task) {
+    pub fn push(&mut self, class: Class, task: Box<Task>) {
         match class {
             Class::Sessions(tenant, user) => self.sessions.push(tenant, user, task),
             Class::Peers(tenant) => self.peers.push(tenant, None, task),
@@ -77,7 +78,7 @@ impl ReadyQueue {
         self.peers.charge(work);
     }
 
-    pub fn pop(&mut self) -> Option<Task> {
+    pub fn pop(&mut self) -> Option<Box<Task>> {
         let class = self.waiting().min_by_key(|&class| self.spent[class]);
         self.last.0 = class.unwrap_or_default();
         match class? {

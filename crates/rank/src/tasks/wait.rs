@@ -3,7 +3,7 @@
 use std::hash::Hash;
 
 use rankfs_database::{Cold, Miss};
-use rankfs_namespace::{Obstacle, Stop, rows::SessionNo};
+use rankfs_namespace::{Obstacle, Stop, Writer, rows::SessionNo};
 use rankfs_proto::{Ino, Instant, RankId, Resource};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,7 +40,8 @@ impl From<Obstacle> for Wait {
         match obstacle {
             Obstacle::Block(block) => Wait::Block(block),
             Obstacle::Lock(resource) => Wait::Unlock(resource),
-            Obstacle::Writer(session) => Wait::Session(session),
+            Obstacle::Writer(Writer::Session(session)) => Wait::Session(session),
+            Obstacle::Writer(Writer::Coordinator(rank)) => Wait::Peer(rank),
             Obstacle::Occupied(dir) => Wait::Vacated(dir),
             Obstacle::DeadLocks(file) => Wait::LockSweep(file),
         }

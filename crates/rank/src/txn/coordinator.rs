@@ -9,7 +9,7 @@ use rankfs_proto::{
     Instant, RankId, Resource, TxnId,
     machine::Conn,
     mark,
-    ops::Outcome,
+    ops::{Change, Outcome},
     probe::Breach,
     session::{RequestId, ToClient},
 };
@@ -17,7 +17,7 @@ use rankfs_proto::{
 use super::{PeerMessage, Transactions, name_locks};
 use crate::{
     context::{Context, Proposal},
-    ledger::{Decision, Edit, Ledger, Share},
+    ledger::{Decision, EarlyVote, Edit, Ledger, Share},
     tasks::{ChangeTask, Goal, Progress, Task, Wait},
 };
 
@@ -30,6 +30,7 @@ pub struct Undecided {
     /// Only in memory: if this holder dies the transaction aborts, so there is nothing to protect.
     locks: Vec<(Resource, Mode)>,
     pub awaited: Vec<RankId>,
+    pub early_votes: Vec<(RankId, EarlyVote)>,
     background_bytes: usize,
 }
 
@@ -89,6 +90,8 @@ impl Transactions {
 
         let txn = TxnId { coordinator: cx.id, epoch: cx.epoch, serial: self.next_serial() };
         self.locks.take((task.born, txn), &locks);
+        let is_of_names = matches!(&task.goal, Goal::Change(it)
+            if matches!(it.request.change, Change::Link { .. } | Change::Unlink { .. } | Change::Rename { .. }));
         for (&rank, part) in &mut proposal.plan.remote {
             self.send_to_peer(
                 cx,
@@ -102,11 +105,15 @@ impl Transactions {
                         tombstones: std::mem::take(&mut proposal.tombstones),
                     }),
                     snapshots: cx.newest_snapshots(),
+                    is_of_names,
                 },
             );
         }
         cx.counters.transactions_total += 1;
-        self.undecided.insert(txn, Undecided { task, proposal, locks, awaited, background_bytes });
+        self.undecided.insert(
+            txn,
+            Undecided { task, proposal, locks, awaited, early_votes: Vec::new(), background_bytes },
+        );
     }
 
     pub(super) fn vote(&mut self, cx: &mut Context, from: RankId, txn: TxnId, yes: bool) {
@@ -153,7 +160,7 @@ impl Transactions {
         let name_lock = name_locks::needed_for(&undecided.proposal.plan, undecided.task.born);
         // Before the other locks go, or a waiter would lose its place.
         name_lock.iter().for_each(|name_lock| self.lock_names(txn, name_lock.clone()));
-        let Some(Undecided { task, mut proposal, .. }) = self.close_transaction(cx, txn) else {
+        let Some(Undecided { task, mut proposal, early_votes, .. }) = self.close_transaction(cx, txn) else {
             return Ok(None);
         };
         refresh_counts(&mut proposal.outcome, &rows);
@@ -163,10 +170,11 @@ impl Transactions {
             _ => None,
         };
         proposal.edits.push(Edit::Decide { txn, decision: Decision { participants, request, name_lock } });
+        proposal.edits.extend(early_votes.into_iter().map(|(rank, vote)| Edit::KeepVote { txn, rank, vote }));
         Ok(Some((task.goal, proposal, rows)))
     }
 
-    fn abort(&mut self, cx: &mut Context, txn: TxnId) {
+    pub(super) fn abort(&mut self, cx: &mut Context, txn: TxnId) {
         if let Some(task) = self.call_off(cx, txn) {
             mark!("rank: aborts a transaction, to try it again");
             cx.retry(task);
@@ -234,7 +242,14 @@ impl Transactions {
         if let Some((conn, outcome)) = conn.zip(outcome.cloned()) {
             cx.send_without_lease(
                 conn,
-                ToClient::Reply { id, outcome, early: None, cacheable: false, hurried: false },
+                ToClient::Reply {
+                    id,
+                    outcome,
+                    early: None,
+                    cacheable: false,
+                    directory: <_>::default(),
+                    hurried: false,
+                },
             );
         }
     }
@@ -268,7 +283,8 @@ impl Transactions {
         unfinished.ranks.retain(|&rank| rank != from);
         if unfinished.ranks.is_empty() {
             self.unfinished.remove(&txn);
-            cx.edit_ledger(Edit::Forget { txn });
+            // The next decision must not find an append in its way.
+            cx.db.commit_unhurried([], [Edit::Forget { txn }]);
         }
     }
 

@@ -9,6 +9,7 @@
 //! sees its names before a file's link count has changed with them (`name_locks.rs`).
 
 mod coordinator;
+mod early;
 mod fetch;
 mod name_locks;
 mod participant;
@@ -30,7 +31,8 @@ pub use self::snapshot_messages::{Order, Report, SnapshotMessage};
 use crate::{
     accounts::Tenant,
     context::Context,
-    ledger::{Edit, NameLock, Share},
+    deposits::carrying::CarryingMessage,
+    ledger::{NameLock, Share},
     locks::Locks,
     tasks::{Goal, PeerRead, Task, Wait},
 };
@@ -61,6 +63,8 @@ pub enum PeerMessage {
         share: Box<Share>,
         /// The newest version of the catalog of snapshots that the coordinator knows of.
         snapshots: u64,
+        /// It is a link, an unlink or a rename, so the vote may be [early](early).
+        is_of_names: bool,
     },
     Vote {
         txn: TxnId,
@@ -78,10 +82,7 @@ pub enum PeerMessage {
         txn: TxnId,
     },
     /// For the balancer.
-    Load {
-        requests_per_s: u64,
-        moving: bool,
-    },
+    Load(Load),
     /// No reader of the participant can miss the commit any more. `Finished` says so too.
     Applied {
         txn: TxnId,
@@ -95,6 +96,17 @@ pub enum PeerMessage {
     DamagedShare {
         txn: TxnId,
     },
+    Carrying(CarryingMessage),
+    Early(early::EarlyMessage),
+}
+
+/// Of one rank, in its last period.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub requests_per_s: u64,
+    pub is_short: bool,
+    /// A migration from it has got somewhere.
+    pub is_moving: bool,
 }
 
 impl PeerMessage {
@@ -125,6 +137,7 @@ pub struct Transactions {
     /// As participant, not yet voted on.
     incoming: BTreeMap<TxnId, participant::Incoming>,
     priorities: priority::Priorities,
+    early: early::EarlyVotes,
 }
 
 impl Transactions {
@@ -141,6 +154,7 @@ impl Transactions {
             name_locks: BTreeMap::new(),
             incoming: BTreeMap::new(),
             priorities: Default::default(),
+            early: Default::default(),
         }
     }
 
@@ -161,6 +175,10 @@ impl Transactions {
         self.check_peers(cx);
         self.locks.sweep(cx.now.instant);
         self.priorities.sweep(cx.now.instant, cx.db.durable());
+    }
+
+    pub fn drop_idle_intents(&mut self, cx: &mut Context) {
+        self.early.drop_idle_intents(cx);
     }
 
     pub fn locks(&self) -> &Locks {
@@ -224,17 +242,20 @@ impl Transactions {
         self.heard_from_peer(cx, from, conn);
         match message {
             PeerMessage::Ping => cx.outbox.send_at_once(conn, PeerMessage::Pong),
-            PeerMessage::Pong | PeerMessage::Load { .. } | PeerMessage::Snapshot(_) => {}
+            PeerMessage::Pong
+            | PeerMessage::Load(_)
+            | PeerMessage::Snapshot(_)
+            | PeerMessage::Carrying(_) => {}
             PeerMessage::Read { id, tenant, keys, ancestors, snapshot } => {
                 cx.spawn_for(tenant, Goal::PeerRead(PeerRead { conn, id, keys, ancestors, snapshot }))
             }
             PeerMessage::Rows { id, values, ancestors } => self.fetched(cx, id, values, ancestors),
-            PeerMessage::Prepare { txn, tenant, born, share, snapshots } => {
-                if snapshots > cx.db.ledger().newest_snapshots && !Breach::UninformedCollector.planted() {
-                    cx.edit_ledger(Edit::NewerSnapshots(snapshots));
-                }
-                self.accept_prepare(cx, conn, tenant, txn, born, *share)
+            PeerMessage::Prepare { txn, tenant, born, share, snapshots, is_of_names } => {
+                cx.hear_of_snapshots(snapshots);
+                self.incoming.insert(txn, participant::Incoming::new(cx, conn, born, *share, is_of_names));
+                cx.spawn_for(tenant, Goal::Prepare(txn));
             }
+            PeerMessage::Early(message) => self.early_message(cx, from, conn, message),
             PeerMessage::Vote { txn, yes } => self.vote(cx, from, txn, yes),
             PeerMessage::DamagedRow { id } => self.fetch_met_damage(cx, id),
             PeerMessage::DamagedShare { txn } => self.abort_for_damage(cx, txn),
@@ -248,6 +269,7 @@ impl Transactions {
     /// Repeats what may have been lost on the way to `peer`, or to all. Nothing else is needed to recover.
     pub fn remind(&mut self, cx: &mut Context, peer: Option<RankId>) {
         let concerned = |rank| peer.is_none_or(|peer| peer == rank);
+        self.ask_for_replays(cx, concerned);
         let txns = cx.db.ledger().prepared.keys().copied();
         for txn in txns.filter(|txn| concerned(txn.coordinator)).collect::<Vec<_>>() {
             if cx.has_retired(txn.coordinator) {

@@ -7,11 +7,10 @@ use rankfs_namespace::{
     rows::{Key, StoredCounts},
     shadows,
 };
-use rankfs_proto::{Counts, Instant, Resource, Timestamp, TxnId, control::Service, machine::Conn, mark};
+use rankfs_proto::{Counts, Ino, Instant, Resource, Timestamp, TxnId, control::Service, machine::Conn, mark};
 
-use super::{PeerMessage, Transactions};
+use super::{PeerMessage, Transactions, early};
 use crate::{
-    accounts::Tenant,
     coherence::{Cause, Coherence},
     context::Context,
     host::{Actor, operate},
@@ -26,6 +25,7 @@ pub struct Incoming {
     conn: Conn,
     born: Timestamp,
     share: Share,
+    is_of_names: bool,
     give_up_at: Instant,
 }
 
@@ -35,20 +35,13 @@ fn doubts(prepared: &Prepared) -> Vec<(Resource, Mode)> {
     adjusts.map(|adjust| Pending::MaybeAnswered.lock(adjust.ino)).collect()
 }
 
-impl Transactions {
-    pub(super) fn accept_prepare(
-        &mut self,
-        cx: &mut Context,
-        conn: Conn,
-        tenant: Tenant,
-        txn: TxnId,
-        born: Timestamp,
-        share: Share,
-    ) {
-        self.incoming.insert(txn, Incoming { conn, born, share, give_up_at: cx.now.instant + PATIENCE });
-        cx.spawn_for(tenant, Goal::Prepare(txn));
+impl Incoming {
+    pub fn new(cx: &Context, conn: Conn, born: Timestamp, share: Share, is_of_names: bool) -> Incoming {
+        Incoming { conn, born, share, is_of_names, give_up_at: cx.now.instant + PATIENCE }
     }
+}
 
+impl Transactions {
     /// Whether the transaction, which waits to be prepared, gives this rank names to keep.
     pub fn brings_names(&self, txn: TxnId) -> bool {
         self.incoming
@@ -106,8 +99,11 @@ impl Transactions {
         cx.admit()?;
         let Share { part, tombstones } = &incoming.share;
         let mut changed = None;
-        let (staged, plan) =
-            operate((cx, coherence, &self.locks), Actor::Rank, &mut RemoteRows::default(), |view| {
+        let (staged, plan) = operate(
+            (cx, coherence, &self.locks),
+            Actor::Session(early::author_of(part)),
+            &mut RemoteRows::default(),
+            |view| {
                 view.budget.allow_repetition();
                 changed = find_changed_read(view, part)?;
                 if changed.is_some() || (closed && !(part.changes_nothing() && tombstones.is_empty())) {
@@ -115,7 +111,8 @@ impl Transactions {
                 }
                 stage(view, part)?;
                 counts_a_popular_file(view, part)
-            });
+            },
+        );
         if let Some(resource) = changed {
             self.priorities.lost(resource, incoming.born, cx.now.instant, cx.db.submitted());
         }
@@ -140,8 +137,12 @@ impl Transactions {
             tombstones: tombstones.clone(),
         };
         let prepared = Arc::new(Prepared { born: incoming.born, locks, share, acknowledged_durably });
-        let seq = cx.edit_ledger(Edit::Prepare { txn, prepared });
-        cx.send_after(seq, incoming.conn, PeerMessage::Vote { txn, yes: true });
+        if let Some(intents) =
+            incoming.is_of_names.then(|| early::intents_for(part, &plan, acknowledged_durably)).flatten()
+        {
+            self.early.earn_intents(cx, txn, intents);
+        }
+        self.vote_yes((cx, coherence), (txn, incoming.conn), &plan, prepared);
         Ok(())
     }
 
@@ -171,8 +172,11 @@ impl Transactions {
         serving: bool,
     ) -> Progress<()> {
         let prepared = cx.db.ledger().prepared.get(&txn).cloned();
+        let is_covered = self.early.is_covered(cx, txn);
         match &prepared {
-            Some(prepared) if commit => self.apply(cx, coherence, txn, prepared)?,
+            Some(prepared) if commit => self.apply((cx, coherence), txn, prepared, is_covered)?,
+            // Its share may be among the replays. The coordinator will say it again.
+            None if commit && early::is_owed(cx, txn.coordinator) => return Ok(()),
             // An abort leaves no trace. A commit was finished before, or prepared by a successor that we
             // have not heard of. A record that becomes durable rules out the second.
             _ => _ = cx.edit_ledger(Edit::Finish { txn }),
@@ -181,6 +185,7 @@ impl Transactions {
             locks.iter().for_each(|&(resource, _)| coherence.unlocked(resource, cx.db.submitted()));
             self.unlock(cx, txn, &locks);
         }
+        self.early.note_finished(txn);
         if commit && serving {
             if prepared.is_some_and(|prepared| !prepared.acknowledged_durably) {
                 self.send_to_peer(cx, txn.coordinator, PeerMessage::Applied { txn });
@@ -195,40 +200,54 @@ impl Transactions {
 
     fn apply(
         &mut self,
-        cx: &mut Context,
-        coherence: &mut Coherence,
+        (cx, coherence): (&mut Context, &mut Coherence),
         txn: TxnId,
         Prepared { share: Share { part, tombstones }, locks, .. }: &Prepared,
+        is_covered: bool,
     ) -> Progress<()> {
         let rows = part.rows(&mut cx.db)?;
         cx.budget.count(rows.len());
         let edits = [Edit::Finish { txn }, Edit::Inodes { added: part.inodes_added }];
         let seq = cx.db.commit(rows, tombstones.iter().cloned().map(Edit::Tombstone).chain(edits));
-        coherence.wrote(cx.now.instant, locks.iter().copied(), seq, None);
+        for &lock @ (_, mode) in locks {
+            let author = (is_covered && mode == Mode::Adjusting).then(|| early::author_of(part));
+            coherence.wrote(cx.now.instant, [lock].into_iter(), seq, author);
+        }
         Ok(())
     }
 
     pub fn acknowledge(&mut self, cx: &mut Context, txn: TxnId) {
-        if let Some(conn) = self.dial_peer(cx, txn.coordinator) {
-            cx.send_after(cx.db.submitted(), conn, PeerMessage::Finished { txn });
-        }
+        self.send_when_durable(cx, txn.coordinator, PeerMessage::Finished { txn });
     }
 
     /// Locks again what the predecessor had prepared, before anything is served.
     pub fn restore_locks(&mut self, cx: &mut Context) {
         for (&txn, prepared) in &cx.db.ledger().prepared {
             mark!("rank: inherits a prepared transaction");
-            self.locks.take((prepared.born, txn), &prepared.locks);
-            self.locks.take((prepared.born, txn), &doubts(prepared));
+            self.lock_again(txn, prepared);
         }
     }
+
+    pub(super) fn lock_again(&mut self, txn: TxnId, prepared: &Prepared) {
+        self.locks.take((prepared.born, txn), &prepared.locks);
+        self.locks.take((prepared.born, txn), &doubts(prepared));
+    }
+}
+
+/// Also says whether they are a directory's. Of those a share asks nothing that others' new names could change.
+fn counts_of(view: &mut View, ino: Ino) -> Step<(Option<StoredCounts>, bool)> {
+    let (key, depended_on) = (Key::Counts(ino), view.plan.depends_on);
+    let (counts, is_directory) = (view.peek(view.rank, &key)?, view.scope(&key)? == Some(ino));
+    if is_directory {
+        view.plan.depends_on = depended_on;
+    }
+    Ok((counts, is_directory))
 }
 
 fn counts_a_popular_file(view: &mut View, part: &Part) -> Step<bool> {
     for adjust in &part.adjusts {
-        let key = Key::Counts(adjust.ino);
-        let is_directory = view.scope(&key)? == Some(adjust.ino);
-        if view.peek::<StoredCounts>(view.rank, &key)?.is_some_and(|it| it.is_of_a_popular_file(is_directory))
+        if let (Some(counts), is_directory) = counts_of(view, adjust.ino)?
+            && counts.is_of_a_popular_file(is_directory)
         {
             return Ok(true);
         }
@@ -263,7 +282,7 @@ fn stage(view: &mut View, part: &Part) -> Step<()> {
         }
     }
     for adjust in &part.adjusts {
-        let counts = view.peek::<StoredCounts>(rank, &Key::Counts(adjust.ino))?.map(Counts::from);
+        let counts = counts_of(view, adjust.ino)?.0.map(Counts::from);
         if counts.is_none_or(|counts| counts.links == 0 && adjust.links > 0) {
             return Err(Stop::Retry);
         }

@@ -73,6 +73,13 @@ impl Transactions {
         }
     }
 
+    /// The same, once all that has been journaled so far is durable.
+    pub fn send_when_durable(&mut self, cx: &mut Context, rank: RankId, message: PeerMessage) {
+        if let Some(conn) = self.dial_peer(cx, rank) {
+            cx.send_after(cx.db.submitted(), conn, message);
+        }
+    }
+
     pub(super) fn dial_peer(&mut self, cx: &mut Context, rank: RankId) -> Option<Conn> {
         if let Some(peer) = self.peers.dialed.get(&rank) {
             return peer.conn;
@@ -115,6 +122,11 @@ impl Transactions {
 
     pub fn is_up(&self, rank: RankId) -> bool {
         self.peers.is_up(rank)
+    }
+
+    pub(super) fn epoch_dialed(&self, cx: &Context, rank: RankId) -> Option<Epoch> {
+        let link = cx.outbox.link(self.peers.dialed.get(&rank)?.conn?)?;
+        if let Link::Peer(_, epoch) = link { Some(*epoch) } else { None }
     }
 
     fn is_deposed(&self, cx: &Context, rank: RankId, epoch: Epoch) -> bool {

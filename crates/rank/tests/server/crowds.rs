@@ -15,7 +15,7 @@ fn processor_time() -> Duration {
 }
 
 #[test]
-fn one_credential_can_have_fifty_thousand_sessions() {
+fn fifty_thousand_sessions_get_in_and_make_no_turn_long() {
     let mut rig = Rig::holder(&MemoryStore::new());
     let mut conns = Vec::new();
     while conns.len() < SESSIONS {
@@ -44,4 +44,6 @@ fn one_credential_can_have_fifty_thousand_sessions() {
         turns.iter().sum::<Duration>(),
         &turns[turns.len() - 5..]
     );
+    // A walk through them all would make 40 turns of over 30 ms. A few may be held up by the machine.
+    assert!(turns[turns.len() - 20] < Duration::from_millis(10));
 }

@@ -329,3 +329,19 @@ fn whoever_may_appeal_counts_as_reaching_a_server_once_it_has_connected() {
         assert_eq!(rig.beacons.last().unwrap().paths.audience, 1, "{role:?}");
     }
 }
+
+#[test]
+fn a_standby_keeps_a_spare_connection_until_it_has_the_rank() {
+    let mut rig = Rig::new("standby", &MemoryStore::new());
+    let [spare, mute] = [Role::Client; 2].map(|role| rig.accept(role));
+    rig.say(spare, Control::Spare);
+    rig.run(120_000);
+    assert!(rig.closed.contains(&mute));
+    // The client may be the first to hear of the takeover.
+    rig.greet_as(spare, 1, 0, 1);
+    rig.say(spare, ToRank::Ready);
+    rig.run(1000);
+    rig.order("standby", 1, |_| {});
+    rig.run(2000);
+    assert!(rig.is_welcome(spare));
+}

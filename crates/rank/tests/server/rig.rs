@@ -85,6 +85,7 @@ impl Rig {
                 Effect::Dial { role: Role::Server, .. } => {}
                 Effect::Dial { conn, .. } => self.dialed.push(conn),
                 Effect::Close { conn } => self.closed.push(conn),
+                Effect::Delegate { .. } => {}
                 Effect::Run(job) => self.jobs.push(job),
                 Effect::Send { conn, message: Message::ToClient(message) } => {
                     self.told.entry(conn).or_default().push(message)

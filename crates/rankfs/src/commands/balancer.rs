@@ -8,7 +8,6 @@ use rankfs_proto::control::Action;
 
 #[derive(clap::Args)]
 pub struct Args {
-    // It starts off. `RankMap::balancer` says what it gains, why it is off and when to turn it on. See journal 43.
     #[arg(value_parser = ["on", "off"])]
     state: String,
 }

@@ -50,6 +50,7 @@ pub struct Args {
     /// noacl (a little faster, if nobody uses access control lists),
     /// async (stay fast even where syncfs and umount would then save nothing, as on an ordinary user's mount),
     /// root=DIRECTORY, sealed (if that is a sealed tree),
+    /// nolend (let the kernel keep no directories), lend_listed and lend_sealed (faster, and less strict),
     /// nofollow_callers (never serve a program on its own core), credential=NAME, snapshot=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,
@@ -199,6 +200,7 @@ async fn connect(dir: &Path, mut settings: rankfs_client::Options, options: &Opt
 fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
     let (client, options) = settings(dir, args)?;
     args.daemon.prepare_process();
+    crate::allocator::keep_buffers();
     let runtime =
         Builder::new_current_thread().max_blocking_threads(MAX_WAITING_THREADS).enable_all().build()?;
     let served = runtime.block_on(async {

@@ -47,6 +47,10 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let ClusterConfig { monitors, tuning, .. } = config;
     let credential = daemon::credential(dir, Role::Server)?;
     args.daemon.prepare_process();
+    rankfs_net::start_threads_for_replay();
+    if tuning.huge_pages == Some(true) {
+        rustix::thread::disable_transparent_huge_pages(false)?;
+    }
     let threads = Threads::start(tuning.threads.unwrap_or_else(daemon::usual_threads));
     let listener = daemon::listen(&args.listen)?;
     let bound = listener.local_addr()?;
@@ -64,6 +68,8 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let data = without_abandoned_restores(daemon::open_store(|| pools.open_data())?);
     tracing::info!("server {} listens on {bound}", id.name);
 
+    let mut limits = rankfs_rank::Limits::default();
+    limits.work.busy_queries = tuning.readers_from.unwrap_or(limits.work.busy_queries);
     let config = ServerConfig {
         id,
         rack: args.location.rack,
@@ -71,7 +77,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         build: crate::BUILD.to_owned(),
         monitors,
         tuning: database_tuning(&tuning),
-        limits: Default::default(),
+        limits,
         witnesses: tuning.witnesses.unwrap_or(USUAL_WITNESSES),
     };
     let server = Server::new(config, metadata.clone(), data);

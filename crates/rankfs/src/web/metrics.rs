@@ -17,6 +17,9 @@ type Field = (&'static str, &'static str, fn(&RankCounters) -> u64);
 
 const TOTALS: &[Field] = &[
     ("queries", "Requests that read", |counters| counters.queries_total),
+    ("queries_by_readers", "Those that were answered beside the rank's own thread", |counters| {
+        counters.queries_by_readers_total
+    }),
     ("changes", "Requests that change", |counters| counters.changes_total),
     ("early_replies", "Changes answered before they were safe", |counters| counters.early_replies_total),
     ("late_witnesses", "Early replies that the store allowed before a witness did", |counters| {

@@ -97,6 +97,15 @@ fn nodes_die_silently_in_shared_directories_with_their_mount_too() {
 }
 
 #[test]
+fn a_silent_rack_is_timed_and_its_nodes_come_back() {
+    let sizes = "--ranks 2 --clients 20 --rate 1000 --seconds 1 --calm 0.2 --faults 1";
+    let result = finish(start(&format!("machines --silence holder,rack {sizes}")));
+    for fact in ["holder_worst_wait_s", "rack_worst_wait_s"] {
+        assert!(is_positive(&result["record"]["facts"][fact]), "{result}");
+    }
+}
+
+#[test]
 fn a_peer_that_was_felled_is_not_counted_as_deposed() {
     let result = finish(start("slow-store --scale 0.01 --calm 0.2"));
     assert!(result["phases_s"]["replay"].is_number());
@@ -212,6 +221,16 @@ fn real_programs_and_a_workflow_run_through_mounts_and_check_their_results() {
 }
 
 #[test]
+fn streams_are_timed_at_two_sizes_beside_the_disk() {
+    let streams = finish(start("streams --mounts 2 --scale 0.01"));
+    assert!(
+        ["small_write_s_on_disk", "large_query_times_the_disk"]
+            .iter()
+            .all(|name| is_positive(&streams[name]))
+    );
+}
+
+#[test]
 fn trees_are_timed_at_two_sizes_beside_the_disk() {
     let trees = finish(start("trees --ranks 1 --mounts 2 --scale 0.01 --stages scan"));
     assert!(
@@ -223,4 +242,10 @@ fn trees_are_timed_at_two_sizes_beside_the_disk() {
 fn imports_runs_from_a_sealed_tree_and_removes_it() {
     let result = finish(start("imports --seal --clients 4"));
     assert!(result.to_string().contains("\"first_start\""), "{result}");
+}
+
+#[test]
+fn jobs_share_locks_and_a_log_and_check_their_results() {
+    let result = finish(start("locks --mounts 2 --scale 0.01"));
+    assert!(is_positive(&result["large_queries_per_s"]) && is_positive(&result["small_turns_handover_ms"]));
 }

@@ -23,6 +23,7 @@ async fn prepare(cluster: &Harness, writes: Vec<(Key, Option<Value>)>) -> (Raw, 
     peer.send(Control::PeerHello { from: IMPOSTOR, from_epoch: 1, to: 0, to_epoch: rank.epoch });
     let txn = TxnId { coordinator: IMPOSTOR, epoch: 1, serial: 1 };
     let mut message = PeerMessage::Prepare {
+        is_of_names: false,
         snapshots: 0,
         txn,
         tenant: Default::default(),

@@ -23,5 +23,6 @@ mod purge;
 mod quarantine;
 mod rados;
 mod ranks;
+mod readers;
 mod sealing;
 mod takeover;

@@ -30,6 +30,7 @@ pub struct Record {
     pub settled: Option<(Moment, Result<Outcome, Lost>)>,
     /// Its client has been told that it is deposited.
     pub is_deposited: bool,
+    pub carriers: Vec<RankId>,
 }
 
 #[derive(Default)]
@@ -96,7 +97,15 @@ impl History {
         self.check_stops();
         let began = self.moment(time);
         self.unfinished.push(self.records.len());
-        self.records.push(Record { client, call, began, reply: None, settled: None, is_deposited: false });
+        self.records.push(Record {
+            client,
+            call,
+            began,
+            reply: None,
+            settled: None,
+            is_deposited: false,
+            carriers: Vec::new(),
+        });
         self.records.len() - 1
     }
 
@@ -108,6 +117,10 @@ impl History {
             Notice::Settled { ticket, result } => self.settle(ticket as CallId, moment, result),
             Notice::Deposited { ticket } => {
                 self.records[ticket as CallId].is_deposited = true;
+                return None;
+            }
+            Notice::Carried { ticket, by } => {
+                self.records[ticket as CallId].carriers.push(by);
                 return None;
             }
             Notice::SessionEnded(end) => {

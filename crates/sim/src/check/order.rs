@@ -39,7 +39,10 @@ impl History {
         let record = &self.records[step];
         for (&id, earlier) in self.unfinished().iter().map(|id| (id, &self.records[*id])) {
             promise!(
-                !record.follows(earlier) || earlier.is_deposited || earlier.rank() == record.rank(),
+                !record.follows(earlier)
+                    || earlier.is_deposited
+                    || earlier.rank() == record.rank()
+                    || record.rank().is_some_and(|rank| earlier.carriers.contains(&rank)),
                 "a job went on while its earlier step could be lost:\n{}\n{}",
                 self.describe(step),
                 self.describe(id)

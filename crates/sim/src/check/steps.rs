@@ -198,6 +198,7 @@ fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
             | Read::Raw { .. }
             | Read::IsSealed { .. }
             | Read::IsRunning { .. }
+            | Read::QueueForLock { .. }
             | Read::TestOtherClients { .. },
             _,
         ) => return facts,
@@ -231,6 +232,7 @@ fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
         | Read::Raw { .. }
         | Read::IsSealed { .. }
         | Read::IsRunning { .. }
+        | Read::QueueForLock { .. }
         | Read::TestOtherClients { .. }
         | Read::SealedLookup { .. }
         | Read::SealedList { .. } => return None,

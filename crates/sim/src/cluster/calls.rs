@@ -79,10 +79,11 @@ impl Cluster {
         id
     }
 
-    /// Reads from the client's cache alone, even while its network thread stands still.
+    /// Reads from the client's cache and loans alone, even while its network thread stands still.
     pub fn peek(&mut self, client: ClientId, caller: &Caller, read: &Read) -> Option<CallId> {
         let (node, now) = (self.clients[client], self.world.clock(self.clients[client]).instant);
-        let result = self.world.machine_mut::<ClientMachine>(node)?.cached(now, caller, read)?;
+        let machine = self.world.machine_mut::<ClientMachine>(node)?;
+        let result = self.borrowers.entry(client).or_default().read(machine, now, caller, read)?;
         let id =
             self.history.begin(self.now(), client, Call::Read { caller: caller.clone(), read: read.clone() });
         self.world.note(node, format_args!("CALL {id}, from the cache: {read:?}"));

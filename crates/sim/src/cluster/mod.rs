@@ -3,6 +3,7 @@
 mod calls;
 mod faults;
 mod holders;
+mod loans;
 mod operator;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -95,6 +96,7 @@ pub struct Cluster {
     operator: NodeId,
     faults: Faults,
     holders: Holders,
+    borrowers: BTreeMap<ClientId, loans::Borrower>,
     /// Each client's identity and configuration.
     settings: Vec<(Identity, Config)>,
     /// For a client that has stopped, the one that was connected in its place.
@@ -135,6 +137,7 @@ impl Cluster {
             faults,
             holders,
             settings: Vec::new(),
+            borrowers: BTreeMap::new(),
             successors: BTreeMap::new(),
             open,
         };

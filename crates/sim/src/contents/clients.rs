@@ -428,9 +428,10 @@ impl Clients {
         let translate =
             |ticket: &mut Ticket| calls.get(&(*ticket as CallId)).map(|own| *ticket = own.0).is_some();
         let is_for_contents = match &mut notice {
-            Notice::Done { ticket, .. } | Notice::Settled { ticket, .. } | Notice::Deposited { ticket } => {
-                translate(ticket)
-            }
+            Notice::Done { ticket, .. }
+            | Notice::Settled { ticket, .. }
+            | Notice::Deposited { ticket }
+            | Notice::Carried { ticket, .. } => translate(ticket),
             Notice::SessionEnded(end) => {
                 end.changes.iter_mut().for_each(|casualty| _ = translate(&mut casualty.ticket));
                 true

@@ -56,6 +56,8 @@ pub enum Jobs {
     Order,
     /// Any call, while whole racks fall silent, and servers, monitors and clients limp
     Racks,
+    /// Mostly look-ups of a few names, with little or no cache, so that readers answer them while those change
+    Readers,
 }
 
 #[derive(Clone, Debug)]
@@ -113,12 +115,26 @@ impl Plan {
             Jobs::Acls => plan.acls(),
             Jobs::Order => plan.order(dice),
             Jobs::Racks => plan.racks(dice),
+            Jobs::Readers if dice.chance(0.3) => plan.leases(dice).readers(dice),
+            Jobs::Readers if dice.chance(0.3) => plan.zombies().readers(dice),
+            Jobs::Readers => plan.readers(dice),
         };
         // No outage here lasts ten minutes, so with the default only a client that somebody waits for would be evicted.
         if plan.episodes % 2 == 0 {
             plan.shape.limits.silence = EVICT_AFTER;
         }
+        if plan.episodes % 3 == 0 {
+            plan.shape.limits.crowd = 1;
+        }
         plan
+    }
+
+    fn readers(mut self, dice: &mut Dice) -> Plan {
+        self.shape.limits.work.busy_queries = 0;
+        let others: u32 = self.calls.iter().map(|(_, weight)| weight).sum();
+        self.calls.extend([(Kind::Lookup, 3 * others), (Kind::GetAttr, 2 * others)]);
+        self.clients.iter_mut().skip(1).for_each(|(cache, _)| *cache = dice.one_of(&[0, 4, 12]));
+        Plan { burst: 6 * self.burst, ..self }
     }
 
     fn large(mut self, dice: &mut Dice) -> Plan {

@@ -5,6 +5,7 @@ mod clock;
 mod faults;
 mod network;
 mod process;
+mod readers;
 mod store;
 mod trace;
 mod weather;

@@ -17,7 +17,10 @@ use rankfs_proto::{
 };
 use rankfs_store::Store;
 
-use super::store::{SimStore, Wakeup};
+use super::{
+    readers::Readers,
+    store::{SimStore, Wakeup},
+};
 use crate::dice::Dice;
 
 pub enum Input {
@@ -44,6 +47,7 @@ pub struct Host<M: Machine> {
     pub machine: M,
     pub effects: Vec<Effect<M::Done>>,
     jobs: FuturesUnordered<BoxFuture<'static, M::Done>>,
+    readers: Readers<M::Done>,
     woken: Arc<Flag>,
     /// Lets a heavy job take time.
     timer: SimStore,
@@ -63,15 +67,20 @@ impl Wake for Flag {
 impl<M: Machine> Host<M> {
     pub fn new(machine: M, timer: SimStore, dice: Dice, slowest_job: Duration) -> Host<M> {
         let (effects, jobs, woken) = Default::default();
-        Host { machine, effects, jobs, woken, timer, dice, slowest_job }
+        Host { machine, effects, jobs, readers: Readers::new(dice.clone()), woken, timer, dice, slowest_job }
     }
 
     fn perform(&mut self, out: &mut Vec<Output>) {
         for effect in self.effects.drain(..) {
             match effect {
-                Effect::Dial { conn, address, role } => out.push(Output::Dial(conn, address, role)),
-                Effect::Send { conn, message } => out.push(Output::Send(conn, Box::new(message))),
-                Effect::Close { conn } => out.push(Output::Close(conn)),
+                Effect::Dial { conn, address, role } => {
+                    self.readers.send(conn, Output::Dial(conn, address, role))
+                }
+                Effect::Send { conn, message } => {
+                    self.readers.send(conn, Output::Send(conn, Box::new(message)))
+                }
+                Effect::Close { conn } => self.readers.send(conn, Output::Close(conn)),
+                Effect::Delegate { conn, reader } => self.readers.delegate(conn, reader),
                 Effect::Run(job) => {
                     self.woken.0.store(true, Ordering::Relaxed);
                     if job.heavy {
@@ -86,6 +95,7 @@ impl<M: Machine> Host<M> {
                 }
             }
         }
+        out.append(&mut self.readers.outputs);
     }
 
     /// Whether any job finished.
@@ -115,15 +125,20 @@ impl<M: Machine + 'static> Process for Host<M> {
                 return;
             }
         };
-        self.machine.handle(now, event, &mut self.effects);
+        if let Some(event) = self.readers.offer(now, event) {
+            self.machine.handle(now, event, &mut self.effects);
+        }
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Output>) -> Instant {
+        for event in self.readers.resume(now.instant) {
+            self.machine.handle(now, event, &mut self.effects);
+        }
         loop {
             let next = self.machine.poll(now, &mut self.effects);
             self.perform(out);
             if !self.run_jobs(now) {
-                return next;
+                return next.min(self.readers.next_due());
             }
         }
     }

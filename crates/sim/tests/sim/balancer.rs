@@ -22,9 +22,25 @@ fn load(scene: &mut Scene, dirs: &mut [Handle], seconds: usize) -> Vec<RankId> {
     dirs.iter().map(|dir| dir.rank).collect()
 }
 
+/// A simulated turn takes no time. So these ranks count as short of it whenever they are busy.
+fn always_short(standbys: usize) -> Shape {
+    let shape = Shape::new(3, standbys);
+    Shape { limits: rankfs_rank::Limits { short_from_percent: 0, ..shape.limits }, ..shape }
+}
+
+#[test]
+fn a_busy_rank_that_keeps_up_gives_nothing_away() {
+    let mut scene = Scene::new(3, 0);
+    let mut dirs = Vec::from_iter(
+        (0..12).map(|number| scene.by(C).make(Handle::ROOT, &format!("job{number}"), Kind::Directory)),
+    );
+    assert!(scene.status().balancer);
+    assert_eq!(load(&mut scene, &mut dirs, 14), [0; 12]);
+}
+
 #[test]
 fn load_on_one_rank_is_spread_once_and_only_when_asked_for() {
-    let mut scene = Scene::new(3, 0);
+    let mut scene = Scene::with(always_short(0), 0);
     let pinned = scene.dirs[0];
     let mut dirs = vec![pinned];
     dirs.extend(
@@ -91,7 +107,7 @@ fn the_balancer_loses_nothing_and_finishes_whoever_fails_amid_its_moves() {
         },
     ];
     for (seed, fault) in (0..).zip(faults) {
-        let mut scene = Scene::with(Shape::new(3, 2), seed);
+        let mut scene = Scene::with(always_short(2), seed);
         let jobs: Vec<_> = (0..12).map(|number| Job::new(&mut scene, number)).collect();
         scene.order(Action::Balancer { on: true });
         assert!(work(&mut scene, &jobs, 20, |cluster| cluster.prepared(1) > 0), "nothing moves");

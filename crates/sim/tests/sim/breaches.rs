@@ -10,8 +10,9 @@ use rankfs_sim::{
 };
 
 use crate::{
-    absent_clients, bounds, cache_leases, censuses, cross_rank, evictions, exactly_once, fencing, garbage,
-    order, page_leases, shared_directories, snapshots, stops, store_limits, witnesses,
+    absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
+    garbage, kept_locks, loans, order, page_leases, readers, shared_directories, snapshots, stops,
+    store_limits, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -69,6 +70,27 @@ fn unread_deposits() {
 }
 
 #[test]
+fn uncollected_steps() {
+    is_noticed_by_script(Breach::UncollectedSteps, crate::carrying::die_after_a_carried_step);
+    is_noticed_by_chance(Breach::UncollectedSteps, Jobs::Order, "outlived the one before it");
+}
+
+#[test]
+fn forgotten_shares() {
+    is_noticed_by_script(Breach::ForgottenShares, crate::early_votes::lose_the_shares);
+}
+
+#[test]
+fn unguarded_shares() {
+    is_noticed_by_script(Breach::UnguardedShares, crate::early_votes::lose_the_shares_and_the_coordinator);
+}
+
+#[test]
+fn late_carrying() {
+    is_noticed_by_script(Breach::LateCarrying, crate::carrying::carry_after_the_eviction);
+}
+
+#[test]
 fn unclosed_deposits() {
     is_noticed_by_script(Breach::UnclosedDeposits, order::deposit_after_the_eviction);
 }
@@ -88,9 +110,24 @@ fn goes_on_after_a_loss() {
 }
 
 #[test]
+fn unconfirmed_read() {
+    is_noticed_among(Jobs::Readers, Breach::UnconfirmedRead, readers::race_a_grant_with_its_revoke);
+}
+
+#[test]
+fn reader_without_lease() {
+    is_noticed_by_script(Breach::ReaderWithoutLease, readers::ask_a_deposed_holders_reader);
+}
+
+#[test]
 fn no_lease() {
     is_noticed_among(Jobs::Zombies, Breach::NoLease, fencing::read_from_a_deposed_holder);
     is_noticed_by_chance(Breach::NoLease, Jobs::Mixed, "broken promise");
+}
+
+#[test]
+fn unheeded_fences() {
+    is_noticed_by_script(Breach::UnheededFences, fencing::read_a_cache_whose_lease_rests_on_the_fences);
 }
 
 #[test]
@@ -115,6 +152,19 @@ fn no_replay() {
 }
 
 #[test]
+fn nothing_seen() {
+    is_noticed(Breach::NothingSeen, crowds::an_outline_spares_an_open_file_and_no_other);
+}
+
+#[test]
+fn rest_is_silence() {
+    is_noticed_by_script(
+        Breach::RestIsSilence,
+        crowds::a_rest_takes_nothing_from_the_outage_that_a_client_outlives,
+    );
+}
+
+#[test]
 fn stale_census() {
     is_noticed_by_script(
         Breach::StaleCensus,
@@ -133,8 +183,28 @@ fn unfenced_truncation() {
 }
 
 #[test]
+fn kept_lock_refuses() {
+    is_noticed_by_script(Breach::KeptLockRefuses, kept_locks::races);
+}
+
+#[test]
+fn kept_without_lease() {
+    is_noticed_by_script(Breach::KeptWithoutLease, kept_locks::loop_while_cut_off);
+}
+
+#[test]
 fn no_recall() {
     is_noticed_by_script(Breach::NoRecall, page_leases::races);
+}
+
+#[test]
+fn endless_loans() {
+    is_noticed_by_script(Breach::EndlessLoans, loans::change_what_is_lent);
+}
+
+#[test]
+fn unrecalled_loans() {
+    is_noticed(Breach::UnrecalledLoans, loans::change_what_is_lent);
 }
 
 #[test]
@@ -188,6 +258,11 @@ fn undurable_intents() {
         Breach::UndurableIntents,
         shared_directories::crash_before_an_intent_is_durable,
     );
+}
+
+#[test]
+fn links_revoke_nothing() {
+    is_noticed_by_script(Breach::LinksRevokeNothing, crate::linked_files::change_cached_counts);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use rankfs_sim::{
 
 use crate::{absent_clients::lock, scene::*};
 
-fn evictions(scene: &Scene, rank: RankId) -> u64 {
+pub fn evictions(scene: &Scene, rank: RankId) -> u64 {
     scene.world.machine::<Server>(scene.server(rank)).unwrap().rank().unwrap().evictions().0
 }
 

@@ -1,6 +1,6 @@
 //! A holder that has been replaced and does not know it.
 
-use rankfs_proto::{Kind, control::Phase};
+use rankfs_proto::{Handle, Kind, control::Phase};
 use rankfs_sim::{
     cluster::{Fault, Ways},
     dice::{millis, seconds},
@@ -11,7 +11,7 @@ use crate::scene::*;
 
 /// From now on `client` and the holder hear nothing from the monitors, nor `client` from any other server, which
 /// would tell it of the successor. Returns the holder.
-fn depose_unawares(scene: &mut Scene, client: usize) -> NodeId {
+pub fn depose_unawares(scene: &mut Scene, client: usize) -> NodeId {
     let old = scene.server(0);
     for node in [old, scene.clients[client]] {
         let from = scene.monitors.clone();
@@ -143,6 +143,58 @@ pub fn read_from_a_deposed_holder_whose_journal_hangs() {
 #[test]
 fn the_fences_give_a_deposed_holder_no_lease() {
     read_from_a_deposed_holder_whose_journal_hangs();
+}
+
+/// The holder's journal stands still for seconds before it is deposed, while it keeps its lease by the fences, and keeps
+/// renewing a client's.
+pub fn read_a_cache_whose_lease_rests_on_the_fences() {
+    // It matters how lately the standby has looked at the fences.
+    [2000, 2500, 3000, 3500].map(millis).into_iter().for_each(read_such_a_cache_after);
+}
+
+fn read_such_a_cache_after(calm: std::time::Duration) {
+    let mut scene = Scene::new(1, 1);
+    let (dir, holder) = (scene.dirs[0], scene.server(0));
+    scene.run_for(calm);
+    for _ in 0..2 {
+        assert!(!scene.exists(B, dir, "new"));
+        scene.run_for(millis(50));
+    }
+    scene.inflict(Fault::StoreStall(Objects::JournalsFrom(holder)));
+    depose_unawares(&mut scene, B);
+    let mut making = None;
+    for step in 0..250 {
+        if scene.holder(0) != Some(holder) {
+            making = making.or_else(|| Some(scene.begin(A, create(dir, "new"))));
+        }
+        scene.begin_lookup(B, Handle::ROOT, &format!("absent{step}"));
+        scene.begin_lookup(B, dir, "new");
+        scene.run_for(millis(20));
+    }
+    assert!(making.is_some_and(|call| scene.is_answered(call)));
+    scene.end();
+}
+
+#[test]
+fn a_successor_outwaits_the_caches_that_the_fences_have_kept_alive() {
+    read_a_cache_whose_lease_rests_on_the_fences();
+}
+
+#[test]
+fn a_holder_and_a_client_that_fall_silent_together_cost_under_two_seconds() {
+    for offset in (0..200).step_by(20) {
+        let mut scene = Scene::new(1, 1);
+        let (dir, holder, reader) = (scene.dirs[0], scene.server(0), scene.clients[B]);
+        scene.run_for(seconds(5) + millis(offset));
+        for _ in 0..2 {
+            assert!(!scene.exists(B, dir, "new"));
+            scene.run_for(millis(50));
+        }
+        scene.inflict(Fault::PowerCut(holder));
+        scene.inflict(Fault::Pause(reader));
+        scene.promptly(A, create(dir, "new"), millis(1900));
+        scene.end();
+    }
 }
 
 pub fn write_through_a_deposed_holder() {

@@ -194,7 +194,9 @@ fn a_lock_is_kept_a_moment_for_a_client_that_has_long_waited_for_it() {
         assert_eq!(take(&mut scene, A, file, whole(LockMode::Exclusive)), Outcome::Done);
         for _ in 0..10 {
             scene.run_for(millis(80));
-            assert!(in_the_way(&mut scene, B, file, whole(LockMode::Exclusive)).is_some());
+            let lock = whole(LockMode::Exclusive);
+            let queued = scene.by(B).read(Read::QueueForLock { file, lock, waited: millis(0) });
+            assert_eq!(queued, Ok(Value::Lock(Some(lock))));
         }
         assert_eq!(take(&mut scene, A, file, whole(LockMode::Unlock)), Outcome::Done);
         let again = scene.begin(A, Change::Lock { file, lock: whole(LockMode::Exclusive) });

@@ -23,7 +23,7 @@ fn job() -> Caller {
     Caller { process_group: Some(1), ..Caller::root() }
 }
 
-fn step(scene: &mut Scene, change: Change) -> CallId {
+pub fn step(scene: &mut Scene, change: Change) -> CallId {
     scene.submit(A, Call::Change { caller: job(), change, session: None })
 }
 

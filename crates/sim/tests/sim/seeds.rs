@@ -219,3 +219,8 @@ fn forty_seeds_with_snapshots_pass() {
 fn a_write_is_not_refused_for_a_fault_that_a_truncation_is_ending() {
     all_pass(3_501_846..3_501_847, Jobs::Contents);
 }
+
+#[test]
+fn sixty_seeds_with_busy_readers_pass() {
+    all_pass(0..60, Jobs::Readers);
+}

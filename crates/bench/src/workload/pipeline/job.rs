@@ -108,16 +108,17 @@ impl Job {
     }
 
     /// Reads its neighbours' inputs until it holds enough capabilities. It makes a few passes, because
-    /// the first reads in a directory are not cached.
+    /// the first reads in a directory are not cached. It reads only a few in each, or one lease would cover them all.
     async fn hoard(&self, probe: &mut Probe) -> Result<()> {
+        const READ_PER_JOB: usize = 3;
         let (wanted, neighbours) = (self.site.pipeline.hoard, self.site.home(self.number).1);
-        let files = wanted.min(neighbours.len() * INPUTS_PER_JOB);
+        let files = wanted.min(neighbours.len() * READ_PER_JOB);
         for file in (0..files).cycle().take(3 * files) {
             if probe.session.counters().is_some_and(|counters| counters.capabilities >= wanted as u64) {
                 break;
             }
-            let job = neighbours.start + (self.number + file / INPUTS_PER_JOB) % neighbours.len();
-            let input = self.input(job, file % INPUTS_PER_JOB);
+            let job = neighbours.start + (self.number + file / READ_PER_JOB) % neighbours.len();
+            let input = self.input(job, file % READ_PER_JOB);
             probe.expect_file(&input, &input).await?;
         }
         Ok(())

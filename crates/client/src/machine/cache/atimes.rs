@@ -12,6 +12,7 @@ impl Table {
                 self.slots.get_mut(&resource).and_then(|slot| counts_in(&mut slot.value, node))
             {
                 counts.atime = atime;
+                self.losses.note(resource);
             }
         }
     }

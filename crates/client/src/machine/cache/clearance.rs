@@ -3,7 +3,7 @@
 //! Each name that we have cached costs its remover a round trip to us. So once several have gone that we
 //! had not used since fetching them, we give back the others there that we have not used either.
 //!
-//! The same goes for somebody who links or removes a tree that we have just made. Files that were made together have
+//! The same goes for somebody who links or removes a tree that we have made or read. Inodes that were made together have
 //! neighbouring numbers, so once several of one run have been revoked, we give back the rest of that run.
 
 use rankfs_proto::{Ino, Kind, Resource, mark};
@@ -12,23 +12,19 @@ use super::{Cached, Slot, Table};
 
 const REVOKES_BEFORE_LEAVING: usize = 8;
 /// Looking through this many slots takes about as long as one revoke.
-const SLOTS_PER_REVOKE: usize = 4096;
+const SLOTS_PER_REVOKE: usize = 16 << 10;
 
 /// Inode numbers that differ only in this many low bits are one run: a few hundred files.
 const RUN_BITS: u32 = 10;
 
-impl Slot {
-    /// The run of the inode whose name or attributes it holds, unless that is known to be a directory.
-    fn run(&self) -> Option<u64> {
-        let ino = match &self.value {
-            Cached::Name { entry: Some(entry), .. } if entry.kind != Kind::Directory => entry.handle.ino,
-            Cached::Core { ino, core, .. } if core.kind != Kind::Directory => *ino,
-            Cached::Counts { ino, listing: None, .. } => *ino,
-            _ => return None,
-        };
-        Some(ino.0 >> RUN_BITS)
-    }
+/// Directories are apart, since paths still lead through those whose files are being linked or replaced.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Run {
+    number: u64,
+    of_directories: bool,
+}
 
+impl Slot {
     /// The directory and inode of a file's name that has served no hit lately.
     pub(super) fn idle_name(&self) -> Option<(Ino, Ino)> {
         match self.value {
@@ -58,22 +54,42 @@ impl Table {
             + self.slots.len() / SLOTS_PER_REVOKE
     }
 
+    /// The inode whose name or attributes the slot holds, and its run.
+    fn subject_of(&self, slot: &Slot) -> Option<(Ino, Run)> {
+        let (ino, kind) = match &slot.value {
+            Cached::Name { entry: Some(entry), .. } => (entry.handle.ino, entry.kind),
+            Cached::Core { ino, core, .. } => (*ino, core.kind),
+            Cached::Counts { ino, .. } => match &self.slots.get(&Resource::core(*ino))?.value {
+                Cached::Core { core, .. } => (*ino, core.kind),
+                _ => return None,
+            },
+            Cached::Directory(whole) => (whole.ino, Kind::Directory),
+            _ => return None,
+        };
+        Some((ino, Run { number: ino.0 >> RUN_BITS, of_directories: kind == Kind::Directory }))
+    }
+
     fn leave_run(&mut self, resource: Resource) -> Vec<Resource> {
         let Some(slot) = self.slots.get(&resource) else { return Vec::new() };
-        let (&Cached::Counts { ino, .. }, Some(run)) = (&slot.value, slot.run()) else { return Vec::new() };
-        // A file that is being written loses its core as well, and may do so over and over.
-        if self.slots.get(&Resource::core(ino)).and_then(Slot::run).is_none() {
+        let Some((ino, run)) = self.subject_of(slot) else { return Vec::new() };
+        // A directory's counts change wherever anybody works. Idle names are no reason to give up those in use.
+        if (run.of_directories && matches!(slot.value, Cached::Counts { .. })) || slot.idle_name().is_some() {
             return Vec::new();
         }
         let enough = self.revokes_before_leaving();
-        let revokes = self.files_revoked.entry(run).or_default();
-        *revokes += 1;
-        if *revokes < enough {
+        let revoked = self.inodes_revoked.entry(run).or_default();
+        if !revoked.insert(ino) || revoked.len() < enough {
             return Vec::new();
         }
         mark!("client: left a run of files that another is working through");
-        self.files_revoked.remove(&run);
-        self.slots.iter().filter(|(_, slot)| slot.run() == Some(run)).map(|(&other, _)| other).collect()
+        self.inodes_revoked.remove(&run);
+        let is_in_run = |slot| self.subject_of(slot).is_some_and(|(_, other)| other == run);
+        let is_near = |slot: &Slot| !matches!(slot.value, Cached::Counts { ino, .. } if ino.0 >> RUN_BITS != run.number);
+        self.slots
+            .iter()
+            .filter(|(_, slot)| is_near(slot) && is_in_run(slot))
+            .map(|(&other, _)| other)
+            .collect()
     }
 
     fn leave_directory(&mut self, resource: Resource) -> Vec<Resource> {

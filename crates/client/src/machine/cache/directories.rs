@@ -35,6 +35,21 @@ pub(in crate::machine) struct Whole {
 }
 
 impl Whole {
+    /// The lease lacks the counts of files with several names, and all of those that were made elsewhere. In a tree of hard
+    /// links that is every file, so whoever misses several gets a page of them.
+    fn page_around(&self, name: &[u8]) -> Option<Query> {
+        let entries = &self.listing.entries;
+        let place = self.listing.place_of(name).filter(|&place| entries[place].1.kind != Kind::Directory)?;
+        // With no name to follow, the rank would lease the whole again.
+        let after = entries[(place - place % MOST_AHEAD).saturating_sub(1)].0.clone();
+        self.listing.is_intact().then_some(Query::List {
+            dir: self.ino,
+            after,
+            limit: MOST_AHEAD as u32,
+            attrs: true,
+        })
+    }
+
     pub(super) fn forget_file(&mut self, ino: Ino) {
         if let Ok(at) = self.files.binary_search_by_key(&ino, |file| file.ino) {
             self.files.remove(at);
@@ -121,9 +136,13 @@ impl Table {
             return Some(query);
         }
         let limit = self.most_in_a_whole() as u32;
-        if limit == 0 || self.whole(dir).is_some() {
+        if limit == 0 {
             return None;
         }
+        let query = match self.whole(dir) {
+            Some(whole) => Some(whole.page_around(name)?),
+            None => None,
+        };
         let (misses, name) = (self.directories.misses_in(dir), Some(Resource::name(dir, name)));
         misses.count =
             misses.count.saturating_add((std::mem::replace(&mut misses.last_name, name) != name).into());
@@ -131,7 +150,20 @@ impl Table {
         if is_due {
             misses.ask_at = misses.count.saturating_mul(2);
         }
-        is_due.then_some(Query::Directory { dir, limit, or_page: misses.is_listed })
+        is_due.then(|| query.unwrap_or(Query::Directory { dir, limit, or_page: misses.is_listed }))
+    }
+
+    /// The same for a miss of the counts of a file in a whole directory, which it also returns.
+    pub fn note_miss_of_counts(&mut self, file: Ino) -> Option<(Ino, Query)> {
+        let (home, name) = self.name_of(file)?;
+        Some((home, self.note_miss(home, &name)?))
+    }
+
+    /// For a file that a whole directory covers.
+    pub fn name_of(&mut self, file: Ino) -> Option<(Ino, Name)> {
+        let home = self.home_of(file)?;
+        let (name, _) = self.whole(home)?.listing.entries.iter().find(|(_, it)| it.handle.ino == file)?;
+        Some((home, name.clone()))
     }
 
     /// Somebody who is emptying a directory that we have listed comes to each file in turn. If we lack one's attributes,
@@ -148,7 +180,7 @@ impl Table {
         })
     }
 
-    pub(super) fn most_in_a_whole(&self) -> usize {
+    pub fn most_in_a_whole(&self) -> usize {
         (self.capacity / SHARE).min(MAX_PAGE_ENTRIES as usize)
     }
 
@@ -169,7 +201,7 @@ impl Table {
         Some((file.core, file.counts))
     }
 
-    pub(super) fn home_of(&self, file: Ino) -> Option<Ino> {
+    pub fn home_of(&self, file: Ino) -> Option<Ino> {
         self.directories.homes.get(&file).copied()
     }
 

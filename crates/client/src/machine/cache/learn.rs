@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     Core, Counts, Entry, Ino, Kind, Name, Resource, mark,
     ops::{Answer, Change, Leased, Listed, Node, Outcome, Query, WholeDirectory},
+    session::LeasedInDirectory,
 };
 
 use super::{Cached, Extras, Listing, Slot, Stamp, Table, Touched, directories::Whole};
@@ -67,21 +68,32 @@ impl Table {
     }
 
     /// For a change's first reply. `leased` is its outcome, if that is cacheable.
-    pub fn learn_reply(&mut self, stamp: Stamp, change: &Change, touched: &Touched, leased: Option<Outcome>) {
+    pub fn learn_reply(
+        &mut self,
+        stamp: Stamp,
+        change: &Change,
+        touched: &Touched,
+        leased: Option<&Outcome>,
+        directory: LeasedInDirectory,
+    ) {
         touched.all().for_each(|resource| self.invalidations.change_answered(resource));
         if let Some(Outcome::Node(attr)) = leased {
             let mut intake = self.intake(stamp);
             intake.core(attr.handle.ino, attr.core.clone());
             intake.counts(attr.handle.ino, attr.counts);
-            match change {
-                Change::Make { node, .. } if node.kind == Kind::Directory => {
-                    intake.own_names(attr.handle.ino)
-                }
-                Change::Make { dir, name, .. } => {
-                    intake.name(dir.ino, name, Some(Entry { handle: attr.handle, kind: attr.core.kind }))
-                }
-                _ => {}
+            let (is_new, is_directory) =
+                (matches!(change, Change::Make { .. }), attr.core.kind == Kind::Directory);
+            if is_new && is_directory {
+                intake.own_names(attr.handle.ino);
             }
+            if let Change::Make { dir, name, .. } | Change::Link { dir, name, .. } = change
+                && (directory.name || (is_new && !is_directory))
+            {
+                intake.name(dir.ino, name, Some(Entry { handle: attr.handle, kind: attr.core.kind }));
+            }
+        }
+        if let Some((dir, counts)) = change.only_directory().zip(directory.counts) {
+            self.intake(stamp).counts(dir, counts);
         }
         touched.all().for_each(|resource| self.invalidations.invalidate(resource));
     }
@@ -103,6 +115,9 @@ impl Intake<'_> {
         if !table.invalidations.allows(resource, self.stamp) {
             mark!("client: declined a capability from an overtaken answer");
         } else if self.wanted {
+            if !matches!(slot.value, Cached::Unused) {
+                table.losses.note(resource);
+            }
             table.weight -= slot.value.weight();
             fill(&mut slot.value);
             table.weight += slot.value.weight();

@@ -6,13 +6,14 @@ mod clearance;
 mod directories;
 mod invalidations;
 mod learn;
+mod losses;
 mod own_names;
 mod touched;
 mod values;
 
 use indexmap::IndexMap;
 use rankfs_proto::{Attr, Core, Entry, Handle, Ino, Instant, RankId, Resource, probe::Breach};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use self::{directories::Directories, invalidations::Invalidations, values::Cached};
@@ -61,10 +62,12 @@ pub(super) struct Table {
     lease_end: Instant,
     invalidations: Invalidations,
     directories: Directories,
+    /// Whatever takes anything out of a slot must note that here.
+    losses: losses::Losses,
     /// By directory, lately.
     idle_names_revoked: FxHashMap<Ino, usize>,
-    /// The same for files, by the run of inode numbers that they are in.
-    files_revoked: FxHashMap<u64, usize>,
+    /// Those of which anything has lately been revoked, by the run of numbers that they are in.
+    inodes_revoked: FxHashMap<clearance::Run, FxHashSet<Ino>>,
 }
 
 impl Table {
@@ -78,8 +81,9 @@ impl Table {
             lease_end: Instant(0),
             invalidations: Invalidations::default(),
             directories: Directories::default(),
+            losses: losses::Losses::default(),
             idle_names_revoked: FxHashMap::default(),
-            files_revoked: FxHashMap::default(),
+            inodes_revoked: FxHashMap::default(),
         }
     }
 
@@ -113,7 +117,7 @@ impl Table {
     /// Called every few seconds, so that only revokes which come close together look like a clearance.
     pub fn forget_revokes(&mut self) {
         self.idle_names_revoked.clear();
-        self.files_revoked.clear();
+        self.inodes_revoked.clear();
     }
 
     /// No resources means all. With `answers_due`, one that was worked out before the revoke may yet come.
@@ -122,6 +126,7 @@ impl Table {
         let mut released = Vec::new();
         if resources.is_empty() {
             self.slots.clear();
+            self.losses.note_any();
             self.weight = 0;
             self.invalidations.invalidate_all();
         }
@@ -137,6 +142,11 @@ impl Table {
         if answers_due {
             self.invalidations.invalidate(resource);
         }
+    }
+
+    /// Nothing is cached from the answers to requests that have been sent so far.
+    pub fn distrust_answers_due(&mut self) {
+        self.invalidations.invalidate_all();
     }
 
     /// The capabilities to claim on a new connection.
@@ -157,6 +167,7 @@ impl Table {
                 && let Some((resource, slot)) = self.slots.swap_remove_index(self.hand)
             {
                 self.weight -= slot.value.weight();
+                self.losses.note(resource);
                 evicted.push(resource);
             }
         }
@@ -165,6 +176,7 @@ impl Table {
     }
 
     fn remove(&mut self, resource: Resource) -> bool {
+        self.losses.note(resource);
         self.slots.swap_remove(&resource).inspect(|slot| self.weight -= slot.value.weight()).is_some()
     }
 

@@ -24,6 +24,7 @@ impl Table {
         }
         let mut touched = Touched { released: self.touched_by(change), ..Touched::default() };
         self.strike_out(change, &mut touched);
+        self.keep_counts_in_use(change, &mut touched);
         touched.released.retain(|resource| !touched.kept.contains(resource) && self.remove(*resource));
         touched.all().for_each(|resource| self.invalidations.change_sent(resource));
         touched
@@ -66,6 +67,23 @@ impl Table {
         }
     }
 
+    /// The reply brings a directory's new counts if we keep their capability. That is worth while if the old ones were used.
+    fn keep_counts_in_use(&mut self, change: &Change, touched: &mut Touched) {
+        let Some(dir) = change.only_directory() else { return };
+        let resource = Resource::counts(dir);
+        if !touched.kept.contains(&resource)
+            && self.slots.get_mut(&resource).is_some_and(|slot| std::mem::take(&mut slot.used))
+        {
+            self.keep(resource, touched, |value| match value {
+                Cached::Counts { ino, counts, listing } if *ino == dir => {
+                    *listing = None;
+                    counts.take().is_some()
+                }
+                _ => false,
+            });
+        }
+    }
+
     /// Keeps a resource through a change, if `strike_out` says that what is left of its value will still be true.
     fn keep(
         &mut self,
@@ -75,6 +93,7 @@ impl Table {
     ) {
         let Some(slot) = self.slots.get_mut(&resource) else { return };
         self.weight -= slot.value.weight();
+        self.losses.note(resource);
         let is_kept = strike_out(&mut slot.value);
         self.weight += slot.value.weight();
         touched.kept.retain(|kept| *kept != resource);
@@ -142,6 +161,7 @@ impl Table {
         resources.extend(name_resources(dir, name));
         if let Some(Entry { handle, kind }) = self.entry(dir, name).flatten() {
             resources.push(Resource::counts(handle.ino));
+            resources.extend((kind == Kind::Directory).then(|| Resource::directory(handle.ino)));
             // The core of a file with other names stays valid, and is worth keeping.
             if kind == Kind::Directory || self.attr(handle.ino).is_some_and(|attr| attr.counts.links <= 1) {
                 resources.push(Resource::core(handle.ino));

@@ -47,8 +47,8 @@ use rankfs_proto::{Caller, Errno, Handle, probe::Breach};
 use tokio::sync::Notify;
 
 pub(super) use self::originals::Originals;
-pub use self::writes::Placement;
 use self::{fills::Fills, grace::Grace, lease::Lease, size::Size, writes::Writes};
+pub use self::{originals::DROPS_WAIT_FOR_WRITE_BACKS, writes::Placement};
 use super::Kernel;
 use crate::process::UNSEEN;
 
@@ -200,7 +200,6 @@ impl Pages {
 
     /// Through the cache, the kernel would cut an append where a page ends, and a pure writer would gain nothing. A file that is
     /// changing would lose its pages at once.
-    /// On a read-only mount only a look-up can lower the size, and the kernel then puts zeros into pages that may be newer.
     fn goes_round_cache(&self, flags: i32) -> bool {
         let access = Access::from_flags(flags);
         if !access.read || flags & libc::O_APPEND != 0 {
@@ -208,10 +207,9 @@ impl Pages {
         }
         // Before Linux 6.6 a direct opening cannot have a shared mapping. Since then, each `mmap` of one drops the file's pages.
         let is_changing = || self.with(|state| state.is_changing()) && !Breach::CachedReads.planted();
-        let is_read_only = self.kernel().is_read_only.load(Relaxed);
         self.kernel().maps_direct_files()
             && flags & FMODE_EXEC == 0
-            && (flags & libc::O_DIRECT != 0 || (!access.write && (is_read_only || is_changing())))
+            && (flags & libc::O_DIRECT != 0 || (!access.write && is_changing()))
     }
 
     /// For an `open` or a lock. Afterwards the pages and the size are no older than the call.

@@ -25,7 +25,7 @@ const OVERHEAD: usize = 128;
 const MANY_PAGES: usize = 16;
 
 /// Before Linux 6.16, a page counts as written back once it has been copied.
-static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| {
+pub static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| {
     let system = rustix::system::uname();
     let release = system.release().to_string_lossy();
     let numbers = release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());

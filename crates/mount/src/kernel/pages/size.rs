@@ -10,6 +10,7 @@
 use std::{
     io::ErrorKind,
     ops::RangeInclusive,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -187,7 +188,12 @@ impl Pages {
     /// Before pages may reach this size. A cut may be waiting for a page that the caller holds.
     async fn outwait_cuts(&self, size: u64) {
         let ended = self.until(|state| (state.size.cuts == 0 || size <= state.size.end).then_some(()));
-        _ = timeout(PATIENCE_UNDER_A_LOCK, ended).await;
+        let may_hold_a_page = !self.kernel().is_read_only.load(Relaxed);
+        _ = timeout(
+            if may_hold_a_page { PATIENCE_UNDER_A_LOCK } else { super::fills::PATIENCE_WITH_A_LATE_HELPER },
+            ended,
+        )
+        .await;
     }
 
     /// Lets pages reach that size, unless it may be out of date.

@@ -19,13 +19,14 @@ use tokio::runtime::{Builder, Handle, Runtime};
 pub use self::io_thread::{FlushBatch, IoThread, note_work, spin_before_sleeping};
 use crate::PerProcess;
 
-/// A third of a normal thread's share: heavy jobs give way to requests, but a replay still finishes
+/// A third of a normal thread's share: heavy jobs give way to requests, but a checkpoint still finishes
 /// on a busy machine.
 const HEAVY_NICENESS: i32 = 5;
 /// Three times that share, for the two threads that every request and every commit must pass. When cores are short they
 /// would otherwise wait their turn among a dozen threads that only feed them.
 pub const URGENT_NICENESS: i32 = -5;
 const MAX_HANDSHAKE_THREADS: usize = 12;
+const MAX_REPLAY_THREADS: usize = 16;
 
 /// Runtimes for connections.
 pub struct Threads {
@@ -113,6 +114,23 @@ pub fn for_handshake() -> &'static Handle {
 pub fn start_threads_for_jobs() {
     heavy();
     rankfs_store::start_threads();
+}
+
+/// The same for a server, which alone replays.
+pub fn start_threads_for_replay() {
+    for_replay();
+}
+
+/// A thread that has lowered its priority may not raise it again, so the heavy ones cannot do this too.
+pub fn for_replay() -> &'static Handle {
+    static RUNTIME: PerProcess<Runtime> = PerProcess::new(|| {
+        let threads = available_parallelism().map_or(2, usize::from).clamp(2, MAX_REPLAY_THREADS);
+        build(
+            Builder::new_multi_thread().worker_threads(threads).on_thread_start(|| set_niceness(0)),
+            "replay",
+        )
+    });
+    RUNTIME.get().handle()
 }
 
 pub fn heavy() -> &'static Handle {

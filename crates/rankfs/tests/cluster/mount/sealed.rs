@@ -108,11 +108,14 @@ fn the_kernel_keeps_a_sealed_tree_and_nothing_changes_what_it_shows() {
     // Only the top's name, once for each path.
     assert_eq!(warm_trips(&unchecked.0, || look(&unchecked.0.join("sw/env"))), 2);
     // With the kernel's checks, also the modes of the top and of the two directories above it, and the top's again for the link.
-    mounts.sh("mkdir ro; $RANKFS mount ro -o ro,default_permissions");
+    mounts.sh("mkdir ro; $RANKFS mount ro -o ro,default_permissions,nolend");
     let read_only = OwnMount(mounts.cluster.scratch().join("ro"));
     assert_eq!(warm_trips(&read_only.0, || look(&read_only.0.join("sw/env"))), 9);
     // Where `access` could allow writing, also those of the two directories inside and the file, and the first's again.
-    assert_eq!(warm_trips(&mounts.a, || look(&mounts.a.join("sw/env"))), 13);
+    mounts.sh("mkdir rw; $RANKFS mount rw -o nolend");
+    let writable = OwnMount(mounts.cluster.scratch().join("rw"));
+    assert_eq!(warm_trips(&writable.0, || look(&writable.0.join("sw/env"))), 13);
+    assert!(warm_trips(&mounts.a, || look(&mounts.a.join("sw/env"))) <= 13);
     let read = || {
         look(&own.0);
         assert_eq!(fs::read(own.0.join("twin")).unwrap(), b"text\n");

@@ -1,0 +1,67 @@
+//! The stretches of inode numbers in which this client has ever met an inode. It can neither hold nor have cached any other, so
+//! a census need not name those.
+
+use rankfs_proto::{
+    Ino,
+    ops::{Answer, Outcome},
+    probe::Breach,
+    session::{ToClient, stretch_of},
+};
+use rustc_hash::FxHashSet;
+
+/// A prime. Stretches that leave the same remainder count as one, which bounds the set.
+const MOST_STRETCHES: u64 = 4_194_301;
+
+#[derive(Default)]
+pub(super) struct Seen(FxHashSet<u32>);
+
+fn key(stretch: Ino) -> u32 {
+    (stretch.0 % MOST_STRETCHES) as u32
+}
+
+impl Seen {
+    pub fn has(&self, stretch: Ino) -> bool {
+        self.0.contains(&key(stretch)) && !Breach::NothingSeen.planted()
+    }
+
+    pub fn note(&mut self, inodes: impl IntoIterator<Item = Ino>) {
+        inodes.into_iter().for_each(|ino| _ = self.0.insert(key(stretch_of(ino))));
+    }
+
+    /// What a query itself names is noted as that is asked.
+    pub fn note_message(&mut self, message: &ToClient) {
+        match message {
+            ToClient::Answer { answer, .. } => self.note_answer(answer),
+            ToClient::Reply { outcome, .. } => self.note_outcome(outcome),
+            ToClient::Evicted { committed } => {
+                committed.iter().flatten().for_each(|(_, outcome)| self.note_outcome(outcome))
+            }
+            _ => {}
+        }
+    }
+
+    fn note_outcome(&mut self, outcome: &Outcome) {
+        use Outcome::*;
+        match outcome {
+            Node(attr) => self.note([attr.handle.ino]),
+            Done | Blocks { .. } | Error(_) | Moved(_) | Sealing { .. } => {}
+        }
+    }
+
+    fn note_answer(&mut self, answer: &Answer) {
+        use Answer::*;
+        match answer {
+            Lookup { entry, .. } => self.note(entry.value.map(|entry| entry.handle.ino)),
+            Entry(entry) => self.note([entry.handle.ino]),
+            Page { entries, .. } => self.note(entries.value.iter().map(|it| it.entry.handle.ino)),
+            Directory(whole) => {
+                self.note(whole.iter().flat_map(|it| &it.entries).map(|(_, it)| it.handle.ino))
+            }
+            Layouts(layouts) => self.note(layouts.iter().map(|it| it.ino)),
+            Sealed { page, .. } => self.note(page.entries.iter().map(|it| it.attr.handle.ino)),
+            Error(_) | Moved(_) | NoShadow | Node(_) | Bytes(_) | Names(_) | Extents { .. } | Lock(_) => {}
+            Usage { .. } | Rows { .. } | Report(_) | Writers(_) | Snapshots(_) => {}
+            IsSealed(_) | IsRunning(_) | NotNoted(_) => {}
+        }
+    }
+}

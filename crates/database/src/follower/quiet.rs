@@ -1,0 +1,60 @@
+//! Since when the holder has not renewed its lease.
+//!
+//! A successor must outwait the caches of clients that died with the holder. Counted from its own seal, that wait would
+//! come on top of the second that the monitors took to miss the holder. But every renewal leaves a trace in the store: an
+//! append makes the journal longer, and a write to a fence moves its position. So a follower notes when it last saw either
+//! change. If the sealed journal and the sealed fences show nothing newer, every lease began before then.
+//!
+//! A read that was stale only makes the seal find something newer.
+
+use std::time::Duration;
+
+use rankfs_proto::{Epoch, Instant, mark, probe::Breach};
+use rankfs_store::Guard;
+
+use crate::fences::Guards;
+
+/// Fences change only while appends are late, so an old sight of them is nearly always as good as a new one.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Quiet {
+    /// The journal's volume, and when it was first seen.
+    journal: Option<(u64, Instant)>,
+    fences: Option<(Guards, Instant)>,
+    /// Never, while a look is under way.
+    next_look: Instant,
+}
+
+impl Quiet {
+    pub fn see_journal(&mut self, now: Instant, volume: u64) {
+        self.journal = self.journal.filter(|(seen, _)| *seen == volume).or(Some((volume, now)));
+    }
+
+    /// Says whether to read the fences' guards now.
+    pub fn start_look(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_look;
+        if is_due {
+            self.next_look = Instant::NEVER;
+        }
+        is_due
+    }
+
+    pub fn see_fences(&mut self, now: Instant, guards: Option<Guards>) {
+        self.next_look = now + LOOK_EVERY;
+        let Some(guards) = guards else { return };
+        self.fences = self.fences.take().filter(|(seen, _)| *seen == guards).or(Some((guards, now)));
+    }
+
+    /// A time before which every predecessor's lease began, given what the holder of `epoch` has found under its seals.
+    pub fn since(&self, epoch: Epoch, sealed_volume: u64, sealed_fences: &Guards) -> Option<Instant> {
+        let ((volume, grew_at), (fences, moved_at)) = self.journal.zip(self.fences.as_ref())?;
+        // A holder in between could have replaced a damaged fence, whose position then begins anew.
+        let expected = sealed_fences.iter().map(|&sealed| Guard { epoch: epoch - 1, ..sealed });
+        let fences_are_unmoved = expected.eq(fences.iter().copied()) || Breach::UnheededFences.planted();
+        (volume == sealed_volume && fences_are_unmoved).then(|| {
+            mark!("database: a successor knows when the last lease began");
+            grew_at.max(*moved_at)
+        })
+    }
+}

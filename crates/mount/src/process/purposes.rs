@@ -1,0 +1,138 @@
+//! What a thread is walking along a path for, from the system call in which it waits.
+
+use std::{
+    ffi::OsStr,
+    fs::File,
+    os::unix::{ffi::OsStrExt, fs::FileExt},
+    path::Path,
+};
+
+use libc::*;
+use parking_lot::Mutex;
+use rankfs_proto::Name;
+
+use super::{
+    can_be_believed,
+    paths::{parse_call, path_at},
+    read_aside, waiting_call,
+};
+
+const SLOTS: usize = 128;
+/// A reader may have taken the core from its caller, just before that would have gone to sleep.
+const YIELDS: u32 = 4;
+
+/// They keep no hold on a directory, unless the mount hears of that as an opening, and move none.
+#[rustfmt::skip]
+const PASSING: &[c_long] = &[
+    SYS_newfstatat, SYS_statx, SYS_fstat, SYS_faccessat, SYS_faccessat2, SYS_readlinkat, SYS_execve, SYS_execveat,
+    SYS_mkdirat, SYS_mknodat, SYS_linkat, SYS_symlinkat, SYS_fchmodat, SYS_fchownat, SYS_utimensat, SYS_truncate,
+    SYS_statfs, SYS_fstatfs, SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr,
+    SYS_listxattr, SYS_llistxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr, SYS_inotify_add_watch,
+    SYS_connect, SYS_bind,
+];
+#[cfg(target_arch = "x86_64")]
+#[rustfmt::skip]
+const OLDER_PASSING: &[c_long] = &[
+    SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_creat, SYS_mkdir, SYS_mknod, SYS_link, SYS_symlink, SYS_unlink,
+    SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes,
+];
+#[cfg(not(target_arch = "x86_64"))]
+const OLDER_PASSING: &[c_long] = &[];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Pass,
+    /// `chdir` or the like, to this path. The kernel checks the directory at its end.
+    Enter(Vec<u8>),
+    /// An `open` of this path with `O_PATH`. The kernel does not.
+    Hold(Vec<u8>),
+    /// A rename or an `rmdir`, of paths that end in these names.
+    Change(Vec<Name>),
+    /// A mount that is no bind. An overlay, for one, then uses directories with no walk at all.
+    Stack,
+    Unknown,
+}
+
+/// Open files of `/proc`, for a few threads. Opening one costs several times as much as reading it.
+pub struct Purposes(Box<[Slot]>);
+
+type Slot = Mutex<Option<(u32, File)>>;
+
+impl Purposes {
+    pub fn new() -> Purposes {
+        Purposes((0..SLOTS).map(|_| Mutex::default()).collect())
+    }
+
+    /// Also gives the text of the call. The mount must be able to [see every check](super::can_see_every_check).
+    pub async fn of(&self, pid: u32) -> (Purpose, Option<String>) {
+        let call = match self.call_if_asleep(pid) {
+            None => waiting_call(pid).await,
+            call => call.filter(|call| can_be_believed(call)),
+        };
+        let purpose = match call.as_deref().and_then(parse_call) {
+            Some((number, arguments)) => purpose(pid, number, arguments).await,
+            None => None,
+        };
+        (purpose.unwrap_or(Purpose::Unknown), call)
+    }
+
+    fn call_if_asleep(&self, pid: u32) -> Option<String> {
+        let (mut slot, mut line) = (self.0[pid as usize % SLOTS].try_lock()?, [0; 256]);
+        let file = match slot.take().filter(|(owner, _)| *owner == pid) {
+            Some((_, file)) => file,
+            None => File::open(format!("/proc/{pid}/syscall")).ok()?,
+        };
+        for _ in 0..YIELDS {
+            let length = file.read_at(&mut line, 0).ok()?;
+            if !line.starts_with(b"running") {
+                *slot = Some((pid, file));
+                return Some(str::from_utf8(&line[..length]).ok()?.to_owned());
+            }
+            std::thread::yield_now();
+        }
+        *slot = Some((pid, file));
+        None
+    }
+}
+
+/// Whether the thread has gone, or surely waits in another call than this.
+pub async fn has_left(pid: u32, call: Option<&str>) -> bool {
+    let now = read_aside(pid, "syscall").await;
+    !super::exists(pid)
+        || call.is_some_and(|call| !now.is_empty() && !now.starts_with("running") && now != call)
+}
+
+#[allow(non_upper_case_globals, reason = "the C library's names")]
+async fn purpose(pid: u32, number: c_long, arguments: [u64; 4]) -> Option<Purpose> {
+    let path = async |index: usize| path_at(pid, arguments[index]).await;
+    let name = async |index| {
+        let path = path(index).await?;
+        Some(Name::new(Path::new(OsStr::from_bytes(&path)).file_name().unwrap_or_default().as_bytes()))
+    };
+    let has = |index: usize, flag: c_int| arguments[index] as c_int & flag != 0;
+    Some(match number {
+        _ if PASSING.contains(&number) || OLDER_PASSING.contains(&number) => Purpose::Pass,
+        SYS_openat if has(2, O_PATH) => {
+            // Two calls through one descriptor's number can look alike, and yet begin at different directories.
+            let path =
+                path(1).await.filter(|path| arguments[0] as c_int == AT_FDCWD || path.starts_with(b"/"));
+            Purpose::Hold(path?)
+        }
+        SYS_unlinkat if has(2, AT_REMOVEDIR) => Purpose::Change(vec![name(1).await?]),
+        SYS_openat | SYS_unlinkat => Purpose::Pass,
+        SYS_chdir | SYS_chroot => Purpose::Enter(path(0).await?),
+        SYS_fchdir => Purpose::Enter(Vec::new()),
+        SYS_renameat | SYS_renameat2 => Purpose::Change(vec![name(1).await?, name(3).await?]),
+        SYS_mount if !has(3, (MS_BIND | MS_REMOUNT | MS_PRIVATE | MS_SLAVE) as c_int) => Purpose::Stack,
+        SYS_fsconfig => Purpose::Stack,
+        #[cfg(target_arch = "x86_64")]
+        SYS_open if has(1, O_PATH) => Purpose::Hold(path(0).await?),
+        #[cfg(target_arch = "x86_64")]
+        SYS_open => Purpose::Pass,
+        #[cfg(target_arch = "x86_64")]
+        SYS_rmdir => Purpose::Change(vec![name(0).await?]),
+        #[cfg(target_arch = "x86_64")]
+        SYS_rename => Purpose::Change(vec![name(0).await?, name(1).await?]),
+        _ => return None,
+    })
+}
