@@ -102,6 +102,47 @@ fn a_torn_tail_is_cut_and_stays_cut() {
     }
 }
 
+/// Returns the segment that the last frame has ended, and the empty one that it names.
+fn killed_as_it_rolls_over() -> (World, String, String) {
+    let mut world = World::new(5, journal_only());
+    let holder = world.cold_takeover();
+    world.write(holder, 9);
+    world.run(400);
+    world.commit(holder, vec![(key(1), Some(vec![9; journal_only().segment_bytes].into()))]);
+    world.sync(holder);
+    world.kill(holder);
+    world.run(20);
+    let inspector = Inspector::open(Arc::new(world.store.clone()), 3).now_or_never().unwrap();
+    let end = inspector.unwrap().unwrap().journal::<usize>(drop).now_or_never().unwrap().unwrap();
+    assert_eq!(end.offset, 0);
+    let ended = written_segments(&world).pop().unwrap();
+    (world, ended, end.object)
+}
+
+fn append_part_of_a_header(world: &World, name: &str) {
+    let guard = world.store.guard(name).now_or_never().unwrap().unwrap();
+    world.store.append(name, guard, vec![13; 11].into()).now_or_never().unwrap().unwrap();
+}
+
+#[test]
+fn a_segments_first_append_may_be_torn() {
+    let (mut world, _, empty) = killed_as_it_rolls_over();
+    append_part_of_a_header(&world, &empty);
+    let successor = world.cold_takeover();
+    world.write(successor, 5);
+    let last = world.cold_takeover();
+    assert_eq!(world.database(last).durable(), 15);
+    world.check_everything(last);
+}
+
+#[test]
+fn bytes_after_a_segments_end_are_damage() {
+    let (mut world, ended, _) = killed_as_it_rolls_over();
+    append_part_of_a_header(&world, &ended);
+    let message = damage_found(&mut world);
+    assert!(message.contains(&ended) && message.contains("make no sense"), "{message}");
+}
+
 #[test]
 fn rot_in_the_last_frame_halts_until_it_is_abandoned() {
     for (from_end, truncate) in (1..=60).flat_map(|bytes| [(bytes, true), (bytes, false)]) {

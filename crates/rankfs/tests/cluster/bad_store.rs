@@ -12,6 +12,7 @@ use std::{
 
 use rankfs_database::inspect::Inspector;
 use rankfs_proto::{Errno, control::ClientWaits};
+use rankfs_rank::Edit;
 use rankfs_store::{Guard, SharedStore, StoreConfig};
 use rankfs_testbed::{
     Plan, StoreChoice,
@@ -72,9 +73,13 @@ pub async fn a_torn_tail_is_cut(cluster: &mut Harness) {
     let remains = Load::start(cluster.dir(), "/torn").await.finish().await;
     cluster.kill_all().await;
     let (store, journal) = cluster.journal().await;
-    let last = journal.last().unwrap();
-    let (bytes, guard) = store.load(last).await.unwrap();
-    store.append(last, guard, bytes.slice(..11)).await.unwrap();
+    let (bytes, _) = store.load(journal.last().unwrap()).await.unwrap();
+    // If the last frame has ended its segment, the next append goes to one that is still empty.
+    let inspector = Inspector::open(store.clone(), 0).await.unwrap().unwrap();
+    let end = async || inspector.journal::<Edit>(drop).await.unwrap();
+    let open = end().await.object;
+    store.append(&open, store.guard(&open).await.unwrap(), bytes.slice(..11)).await.unwrap();
+    assert_eq!(end().await.torn_bytes, 11);
     cluster.heal().await;
     remains.audit().await;
 
