@@ -13,7 +13,7 @@
 A node that dies in such a loop would mostly have held the lock anyway. One that dies 25 ms later, or after a record lock's owner has closed the file, leaves nothing. A lock that is taken three times or fewer in a row is never kept.
 
 **No wrong refusals.** A rank used to take a holder's silence for a yes after 3 s. For a kept lock that would refuse what had been given up. So a lock is marked as keepable when it is asked for, in the top bit of its `pid`, which keeps the rows' format. Only for those does `F_GETLK` ask the holder, and a refusal wait for its answer or its eviction.
-There are two bounds. A holder that stays in touch and does not answer is believed after 10 s. One whose file has moved to a rank where it has no session is believed after 3 s, and if it is silent too, that can be wrong.
+At first a holder that did not answer was believed after some seconds, which could be wrong. [C580](bug-C580-a-kept-lock-refuses-after-a-move.md) ended that.
 
 **The judge.** All this is inside the client's machine, so the simulator's judges of linear order and of stops apply as they are (`sim/tests/sim/kept_locks.rs`). The planted breaches are `KeptLockRefuses` and `KeptWithoutLease`.
 

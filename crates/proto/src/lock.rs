@@ -18,6 +18,8 @@ pub const POLLED_WITHIN: Duration = Duration::from_millis(150);
 
 /// How long a client keeps a [keepable](FileLock::is_keepable) lock that its owner has given up.
 pub const KEPT_FOR: Duration = Duration::from_millis(25);
+/// After this long a client takes the mark off an owner's locks, by giving them back or by asking for them again.
+pub const MARKED_FOR: Duration = Duration::from_secs(1);
 /// In a lock's `pid`. Linux has no process with so high a number.
 const KEEPABLE: u32 = 1 << 31;
 

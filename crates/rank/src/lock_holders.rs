@@ -18,8 +18,6 @@ use crate::context::Context;
 
 /// To the holders of one credential, so that one which never answers leaves room to ask the others.
 const MAX_INQUIRIES: usize = 4096;
-/// For a holder that stays in touch and does not answer. One that has fallen silent is known for that sooner.
-const KEEPERS_TIME: Duration = Duration::from_secs(10);
 const SILENCE_KEPT_FOR: Duration = Duration::from_secs(60);
 /// For each holder, so that no reader of a file can flood one.
 const MARKS_PER_SECOND: u32 = 256;
@@ -60,7 +58,7 @@ impl LockHolders {
         let (now, open) =
             (cx.now.instant, self.by_credential.get(&record.credential).map_or(0, |open| *open));
         match self.inquiries.get(&(file, no)) {
-            _ if now >= since + if may_be_kept { KEEPERS_TIME } else { HOLDERS_TIME } => return true,
+            _ if !may_be_kept && now >= since + HOLDERS_TIME => return true,
             Some(last) if last.is_answered && last.asked_at >= since => return true,
             Some(last) if !last.is_answered && last.conn == conn => {
                 return !may_be_kept && now >= last.asked_at + HOLDERS_TIME;

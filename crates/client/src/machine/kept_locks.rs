@@ -4,11 +4,12 @@
 //! sends nothing: the rank's row stays, and the owner takes it again with no request. The lock is given back when its owner has
 //! stayed away for that long, closes the file, or is in anybody's way.
 //!
-//! No answer changes, by three rules:
+//! No answer changes, by four rules:
 //! 1. A rank neither refuses nor shows a keepable lock until its client has answered an inquiry, and that answer waits until all
 //!    that was kept has been given back.
 //! 2. A request from this client waits in the same way for the kept locks that it meets.
 //! 3. A lock is kept or taken again only under its session's cache lease, in which no eviction can come.
+//! 4. No mark lasts for more than [`MARKED_FOR`]. So a rank that cannot ask, as after the file has moved, need only wait.
 //!
 //! A lock that is only kept is nobody's, so its loss stops nothing. But a rank cannot tell whether a silent client has taken
 //! it again, and must wait for the eviction. That is why the time is so short (journal 206).
@@ -17,7 +18,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use rankfs_proto::{
     Caller, Errno, Handle, Ino, Instant,
-    lock::{FileLock, KEPT_FOR, LockFamily, LockMode},
+    lock::{FileLock, KEPT_FOR, LockFamily, LockMode, MARKED_FOR},
     machine::Conn,
     mark,
     ops::{Change, Outcome},
@@ -65,6 +66,8 @@ struct Habit {
     is_away: bool,
     /// When it counts as gone, unless it has unlocked again or had an answer by then.
     until: Instant,
+    /// Set while any of its locks may be marked.
+    marks_end: Option<Instant>,
 }
 
 fn owner(lock: &FileLock) -> LockOwner {
@@ -83,8 +86,10 @@ impl KeptLocks {
         }
         self.has_news = true;
         self.files.entry(ino).and_modify(|file| match result {
-            Ok(Value::Changed { outcome: Outcome::Done | Outcome::Error(Errno::Stale), .. }) => {
-                file.forget(lock)
+            Ok(Value::Changed { outcome: Outcome::Done, .. }) => file.forget(lock),
+            Ok(Value::Changed { outcome: Outcome::Error(Errno::Stale), .. }) => {
+                file.forget(lock);
+                file.owners.entry(owner(&lock)).and_modify(|habit| habit.marks_end = None);
             }
             _ => file.retry_at = now + RETRY_AFTER,
         });
@@ -116,6 +121,12 @@ impl KeptLocks {
     }
 }
 
+impl Habit {
+    fn is_losing_marks(&self, now: Instant) -> bool {
+        self.marks_end.is_some_and(|end| now >= end)
+    }
+}
+
 impl File {
     fn forget(&mut self, range: FileLock) {
         self.kept.apply(&FileLock { mode: LockMode::Unlock, ..range }, LockMode::Unlock);
@@ -126,7 +137,8 @@ impl File {
     }
 
     fn may_keep_for(&self, whom: LockOwner, now: Instant) -> bool {
-        let is_regular = |it: &Habit| it.returns >= RETURNS_BEFORE_KEEPING && now < it.until;
+        let is_regular =
+            |it: &Habit| it.returns >= RETURNS_BEFORE_KEEPING && now < it.until && !it.is_losing_marks(now);
         now >= self.wanted_until && self.owners.get(&whom).is_some_and(is_regular)
     }
 }
@@ -180,6 +192,9 @@ impl ClientMachine {
             // The rank may join it to a neighbour that is kept, and the mark must stay on that.
             if file.may_keep_for(owner(lock), now) || file.keeps_any_for(owner(lock)) {
                 *lock = lock.keepable();
+                file.owners
+                    .entry(owner(lock))
+                    .and_modify(|it| _ = it.marks_end.get_or_insert(now + MARKED_FOR));
             }
             self.env.kept.open.insert(ticket, (ino, *lock));
         }
@@ -200,7 +215,8 @@ impl ClientMachine {
             retry_at: now,
             inquiries: Vec::new(),
         });
-        let new = || Habit { caller: caller.clone(), returns: 0, is_away: false, until: now };
+        let new =
+            || Habit { caller: caller.clone(), returns: 0, is_away: false, until: now, marks_end: None };
         let habit = file.owners.entry(owner(lock)).or_insert_with(new);
         let was_away = mem::replace(&mut habit.is_away, lock.mode == LockMode::Unlock);
         if habit.is_away {
@@ -248,16 +264,36 @@ impl ClientMachine {
         let Some(file) = kept_locks.files.get(&ino).filter(|file| now >= file.retry_at) else { return };
         let due =
             file.kept.iter().filter(|(kept, _)| is_meant(file, kept) && !kept_locks.is_changing(ino, kept));
-        let due =
-            due.map(|(kept, mode)| (FileLock { mode, ..kept }, file.owners[&owner(&kept)].caller.clone()));
-        let handle = file.handle;
-        for (lock, caller) in due.collect::<Vec<_>>() {
+        self.ask_for_owners(ino, due.map(|(kept, mode)| FileLock { mode, ..kept }).collect());
+    }
+
+    /// Asks anew for the marked locks that their owners still hold, once nothing is kept for them.
+    fn take_marks_off(&mut self, ino: Ino) {
+        let (KeptLocks { files, open, .. }, now) = (&mut self.env.kept, self.env.now);
+        let Some(file) = files.get_mut(&ino).filter(|file| now >= file.retry_at) else { return };
+        let mut due = Vec::new();
+        for (&whom, habit) in file.owners.iter_mut().filter(|(_, habit)| habit.is_losing_marks(now)) {
+            let asked = open.values().filter(|(of, _)| *of == ino).map(|&(_, lock)| lock);
+            if file.kept.iter().map(|(kept, _)| kept).chain(asked).any(|lock| owner(&lock) == whom) {
+                continue;
+            }
+            let ((family, owner), mode) = (whom, LockMode::Unlock);
+            let held =
+                self.locks.within(ino, FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX });
+            let mut marked = held.map(|(lock, _)| lock).filter(FileLock::is_keepable).peekable();
+            habit.marks_end.take_if(|_| marked.peek().is_none());
+            due.extend(marked.take(MOST_KEPT).map(FileLock::unmarked));
+        }
+        self.ask_for_owners(ino, due);
+    }
+
+    fn ask_for_owners(&mut self, ino: Ino, locks: Vec<FileLock>) {
+        for lock in locks {
+            let file = &self.env.kept.files[&ino];
+            let (caller, file) = (file.owners[&owner(&lock)].caller.clone(), file.handle);
             let ticket = FIRST_OWN_TICKET + self.env.next_serial();
             self.env.kept.open.insert(ticket, (ino, lock));
-            self.start(
-                Call::Change { caller, change: Change::Lock { file: handle, lock }, session: None },
-                ticket,
-            );
+            self.start(Call::Change { caller, change: Change::Lock { file, lock }, session: None }, ticket);
         }
     }
 
@@ -290,12 +326,15 @@ impl ClientMachine {
         let now = self.env.now;
         for ino in self.env.kept.files.keys().copied().collect::<Vec<_>>() {
             self.give_back_kept(ino, |file, kept| !file.may_keep_for(owner(kept), now));
+            self.take_marks_off(ino);
             let mut file = self.env.kept.files.remove(&ino).expect("it was just there");
             let mut owners = mem::take(&mut file.owners);
             // One whose request is slow is still on its way back.
             let is_asking =
                 |whom| self.env.kept.open.values().any(|(of, open)| (*of, owner(open)) == (ino, whom));
-            owners.retain(|&whom, habit| now < habit.until || file.keeps_any_for(whom) || is_asking(whom));
+            owners.retain(|&whom, habit| {
+                now < habit.until || habit.marks_end.is_some() || file.keeps_any_for(whom) || is_asking(whom)
+            });
             file.owners = owners;
             if file.owners.is_empty() && file.inquiries.is_empty() {
                 self.let_go(ino);

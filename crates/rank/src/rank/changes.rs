@@ -146,7 +146,7 @@ impl Rank {
         {
             return Err(Stop::Retry.into());
         }
-        let outcome = ran.or_else(|stop| {
+        let mut outcome = ran.or_else(|stop| {
             edits.clear();
             refusal(stop, &mut plan)
         })?;
@@ -155,7 +155,9 @@ impl Rank {
             (Change::Lock { file, lock }, Outcome::Error(Errno::Again))
                 if !self.lock_holders.is_given_up(file.ino, no, request.id) =>
             {
-                self.ask_holder((file.ino, author.client, lock), &mut task.met_lock_at, remote)?
+                let doubt =
+                    self.ask_holder((file.ino, author.client, lock), &mut task.met_lock_at, remote)?;
+                outcome = doubt.map_or(outcome, Outcome::Error);
             }
             _ => {}
         }

@@ -7,8 +7,8 @@ use rankfs_namespace::{
     rows::{HeldLock, SessionNo},
 };
 use rankfs_proto::{
-    Ino, Instant,
-    lock::{FileLock, HOLDERS_TIME, KEPT_FOR, LockMode},
+    Errno, Ino, Instant,
+    lock::{FileLock, HOLDERS_TIME, LockMode},
     mark,
     ops::Query,
     session::ToClient,
@@ -28,6 +28,12 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const LOOK_FOR_THE_CALLED_EVERY: Duration = Duration::from_millis(2);
 /// After one unlock. The others find out when they renew their places.
 const MAX_WAITERS_TRIED: usize = 32;
+
+/// For a client that neither answers nor takes its mark off, and is not evicted. None of ours does that.
+const KEEPERS_TIME: Duration = Duration::from_secs(120);
+
+/// The error to give in place of an answer, if it cannot be known whether a lock is held.
+type Doubt = Option<Errno>;
 
 /// A file, a client and the lock that it asks for.
 type Wanted<'a> = (Ino, u64, &'a FileLock);
@@ -93,14 +99,16 @@ impl Rank {
         task: &mut QueryTask,
         in_the_way: &mut Option<FileLock>,
         remote: &mut RemoteRows,
-    ) -> Progress<()> {
-        let (Some(client), now) = (self.client_of(task.session), self.cx.now.instant) else { return Ok(()) };
+    ) -> Progress<Doubt> {
+        let (Some(client), now) = (self.client_of(task.session), self.cx.now.instant) else {
+            return Ok(None);
+        };
         let (Query::TestLock { file, lock }
         | Query::TestOtherClients { file, lock }
         | Query::AwaitLock { file, lock, .. }
         | Query::QueueForLock { file, lock, .. }) = task.query
         else {
-            return Ok(());
+            return Ok(None);
         };
         if let Query::QueueForLock { waited, .. } = task.query {
             let waiter = Waiter { session: task.session, lock };
@@ -108,14 +116,14 @@ impl Rank {
             if in_the_way.is_none() {
                 self.call_waiters(file, &lock);
                 *in_the_way = self.lock_waiters.called_before(file, waiter, now).next().map(|it| it.lock);
-                return Ok(());
+                return Ok(None);
             }
         }
         let only_others = matches!(task.query, Query::TestOtherClients { .. });
         let Some(held) =
             in_the_way.and_then(|_| self.lock_in_the_way((file, client, &lock), only_others, remote))
         else {
-            return Ok(());
+            return Ok(None);
         };
         let may_be_kept = held.lock.is_keepable() && held.client != client;
         match (&task.query, self.holder_of(&held)?) {
@@ -128,11 +136,11 @@ impl Rank {
                 self.lock_holders.confirms(&mut self.cx, file, holder, now, true);
             }
             (Query::TestLock { .. } | Query::TestOtherClients { .. }, holder) if may_be_kept => {
-                self.await_confirmation(file, &held, holder, &mut task.met_lock_at)?
+                return self.await_confirmation(file, &held, holder, &mut task.met_lock_at, remote);
             }
             _ => {}
         }
-        Ok(())
+        Ok(None)
     }
 
     /// For before a refusal. A client knows about its own openings, and could not unlock while its request is open.
@@ -141,10 +149,14 @@ impl Rank {
         wanted @ (file, client, _): Wanted,
         since: &mut Option<Instant>,
         remote: &mut RemoteRows,
-    ) -> Progress<()> {
-        let Some(held) = self.lock_in_the_way(wanted, false, remote) else { return Ok(()) };
+    ) -> Progress<Doubt> {
+        let Some(held) = self.lock_in_the_way(wanted, false, remote) else { return Ok(None) };
         let holder = self.holder_of(&held)?;
-        if held.client == client { Ok(()) } else { self.await_confirmation(file, &held, holder, since) }
+        if held.client == client {
+            Ok(None)
+        } else {
+            self.await_confirmation(file, &held, holder, since, remote)
+        }
     }
 
     /// A holder that has missed a renewal would not answer. It is taken to have its lock, unless it may only be keeping that:
@@ -155,7 +167,8 @@ impl Rank {
         held: &HeldLock,
         holder: Option<Holder>,
         since: &mut Option<Instant>,
-    ) -> Progress<()> {
+        remote: &mut RemoteRows,
+    ) -> Progress<Doubt> {
         let (now, may_be_kept) = (self.cx.now.instant, held.lock.is_keepable());
         let since = since.get_or_insert(now);
         let is_in_touch = |no| {
@@ -170,11 +183,16 @@ impl Rank {
                 *since = now;
                 return Err(Wait::Until(now + LONGEST_PAUSE).into());
             }
-            // The file has come here since, and its holder cannot be asked. It gives a kept lock back by itself.
-            None => now >= *since + KEPT_FOR + HOLDERS_TIME,
+            // The file has come here since, and its holder cannot be asked. It takes the mark off by itself, or is evicted.
+            None => false,
         };
+        if is_confirmed || now >= *since + KEEPERS_TIME {
+            return Ok((!is_confirmed).then_some(Errno::NoLocks));
+        }
+        // They may say that the holder's session lives.
+        *remote = RemoteRows::default();
         let pause = ((now - *since) / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        if is_confirmed { Ok(()) } else { Err(Wait::Until(now + pause).into()) }
+        Err(Wait::Until(now + pause).into())
     }
 
     fn client_of(&self, session: SessionNo) -> Option<u64> {

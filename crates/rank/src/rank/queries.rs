@@ -70,8 +70,10 @@ impl Rank {
         {
             self.coherence.unclaimed.claim(node);
         }
-        if let (Answer::Lock(in_the_way), None) = (&mut answer, task.snapshot) {
-            self.finish_lock_query(task, in_the_way, remote)?;
+        if let (Answer::Lock(in_the_way), None) = (&mut answer, task.snapshot)
+            && let Some(doubt) = self.finish_lock_query(task, in_the_way, remote)?
+        {
+            answer = Answer::Error(doubt);
         }
         let cx = &mut self.cx;
         if let (&Query::IsRunning { file, how }, Answer::IsRunning(is_used)) = (&task.query, &mut answer) {

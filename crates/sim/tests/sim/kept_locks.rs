@@ -88,6 +88,46 @@ fn a_silent_keeper_refuses_nobody_and_does_not_stop() {
     scene.end();
 }
 
+/// `A` has no session with the rank that the file goes to, which therefore cannot ask it.
+fn moved_from_its_keeper(meanwhile: impl FnOnce(&mut Scene, Handle)) -> (Scene, Handle) {
+    let mut scene = Scene::new(2, 3);
+    let dirs = scene.dirs.clone();
+    let file = scene.by(B).make(dirs[0], "f", Kind::File);
+    let look = scene.begin_read(A, Read::Core { node: Handle::ROOT });
+    scene.finish(look);
+    repeat(&mut scene, A, file, whole(Exclusive), 5);
+    meanwhile(&mut scene, file);
+    let call = scene.begin(B, rename((dirs[0], "f"), (dirs[1], "f")));
+    scene.finish(call);
+    (scene, file)
+}
+
+#[test]
+fn a_silent_keeper_refuses_nobody_after_its_file_has_moved() {
+    let (mut scene, file) = moved_from_its_keeper(|scene, _| _ = scene.cut_off(A));
+    assert_eq!(set(&mut scene, B, file, whole(Exclusive)), Some(Outcome::Done));
+    scene.end();
+}
+
+#[test]
+fn a_lock_that_is_held_after_a_loop_refuses_others_after_its_file_has_moved() {
+    let (mut scene, file) = moved_from_its_keeper(|scene, file| _ = set(scene, A, file, whole(Exclusive)));
+    let rival = scene.begin(B, Change::Lock { file, lock: whole(Exclusive) });
+    scene.expect("the rival is answered", seconds(3), |it| it.history.records[rival].is_finished());
+    assert_eq!(scene.finish(rival), Some(Outcome::Error(Errno::Again)));
+    scene.end();
+}
+
+#[test]
+fn a_lock_that_has_long_been_held_refuses_at_once_for_a_silent_node() {
+    let (mut scene, file) = kept_by_a();
+    set(&mut scene, A, file, whole(Exclusive));
+    scene.run_for(seconds(3));
+    scene.cut_off(A);
+    assert_eq!(set(&mut scene, B, file, whole(Exclusive)), Some(Outcome::Error(Errno::Again)));
+    scene.end();
+}
+
 #[test]
 fn an_owner_that_comes_back_after_an_eviction_has_its_lock() {
     let (mut scene, file) = kept_by_a();
