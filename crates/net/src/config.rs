@@ -61,6 +61,8 @@ pub struct Tuning {
     pub witnesses: Option<usize>,
     /// At this many queries a second, the threads for connections begin to answer look-ups themselves.
     pub readers_from: Option<u64>,
+    /// With this many sessions a rank is crowded: idle ones renew less often, and purges begin with an outline.
+    pub crowded_from: Option<usize>,
     // Off by default, since a server then takes up to 70% more memory, and a hostile client can take it past its bound. It
     // saves about a tenth of a busy holder's processor time. Turn it on where memory is ample. See journals 131 and 227.
     /// Lets servers use transparent huge pages.

@@ -105,6 +105,7 @@ fn restless() -> Tuning {
         segment_bytes: Some(64 << 10),
         threads: Some(2),
         readers_from: Some(0),
+        crowded_from: Some(4),
         ..Tuning::default()
     }
 }

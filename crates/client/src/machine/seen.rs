@@ -30,13 +30,24 @@ impl Seen {
 
     /// What a query itself names is noted as that is asked.
     pub fn note_message(&mut self, message: &ToClient) {
+        use ToClient::*;
         match message {
-            ToClient::Answer { answer, .. } => self.note_answer(answer),
-            ToClient::Reply { outcome, .. } => self.note_outcome(outcome),
-            ToClient::Evicted { committed } => {
+            Answer { answer, .. } | AnswerWithoutLease { answer, .. } => self.note_answer(answer),
+            Reply { outcome, .. } => self.note_outcome(outcome),
+            Evicted { committed } => {
                 committed.iter().flatten().for_each(|(_, outcome)| self.note_outcome(outcome))
             }
-            _ => {}
+            // Each is named, since a message that shows an inode and is forgotten here gets a file in use purged.
+            Welcome | Refused { .. } | Leave | Farewell | Renewed { .. } | MayRest(_) | StoreFull(_) => {}
+            Safe { .. } | Busy(_) | Deposited { .. } | NotCarried(_) | Tokens(_) => {}
+            Revoke { .. }
+            | Accessed(_)
+            | RecallPages(_)
+            | RecallSize(_)
+            | SizeUnleased(_)
+            | PagesRefused(_) => {}
+            Outline { .. } | Candidates(_) | Census(_) | WriterCensus(_) | MoreWriters { .. } => {}
+            LockWanted { .. } | LockAwaited { .. } | LockFree { .. } | ProgramWanted(..) => {}
         }
     }
 

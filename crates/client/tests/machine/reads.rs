@@ -5,7 +5,7 @@ use rankfs_proto::{
     Attr, Errno, Ino, Kind, Name, Resource,
     control::Control,
     ops::{Answer, Change, Query},
-    session::{ToClient, ToRank},
+    session::{Candidates, ToClient, ToRank, stretch_of},
 };
 
 use crate::stage::*;
@@ -221,4 +221,15 @@ fn a_handle_of_a_rank_that_only_one_monitor_knows_yet_is_not_stale() {
     stage.welcome(1);
     stage.answer(1, Answer::Node(node(file(5, 1))));
     assert_eq!(stage.result(ticket), Some(Ok(Value::Attr(file(5, 1)))));
+}
+
+#[test]
+fn a_file_that_only_a_reader_has_shown_is_owned_up_to_in_an_outline() {
+    let (mut stage, shown) = (Stage::new(1).joined(&[0]), file(1 << 20, 0));
+    let parts = [Ino(2 << 20), shown.handle.ino].map(|ino| Candidates::new(&[stretch_of(ino)], false));
+    stage.read(lookup("a"));
+    let (id, _) = stage.query(0);
+    stage.tell(0, ToClient::AnswerWithoutLease { id, answer: found(shown) });
+    stage.tell(0, ToClient::Outline { census: 1, parts: parts.into() });
+    assert_eq!(stage.sent(0), [ToRank::Knows { census: 1, parts: 0b10 }]);
 }

@@ -70,6 +70,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
 
     let mut limits = rankfs_rank::Limits::default();
     limits.work.busy_queries = tuning.readers_from.unwrap_or(limits.work.busy_queries);
+    limits.crowd = tuning.crowded_from.map_or(limits.crowd, |sessions| (sessions / 2).max(1));
     let config = ServerConfig {
         id,
         rack: args.location.rack,
