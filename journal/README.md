@@ -194,6 +194,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 236 [Taking handshakes and maps out of a takeover](236-spare-connections-and-map-updates.md)
 - 237 [A quicker replay, and an allowance that does not compound](237-bounding-the-replay.md)
 - 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
+- 290 [Containers](290-containers.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.

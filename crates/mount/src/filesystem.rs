@@ -258,6 +258,12 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve_checked(req, reply, groups, move |call| call.create_or_follow(dir, name.clone(), mode.bits(), umask.bits(), flags.0));
     }
 
+    fn tmpfile(&self, req: &Request, dir: INodeNo, mode: Mode, umask: Mode, flags: OpenFlags, _: bool, _: Owner,
+               _: &[SecurityContext], reply: ReplyCreate) {
+        let groups = Groups::to_make(dir, mode.bits());
+        self.0.serve_checked(req, reply, groups, move |call| call.create_unnamed(dir, mode.bits(), umask.bits(), flags.0));
+    }
+
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.kernel.note_no_rename(req.pid());
         if self.0.kernel.is_helpers_opening(req.pid(), flags.0) {

@@ -3,9 +3,10 @@
 //! Reading them from `/proc` costs more than the rest of a request, and a copy could outlive a thread's membership. So
 //! they are read only when the answer depends on them. An operation first runs with
 //! [unknown groups](rankfs_proto::Caller::with_unknown_groups), which allows only what members and others both may do.
-//! If that is refused, it runs again with the real ones.
+//! If that is refused, it runs again with the real ones, and then with any [powers](crate::containers).
 
 use std::{
+    mem,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -111,10 +112,19 @@ impl Call {
         if self.caller.has_unknown_groups() && self.needs(groups) {
             self.learn_groups();
         }
+        let mut knows_powers = matches!(groups, Groups::Always);
+        if knows_powers {
+            Box::pin(self.learn_powers()).await;
+        }
         loop {
-            match operation(self.clone()).await {
-                Err(Errno::Denied | Errno::NotPermitted) if self.learn_groups() => {}
+            let refusal = match operation(self.clone()).await {
+                Err(refusal @ (Errno::Denied | Errno::NotPermitted)) => refusal,
                 outcome => return outcome,
+            };
+            if !self.learn_groups()
+                && (mem::replace(&mut knows_powers, true) || !Box::pin(self.learn_powers()).await)
+            {
+                return Err(refusal);
             }
         }
     }

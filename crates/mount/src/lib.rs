@@ -12,6 +12,7 @@
 
 mod answer;
 mod attach;
+mod containers;
 mod convert;
 mod filesystem;
 mod groups;

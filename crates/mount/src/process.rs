@@ -1,6 +1,6 @@
 //! What a request does not say about the thread that made it, read from `/proc`.
 //!
-//! A caller controls much of its own state there, so only the groups, which the kernel guards, bear on its access.
+//! A caller controls much of its own state there, so only its groups and capabilities, which the kernel guards, bear on its access.
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are never read by a thread that the mount cannot do without.
 
@@ -45,6 +45,8 @@ pub struct Membership {
     pub groups: Vec<u32>,
     /// It has the privilege to change them by itself, as a file server has that takes each user's identity in turn.
     pub can_change: bool,
+    /// Those in effect, within its user namespace.
+    pub capabilities: u64,
 }
 
 /// None unless the thread is the user that the request names: it may be acting with credentials that the kernel
@@ -58,8 +60,11 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
     let ids = |name| field(status, name).split_whitespace().filter_map(|id| id.parse::<u32>().ok());
     let is_that_user = ids("Uid:").any(|id| id == uid) && ids("Gid:").any(|id| id == gid);
     let permitted = u64::from_str_radix(field(status, "CapPrm:"), 16).unwrap_or(u64::MAX);
-    is_that_user
-        .then(|| Membership { groups: ids("Groups:").collect(), can_change: permitted & CAP_SETGID != 0 })
+    is_that_user.then(|| Membership {
+        groups: ids("Groups:").collect(),
+        can_change: permitted & CAP_SETGID != 0,
+        capabilities: u64::from_str_radix(field(status, "CapEff:"), 16).unwrap_or(0),
+    })
 }
 
 /// The thread's process, and that one's parent.
@@ -379,6 +384,10 @@ pub async fn waits_in(pid: u32, function: &str) -> bool {
 pub struct Stack(String);
 
 impl Stack {
+    pub fn is_under_an_overlay(&self) -> bool {
+        self.0.contains(" ovl_")
+    }
+
     /// Its look-up is of a name for which the kernel has an entry.
     pub fn revalidates(&self) -> bool {
         self.0.contains("fuse_dentry_revalidate")
@@ -508,7 +517,7 @@ fn argument(word: &str) -> Option<i32> {
 }
 
 /// Empty if the thread is gone, or is in a namespace that the mount cannot see.
-fn read(pid: u32, file: &str) -> String {
+pub fn read(pid: u32, file: &str) -> String {
     let mut bytes = Vec::with_capacity(4096);
     // Through `take`, because a file's own `read_to_end` first asks for its size and position.
     let read = File::open(format!("/proc/{pid}/{file}"))
@@ -555,7 +564,10 @@ mod tests {
     #[test]
     fn only_the_groups_of_the_user_who_asks_count() {
         let status = "Name:\tGroups: 0\nUid:\t7\t7\t7\t8\nGid:\t9\t9\t9\t9\nGroups:\t20 21 \nCapPrm:\t00bf\n";
-        assert_eq!(membership_in(status, 8, 9), Some(Membership { groups: vec![20, 21], can_change: false }));
+        assert_eq!(
+            membership_in(status, 8, 9),
+            Some(Membership { groups: vec![20, 21], can_change: false, capabilities: 0 })
+        );
         assert!(membership_in(&status.replace("00bf", "0040"), 8, 9).unwrap().can_change);
         assert_eq!(membership_in(status, 6, 9), None);
         assert_eq!(membership_in("", 8, 9), None);

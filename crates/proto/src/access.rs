@@ -8,7 +8,13 @@ use std::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Core, Errno, Kind, acl::Who, attr::STICKY, token::OpenToken};
+use crate::{
+    Core, Errno, Kind,
+    acl::Who,
+    attr::STICKY,
+    powers::{DAC_OVERRIDE, DAC_READ_SEARCH, FOWNER, FSETID},
+    token::OpenToken,
+};
 
 pub const READ: u16 = 4;
 pub const WRITE: u16 = 2;
@@ -175,7 +181,7 @@ impl Caller {
 
     /// In a sticky directory, only its owner and the child's may remove a child.
     pub fn check_sticky(&self, dir: &Core, child: &Core) -> Result<(), Errno> {
-        let allowed = dir.mode & STICKY == 0 || self.owns(dir) || self.owns(child);
+        let allowed = dir.mode & STICKY == 0 || self.uid == dir.uid || self.owns(child);
         if allowed { Ok(()) } else { Err(Errno::NotPermitted) }
     }
 
@@ -185,25 +191,27 @@ impl Caller {
         Caller {
             uid: squash(&self.uid),
             gid: squash(&self.gid),
-            groups: self.groups.iter().map(squash).collect(),
+            groups: self.split_groups().0.iter().map(squash).chain(self.squashed_powers()).collect(),
             ..self.clone()
         }
     }
 
     pub fn in_group(&self, gid: u32) -> bool {
-        self.gid == gid || self.groups.contains(&gid)
+        self.gid == gid || self.split_groups().0.contains(&gid)
+    }
+
+    /// Whether it may give a file of this one's group the set-group-id bit, or leave it that.
+    pub fn may_set_gid(&self, core: &Core) -> bool {
+        self.in_group(core.gid) || self.has_power(FSETID, core)
     }
 
     pub fn owns(&self, core: &Core) -> bool {
-        self.is_root() || self.uid == core.uid
+        self.uid == core.uid || self.has_power(FOWNER, core)
     }
 
     /// Checks for every bit of `wanted`: [`READ`], [`WRITE`] and [`EXECUTE`].
     pub fn may(&self, wanted: u16, core: &Core) -> Result<(), Errno> {
-        let allowed = if self.is_root() {
-            let runnable = core.kind == Kind::Directory || core.mode & 0o111 != 0;
-            READ | WRITE | u16::from(runnable)
-        } else if self.uid == core.uid {
+        let allowed = if self.uid == core.uid {
             core.mode >> 6
         } else if let Some(list) = core.acl_in_force() {
             if list.grants(self, wanted, core) { wanted } else { 0 }
@@ -214,6 +222,14 @@ impl Caller {
         } else {
             core.mode
         };
-        if allowed & wanted == wanted { Ok(()) } else { Err(Errno::Denied) }
+        if allowed & wanted == wanted || self.overrides(wanted, core) { Ok(()) } else { Err(Errno::Denied) }
+    }
+
+    fn overrides(&self, wanted: u16, core: &Core) -> bool {
+        let is_directory = core.kind == Kind::Directory;
+        let runnable = is_directory || core.mode & 0o111 != 0;
+        let grants = |power, rights: u16| rights & wanted == wanted && self.has_power(power, core);
+        grants(DAC_OVERRIDE, READ | WRITE | u16::from(runnable))
+            || grants(DAC_READ_SEARCH, READ | u16::from(is_directory))
     }
 }

@@ -46,6 +46,7 @@ pub struct Core {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
+    /// A device's number. For a regular file it is zero, or [`UNNAMED`].
     pub rdev: u32,
     /// Zero for a directory.
     pub size: u64,
@@ -59,7 +60,19 @@ pub struct Core {
     pub seal: Seal,
 }
 
+/// Marks a file that was made without a name, as by `O_TMPFILE`, and may still be given its first.
+pub const UNNAMED: u32 = u32::MAX;
+
 impl Core {
+    pub fn is_unnamed(&self) -> bool {
+        (self.kind, self.rdev) == (Kind::File, UNNAMED)
+    }
+
+    /// An overlay's note that a lower layer's name is gone. It opens no device, so anybody may make one.
+    pub fn is_whiteout(&self) -> bool {
+        (self.kind, self.rdev) == (Kind::CharDevice, 0)
+    }
+
     /// Empty, and owned by root.
     pub fn new(kind: Kind, mode: u16) -> Core {
         Core {

@@ -18,6 +18,7 @@ pub mod manage;
 pub mod message;
 pub mod name;
 pub mod ops;
+pub mod powers;
 pub mod probe;
 pub mod seal;
 pub mod session;

@@ -395,6 +395,10 @@ impl Query {
 }
 
 impl Change {
+    pub fn makes_an_inode(&self) -> bool {
+        matches!(self, Change::Make { .. } | Change::Rename { mode: RenameMode::Whiteout, .. })
+    }
+
     /// The directory whose names it changes, if there is just one.
     pub fn only_directory(&self) -> Option<Ino> {
         match self {
@@ -477,11 +481,20 @@ pub struct NewNode {
     pub target: Bytes,
 }
 
+impl NewNode {
+    /// It goes with an empty name.
+    pub fn unnamed(mode: u16) -> NewNode {
+        NewNode { kind: Kind::File, mode, rdev: crate::attr::UNNAMED, target: Bytes::new() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RenameMode {
     Replace,
     NoReplace,
     Exchange,
+    /// Like `Replace`, but the old name is left to a new [whiteout](Core::is_whiteout).
+    Whiteout,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

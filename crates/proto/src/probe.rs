@@ -104,6 +104,8 @@ pub enum Breach {
     KeptLockRefuses,
     /// A client takes a kept lock again, though it may have been evicted.
     KeptWithoutLease,
+    /// A file that is made without a name is queued as an orphan at once.
+    UnnamedIsAnOrphan,
     /// A client trusts its leases on pages after it has lost the connection on which they would have been recalled.
     UndoubtedPages,
     /// A change goes past a silent client's cache, and no successor is told.

@@ -77,6 +77,8 @@ enum Places {
 /// The entries from some offset to the end of its page. It is empty at the end of the directory.
 #[derive(Default)]
 pub struct Listing {
+    /// They come with the first page. An overlay reads only once to see whether entries have types.
+    dots: Entries,
     page: usize,
     skip: usize,
     entries: Entries,
@@ -86,7 +88,10 @@ impl Listing {
     /// Each with the offset of the one after it.
     pub fn entries(&self) -> impl Iterator<Item = (u64, &Name, Entry)> {
         let next = |place: u16| ((self.page as u64) << PLACE_BITS) + u64::from(place) + 1;
-        self.entries[self.skip..].iter().map(move |(place, name, entry)| (next(*place), name, *entry))
+        let dots = self.dots.iter().map(|(place, name, entry)| (u64::from(*place) + 1, name, *entry));
+        dots.chain(
+            self.entries[self.skip..].iter().map(move |(place, name, entry)| (next(*place), name, *entry)),
+        )
     }
 }
 
@@ -136,7 +141,10 @@ impl Directory {
             self.kept.clear();
             self.pages = vec![Page::after(Name::default()), Page::after(Name::default())];
             // Now, because the kernel says only on its first request whether attributes are wanted.
-            self.page(1, attrs).await?;
+            let entries = self.page(1, attrs).await?;
+            if offset == 0 && !entries.is_empty() {
+                return Ok(Listing { dots: self.page(0, attrs).await?, page: 1, skip: 0, entries });
+            }
         }
         let (mut page, mut first) = ((offset >> PLACE_BITS) as usize, offset as u16);
         // An offset may come from before a rewind, or from an earlier opening.
@@ -151,7 +159,7 @@ impl Directory {
             let entries = self.page(page, attrs).await?;
             let skip = entries.partition_point(|(place, ..)| *place < first);
             if skip < entries.len() {
-                return Ok(Listing { page, skip, entries });
+                return Ok(Listing { dots: Entries::default(), page, skip, entries });
             }
             (page, first) = (page + 1, 0);
         }

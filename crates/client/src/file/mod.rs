@@ -21,7 +21,7 @@ use parking_lot::{Mutex, Once};
 use rankfs_proto::{
     Attr, Caller, Core, Counts, Errno, Handle, Ino, Kind,
     access::{EXECUTE, READ, WRITE},
-    ops::{SetAttr, SetTime},
+    ops::{NewNode, SetAttr, SetTime},
     seal::SealStep,
 };
 use rustc_hash::FxHashMap;
@@ -166,24 +166,10 @@ impl Files {
         exclusive: bool,
     ) -> Result<(File, Attr)> {
         loop {
-            let missed_holds = self.0.client.missed_holds();
-            match self.0.client.create(caller, dir, name, mode).await.map_err(Errno::from) {
-                Ok(made) => {
-                    let mut file = self.share(caller, made.outcome.handle, access).made(made.outcome.clone());
-                    if access.write {
-                        file.program = self.begin_writing(caller, file.handle(), &made.outcome.core).await?;
-                    }
-                    // Somebody may have removed or marked the file since, and a census have found it closed.
-                    if self.0.client.missed_holds() != missed_holds {
-                        let core = self.0.client.core(caller, file.handle()).await?;
-                        if access.write && core.seal.has_marks() {
-                            self.0.client.seal_step(caller, file.handle(), SealStep::OpenForWriting).await?;
-                        }
-                    }
-                    return Ok((file, made.outcome));
-                }
+            let node = NewNode { kind: Kind::File, mode, rdev: 0, target: Default::default() };
+            match self.make(caller, (dir, name), node, access).await {
                 Err(Errno::Exists) if !exclusive => {}
-                Err(errno) => return Err(errno),
+                made => return made,
             }
             let existing = async {
                 let entry = self.0.client.step(caller, dir, name).await?.entry;
@@ -198,6 +184,30 @@ impl Files {
                 opened => return opened,
             }
         }
+    }
+
+    /// Makes a file, and opens it.
+    pub async fn make(
+        &self,
+        caller: &Caller,
+        (dir, name): (Handle, &[u8]),
+        node: NewNode,
+        access: Access,
+    ) -> Result<(File, Attr)> {
+        let missed_holds = self.0.client.missed_holds();
+        let made = self.0.client.make(caller, dir, name, node).await?.outcome;
+        let mut file = self.share(caller, made.handle, access).made(made.clone());
+        if access.write {
+            file.program = self.begin_writing(caller, file.handle(), &made.core).await?;
+        }
+        // Somebody may have removed or marked the file since, and a census have found it closed.
+        if self.0.client.missed_holds() != missed_holds {
+            let core = self.0.client.core(caller, file.handle()).await?;
+            if access.write && core.seal.has_marks() {
+                self.0.client.seal_step(caller, file.handle(), SealStep::OpenForWriting).await?;
+            }
+        }
+        Ok((file, made))
     }
 
     /// See [`Contents::awaits_upload`].

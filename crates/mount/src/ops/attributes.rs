@@ -220,7 +220,7 @@ impl Call {
     }
 
     pub async fn setxattr(
-        self,
+        mut self,
         id: INodeNo,
         name: Name,
         value: Option<Bytes>,
@@ -235,6 +235,10 @@ impl Call {
             _ => XattrMode::Any,
         };
         let handle = self.handle(id)?;
+        // The kernel has seen the privilege. An overlay uses its own for these, under its caller's ids.
+        if name.starts_with(b"trusted.overlay.") {
+            self.caller.uid = 0;
+        }
         // A later write-back would take them away.
         if value.is_some() && *name == *CAPABILITIES {
             self.mount.kernel.write_back(id).await?;

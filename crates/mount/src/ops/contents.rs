@@ -5,7 +5,7 @@ use std::{ops::Range, pin::pin, sync::Arc, task::Poll};
 use bytes::Bytes;
 use fuser::{FallocateFlags, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags, WriteFlags};
 use rankfs_client::file::{Access, File};
-use rankfs_proto::{Errno, Handle, Name};
+use rankfs_proto::{Errno, Handle, Name, ops::NewNode};
 
 use super::{handover::Locking, writes::Writes};
 use crate::{
@@ -126,6 +126,20 @@ impl Call {
             }
             Err(errno) => Err(errno),
         }
+    }
+
+    pub async fn create_unnamed(
+        mut self,
+        dir: INodeNo,
+        mode: u16,
+        umask: u16,
+        flags: i32,
+    ) -> Result<(Found, OpenFile)> {
+        self.caller.umask = umask;
+        let (node, access) = (NewNode::unnamed(mode), Access::from_flags(flags));
+        let made = self.mount.files.make(&self.caller, (self.handle(dir)?, b""), node, access).await;
+        let (file, attr) = made.map_err(|errno| self.gone_if_stale(errno))?;
+        Ok((Found::new(dir, Name::default(), attr), OpenFile::new(&self, file, flags)))
     }
 
     /// The kernel leaves `O_TRUNC` out of the flags, and truncates the file afterwards.

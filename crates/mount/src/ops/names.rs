@@ -41,7 +41,10 @@ impl Call {
         };
         // The thread's last look-up may also have been for an earlier call, since which another has moved the file.
         let moved_from = match moved_from {
-            Some(_) if !process::may_be_renaming_to(self.pid, &name).await => {
+            Some(_)
+                if self.is_under_a_writable_overlay().await
+                    || !process::may_be_renaming_to(self.pid, &name).await =>
+            {
                 kernel.note_no_rename(self.pid);
                 None
             }
@@ -233,6 +236,12 @@ impl Call {
 
     pub async fn link(self, id: INodeNo, dir: INodeNo, name: Name) -> Result<Found> {
         let file = self.handle(id)?;
+        if self.is_under_a_writable_overlay().await {
+            let core = self.mount.client.core(&self.caller, file).await?;
+            if !(core.is_unnamed() || core.is_whiteout()) {
+                return Err(Errno::NotPermitted);
+            }
+        }
         self.check_protected_link(file).await.map_err(|errno| self.gone_if_stale(errno))?;
         _ = self.mount.kernel.write_back(id).await;
         self.mount.files.commit_to_name(&self.caller, file.ino).await?;

@@ -54,6 +54,7 @@ impl Call {
         let mode = match flags {
             RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
             RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
+            RenameFlags::RENAME_WHITEOUT => self.allow_whiteout().map(|()| RenameMode::Whiteout)?,
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::Invalid),
         };
@@ -73,8 +74,8 @@ impl Call {
         if mode == RenameMode::Exchange {
             self.commit_named(target).await?;
         }
-        // An exchange leaves neither name empty.
-        let leaves = mode != RenameMode::Exchange;
+        // The others leave neither name empty.
+        let leaves = matches!(mode, RenameMode::Replace | RenameMode::NoReplace);
         let departure = leaves
             .then(|| self.mount.kernel.begin_departure(from.clone(), self.open_file_at(&from, source)))
             .flatten();
@@ -87,7 +88,7 @@ impl Call {
             expected: [Expected::Anything, replaced],
         };
         let unlinked = match mode {
-            RenameMode::Replace => self.unlinking((to.0, &to_name), rename).await?,
+            RenameMode::Replace | RenameMode::Whiteout => self.unlinking((to.0, &to_name), rename).await?,
             _ => {
                 self.mount.kernel.note_no_rename(self.pid);
                 self.change_names(rename(Expected::Anything)).await.map(|()| Unlinked::Yes)?
@@ -146,6 +147,7 @@ impl Call {
         };
         let removal = kernel.begin_removal(self.pid, place, look_up).await;
         if let Some(victim) = removal.victim_in_doubt().await
+            && !self.is_under_a_writable_overlay().await
             && self.check_remove(place.0, victim).await.is_ok()
         {
             removal.repeat_with_stand_in();

@@ -100,7 +100,7 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         }
         Key::Arrival(dir) => (dir, Says::Unfinished("was imported, and has no name yet".into())),
         Key::Purge(..) | Key::Freed(..) | Key::Watched { .. } => match decode(value)? {
-            Purge::Orphan(ino) => (ino, Says::Orphaned),
+            Purge::Orphan(ino) | Purge::Unnamed(ino) => (ino, Says::Orphaned),
             Purge::Remains(ino, _) => (ino, Says::Purged),
             Purge::Stub(..) | Purge::Cut(_) | Purge::Tree(_) | Purge::Blocks(_) => return Some(Facts::new()),
         },

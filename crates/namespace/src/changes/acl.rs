@@ -35,7 +35,7 @@ pub fn set_acl(
 
     let (old, core) = (node.core().clone(), &mut node.inode.core);
     // It sets the mode, so the rule is that of chmod.
-    if which == Which::Access && list.is_some() && !caller.is_root() && !caller.in_group(core.gid) {
+    if which == Which::Access && list.is_some() && !caller.may_set_gid(core) {
         core.mode &= !SET_GID;
     }
     core.set_acl(which, list);

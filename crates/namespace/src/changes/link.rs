@@ -16,9 +16,13 @@ pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Nam
     require(view.entry(&dir, name)?.is_none(), Errno::Exists)?;
     dir.check_add(caller)?;
     view.prefetch_remote_counts(file);
-    let file = view.node(file)?;
+    let mut file = view.node(file)?;
     require(!file.is_directory(), Errno::NotPermitted)?;
-    if !(1..MAX_LINKS).contains(&view.rough_counts(&file)?.links) {
+    if file.core().is_unnamed() {
+        file.inode.core.rdev = 0;
+        file.set_parent(dir.handle());
+        view.save(&file)?;
+    } else if !(1..MAX_LINKS).contains(&view.rough_counts(&file)?.links) {
         let unlinked = view.exact_counts(&file)?.links == 0;
         return Err(if unlinked { Errno::NotFound } else { Errno::TooManyLinks }.into());
     }

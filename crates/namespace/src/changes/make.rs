@@ -2,8 +2,8 @@
 
 use rankfs_proto::{
     Attr, Caller, Core, Counts, Errno, Ino, Kind, Name, RankId, Resource,
-    access::NO_ID,
-    attr::SET_GID,
+    access::{EXECUTE, NO_ID},
+    attr::{SET_GID, UNNAMED},
     ops::{NewNode, Outcome},
 };
 
@@ -16,16 +16,28 @@ use crate::{
 
 pub fn make(view: &mut View, author: &Author, dir: Ino, name: &Name, new: &NewNode) -> Step<Outcome> {
     let dir = view.home(dir)?;
-    dir.check_search(author.caller, name)?;
-    require(view.entry(&dir, name)?.is_none(), Errno::Exists)?;
+    if name.is_empty() && *new == NewNode::unnamed(new.mode) {
+        dir.directory()?;
+        author.caller.may(EXECUTE, dir.core())?;
+    } else {
+        dir.check_search(author.caller, name)?;
+        require(view.entry(&dir, name)?.is_none(), Errno::Exists)?;
+    }
     dir.check_add(author.caller)?;
+    add(view, author, dir, name, new).map(Outcome::Node)
+}
 
+/// For a name that is free, or empty.
+pub(super) fn add(view: &mut View, author: &Author, mut dir: Node, name: &Name, new: &NewNode) -> Step<Attr> {
     let is_directory = new.kind == Kind::Directory;
     let directory = is_directory.then(|| Directory { name: name.clone(), ..Directory::default() });
     let inode = Inode::new(core(author.caller, dir.core(), new)?, dir.handle(), directory);
     let rank = if is_directory && dir.directory()?.spread { scatter(view, &dir, name) } else { dir.rank };
     let mut node = Node { ino: author.new_ino, rank, inode };
-    let (links, time) = (1 + u32::from(is_directory), view.time);
+    if name.is_empty() {
+        node.inode.core.rdev = UNNAMED;
+    }
+    let (links, time) = (u32::from(!name.is_empty()) + u32::from(is_directory), view.time);
     let counts = Counts { links, entries: 0, atime: time, mtime: time, ctime: time };
 
     view.is_new(node.ino);
@@ -39,14 +51,18 @@ pub fn make(view: &mut View, author: &Author, dir: Ino, name: &Name, new: &NewNo
         view.save(&node)?;
     }
     view.part(rank).inodes_added += 1;
-    view.set_entry(&dir, name, Some(node.entry()))?;
-    view.count_entries(&dir, 1, is_directory.into())?;
-    Ok(Outcome::Node(Attr { handle: node.handle(), core: node.core().clone(), counts }))
+    if name.is_empty() {
+        view.unmark(&mut dir)?;
+        view.part(rank).purges.push(node.purge());
+    } else {
+        view.set_entry(&dir, name, Some(node.entry()))?;
+        view.count_entries(&dir, 1, is_directory.into())?;
+    }
+    Ok(Attr { handle: node.handle(), core: node.core().clone(), counts })
 }
 
 fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {
     let is_device = matches!(new.kind, Kind::CharDevice | Kind::BlockDevice);
-    require(!is_device || caller.is_root(), Errno::NotPermitted)?;
     require(caller.uid != NO_ID && caller.gid != NO_ID, Errno::Invalid)?;
     let inherits_group = parent.mode & SET_GID != 0;
     let gid = if inherits_group { parent.gid } else { caller.gid };
@@ -58,11 +74,12 @@ fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {
         }
         Kind::Directory if inherits_group => mode |= SET_GID,
         // Without group execute the bit grants nothing, and stays. Linux goes by the mode that was asked for.
-        _ if mode & 0o010 != 0 && !caller.is_root() && !caller.in_group(gid) => mode &= !SET_GID,
+        _ if mode & 0o010 != 0 && inherits_group && !caller.may_set_gid(parent) => mode &= !SET_GID,
         _ => {}
     }
     let rdev = if is_device { new.rdev } else { 0 };
     let mut core = Core { uid: caller.uid, gid, rdev, size, ..Core::new(new.kind, mode) };
+    require(!is_device || core.is_whiteout() || caller.is_root(), Errno::NotPermitted)?;
     if new.kind != Kind::Symlink {
         core.inherit(parent, caller.umask);
     }

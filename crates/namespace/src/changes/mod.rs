@@ -46,7 +46,7 @@ pub fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
         Change::Unlink { dir, name, expected } => unlink::unlink(view, caller, dir.ino, name, *expected),
         Change::Rmdir { dir, name, expected } => rmdir::rmdir(view, caller, dir.ino, name, *expected),
         Change::Rename { from_dir, from_name, to_dir, to_name, mode, expected } => {
-            rename::rename(view, caller, (from_dir.ino, from_name), (*to_dir, to_name), *mode, *expected)
+            rename::rename(view, author, (from_dir.ino, from_name), (*to_dir, to_name), *mode, *expected)
         }
         Change::Link { file, dir, name } => link::link(view, caller, *file, dir.ino, name),
         Change::SetAttr { node, set } => setattr::setattr(view, author, node.ino, set),

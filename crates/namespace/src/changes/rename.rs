@@ -1,13 +1,13 @@
 //! rename, with its no-replace and exchange forms.
 
 use rankfs_proto::{
-    Caller, Errno, Handle, Ino, Name,
+    Caller, Errno, Handle, Ino, Kind, Name,
     access::WRITE,
     mark,
-    ops::{Expected, Outcome, RenameMode},
+    ops::{Expected, NewNode, Outcome, RenameMode},
 };
 
-use super::{check_expected, rmdir::remove_empty};
+use super::{Author, check_expected, make, rmdir::remove_empty};
 use crate::{
     rows::Key,
     stop::{Step, Stop, require},
@@ -16,13 +16,13 @@ use crate::{
 
 pub fn rename(
     view: &mut View,
-    caller: &Caller,
+    author: &Author,
     (from_dir, from_name): (Ino, &Name),
     (to_dir, to_name): (Handle, &Name),
     mode: RenameMode,
     expected: [Expected; 2],
 ) -> Step<Outcome> {
-    let from = view.home(from_dir)?;
+    let (caller, from) = (author.caller, view.home(from_dir)?);
     from.check_search(caller, from_name)?;
     let to = if to_dir.ino == from.ino {
         from.clone()
@@ -51,6 +51,11 @@ pub fn rename(
     match target {
         Some(target) if exchange => swap(view, (&from, from_name, source), (&to, to_name, target))?,
         target => replace(view, (&from, from_name, source), (&to, to_name, target))?,
+    }
+    if mode == RenameMode::Whiteout {
+        let whiteout = NewNode { kind: Kind::CharDevice, mode: 0, rdev: 0, target: Default::default() };
+        let from = view.home(from_dir)?;
+        make::add(view, author, from, from_name, &whiteout)?;
     }
     as_expected.map(|()| Outcome::Done)
 }

@@ -6,6 +6,7 @@ use rankfs_proto::{
     attr::{SET_GID, SET_UID},
     content::{MAX_FILE_BYTES, Room},
     ops::{MAX_RAISED_VERSION, Outcome, SetAttr, SetTime},
+    powers::CHOWN,
 };
 
 use super::{Author, xattr::drop_capabilities};
@@ -47,7 +48,7 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
     if let Some(mode) = set.mode {
         require(caller.owns(&old), Errno::NotPermitted)?;
         require(core.kind != Kind::Symlink, Errno::Unsupported)?;
-        let foreign_group = !caller.is_root() && !caller.in_group(core.gid);
+        let foreign_group = !caller.may_set_gid(core);
         core.mode = mode & 0o7777 & !if foreign_group { SET_GID } else { 0 };
     }
     if set.min_version > core.version {
@@ -91,7 +92,8 @@ fn chown(view: &mut View, caller: &Caller, node: &mut Node, set: &SetAttr) -> St
     let core = &mut node.inode.core;
     let (uid, gid) = (set.uid.unwrap_or(core.uid), set.gid.unwrap_or(core.gid));
     let owner_may = caller.uid == core.uid && uid == core.uid && (gid == core.gid || caller.in_group(gid));
-    require(caller.is_root() || owner_may, Errno::NotPermitted)?;
+    let has_power = caller.powers_over(core.uid, core.gid) & caller.powers_over(uid, gid) & CHOWN != 0;
+    require(has_power || owner_may, Errno::NotPermitted)?;
     require(set.uid != Some(NO_ID) && set.gid != Some(NO_ID), Errno::Invalid)?;
     if core.kind != Kind::Directory {
         drop_set_id(caller, core);
@@ -103,7 +105,7 @@ fn chown(view: &mut View, caller: &Caller, node: &mut Node, set: &SetAttr) -> St
 
 /// Set-gid without group execute grants nothing, so those who could have set it leave it alone.
 fn drop_set_id(caller: &Caller, core: &mut Core) {
-    let keeps_set_gid = core.mode & 0o010 == 0 && (caller.is_root() || caller.in_group(core.gid));
+    let keeps_set_gid = core.mode & 0o010 == 0 && caller.may_set_gid(core);
     core.mode &= !(SET_UID | if keeps_set_gid { 0 } else { SET_GID });
 }
 

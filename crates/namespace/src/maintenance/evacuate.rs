@@ -36,7 +36,7 @@ fn send_off(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
             view.move_if_small(&mut node, heir)?;
         }
         if node.rank == heir {
-            view.part(heir).purges.extend(is_orphan.then_some(Purge::Orphan(ino)));
+            view.part(heir).purges.extend(is_orphan.then(|| node.purge()));
             return Ok(());
         }
     }

@@ -4,7 +4,7 @@
 use rankfs_proto::{Entry, Errno, Ino, Kind, Name, RankId, Resource, control::Service, mark};
 
 use crate::{
-    rows::{self, Export, Key, Purge, Shadow, Table},
+    rows::{self, Export, Key, Shadow, Table},
     stop::{Obstacle, Step},
     view::{Node, View, shadows},
 };
@@ -68,7 +68,7 @@ fn export_file(view: &mut View, mut file: Node, export: Export) -> Step<()> {
     if let Some(next) = view.move_in_steps(&mut file, export.to, cursor)? {
         return view.put(here, key, &Export { copied_through: Name::new(&next[..]), ..export });
     }
-    view.part(export.to).purges.extend(is_orphan.then_some(Purge::Orphan(file.ino)));
+    view.part(export.to).purges.extend(is_orphan.then(|| file.purge()));
     view.delete(here, key)
 }
 

@@ -88,6 +88,7 @@ impl Purging {
                 Purge::Orphan(ino) => {
                     orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, &node))?
                 }
+                Purge::Unnamed(ino) => make_orphan(view, ino).map(|()| None)?,
                 Purge::Remains(ino, ref from) => purge_rows(view, ino, from)?,
                 Purge::Cut(ino) => view.sweep_cuts(ino)?.then_some(Purge::Cut(ino)),
                 Purge::Tree(top) => {
@@ -109,7 +110,7 @@ impl Purging {
 fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
     let items: Vec<_> = items.iter().filter(|item| !item.is_held(view)).collect();
     for item in &items {
-        if let Purge::Orphan(ino) | Purge::Stub(ino, _) = item.purge {
+        if let Purge::Orphan(ino) | Purge::Unnamed(ino) | Purge::Stub(ino, _) = item.purge {
             view.prefetch(view.rank, Key::Inode(ino));
         }
         if let Purge::Stub(ino, _) = item.purge {
@@ -160,6 +161,14 @@ fn is_being_inherited(view: &mut View, ino: Ino) -> Step<bool> {
         }
     }
     Ok(false)
+}
+
+/// For a file that nobody has open, and so nobody can give its first name.
+fn make_orphan(view: &mut View, ino: Ino) -> Step<()> {
+    let Some(mut file) = view.local(ino)?.filter(|file| file.core().is_unnamed()) else { return Ok(()) };
+    file.inode.core.rdev = 0;
+    view.plan.local.purges.push(file.purge());
+    view.save(&file)
 }
 
 fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {

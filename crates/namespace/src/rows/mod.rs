@@ -239,13 +239,19 @@ pub enum Purge {
     Blocks(Garbage),
     /// The top of a removed sealed tree.
     Tree(Handle),
+    /// A file that was made without a name. It is no orphan yet, since it may get a name, be opened and lose that name, all
+    /// after this item's census.
+    Unnamed(Ino),
 }
 
 impl Purge {
     /// The inode that keeps it waiting while a client has that open.
     pub fn candidate(&self) -> Option<Ino> {
         match *self {
-            Purge::Orphan(ino) | Purge::Stub(ino, _) | Purge::Tree(Handle { ino, .. }) => Some(ino),
+            Purge::Orphan(ino)
+            | Purge::Unnamed(ino)
+            | Purge::Stub(ino, _)
+            | Purge::Tree(Handle { ino, .. }) => Some(ino),
             Purge::Cut(_) | Purge::Remains(..) | Purge::Blocks(_) => None,
         }
     }

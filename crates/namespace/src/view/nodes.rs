@@ -5,12 +5,13 @@ use rankfs_proto::{
     access::{EXECUTE, WRITE},
     ids::MAX_RANKS,
     mark,
+    probe::Breach,
     seal::Seal,
 };
 
 use super::{View, shadows};
 use crate::{
-    rows::{Directory, Inode, Key, Place},
+    rows::{Directory, Inode, Key, Place, Purge},
     stop::{Step, Stop, require},
 };
 
@@ -60,6 +61,15 @@ impl Node {
 
     pub fn set_parent(&mut self, parent: Handle) {
         (self.inode.parent, self.inode.parent_rank) = (parent.ino, parent.rank);
+    }
+
+    /// What is queued for it while it has no links.
+    pub fn purge(&self) -> Purge {
+        if self.core().is_unnamed() && !Breach::UnnamedIsAnOrphan.planted() {
+            Purge::Unnamed(self.ino)
+        } else {
+            Purge::Orphan(self.ino)
+        }
     }
 
     /// The rows that its attributes say it has, besides its counts.

@@ -102,8 +102,7 @@ impl Rank {
                 Change::Make { .. } | Change::Link { .. } => may_add_name = fits(&request.change, space),
                 _ => room = require(fits(&request.change, space), Errno::NoSpace).and(room),
             }
-            may_add_name &=
-                !matches!(request.change, Change::Make { .. }) || self.cx.db.ledger().may_issue(new_ino);
+            may_add_name &= !request.change.makes_an_inode() || self.cx.db.ledger().may_issue(new_ino);
             // A snapshot would keep a file's old rows, and the rank that gets the new ones is not asked for room.
             may_move_files = space == ChangesRoom::Any || !self.cx.db.has_snapshots();
         }

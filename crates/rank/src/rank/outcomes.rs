@@ -44,6 +44,7 @@ fn lease_node(view: &mut View, request: &Request, attr: &Attr) -> Option<()> {
     let (ino, is_directory) = (attr.handle.ino, attr.core.kind == Kind::Directory);
     let (scope, are_steady) = match &request.change {
         Change::Make { .. } if is_directory => lease(view, Resource::own_names(ino), ino, (ino, true))?,
+        Change::Make { name, .. } if name.is_empty() => return None,
         Change::Make { dir, name, .. } => {
             lease(view, Resource::name(dir.ino, name), dir.ino, (dir.ino, true))?
         }

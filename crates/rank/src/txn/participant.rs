@@ -283,7 +283,9 @@ fn stage(view: &mut View, part: &Part) -> Step<()> {
     }
     for adjust in &part.adjusts {
         let counts = counts_of(view, adjust.ino)?.0.map(Counts::from);
-        if counts.is_none_or(|counts| counts.links == 0 && adjust.links > 0) {
+        if counts.is_none_or(|counts| counts.links == 0 && adjust.links > 0)
+            && !view.local(adjust.ino)?.is_some_and(|file| file.core().is_unnamed())
+        {
             return Err(Stop::Retry);
         }
         view.adjust(rank, *adjust)?;

@@ -24,7 +24,7 @@ pub use names::fresh_core;
 use rankfs_proto::{
     Caller, Core, Errno, Ino, Kind, Name,
     content::Extent,
-    ops::{Change, Outcome},
+    ops::{Change, NewNode, Outcome},
 };
 
 /// Who asks, and what the judge must allow for at that time.
@@ -165,6 +165,9 @@ impl FileSystem {
         let (mut found, caller) = (Objections::default(), &context.caller);
         let objections = &mut found;
         match change {
+            Change::Make { dir, name, node } if name.is_empty() && *node == NewNode::unnamed(node.mode) => {
+                self.object_to_new_name(objections, caller, dir.ino, &Name::new("a name that nobody has"))
+            }
             Change::Make { dir, name, .. } => self.object_to_new_name(objections, caller, dir.ino, name),
             Change::Link { file, dir, name } => {
                 self.object_to_link(objections, caller, file.ino, dir.ino, name)
@@ -214,7 +217,10 @@ impl FileSystem {
                 Some(self.make(&context.caller, dir.ino, name, node, attr.handle.ino)?)
             }
             Change::Link { file, dir, name } => {
-                self.edit(file.ino, |file| file.links += 1);
+                self.edit(file.ino, |file| {
+                    file.links += 1;
+                    file.core.rdev = if file.core.is_unnamed() { 0 } else { file.core.rdev };
+                });
                 self.attach(dir.ino, name, file.ino);
                 Some(file.ino)
             }

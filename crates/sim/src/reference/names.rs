@@ -63,7 +63,7 @@ impl FileSystem {
         self.object_to_new_name(objections, caller, dir, name);
         if let Some(file) = self.open(objections, file) {
             objections.raise(file.is_dir(), Errno::NotPermitted);
-            objections.raise(file.links == 0, Errno::NotFound);
+            objections.raise(file.links == 0 && !file.core.is_unnamed(), Errno::NotFound);
         }
     }
 
@@ -167,8 +167,9 @@ impl FileSystem {
         if new.kind != Kind::Symlink {
             core.inherit(&self.get(dir)?.core, caller.umask);
         }
-        self.insert(ino, Node::new(core, Ino::ROOT, new.target.clone()))
-            .then(|| self.attach(dir, name, ino))?;
+        self.insert(ino, Node::new(core, Ino::ROOT, new.target.clone())).then(|| {
+            if name.is_empty() { self.edit(ino, |file| file.links = 0) } else { self.attach(dir, name, ino) }
+        })?;
         Some(ino)
     }
 

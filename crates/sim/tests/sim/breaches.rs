@@ -193,6 +193,11 @@ fn kept_without_lease() {
 }
 
 #[test]
+fn a_purge_by_an_unnamed_files_first_census_is_noticed() {
+    is_noticed_by_script(Breach::UnnamedIsAnOrphan, crate::unnamed_files::opened_after_its_first_census);
+}
+
+#[test]
 fn no_recall() {
     is_noticed_by_script(Breach::NoRecall, page_leases::races);
 }

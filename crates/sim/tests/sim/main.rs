@@ -49,6 +49,7 @@ mod store_limits;
 mod takeover;
 mod trees;
 mod undone;
+mod unnamed_files;
 mod unreachable;
 mod whole_directories;
 mod witnesses;

@@ -1,0 +1,232 @@
+"""What containers need: files without a name, whiteouts, overlays, and root of a user namespace. Most compare a mount with a local disk.
+
+SEED, STEPS and ROUNDS in the environment vary the random ones.
+"""
+
+import ctypes
+import errno
+import mmap
+import multiprocessing
+import os
+import random
+import signal
+import stat
+import subprocess
+import time
+
+from access import local_disk, mount_with
+from rig import await_inodes, become, case
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+NEW_MOUNTS, NEW_USERS, AT_FDCWD, WHITEOUT = 0x20000, 0x10000000, -100, 4
+OWNER, FIRST_SUBORDINATE = 7001, 100_000
+
+
+def checked(result):
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def outcome(call, *arguments):
+    try:
+        return call(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+def give_name(file, path):
+    checked(LIBC.linkat(AT_FDCWD, b"/proc/self/fd/%d" % file, AT_FDCWD, bytes(path), 0x400))
+
+
+def apart(work, *arguments, mapped=None):
+    """Runs work in a process with mounts of its own. With `mapped`, it is root of OWNER's user namespace, which has so many more ids."""
+    ours, theirs = multiprocessing.Pipe()
+
+    def run():
+        if mapped is not None:
+            become(OWNER)
+        checked(LIBC.unshare(NEW_MOUNTS | (0 if mapped is None else NEW_USERS)))
+        theirs.send(None), theirs.recv()
+        checked(LIBC.mount(None, b"/", None, 0x44000, None))
+        os.umask(0)
+        theirs.send(work(*arguments))
+
+    (process := multiprocessing.Process(target=run)).start()
+    theirs.close(), ours.recv()
+    for kind in ["uid_map", "gid_map"] * (mapped is not None):
+        with open(f"/proc/{process.pid}/{kind}", "w") as file:
+            file.write(f"0 {OWNER} 1\n" + f"1 {FIRST_SUBORDINATE} {mapped}\n" * bool(mapped))
+    ours.send(None)
+    result = ours.recv()
+    process.join()
+    return result
+
+
+def like_a_disk(cluster, a, work):
+    wanted, got = work(local_disk(cluster)), work(a)
+    wrong = [f"{ours} for {theirs}" for theirs, ours in zip(wanted, got, strict=False) if theirs != ours]
+    return wanted == got, f"of {len(wanted)} answers these differ: {wrong[:3]}"
+
+
+def look(path):
+    found = os.lstat(path)
+    inside = sorted(os.listdir(path)) if stat.S_ISDIR(found.st_mode) else path.read_bytes()
+    return oct(found.st_mode), found.st_uid, found.st_gid, inside
+
+
+def random_steps(top, users, seed, link=os.link):
+    """Each step is by one of the users. Only user 0 has the process's capabilities."""
+    dice, answers = random.Random(seed), []
+    for _ in range(int(os.environ.get("STEPS", "400"))):
+        one, other = (top.joinpath(*dice.choices("abc", k=dice.choice([1, 2, 2, 2]))) for _ in range(2))
+        mode, user, heir = dice.choice([0o777, 0o777, 0o1777, 0o755, 0o555, 0]), dice.choice(users), dice.choice(users)
+        call, *arguments = dice.choice(
+            [
+                (os.mkdir, one),
+                (os.rmdir, one),
+                (os.unlink, one),
+                (os.unlink, one),
+                (os.rename, one, other),
+                (link, one, other),
+                (one.write_bytes, dice.randbytes(3)),
+                (os.chmod, one, mode),
+                (os.chown, one, heir, heir),
+                (os.truncate, one, 1),
+                (look, one),
+            ]
+        )
+        LIBC.setfsgid(user), LIBC.setfsuid(user)
+        answers.append((user, call.__name__, str(one.relative_to(top)), outcome(call, *arguments)))
+    return answers
+
+
+def through_an_overlay(top, mapped, users, has_capabilities=True):
+    def work():
+        for name in ["lower", "upper", "work", "merged", "lower/a", "lower/b", "lower/a/a", "lower/b/a"]:
+            (home / name).mkdir()
+        for name in ["c", "a/b", "a/c", "b/b", "b/c"]:
+            (home / "lower" / name).write_text(name)
+        (home / "lower/a").chmod(0o1777), (home / "lower/b").chmod(0o555)
+        options = f"lowerdir={home}/lower,upperdir={home}/upper,workdir={home}/work" + ",userxattr" * (
+            mapped is not None
+        )
+        answers = []
+        for seed in range(int(os.environ.get("ROUNDS", "2")) if has_capabilities else 1):
+            checked(LIBC.mount(b"none", bytes(home / "merged"), b"overlay", 0, options.encode()))
+            if not has_capabilities:
+                checked(LIBC.capset((ctypes.c_uint32 * 2)(0x20080522, 0), (ctypes.c_uint32 * 6)()))
+            answers += random_steps(home / "merged", users, seed + int(os.environ.get("SEED", "0")), link=os.rename)
+            LIBC.setfsuid(0), LIBC.setfsgid(0), LIBC.umount(bytes(home / "merged"))
+        return answers
+
+    (home := top / "home").mkdir()
+    os.chown(home, OWNER, OWNER)
+    return apart(work, mapped=mapped)
+
+
+@case("C581")
+def roots_overlay_serves_other_users_as_on_a_disk(cluster, a, b):
+    return like_a_disk(cluster, a, lambda top: through_an_overlay(top, None, [0, 5, 6]))
+
+
+@case("C581")
+def a_users_overlay_serves_its_containers_users_as_on_a_disk(cluster, a, b):
+    return like_a_disk(cluster, a, lambda top: through_an_overlay(top, 100, [0, 5, 6]))
+
+
+@case("C581")
+def a_users_overlay_serves_a_job_without_capabilities_as_on_a_disk(cluster, a, b):
+    return like_a_disk(cluster, a, lambda top: through_an_overlay(top, 0, [0], has_capabilities=False))
+
+
+@case("C581")
+def programs_work_side_by_side_in_an_overlay(cluster, a, b):
+    """Hard links are refused there, since the kernel would lose a file with its first name. Git does without them."""
+    script = """set -e; mkdir lower upper work merged; cp -r /usr/include/linux/netfilter lower/src
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none merged; cd merged
+        for n in 1 2 3; do (for i in $(seq 30); do echo $i > new$n; mv new$n latest$n; stat latest$n; cat latest$n; done) & all+=($!); done
+        for job in "${all[@]}"; do wait "$job"; done
+        git init -q; git add src; git -c user.name=a -c user.email=a@example.org commit -qm one
+        sed -i s/define/x/ src/x*.h; rm -r src; git checkout -q .; git fsck; diff -r src ../lower/src
+        echo kept > first; ln first second || cp first second; rm first; cat second"""
+    ran = subprocess.run(["unshare", "-m", "bash", "-c", script], cwd=a, capture_output=True, text=True, check=False)
+    return ran.returncode == 0 and (b / "upper/second").read_text() == "kept\n", ran.stderr[-500:]
+
+
+@case("C581")
+def root_of_a_user_namespace_has_the_rights_that_it_has_on_a_disk(cluster, a, b):
+    def work(top):
+        (home := top / "home").mkdir()
+        os.chown(home, OWNER, OWNER), home.chmod(0o777)
+        return apart(random_steps, home, [0, 0, 5], int(os.environ.get("SEED", "0")), mapped=100)
+
+    return like_a_disk(cluster, a, work)
+
+
+@case("C581")
+def root_of_a_user_namespace_has_no_rights_over_what_it_does_not_map(cluster, a, b):
+    """The kernel checks nothing on this mount, so the refusals are the rank's."""
+
+    def attempts(path):
+        calls = [(path.read_bytes,), (path.write_bytes, b"x"), (path.chmod, 0o666), (os.chown, path, 0, 0)]
+        return [outcome(*call) for call in calls]
+
+    unchecked = mount_with(cluster, "unchecked", "nodefault_permissions")
+    last = FIRST_SUBORDINATE + 99
+    answers = []
+    for nth, ids in enumerate([(last, last), (0, OWNER), (last + 1, OWNER), (last, 0)]):
+        (a / str(nth)).touch(0), os.chown(a / str(nth), *ids)
+        answers.append(apart(attempts, unchecked / str(nth), mapped=100))
+    return answers[0] == [b"", 1, None, None] and all(set(it) <= {"EACCES", "EPERM"} for it in answers[1:]), answers
+
+
+@case("C581")
+def a_file_without_a_name_is_as_on_a_disk(cluster, a, b):
+    def work(top):
+        (home := top / "home").mkdir()
+        before = home.stat().st_mtime_ns
+        file, closed = (os.open(home, os.O_TMPFILE | os.O_RDWR | flag, 0o666) for flag in (0, os.O_EXCL))
+
+        def seen():
+            it = os.fstat(file)
+            return it.st_mode, it.st_nlink, it.st_rdev, it.st_size, sorted(os.listdir(home))
+
+        answers = [seen(), os.write(file, b"x" * 300_000), seen(), home.stat().st_mtime_ns == before]
+        mmap.mmap(file, 1)[:] = b"y"
+        answers += [outcome(give_name, closed, home / "never"), give_name(file, home / "f"), seen()]
+        answers += [(b if top == a else top).joinpath("home/f").read_bytes() == b"y" + b"x" * 299_999]
+        answers += [outcome(give_name, file, home / "f"), give_name(file, home / "g"), seen()]
+        return [*answers, os.unlink(home / "f"), os.unlink(home / "g"), outcome(give_name, file, home / "h"), seen()]
+
+    return like_a_disk(cluster, a, work)
+
+
+@case("C581")
+def a_file_without_a_name_outlasts_a_takeover_and_goes_once_it_is_closed(cluster, a, b):
+    named, dropped = (os.open(a, os.O_TMPFILE | os.O_RDWR) for _ in range(2))
+    for file in named, dropped:
+        os.write(file, b"x" * 300_000), os.fsync(file)
+    os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
+    time.sleep(8)
+    give_name(named, a / "f")
+    is_whole = os.pread(dropped, 400_000, 0) == (b / "f").read_bytes() == b"x" * 300_000
+    os.close(named), os.close(dropped)
+    await_inodes(cluster, 2)
+    return is_whole and cluster.run("check").returncode == 0, f"whole: {is_whole}"
+
+
+@case("C581")
+def a_rename_and_its_whiteout_outlast_a_takeover_together(cluster, a, b):
+    holder = cluster.status()["ranks"][0]["pid"]
+    for nth in range(300):
+        (a / f"old{nth}").write_text(str(nth))
+        checked(LIBC.renameat2(AT_FDCWD, bytes(a / f"old{nth}"), AT_FDCWD, bytes(a / f"new{nth}"), WHITEOUT))
+        if nth == 200:
+            os.kill(holder, signal.SIGKILL)
+    pairs = [
+        ((top / f"old{nth}").lstat(), (top / f"new{nth}").read_text() == str(nth))
+        for nth in range(300)
+        for top in (a, b)
+    ]
+    wrong = sum((old.st_mode, old.st_rdev, is_moved) != (stat.S_IFCHR, 0, True) for old, is_moved in pairs)
+    return not wrong and cluster.run("check").returncode == 0, f"{wrong} are wrong"
