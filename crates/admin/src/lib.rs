@@ -9,6 +9,7 @@ pub mod kit;
 pub mod log;
 mod monitors;
 pub mod output;
+pub mod quotas;
 pub mod revocations;
 pub mod runtime;
 pub mod snapshots;

@@ -114,6 +114,8 @@ pub struct Layout {
     pub together: bool,
     /// There are deep cells and islands too, which the library's clients work on.
     pub wandering: bool,
+    #[serde(default)]
+    pub quotas: bool,
     /// The kinds of job that write and read contents.
     pub jobs: Vec<JobKind>,
     /// The size of the large jobs, in percent.

@@ -49,6 +49,11 @@ pub struct LoadArgs {
     /// Also have the library's clients wander over many directories, so that they keep earning intents, and race under them
     #[arg(long)]
     wandering: bool,
+    // Off by default, because most trees have no quota, and each count takes back what clients have cached. It checks
+    // that usage stays exact. Turn it on after a change to quotas, or to how rows are committed. See journal 275.
+    /// Put a quota on the load's tree, have it counted again now and then, and compare its usage with a walk at the end
+    #[arg(long)]
+    quotas: bool,
     /// Run only these jobs on file contents and sealed trees, on each mount and in two clients of the C library [default: all]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     jobs: Vec<JobKind>,
@@ -215,6 +220,7 @@ impl Load {
             mounts,
             together: args.together,
             wandering: args.wandering,
+            quotas: args.quotas,
             jobs: jobs.to_vec(),
             job_scale: args.job_scale,
         };

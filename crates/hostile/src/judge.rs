@@ -50,6 +50,7 @@ impl Judge {
             | Query::Pages { file: ino, .. }
             | Query::GetXattr { node: ino, .. }
             | Query::ListXattrs { node: ino }
+            | Query::Quotas { node: ino }
             | Query::IsSealed { node: ino }
             | Query::IsRunning { file: ino, .. }
             | Query::Extents { file: ino, .. }
@@ -62,6 +63,7 @@ impl Judge {
             | Query::NoteReads(_)
             | Query::Usage
             | Query::Snapshots(SnapshotRequest::List) => false,
+            Query::ManageQuotas(_) => true,
             Query::Rows { .. } | Query::Manage(_) | Query::Import(_) | Query::Snapshots(_) => true,
         }
     }
@@ -70,6 +72,7 @@ impl Judge {
         match change {
             Change::ReserveBlocks { .. } | Change::ReleaseBlocks { .. } => false,
             Change::Move { .. }
+            | Change::QuotaTop { .. }
             | Change::Spread { .. }
             | Change::Seal { step: SealStep::MakePermanent, .. } => true,
             _ => {

@@ -225,8 +225,19 @@ impl Answer<StatFs> for ReplyStatfs {
     fn answer(self, _: &Shared, stat: StatFs) {
         const BLOCK: u32 = 4096;
         let (total, free) = (stat.total_bytes / u64::from(BLOCK), stat.free_bytes / u64::from(BLOCK));
-        // Nothing limits the inodes but space, so each free block counts as a free inode.
-        self.statfs(total, free, free, stat.inodes + free, free, BLOCK, MAX_NAME as u32, BLOCK);
+        // Where nothing limits the inodes but space, each free block counts as a free inode.
+        let (unused, inodes) =
+            (free + stat.unbacked_bytes / u64::from(BLOCK), stat.free_inodes.unwrap_or(free));
+        self.statfs(
+            total,
+            unused,
+            free,
+            stat.inodes.saturating_add(inodes),
+            inodes,
+            BLOCK,
+            MAX_NAME as u32,
+            BLOCK,
+        );
     }
 }
 

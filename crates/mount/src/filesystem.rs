@@ -216,9 +216,9 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.access(id, mask.bits() as u16));
     }
 
-    fn statfs(&self, req: &Request, _: INodeNo, reply: ReplyStatfs) {
+    fn statfs(&self, req: &Request, id: INodeNo, reply: ReplyStatfs) {
         self.0.kernel.note_no_rename(req.pid());
-        self.0.serve(req, reply, |call| call.statfs());
+        self.0.serve(req, reply, move |call| call.statfs(id));
     }
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {

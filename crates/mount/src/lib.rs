@@ -26,6 +26,7 @@ mod ops;
 mod options;
 mod predecessors;
 mod process;
+mod quotas;
 mod readers;
 mod sealed;
 mod serve;
@@ -40,6 +41,7 @@ use std::{
 
 pub use kernel::{HELPER_COMMAND, run_helper};
 pub use options::Options;
+pub use quotas::quotas;
 use rankfs_client::Client;
 use rankfs_proto::{
     Caller, Core, Errno, Handle, Kind,

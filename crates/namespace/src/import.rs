@@ -113,6 +113,7 @@ pub fn attach(view: &mut View, top: Ino, published: bool) -> Step<()> {
         name = spare_names.next().expect("they have no end");
     }
     top.directory_mut()?.name = name.clone();
+    view.inherit_trees(&mut top, &parent)?;
     shadows::settle(view, &mut top, parent.handle())?;
     view.set_entry(&parent, &name, Some(top.entry()))?;
     view.count_entries(&parent, 1, 1)?;

@@ -32,5 +32,5 @@ pub use budget::{Budget, Peaks, WorkLimits, cost_of_row};
 pub use stop::{Obstacle, Step, Stop, Writer, require};
 pub use view::{
     Adjust, Area, Claim, FileLocks, Holders, Host, Mode, Node, Part, Pending, Plan, RemoteRows, Rows,
-    ShareKind, TaskName, Use, View, Visitor, shadows,
+    ShareKind, TaskName, TreeState, Use, View, Visitor, shadows,
 };

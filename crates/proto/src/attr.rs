@@ -4,7 +4,7 @@ mod stored;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Handle, Timestamp, acl::Acls, seal::Seal};
+use crate::{Handle, Timestamp, acl::Acls, quota::Trees, seal::Seal};
 
 pub const SET_UID: u16 = 0o4000;
 pub const SET_GID: u16 = 0o2000;
@@ -58,6 +58,7 @@ pub struct Core {
     pub has_xattrs: bool,
     pub acls: Acls,
     pub seal: Seal,
+    pub trees: Trees,
 }
 
 /// Marks a file that was made without a name, as by `O_TMPFILE`, and may still be given its first.
@@ -87,6 +88,7 @@ impl Core {
             has_xattrs: false,
             acls: Acls::default(),
             seal: Seal::None,
+            trees: Trees::default(),
         }
     }
 

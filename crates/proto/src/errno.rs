@@ -72,4 +72,8 @@ pub enum Errno {
     /// A late write might lose bytes that nobody has replaced. Only the client's machine for contents ever sees this.
     #[error("the order of changes to these bytes is no longer known exactly")]
     Inexact = 84,
+    #[error("disk quota exceeded")]
+    OverQuota = 122,
+    #[error("a directory cannot be renamed into or out of a tree that has a quota")]
+    CrossDevice = 18,
 }

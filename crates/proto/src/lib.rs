@@ -20,6 +20,7 @@ pub mod name;
 pub mod ops;
 pub mod powers;
 pub mod probe;
+pub mod quota;
 pub mod seal;
 pub mod session;
 mod set_attr_encoding;

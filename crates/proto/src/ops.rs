@@ -12,6 +12,7 @@ use crate::{
     content::{Extent, Room},
     lock::{FileLock, WaitMark},
     manage::{Manage, Report},
+    quota::{QuotaAnswer, QuotaRequest, TreeId},
     seal::{SealId, SealStep, SealedPage, Span, WriterSearch, Writers},
     snapshot::{SnapshotList, SnapshotRequest},
 };
@@ -121,6 +122,12 @@ pub enum Query {
         mark: WaitMark,
         hops: u8,
     },
+    /// The accounts that bind the caller in this inode's trees.
+    Quotas {
+        node: Ino,
+    },
+    /// For administrators.
+    ManageQuotas(Box<QuotaRequest>),
     /// Whether a published seal has marked the inode. Unlike a change, this leaves an unfinished one alone.
     IsSealed {
         node: Ino,
@@ -269,6 +276,7 @@ pub enum Answer {
     Writers(Writers),
     Snapshots(Box<SnapshotList>),
     IsSealed(bool),
+    Quota(QuotaAnswer),
     IsRunning(Running),
     /// Those that must be sent again, each with the rank to send it to.
     NotNoted(Vec<Handle>),
@@ -363,6 +371,11 @@ pub enum Change {
         node: Handle,
         step: SealStep,
     },
+    /// For administrators. Makes the directory the top of this quota tree, or of none.
+    QuotaTop {
+        dir: Handle,
+        tree: Option<TreeId>,
+    },
 }
 
 impl Query {
@@ -381,6 +394,7 @@ impl Query {
             | ReadLink { node }
             | GetXattr { node, .. }
             | ListXattrs { node }
+            | Quotas { node }
             | IsSealed { node } => Some(node),
             Extents { file, .. }
             | TestLock { file, .. }
@@ -434,6 +448,7 @@ impl Change {
             | Change::Rename { from_dir: dir, .. }
             | Change::Link { dir, .. }
             | Change::Move { dir, .. }
+            | Change::QuotaTop { dir, .. }
             | Change::Spread { dir, .. } => dir,
             Change::SetAttr { node, .. } | Change::SetXattr { node, .. } | Change::Seal { node, .. } => node,
             Change::Write { file, .. } | Change::Lock { file, .. } => file,

@@ -190,6 +190,14 @@ pub enum Breach {
     UncheckedTokens,
     /// A change leaves an unfinished seal to be published.
     NoVoiding,
+    /// A participant of a transaction does not charge its rows to quotas.
+    UnchargedShare,
+    /// A renamed inode stays in the quota trees of its old directory.
+    RenameKeepsTrees,
+    /// A tree is called counted while ranks are still at it.
+    HastyCount,
+    /// A replay is held to quotas like a new change.
+    QuotaRefusesReplay,
     /// A write does not look at its file's marks.
     WriteThroughSeal,
     /// A removed sealed tree is taken apart although a client holds it.

@@ -30,6 +30,7 @@ use crate::{
     Caller, Counts, Epoch, Ino, Instant, RankId, Resource, Timestamp,
     lock::{FileLock, WaitMark},
     ops::{Answer, Change, Outcome, ProgramUse, Query},
+    quota::Account,
     snapshot::SnapshotId,
     token::{OpenToken, Receipt},
 };
@@ -396,6 +397,8 @@ pub enum ToClient {
     },
     /// Whether the store has room only for the writes that clients have accepted already. A `Welcome` says that it has more.
     StoreFull(bool),
+    /// Whether each of these accounts has used up its bytes. A `Welcome` says that none has.
+    QuotasFull(Arc<[(Account, bool)]>),
     /// It is the turn of the one who waits for this lock.
     LockFree {
         file: Ino,

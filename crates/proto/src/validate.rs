@@ -14,6 +14,7 @@ use crate::{
     lock::MAX_LOCKS_NAMED,
     name::MAX_NAME,
     ops::{Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
+    quota::QuotaRequest,
     seal::{MAX_WRITERS, SealStep, Span},
     session::{
         Acked, Deposit, MAX_CANDIDATES, MAX_CARRIED_BYTES, MAX_RESOURCES, Proviso, Request, ToRank, WINDOW,
@@ -142,6 +143,13 @@ impl Query {
             Query::Snapshots(SnapshotRequest::Create { name, .. }) => {
                 at_most(name.as_bytes(), snapshot::MAX_NAME_BYTES, Errno::NameTooLong)
             }
+            Query::ManageQuotas(request) => match &**request {
+                QuotaRequest::Open { top, .. } if top.rank >= MAX_RANKS => Err(Errno::Stale),
+                QuotaRequest::Open { path, .. } | QuotaRequest::Marked { path, .. } => {
+                    at_most(path.as_bytes(), MAX_PATH_BYTES, Errno::NameTooLong)
+                }
+                _ => Ok(0),
+            },
             Query::GetAttr { .. }
             | Query::Snapshots(_)
             | Query::Parent { .. }
@@ -150,6 +158,7 @@ impl Query {
             | Query::ReadLink { .. }
             | Query::Pages { .. }
             | Query::ListXattrs { .. }
+            | Query::Quotas { .. }
             | Query::IsSealed { .. }
             | Query::IsRunning { .. }
             | Query::Extents { .. }
@@ -199,6 +208,7 @@ impl Change {
             | Change::Lock { .. }
             | Change::Seal { .. }
             | Change::Move { .. }
+            | Change::QuotaTop { .. }
             | Change::Spread { .. } => 0,
         };
         if bytes <= MAX_CHANGE_BYTES { Ok(bytes) } else { Err(Errno::TooBig) }

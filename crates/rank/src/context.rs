@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use rankfs_database::{Database, Seq};
-use rankfs_namespace::{Budget, Plan, rows::SessionNo};
+use rankfs_database::{Database, Miss, Seq};
+use rankfs_namespace::{Budget, Part, Plan, Rows, rows::SessionNo};
 use rankfs_proto::{
     Epoch, Message, Now, RankId,
     control::{RankCounters, RankMap, Service},
@@ -20,6 +20,7 @@ use crate::{
     ledger::{Edit, Edits, Ledger, Tombstone},
     outbox::{Held, Outbox},
     quarantine::Quarantine,
+    quotas::Meter,
     tasks::{Goal, Progress, Task, Tasks, Wait},
 };
 
@@ -36,6 +37,7 @@ pub struct Context {
     pub accounts: Accounts,
     pub quarantine: Quarantine,
     pub deposits: Deposits,
+    pub meter: Meter,
     pub counters: RankCounters,
     /// For a snapshot. Rows change only as open transactions end.
     pub is_paused: bool,
@@ -103,6 +105,13 @@ impl Context {
     /// The same for what may change the namespace.
     pub fn admit_change(&self) -> Progress<()> {
         if self.is_paused { Err(Wait::Snapshot.into()) } else { self.admit() }
+    }
+
+    /// The rows that carry a part out. They must be committed next, with the edits that this adds.
+    pub fn rows_for(&mut self, part: &Part, edits: &mut Edits) -> Result<Rows, Miss> {
+        let rows = part.rows(&mut self.db)?;
+        self.meter.charge(self.now.instant, &mut self.db, part, edits)?;
+        Ok(rows)
     }
 
     /// Journals a change to the ledger alone.

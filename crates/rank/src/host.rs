@@ -2,10 +2,11 @@
 
 use rankfs_database::{Database, Key as RawKey, Miss, Seq, Wanted};
 use rankfs_namespace::{
-    Area, Holders, Host, Obstacle, Plan, RemoteRows, ShareKind, Step, TaskName, Use, View, Visitor, Writer,
+    Area, Holders, Host, Obstacle, Plan, RemoteRows, ShareKind, Step, TaskName, TreeState, Use, View,
+    Visitor, Writer,
     rows::{SessionNo, scope_of_links},
 };
-use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource};
+use rankfs_proto::{BlockId, Ino, Instant, RankId, Resource, quota::TreeId};
 
 use crate::{
     coherence::{Coherence, Lessor, Offer},
@@ -134,6 +135,10 @@ impl Host for RankHost<'_> {
 
     fn use_of(&self, ino: Ino) -> Use {
         self.coherence.unclaimed.use_of(ino)
+    }
+
+    fn tree_state(&self, tree: TreeId) -> TreeState {
+        self.db.ledger().quotas().state_of(tree)
     }
 
     fn is_reserved(&self, block: BlockId) -> bool {

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `ledger` | the journaled state that is wholly in memory |
 //! | `accounts` | the memory that is charged to each session and credential |
+//! | `quotas` | what inodes use of each quota, here and on all ranks, and refusing what would exceed one |
 //! | `locks` | what open transactions hold |
 //! | `lock_waiters` | clients that a file lock has turned away, so that each gets its turn |
 //! | [`quarantine`] | background tasks in which holders hung or died |
@@ -44,6 +45,7 @@ mod locks;
 mod outbox;
 mod programs;
 pub mod quarantine;
+mod quotas;
 mod rank;
 pub mod server;
 mod sessions;
@@ -61,7 +63,7 @@ pub use deposits::{
         find_damage as find_damaged_deposits,
     },
 };
-pub use ledger::{Edit, Ledger, number_base};
+pub use ledger::{Edit, Ledger, QuotaEdit, number_base};
 pub use outbox::RankDone;
 pub use rank::{Limits, Rank, Setup};
 pub use txn::PeerMessage;

@@ -90,13 +90,14 @@ fn run(seeds: Range<u64>, jobs: Jobs, threads: usize, max_failures: u64) -> bool
     failed == 0
 }
 
-/// Whether every rare branch was reached. File contents, seals, snapshots and deposits have their own, for their own runs.
+/// Whether every rare branch was reached. File contents, seals, quotas, snapshots and deposits have their own, for their own runs.
 fn print_marks(jobs: Jobs) -> bool {
     let mut marks = BTreeMap::<_, u64>::new();
     let is_for_this_run = |name: &str| {
         let own = [
             ("contents: ", Jobs::Contents),
             ("seal: ", Jobs::Sealing),
+            ("quota: ", Jobs::Quotas),
             ("snapshot: ", Jobs::Snapshots),
             ("deposit: ", Jobs::Order),
         ];

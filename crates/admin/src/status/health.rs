@@ -241,6 +241,7 @@ mod tests {
             waiting_for: vec!["a dead client".into()],
             stuck: vec!["a migration has made no progress".into()],
             set_aside: vec!["a purge".into()],
+            quotas: <_>::default(),
             lack_of_room: None,
             witnesses: Vec::new(),
             counters: RankCounters { inode_numbers_used_percent: 80, ..RankCounters::default() },

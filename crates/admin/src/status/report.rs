@@ -10,7 +10,7 @@ use crate::{
     output::{or_dash, table},
     status::{
         health::{self, Warning},
-        racks,
+        quotas, racks,
     },
 };
 
@@ -25,6 +25,7 @@ impl Display for Report<'_> {
             ranks(status),
             replies(status),
             packs(status),
+            quotas::nearly_full(status),
             standbys(status),
             monitors(status),
             racks(status),

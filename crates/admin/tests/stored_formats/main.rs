@@ -47,6 +47,7 @@ fn present_layouts() -> BTreeSet<String> {
     layouts.add::<rows::Purge>("Purge row");
     layouts.add::<Vec<rows::Mark>>("Marks row");
     layouts.add::<rows::Dismantle>("Dismantle row");
+    layouts.add::<rows::Recount>("Recount row");
     with_shorter_ledger(with_former_bools(layouts.lines.into_iter().chain(keys()).collect()))
 }
 
@@ -91,6 +92,7 @@ fn keys() -> impl Iterator<Item = String> {
         Key::Gather,
         Key::Arrival,
         Key::Dismantle,
+        Key::Recount,
     ];
     let others = [
         Key::Entry(ino, name()),

@@ -26,7 +26,7 @@ use tokio::{
 
 pub use self::{kind::Kind, stage::Stage};
 use self::{nodes::Role, partitions::Style};
-use crate::testbed::network::Packets;
+use crate::{load::quotas, testbed::network::Packets};
 
 pub struct Schedule {
     pub kinds: Vec<Kind>,
@@ -45,6 +45,7 @@ pub async fn inflict(stage: &Stage<'_>, schedule: &Schedule) -> Result<()> {
     select! {
         (result, ()) = async { tokio::join!(injectors, sleep_until(schedule.end)) } => result,
         never = injector().keep_migrating() => never,
+        never = quotas::keep_recounting(&stage.admin, stage.layout) => match never {},
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Stage<'a> {
     pub clients: &'a Clients,
     pub layout: &'a Layout,
     recorder: &'a Recorder,
-    admin: Paths,
+    pub admin: Paths,
     status: Mutex<ClusterStatus>,
     claimed: Mutex<BTreeSet<String>>,
 }

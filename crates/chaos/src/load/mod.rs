@@ -9,6 +9,7 @@ pub mod ending;
 mod library;
 mod namespace;
 mod posix;
+pub mod quotas;
 mod session;
 pub mod worker;
 

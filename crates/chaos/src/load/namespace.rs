@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use super::{
     library::Library,
+    quotas,
     session::{Interface, Session, connect},
 };
 use crate::{
@@ -63,6 +64,9 @@ pub async fn prepare(cluster: &Path, layout: &Layout) -> Result<()> {
             paths.create(layout.path(cell, slot), 0o644).await?;
         }
     }
+    if layout.quotas {
+        quotas::set(&paths, layout).await?;
+    }
     Ok(paths.client().close().await?)
 }
 
@@ -104,6 +108,9 @@ async fn read_everything(cluster: &Path, session: &Session, paths: &Paths, histo
     }
     jobs::read_every_file(paths, history, &session.recorder).await?;
     jobs::trees::change_every_tree(paths, history, &session.recorder).await?;
+    if session.layout.quotas {
+        quotas::audit(paths, &session.layout).await?.into_iter().for_each(damaged);
+    }
     let verdict = check::check(paths.client()).await?;
     verdict.damage.iter().for_each(|damage| damaged(format!("`rankfs check` says: {damage}")));
     check::check_packs(cluster, &paths.client().map()).await?.into_iter().for_each(damaged);

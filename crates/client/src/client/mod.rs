@@ -7,6 +7,7 @@ mod loans;
 mod lock_queue;
 mod pages;
 pub(crate) mod programs;
+mod quotas;
 mod reads;
 mod reply;
 mod seals;

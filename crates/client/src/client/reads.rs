@@ -22,6 +22,10 @@ pub struct StatFs {
     pub inodes: u64,
     pub total_bytes: u64,
     pub free_bytes: u64,
+    /// What a quota has left besides those, and the store has no room for.
+    pub unbacked_bytes: u64,
+    /// None unless a quota limits them.
+    pub free_inodes: Option<u64>,
 }
 
 /// Runs a read and unwraps the value of its kind. Any other would be a rank's mistake.

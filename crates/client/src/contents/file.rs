@@ -59,6 +59,8 @@ pub struct File {
     pub waiting: BTreeSet<OpId>,
     /// The newest version and size that this client knows of.
     seen: Seen,
+    /// The core that came with that, if it is charged to any quota.
+    pub charged: Option<Core>,
     /// Every version after this one, up to `seen`, was made by this client.
     alone_since: u64,
     /// What this client's last change made of it.
@@ -113,6 +115,7 @@ impl File {
             is_shared_until: Instant(0),
             waiting: BTreeSet::new(),
             seen: Seen::default(),
+            charged: None,
             alone_since: 0,
             changed: None,
             changed_at: Instant(0),
@@ -141,6 +144,7 @@ impl File {
         }
         if core.version >= self.seen.version {
             (self.seen.version, self.seen.size) = (core.version, core.size);
+            self.charged = Some(core).filter(|core| !core.trees.is_empty());
         }
     }
 

@@ -122,6 +122,19 @@ impl Contents {
         Ok(())
     }
 
+    /// The same for quotas, with where the write ends unless it is an append. No rank refuses a commit for a quota, so nothing is
+    /// ever held for one. A write that surely only replaces bytes needs no room.
+    pub(super) fn check_quotas(
+        &self,
+        client: &ClientMachine,
+        ino: Ino,
+        end: Option<u64>,
+    ) -> Result<(), Errno> {
+        let File { handle, charged: Some(core), .. } = &self.files[&ino] else { return Ok(()) };
+        let may_add = core.holes > 0 || end.is_none_or(|end| end > core.size);
+        if may_add && client.is_over_quota(*handle, core) { Err(Errno::OverQuota) } else { Ok(()) }
+    }
+
     /// Whether the process has lately been given `NoSpace`, by whatever call.
     pub fn has_told(&self, process: u32) -> bool {
         self.told.contains(&process)

@@ -391,6 +391,11 @@ impl Contents {
                 self.check_opening(opening)?;
             }
             self.check_room(client, run.file().ino)?;
+            self.check_quotas(
+                client,
+                run.file().ino,
+                offset.map(|offset| offset + data.len().max(1) as u64),
+            )?;
         }
         if !data.is_empty() {
             if offset.is_some() {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::Rng;
-use rankfs_proto::{Caller, Errno, Ino, block::BlockKey, content::Extent, mark};
+use rankfs_proto::{Caller, Core, Errno, Ino, block::BlockKey, content::Extent, mark};
 
 use super::{
     Contents, OpeningId, Output, Parts, Transfer,
@@ -13,6 +13,8 @@ use super::{
     transfer::{Job, NewBlock, Upload},
 };
 use crate::machine::ClientMachine;
+
+const HASTE_UNDER_A_QUOTA: u32 = 5;
 
 impl Contents {
     /// Who would pay for this caller's write to the file.
@@ -37,8 +39,12 @@ impl Contents {
             file.writer = Caller { process: None, ..caller.clone() };
         }
         (file.share, file.written) = (share, now.wall);
-        if file.due.is_none() {
-            let due = *file.due.insert(now.instant + settings.commit_after);
+        // A quota counts only what is committed, so a file that has one must not get far ahead of that.
+        let is_far_ahead = |core: &Core| offset.unwrap_or(0) > core.size + settings.block_bytes as u64;
+        let haste = if file.charged.as_ref().is_some_and(is_far_ahead) { HASTE_UNDER_A_QUOTA } else { 1 };
+        let due = now.instant + settings.commit_after / haste;
+        if file.due.is_none_or(|later| later > due) {
+            file.due.replace(due).inspect(|&later| _ = self.due.remove(&(later, ino)));
             self.due.insert((due, ino));
         }
         // Appends stay together. Being late costs them only what a later truncation would take anyway.

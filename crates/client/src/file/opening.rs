@@ -179,15 +179,23 @@ impl File {
         .await
     }
 
-    /// Fails if the store has no room just now for what the file lacks of this range. Nothing is set aside.
+    /// Fails if the store or a quota has no room just now for what the file lacks of this range. Nothing is set aside.
     pub async fn check_room_for(&self, range: Range<u64>) -> Result<()> {
         let client = self.client();
-        let Core { size, holes, .. } = client.core(&self.caller, self.handle()).await?;
+        let Core { size, holes, uid, gid, trees, .. } = client.core(&self.caller, self.handle()).await?;
         // Where its holes lie is not asked, so as many of its bytes as can be are taken to be in the range.
         let present = size.saturating_sub(holes).min(size.saturating_sub(range.start));
         let wanted = (range.end - range.start).saturating_sub(present);
         if wanted == 0 {
             return Ok(());
+        }
+        if !trees.is_empty() {
+            let owner = Caller { uid, gid, groups: <_>::default(), ..self.caller.clone() };
+            let mut quotas = client.quotas(&owner, self.handle()).await?;
+            quotas.retain(|quota| trees.accounts(uid, gid).any(|account| account == quota.account));
+            if quotas.iter().any(|quota| quota.free_bytes().is_some_and(|free| wanted > free)) {
+                return Err(Errno::OverQuota);
+            }
         }
         let StatFs { total_bytes, free_bytes, .. } = client.statfs(&self.caller).await?;
         // Some stores do not tell their size.

@@ -111,6 +111,8 @@ pub enum Read {
     GetXattr { node: Handle, name: Name },
     /// `Names`.
     ListXattrs { node: Handle },
+    /// `Quotas`. Never cached.
+    Quotas { node: Handle },
     /// `IsSealed`. Never cached, since publishing a seal recalls only its top.
     IsSealed { node: Handle },
     /// `IsRunning`. Never cached.
@@ -141,6 +143,7 @@ pub enum Value {
     Extents(Extents),
     /// A lock that is in the way, if any.
     Lock(Option<FileLock>),
+    Quotas(Vec<rankfs_proto::quota::Quota>),
     IsSealed(bool),
     IsRunning(Running),
     Usage(Usage),

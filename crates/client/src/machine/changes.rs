@@ -255,6 +255,7 @@ fn update_handles(change: &mut Change, routes: &Routes) {
         | Change::Unlink { dir: home, .. }
         | Change::Rmdir { dir: home, .. }
         | Change::Move { dir: home, .. }
+        | Change::QuotaTop { dir: home, .. }
         | Change::Spread { dir: home, .. }
         | Change::Seal { node: home, .. }
         | Change::SetAttr { node: home, .. }

@@ -330,6 +330,12 @@ impl ClientMachine {
         self.sessions.get(&self.rank_of(node)).is_some_and(|session| session.is_store_full)
     }
 
+    /// Whether the file's rank says that one of the accounts which it is charged to has used up its bytes.
+    pub fn is_over_quota(&self, file: rankfs_proto::Handle, core: &rankfs_proto::Core) -> bool {
+        let full = || self.sessions.get(&self.rank_of(file)).map(|session| &session.full_quotas);
+        core.accounts().any(|account| full().is_some_and(|full| full.contains(&account)))
+    }
+
     /// Why no rank will serve the client again, if that is so.
     pub fn why_shut_out(&self) -> Option<&Error> {
         self.shut_out.as_ref()
@@ -483,6 +489,15 @@ impl ClientMachine {
             ToClient::LockFree { file, lock } => self.locks.calls.push_back((file, lock)),
             ToClient::LockAwaited { file, held, mark, hops } => self.on_lock_awaited(file, held, mark, hops),
             ToClient::StoreFull(is_full) => session.is_store_full = is_full,
+            ToClient::QuotasFull(accounts) => {
+                for &(account, is_full) in &*accounts {
+                    _ = if is_full {
+                        session.full_quotas.insert(account)
+                    } else {
+                        session.full_quotas.remove(&account)
+                    };
+                }
+            }
             ToClient::ProgramWanted(file, how) => self.on_program_wanted(conn, (file, how)),
             ToClient::Leave => {
                 session.leaving = true;
@@ -497,6 +512,7 @@ impl ClientMachine {
         session.cache.renew(session.link.dialed_at + CACHE_LEASE);
         session.silence.confirm(session.link.dialed_at);
         session.is_store_full = false;
+        session.full_quotas.clear();
         self.answer_from_cache(rank);
         self.review_doubt();
         let session = self.sessions.get_mut(&rank).expect("it was just there");

@@ -4,6 +4,7 @@
 use rankfs_proto::{
     Attr, Caller, Entry, Errno, Handle, Ino, Instant, Kind, RankId, mark,
     ops::{Answer, Listed, MAX_PAGE_ENTRIES, Node, Query, WholeDirectory},
+    quota::QuotaAnswer,
     seal::Span,
 };
 
@@ -65,6 +66,7 @@ impl OpenRead {
             Read::ReadLink { node } => (node, Query::ReadLink { node: node.ino }),
             Read::GetXattr { node, name } => (node, Query::GetXattr { node: node.ino, name }),
             Read::ListXattrs { node } => (node, Query::ListXattrs { node: node.ino }),
+            Read::Quotas { node } => (node, Query::Quotas { node: node.ino }),
             Read::IsSealed { node } => (node, Query::IsSealed { node: node.ino }),
             Read::IsRunning { file, how } => (file, Query::IsRunning { file: file.ino, how }),
             Read::Extents { file, first_chunk } => (file, Query::Extents { file: file.ino, first_chunk }),
@@ -291,6 +293,7 @@ impl ClientMachine {
                 Ok(Value::Extents(Extents { core: core.value, extents, next_chunk }))
             }
             Answer::IsRunning(is_running) => Ok(Value::IsRunning(is_running)),
+            Answer::Quota(QuotaAnswer::Quotas(quotas)) => Ok(Value::Quotas(quotas)),
             Answer::IsSealed(is_sealed) => Ok(Value::IsSealed(is_sealed)),
             Answer::Lock(lock) => Ok(Value::Lock(lock)),
             _ => Err(Errno::Io.into()),

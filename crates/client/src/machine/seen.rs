@@ -38,7 +38,14 @@ impl Seen {
                 committed.iter().flatten().for_each(|(_, outcome)| self.note_outcome(outcome))
             }
             // Each is named, since a message that shows an inode and is forgotten here gets a file in use purged.
-            Welcome | Refused { .. } | Leave | Farewell | Renewed { .. } | MayRest(_) | StoreFull(_) => {}
+            Welcome
+            | Refused { .. }
+            | Leave
+            | Farewell
+            | Renewed { .. }
+            | MayRest(_)
+            | StoreFull(_)
+            | QuotasFull(_) => {}
             Safe { .. } | Busy(_) | Deposited { .. } | NotCarried(_) | Tokens(_) => {}
             Revoke { .. }
             | Accessed(_)
@@ -72,7 +79,7 @@ impl Seen {
             Sealed { page, .. } => self.note(page.entries.iter().map(|it| it.attr.handle.ino)),
             Error(_) | Moved(_) | NoShadow | Node(_) | Bytes(_) | Names(_) | Extents { .. } | Lock(_) => {}
             Usage { .. } | Rows { .. } | Report(_) | Writers(_) | Snapshots(_) => {}
-            IsSealed(_) | IsRunning(_) | NotNoted(_) => {}
+            IsSealed(_) | Quota(_) | IsRunning(_) | NotNoted(_) => {}
         }
     }
 }

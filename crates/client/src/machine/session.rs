@@ -1,6 +1,6 @@
 //! A session with one rank: joining its holder, and sending what is waiting.
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use rand::Rng;
 use rankfs_proto::{
@@ -9,6 +9,7 @@ use rankfs_proto::{
     mark,
     ops::{Answer, Change, Query},
     probe::Breach,
+    quota::Account,
     session::{Candidates, Deferred, MAX_RESOURCES, SessionToken, ToRank, WINDOW},
     time::CACHE_LEASE,
 };
@@ -67,6 +68,8 @@ pub(super) struct Session {
     pub leaving: bool,
     /// The rank says that the store has no room for new writes.
     pub is_store_full: bool,
+    /// The accounts that the rank says have used up their bytes.
+    pub full_quotas: BTreeSet<Account>,
     /// How many commits are being prepared with blocks that it reserved.
     pub stays: usize,
     /// Loans that rest on its lease are in use, and that is running out.
@@ -101,6 +104,7 @@ impl Session {
             new: true,
             leaving: false,
             is_store_full: false,
+            full_quotas: BTreeSet::new(),
             stays: 0,
             loans_want_renewal: false,
             link: Link::new(env),

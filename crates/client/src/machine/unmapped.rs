@@ -65,6 +65,7 @@ fn highest_rank(call: &Call) -> RankId {
             | Read::Core { node }
             | Read::ReadLink { node }
             | Read::GetXattr { node, .. }
+            | Read::Quotas { node }
             | Read::IsSealed { node }
             | Read::IsRunning { file: node, .. }
             | Read::ListXattrs { node } => node.rank,

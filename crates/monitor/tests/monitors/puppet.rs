@@ -89,6 +89,7 @@ impl Puppet {
         let status = |phase| RankStatus {
             stuck: Vec::new(),
             set_aside: Vec::new(),
+            quotas: <_>::default(),
             lack_of_room: None,
             witnesses: Vec::new(),
             hot_subtrees: Vec::new(),

@@ -19,6 +19,7 @@ use rankfs_proto::{
 use super::{OpenFile, checks::CHECK, open_files::Group};
 use crate::{
     process::{self, UNSEEN},
+    quotas::QUOTAS,
     sealed::control,
     serve::{Call, Result, Shared},
 };
@@ -159,13 +160,18 @@ impl Call {
         if wanted & WRITE == 0 { Ok(()) } else { self.check_not_sealed(handle, &core).await }
     }
 
-    pub async fn statfs(self) -> Result<StatFs> {
+    pub async fn statfs(self, id: INodeNo) -> Result<StatFs> {
         // This may connect to the data pool, which starts threads. So it goes on as a task, and not on a follower's thread.
         tokio::task::yield_now().await;
         if let Some(loans) = &self.mount.loans {
             loans.note_statfs(self.pid).await;
         }
-        Ok(self.mount.client.statfs(&self.caller).await?)
+        Ok(match self.handle(id) {
+            Ok(node) if self.may_have_quotas(id, node).await => {
+                self.mount.client.statfs_at(&self.caller, node).await?
+            }
+            _ => self.mount.client.statfs(&self.caller).await?,
+        })
     }
 
     pub async fn getxattr(self, id: INodeNo, name: Name, room: u32) -> Result<Xattr> {
@@ -176,6 +182,9 @@ impl Call {
             let counters =
                 format!("trips={trips} requests={requests} followed={followed} group_reads={group_reads}");
             return Ok(Xattr { bytes: counters.into(), room });
+        }
+        if *name == *QUOTAS.as_bytes() {
+            return Ok(Xattr { bytes: self.quota_report(id).await?, room });
         }
         if *name == *control::SEAL.as_bytes() {
             return Ok(Xattr { bytes: self.seal_report(id)?, room });

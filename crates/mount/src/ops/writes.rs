@@ -68,7 +68,7 @@ impl Call {
                 Err(Errno::Again)
             }
             // The kernel may have copied the bytes into dirty pages, which have now been written back. It is too late to refuse them.
-            Err(Errno::NoSpace)
+            Err(Errno::NoSpace | Errno::OverQuota)
                 if how.is_cached && !how.appends && pages.ended_write_backs() > write_backs =>
             {
                 let taking = async {
@@ -196,7 +196,9 @@ impl Call {
             let bytes = Bytes::from(unfinished.bytes);
             let appended = match self.buffer(open, None, bytes.clone()).await {
                 // Its first parts have been accepted.
-                Err(Errno::NoSpace) => open.file.write_accepted(&self.caller, None, bytes).await,
+                Err(Errno::NoSpace | Errno::OverQuota) => {
+                    open.file.write_accepted(&self.caller, None, bytes).await
+                }
                 appended => appended,
             };
             writes.failure = writes.failure.or(appended.err());

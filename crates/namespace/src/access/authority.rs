@@ -67,6 +67,7 @@ pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
     require(!(identity.read_only && matches!(query, Query::Writers { .. })), Errno::NotPermitted)?;
     let administers = match query {
         Query::Snapshots(request) => *request != SnapshotRequest::List,
+        Query::ManageQuotas(_) => true,
         Query::Manage(Manage::Dead { .. }) => false,
         _ => matches!(query, Query::Rows { .. } | Query::Manage(_) | Query::Import(_)),
     };
@@ -75,7 +76,10 @@ pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
 
 pub fn check_change(identity: &Identity, change: &Change) -> Step<()> {
     match change {
-        Change::Move { .. } | Change::Spread { .. } | Change::Seal { step: SealStep::MakePermanent, .. } => {
+        Change::Move { .. }
+        | Change::QuotaTop { .. }
+        | Change::Spread { .. }
+        | Change::Seal { step: SealStep::MakePermanent, .. } => {
             require(identity.role == Role::Admin, Errno::NotPermitted)
         }
         Change::Lock { .. } => Ok(()),

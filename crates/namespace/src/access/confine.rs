@@ -61,6 +61,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         | Query::ReadLink { node }
         | Query::GetXattr { node, .. }
         | Query::ListXattrs { node }
+        | Query::Quotas { node }
         | Query::IsSealed { node }
         | Query::IsRunning { file: node, .. }
         | Query::Extents { file: node, .. }
@@ -75,6 +76,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
             let node = node.handle();
             if has_token(view, caller, node)? { Ok(()) } else { require_inside(view, identity, node) }
         }
+        Query::ManageQuotas(_) => Err(Errno::Denied.into()),
         Query::Writers { seal, .. } => require_inside(view, identity, seal.top),
         // Each of its files is judged like the `Extents` of that one.
         Query::Layouts { .. } | Query::NoteReads(_) | Query::Usage | Query::Snapshots(_) => Ok(()),

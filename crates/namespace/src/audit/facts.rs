@@ -1,6 +1,6 @@
 //! What one row says, and of which inodes.
 
-use rankfs_proto::{Counts, Entry, Ino, Kind, Name, RankId, TxnId, content::Extent};
+use rankfs_proto::{Counts, Entry, Ino, Kind, Name, RankId, TxnId, content::Extent, quota::Trees};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
@@ -46,6 +46,9 @@ pub(super) enum Says {
         dir: Ino,
         name: Name,
     },
+    /// It has a subdirectory that has inherited these quota trees, which are not none.
+    Bequeaths(Trees),
+    Recounting,
     Orphaned,
     /// It is gone, and the last of its rows are on their way.
     Purged,
@@ -65,6 +68,15 @@ pub fn facts_of(rank: RankId, key: &[u8], value: &[u8]) -> impl Iterator<Item = 
     facts.into_iter().map(move |(ino, says)| (ino, Fact { rank, says }))
 }
 
+/// What a directory's quota trees say of its parent. One that has been removed is passed over by counts.
+fn inheritance(place: &Place) -> Option<(Ino, Says)> {
+    let Place::Here(inode) = place else { return None };
+    inode.directory.as_ref().filter(|it| !it.removed && !is_hidden(&it.name))?;
+    let trees = &inode.core.trees;
+    let inherited = Trees::new(trees.ids().filter(|&id| Some(id) != trees.own()), None);
+    (!inherited.is_empty()).then_some((inode.parent, Says::Bequeaths(inherited)))
+}
+
 fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
     let fact = match key {
         // The root does not count a removed tree.
@@ -79,7 +91,11 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
             let named = Says::Named { dir, name, kind, at: handle.rank };
             return Some(smallvec![(dir, Says::Holds { subdirectory }), (handle.ino, named)]);
         }
-        Key::Inode(ino) => (ino, Says::Place(decode(value)?)),
+        Key::Inode(ino) => {
+            let place = decode(value)?;
+            return Some(inheritance(&place).into_iter().chain([(ino, Says::Place(place))]).collect());
+        }
+        Key::Recount(dir) => (dir, Says::Recounting),
         Key::Counts(ino) => {
             let Counts { links, entries, ctime, .. } = decode::<StoredCounts>(value)?.into();
             (ino, Says::Counts { links, entries, changed: ctime.nanos ^ ctime.seconds as u32 })

@@ -5,7 +5,7 @@ use std::{
     hash::BuildHasher,
 };
 
-use rankfs_proto::{Handle, Ino, Kind, Name, RankId, TxnId, control::RankMap};
+use rankfs_proto::{Handle, Ino, Kind, Name, RankId, TxnId, control::RankMap, quota::Trees};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
@@ -35,6 +35,8 @@ pub struct Dossier {
     named_as: BTreeSet<(Kind, RankId)>,
     shadows: BTreeMap<RankId, Shadow>,
     shadow_names: Vec<(RankId, Ino, Name)>,
+    bequeathed: Vec<Trees>,
+    recounting: bool,
     orphaned: bool,
     purged: bool,
     named_in: SmallVec<[Ino; 2]>,
@@ -71,6 +73,8 @@ impl Dossier {
             }
             Says::Shadow(shadow) => _ = self.shadows.insert(rank, shadow),
             Says::ShadowName { dir, name } => self.shadow_names.push((rank, dir, name)),
+            Says::Bequeaths(trees) => self.bequeathed.push(trees),
+            Says::Recounting => self.recounting = true,
             Says::Orphaned => self.orphaned = true,
             Says::Purged => self.purged = true,
             Says::Unfinished(what) => self.unfinished.push(what),
@@ -178,6 +182,7 @@ impl Dossier {
                 self.require(links == 2 + subdirectories, || {
                     format!("counts {links} links, and has {subdirectories} subdirectories")
                 });
+                self.judge_trees(&inode.core.trees);
                 self.judge_name(handle.ino, inode.parent, directory);
                 self.judge_shadows(handle, inode, directory);
             }
@@ -190,6 +195,15 @@ impl Dossier {
         std::iter::successors(Some(map.resolve(from)), forward)
             .take(self.stubs.len() + 1)
             .any(|at| at == owner)
+    }
+
+    fn judge_trees(&mut self, trees: &Trees) {
+        let heirs = if trees.is_empty() { 0 } else { self.subdirectories as usize };
+        let agree =
+            self.bequeathed.len() == heirs && self.bequeathed.iter().all(|it| it.ids().eq(trees.ids()));
+        self.require(agree || self.recounting, || {
+            "has a subdirectory that is charged to other quotas".into()
+        });
     }
 
     fn judge_name(&mut self, ino: Ino, parent: Ino, directory: &Directory) {

@@ -20,6 +20,7 @@ pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Nam
     require(!file.is_directory(), Errno::NotPermitted)?;
     if file.core().is_unnamed() {
         file.inode.core.rdev = 0;
+        file.inode.core.trees = dir.core().trees.for_child(None);
         file.set_parent(dir.handle());
         view.save(&file)?;
     } else if !(1..MAX_LINKS).contains(&view.rough_counts(&file)?.links) {
@@ -27,6 +28,7 @@ pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Nam
         return Err(if unlinked { Errno::NotFound } else { Errno::TooManyLinks }.into());
     }
 
+    view.charge_link(&mut file, &dir)?;
     view.count_links(&file, 1)?;
     view.set_entry(&dir, name, Some(file.entry()))?;
     view.count_entries(&dir, 1, 0)?;

@@ -78,7 +78,8 @@ fn core(caller: &Caller, parent: &Core, new: &NewNode) -> Step<Core> {
         _ => {}
     }
     let rdev = if is_device { new.rdev } else { 0 };
-    let mut core = Core { uid: caller.uid, gid, rdev, size, ..Core::new(new.kind, mode) };
+    let trees = parent.trees.for_child(None);
+    let mut core = Core { uid: caller.uid, gid, rdev, size, trees, ..Core::new(new.kind, mode) };
     require(!is_device || core.is_whiteout() || caller.is_root(), Errno::NotPermitted)?;
     if new.kind != Kind::Symlink {
         core.inherit(parent, caller.umask);

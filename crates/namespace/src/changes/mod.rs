@@ -6,6 +6,7 @@ mod link;
 mod lock;
 mod make;
 mod placement;
+mod quota;
 mod rename;
 mod rmdir;
 mod seal;
@@ -59,6 +60,7 @@ pub fn run(view: &mut View, author: &Author, change: &Change) -> Step<Outcome> {
         Change::Lock { file, lock } => lock::lock(view, author, file.ino, lock),
         Change::Move { dir, to, pinned } => placement::start_move(view, dir.ino, *to, *pinned),
         Change::Seal { node, step } => seal::seal(view, author, node.ino, step),
+        Change::QuotaTop { dir, tree } => quota::set_top(view, dir.ino, *tree),
         Change::Spread { dir, on } => placement::spread(view, dir.ino, *on),
     }
 }

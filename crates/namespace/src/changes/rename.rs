@@ -47,6 +47,9 @@ pub fn rename(
         }
     }
     check_permissions(caller, (&from, &source), (&to, target.as_ref()), exchange)?;
+    if source.is_directory() || (exchange && target.as_ref().is_some_and(Node::is_directory)) {
+        view.require_same_trees(&from, &to)?;
+    }
 
     match target {
         Some(target) if exchange => swap(view, (&from, from_name, source), (&to, to_name, target))?,
@@ -69,9 +72,9 @@ fn swap(
     // Both old shadow names go before either new one is written, since each is the other's.
     shadows::unname(view, &source)?;
     shadows::unname(view, &target)?;
-    arrive(view, target, from, from_name)?;
+    arrive(view, target, to, from, from_name)?;
     view.count_entries(from, 0, -links)?;
-    arrive(view, source, to, to_name)?;
+    arrive(view, source, from, to, to_name)?;
     view.count_entries(to, 0, links)
 }
 
@@ -90,7 +93,7 @@ fn replace(
     }
     view.set_entry(from, from_name, None)?;
     view.count_entries(from, -1, -moved)?;
-    arrive(view, source, to, to_name)?;
+    arrive(view, source, from, to, to_name)?;
     view.count_entries(to, gained, moved - displaced)
 }
 
@@ -149,14 +152,15 @@ fn check_permissions(
 }
 
 /// Gives `node` its new name. A directory stays on its rank, and a file follows its name if it can.
-fn arrive(view: &mut View, mut node: Node, dir: &Node, name: &Name) -> Step<()> {
+fn arrive(view: &mut View, mut node: Node, from: &Node, dir: &Node, name: &Name) -> Step<()> {
     if node.is_directory() {
         // Casting shadows for the other half of an exchange may have changed it.
         node = view.node(node.handle())?;
         node.directory_mut()?.name = name.clone();
+        view.carry_trees(&mut node, from, dir)?;
         shadows::settle(view, &mut node, dir.handle())?;
     } else {
-        if node.inode.parent != dir.ino {
+        if view.carry_trees(&mut node, from, dir)? || node.inode.parent != dir.ino {
             node.set_parent(dir.handle());
             view.save(&node)?;
         }

@@ -5,6 +5,7 @@ mod dismantle;
 mod evacuate;
 mod export;
 mod purge;
+mod recount;
 mod survey;
 mod unshadow;
 
@@ -14,6 +15,7 @@ pub use self::{
     evacuate::{evacuate, pass_on_watched},
     export::{export, gather, sweep},
     purge::Purging,
+    recount::recount,
     survey::Survey,
     unshadow::unshadow,
 };

@@ -66,6 +66,8 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         // Only the rank knows who runs it, and this finds out whether it is the right one to ask.
         Query::IsRunning { file, .. } => view.home(*file).map(|_| Answer::IsRunning(Running::No)),
         Query::Writers { .. }
+        | Query::Quotas { .. }
+        | Query::ManageQuotas(_)
         | Query::NoteReads(_)
         | Query::Usage
         | Query::Rows { .. }

@@ -51,6 +51,8 @@ pub enum Key {
     Marks(Ino),
     /// A [`Dismantle`](super::Dismantle).
     Dismantle(Ino),
+    /// A [`Recount`](super::Recount).
+    Recount(Ino),
 }
 
 /// A key's first byte.
@@ -110,6 +112,7 @@ impl Key {
             Key::Arrival(dir) => Table::Exports.key(dir.0, &[2], &[]),
             Key::Gather(dir) => Table::Exports.key(dir.0, &[3], &[]),
             Key::Dismantle(dir) => Table::Exports.key(dir.0, &[4], &[]),
+            Key::Recount(dir) => Table::Exports.key(dir.0, &[5], &[]),
             Key::Session(rank, session) => Table::Sessions.key(*session, &[], &rank.to_be_bytes()),
             Key::Purge(seq, index) => Table::Purges.key(*seq, &[], &index.to_be_bytes()),
             Key::Freed(seq, at) => Table::Freed.key(*seq, &[], &at.to_be_bytes()),
@@ -141,6 +144,7 @@ impl Key {
             (5, [2]) => Key::Arrival(ino),
             (5, [3]) => Key::Gather(ino),
             (5, [4]) => Key::Dismantle(ino),
+            (5, [5]) => Key::Recount(ino),
             (6, &[high, low]) => Key::Session(u16::from_be_bytes([high, low]), number),
             (7, rest) => Key::Purge(number, index(rest)?),
             (8, rest) => Key::Freed(number, index(rest)?),
@@ -219,6 +223,7 @@ mod tests {
             Key::Gather(ino),
             Key::Marks(ino),
             Key::Dismantle(ino),
+            Key::Recount(ino),
             Key::Session(3, 9),
             Key::Purge(5, 6),
             Key::Freed(5, 6),

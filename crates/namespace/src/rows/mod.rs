@@ -50,6 +50,15 @@ pub enum Place {
     },
 }
 
+/// The core in a [`Place`], unless that is a stub. It comes first, so the rest need not be decoded.
+pub fn core_in(place: &[u8]) -> Option<Core> {
+    #[derive(Deserialize)]
+    enum Start {
+        Here(Core),
+    }
+    decode(place).map(|Start::Here(core)| core)
+}
+
 /// The rank that made a stub expire, and how far its journal had come. It tells that stub from an earlier
 /// one, whose purge may still be queued.
 pub type Stamp = (RankId, Seq);
@@ -208,6 +217,12 @@ impl Export {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Arrival {
     pub inodes: u64,
+}
+
+/// A directory whose children, after this name, may not have its quota trees yet.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Recount {
+    pub after: Name,
 }
 
 /// The head of a file's locks. Every change to them writes it, so whoever has read it has claimed them all.

@@ -6,9 +6,9 @@ use std::{
 };
 
 use rankfs_database::{Key as RawKey, Miss, Seq, Wanted};
-use rankfs_proto::{BlockId, Identity, Ino, Resource};
+use rankfs_proto::{BlockId, Identity, Ino, Resource, quota::TreeId};
 
-use super::Mode;
+use super::{Mode, TreeState};
 use crate::stop::Step;
 
 /// What is known of whether a client has an inode open.
@@ -74,6 +74,10 @@ pub trait Host {
     fn use_of(&self, ino: Ino) -> Use;
 
     // The rest.
+
+    fn tree_state(&self, _tree: TreeId) -> TreeState {
+        TreeState::Counting
+    }
 
     /// Whether the id is reserved for the author.
     fn is_reserved(&self, block: BlockId) -> bool;

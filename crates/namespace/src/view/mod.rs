@@ -11,6 +11,7 @@ mod moves;
 mod nodes;
 mod plan;
 pub mod shadows;
+mod trees;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +29,7 @@ pub use self::{
     marks::Standing,
     nodes::Node,
     plan::{Adjust, Claim, Mode, Part, Plan, Rows},
+    trees::TreeState,
 };
 use crate::{
     budget::{Budget, cost_of_row},
@@ -389,6 +391,7 @@ impl<'a> View<'a> {
             Key::Sweep(_)
             | Key::Gather(_)
             | Key::Dismantle(_)
+            | Key::Recount(_)
             | Key::Arrival(_)
             | Key::Session(..)
             | Key::Purge(..)
@@ -409,6 +412,7 @@ impl<'a> View<'a> {
 
     /// Saves looking for an inode whose number has just been issued.
     pub fn is_new(&mut self, ino: Ino) {
+        self.plan.local.made = Some(ino);
         self.remember(ino, None);
     }
 

@@ -90,6 +90,9 @@ pub struct Part {
     /// Roughly what its writes take to send.
     #[serde(skip)]
     pub bytes: usize,
+    /// An inode that is known to have no row yet.
+    #[serde(skip)]
+    pub made: Option<Ino>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Core, Kind};
-use crate::{acl::Acls, seal::Seal};
+use crate::{acl::Acls, quota::Trees, seal::Seal};
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Core")]
@@ -29,13 +29,15 @@ enum Rest {
     OnlyXattrs,
     Extended { has_xattrs: bool, holes: u64 },
     WithAcls { has_xattrs: bool, holes: u64, acls: Acls },
+    WithTrees { has_xattrs: bool, holes: u64, acls: Acls, trees: Trees },
 }
 
 impl From<Core> for StoredCore {
     fn from(
-        Core { kind, mode, uid, gid, rdev, size, holes, version, has_xattrs, acls, seal }: Core,
+        Core { kind, mode, uid, gid, rdev, size, holes, version, has_xattrs, acls, seal, trees }: Core,
     ) -> StoredCore {
         let rest = match (has_xattrs, holes) {
+            _ if !trees.is_empty() => Rest::WithTrees { has_xattrs, holes, acls, trees },
             _ if !acls.is_empty() => Rest::WithAcls { has_xattrs, holes, acls },
             (false, 0) => Rest::Nothing,
             (true, 0) => Rest::OnlyXattrs,
@@ -53,6 +55,9 @@ impl From<StoredCore> for Core {
             Rest::OnlyXattrs => Core { has_xattrs: true, ..plain },
             Rest::Extended { has_xattrs, holes } => Core { has_xattrs, holes, ..plain },
             Rest::WithAcls { has_xattrs, holes, acls } => Core { has_xattrs, holes, acls, ..plain },
+            Rest::WithTrees { has_xattrs, holes, acls, trees } => {
+                Core { has_xattrs, holes, acls, trees, ..plain }
+            }
         }
     }
 }

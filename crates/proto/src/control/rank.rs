@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::quota::QuotaStatus;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Phase {
@@ -39,6 +41,8 @@ pub struct RankStatus {
     pub set_aside: Vec<String>,
     /// In words, if a pool is full or nearly so.
     pub lack_of_room: Option<String>,
+    /// Only rank 0 says.
+    pub quotas: QuotaStatus,
     /// The addresses of the servers that keep a copy of what is not yet durable.
     pub witnesses: Vec<String>,
     pub counters: RankCounters,

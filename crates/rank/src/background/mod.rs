@@ -135,6 +135,7 @@ impl Background {
             Work::Sweep(dir) => self.export_finished(&Key::Sweep(dir)),
             Work::Attach(dir) => self.export_finished(&Key::Arrival(dir)),
             Work::Dismantle(dir) => self.export_finished(&Key::Dismantle(dir)),
+            Work::Recount(dir) => self.export_finished(&Key::Recount(dir)),
             Work::SweepLocks(file) => _ = self.lock_sweeps.insert(file, true),
             Work::Survey(_) => self.balancer.surveying = false,
             // The rest say so by dropping their batch.
@@ -229,8 +230,9 @@ impl Background {
     /// Whether some work of the background is held up until this session answers or ends.
     pub fn waits_for_session(&self, cx: &Context, no: SessionNo) -> bool {
         let seal_waits = self.writers.running.as_ref().is_some_and(|census| census.place_of(no).is_some());
+        let lacks_room = cx.db.needs_all_room() || cx.meter.awaits_purge(cx.now.instant);
         // Its eviction also frees the blocks that it has uploaded and not committed.
-        let writers_wait = cx.db.is_full_for_writes() || (cx.db.needs_all_room() && self.purge.waits_for(no));
+        let writers_wait = cx.db.is_full_for_writes() || (lacks_room && self.purge.waits_for(no));
         seal_waits || writers_wait || self.drain.is_closed()
     }
 
@@ -384,6 +386,7 @@ impl Background {
                 Work::Gather(dir) => maintenance::gather(view, *dir)?,
                 Work::Sweep(dir) => maintenance::sweep(view, *dir)?,
                 Work::Dismantle(dir) => maintenance::dismantle(view, *dir)?,
+                Work::Recount(dir) => maintenance::recount(view, *dir)?,
                 Work::SweepLocks(file) => FileLocks::open(view, *file)?.sweep()?,
                 Work::Attach(dir) => import::attach(view, *dir, published)?,
                 Work::Unshadow { dir, next } => *next = maintenance::unshadow(view, *dir, heir.is_some())?,

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    Absence, CarriedStep, Catalog, Decision, EarlyVote, Ledger, PeerIntent, Prepared, RANGE_BITS, Reach,
-    SessionRecord, Spent, Tombstone, VoteNo,
+    Absence, CarriedStep, Catalog, Decision, EarlyVote, Ledger, PeerIntent, Prepared, QuotaEdit, RANGE_BITS,
+    Reach, SessionRecord, Spent, Tombstone, VoteNo,
 };
 
 /// Those of one record.
@@ -182,6 +182,7 @@ pub enum Edit {
         rank: RankId,
         vote: EarlyVote,
     },
+    Quota(QuotaEdit),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -273,6 +274,7 @@ impl rankfs_database::Ledger for Ledger {
             Edit::PeerReplayed(rank) => _ = self.owing_coordinators.remove(&rank),
             Edit::Tombstone(Tombstone(record)) => self.adopt(record),
             Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
+            Edit::Quota(edit) => self.quotas.get_or_insert_default().apply(edit),
             Edit::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),
         }
     }

@@ -15,6 +15,7 @@ use rankfs_proto::{
     content::inline_bytes,
     mark,
     ops::{Change, Outcome, WriteKind},
+    probe::Breach,
     seal::SealStep,
     session::{Proviso, Request},
 };
@@ -145,6 +146,14 @@ impl Rank {
         {
             return Err(Stop::Retry.into());
         }
+        let mut added = <_>::default();
+        let ran = ran.and_then(|outcome| {
+            if replay.is_none() || Breach::QuotaRefusesReplay.planted() {
+                let admitted = self.quotas.admit(&mut self.cx.db, &request.change, &plan, remote);
+                added = admitted.inspect_err(|_| plan.safe_only = true)?;
+            }
+            Ok(outcome)
+        });
         let mut outcome = ran.or_else(|stop| {
             edits.clear();
             refusal(stop, &mut plan)
@@ -172,6 +181,7 @@ impl Rank {
         let kept = if plan.safe_only || !plan.remote.is_empty() { &[][..] } else { &task.request.kept };
         let revoked = self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some(), kept);
         self.coherence.recall_pages(&mut self.cx, &plan, Cause::Change(no, &request.change), revoked)?;
+        self.quotas.note_transaction(added);
         if !plan.blocks_used.is_empty() {
             edits.push(Edit::UseBlocks { session: no, ids: std::mem::take(&mut plan.blocks_used) });
         }

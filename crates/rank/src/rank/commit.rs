@@ -21,7 +21,7 @@ use crate::{
 };
 
 impl Rank {
-    pub(super) fn propose(&mut self, task: Task, proposal: Proposal) {
+    pub(super) fn propose(&mut self, task: Task, mut proposal: Proposal) {
         let crosses_ranks = !proposal.plan.remote.is_empty();
         let is_replay = matches!(&task.goal, Goal::Change(change) if change.replay.is_some());
         if !is_replay
@@ -33,7 +33,7 @@ impl Rank {
         if crosses_ranks {
             return self.txns.begin_transaction(&mut self.cx, task, proposal);
         }
-        match proposal.plan.local.rows(&mut self.cx.db) {
+        match self.cx.rows_for(&proposal.plan.local, &mut proposal.edits) {
             Ok(rows) => _ = self.conclude(task.goal, proposal, rows),
             Err(cold) => self.suspend(task, cold.into()),
         }

@@ -48,6 +48,14 @@ impl Rank {
                     PeerMessage::Snapshot(SnapshotMessage::Unused(id, ids)) => {
                         self.background.peers_unused_blocks(rank, *id, ids)
                     }
+                    PeerMessage::QuotaPoll(poll) => {
+                        let answer = self.answer_quota_poll(poll.clone());
+                        self.cx.send(conn, PeerMessage::QuotaReturn(answer));
+                    }
+                    PeerMessage::QuotaReturn(answer) => {
+                        self.hear_quota_return(rank, answer.clone());
+                        self.poll_for_quotas();
+                    }
                     PeerMessage::Carrying(it) => self.carrying_message(rank, conn, it.clone()),
                     PeerMessage::Snapshot(it) => self.snapshots.message(&mut self.cx, rank, conn, it.clone()),
                     _ => {}
@@ -237,6 +245,7 @@ impl Rank {
             if self.background.is_closed() {
                 self.cx.send_without_lease(conn, ToClient::Leave);
             }
+            self.quotas.all_full().into_iter().for_each(|it| self.cx.send_without_lease(conn, it));
             if self.is_store_full {
                 self.cx.send_without_lease(conn, ToClient::StoreFull(true));
             }

@@ -11,6 +11,7 @@ mod messages;
 mod outcomes;
 mod overtaken;
 mod queries;
+mod quotas;
 mod status;
 mod tasks;
 mod upkeep;
@@ -49,6 +50,7 @@ use crate::{
     outbox::{Held, Link, Outbox, RankDone},
     programs::Programs,
     quarantine::Quarantine,
+    quotas::{Leader, Member, Meter},
     sessions::Sessions,
     snapshots::Snapshots,
     takeover::Takeover,
@@ -122,6 +124,9 @@ pub struct Rank {
     lock_holders: LockHolders,
     lock_waiters: LockWaiters,
     programs: Programs,
+    quotas: Member,
+    /// Only rank 0 has one.
+    quota_leader: Option<Leader>,
     upkeep: upkeep::Upkeep,
 
     may_be_out_of_reach: bool,
@@ -166,6 +171,7 @@ impl Rank {
             now,
             map,
             key,
+            meter: Meter::new(now.instant, database.submitted()),
             db: database,
             tasks: Tasks::default(),
             outbox: Outbox::new(witnesses),
@@ -194,6 +200,8 @@ impl Rank {
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),
             programs: Programs::default(),
+            quotas: Member::new(epoch, cx.db.ledger().quotas()),
+            quota_leader: (cx.id == 0).then(|| Leader::new(now.instant, epoch, &cx.db)),
             lock_waiters: LockWaiters::default(),
             ready_pages: ReadyPages::default(),
             may_be_out_of_reach: false,
@@ -337,6 +345,7 @@ impl Rank {
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
         self.txns.tick(&mut self.cx);
         self.tick_carrying();
+        self.tick_quotas();
         self.coherence.sweep(self.cx.now.instant);
         self.coherence.tend_readers(&mut self.cx, self.txns.locks(), TICK);
         self.lock_holders.sweep(self.cx.now.instant);

@@ -16,6 +16,7 @@ use rankfs_proto::{
     mark,
     ops::{Answer, Leased, ProgramUse, Query, Running},
     probe::Breach,
+    quota::QuotaAnswer,
     seal::{Span, WriterSearch},
     session::ToClient,
 };
@@ -157,6 +158,20 @@ impl Rank {
             }
             Query::Rows { ref from } if !is_confined => {
                 return after(self.cx.db.submitted(), self.rows_and_transactions(from));
+            }
+            Query::ManageQuotas(ref request) if !is_confined => {
+                let answer = self.manage_quotas(request);
+                let is_final = !matches!(answer, Ok(Answer::Quota(QuotaAnswer::Verifying)));
+                return after(if is_final { self.cx.db.submitted() } else { 0 }, answer);
+            }
+            Query::Quotas { node } => {
+                let (node, plan) = self.operate(Actor::Session(session), remote, |view| {
+                    confine::check_query(view, identity, caller, query)?;
+                    view.home(node)
+                });
+                let ledger = self.cx.db.ledger().quotas();
+                let quotas = node.map(|node| self.quotas.seen_by(caller, &node.core().trees, ledger));
+                return (quotas.map(|quotas| Answer::Quota(QuotaAnswer::Quotas(quotas))), plan);
             }
             Query::Import(ref request) if !is_confined => return self.import(session, request, remote),
             Query::Writers { seal, search } => {

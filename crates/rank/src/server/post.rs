@@ -402,6 +402,7 @@ impl Post {
         Some(RankStatus {
             stuck: Vec::new(),
             set_aside: Vec::new(),
+            quotas: <_>::default(),
             lack_of_room: None,
             witnesses: Vec::new(),
             hot_subtrees: Vec::new(),

@@ -47,6 +47,7 @@ pub enum Work {
     Sweep(Ino),
     Attach(Ino),
     Dismantle(Ino),
+    Recount(Ino),
     /// Drops shadows from `dir` upwards, and leaves off at `next`.
     Unshadow {
         dir: Ino,
@@ -77,6 +78,7 @@ impl Work {
             Key::Sweep(ino) => Work::Sweep(ino),
             Key::Arrival(dir) => Work::Attach(dir),
             Key::Dismantle(dir) => Work::Dismantle(dir),
+            Key::Recount(dir) => Work::Recount(dir),
             _ => return None,
         })
     }
@@ -92,6 +94,7 @@ impl Work {
             &Work::Sweep(ino) => TaskName("the sweep after the migration of", Some(ino)),
             &Work::Attach(dir) => TaskName("the import of", Some(dir)),
             &Work::Dismantle(dir) => TaskName("the deletion of the removed sealed directory", Some(dir)),
+            &Work::Recount(dir) => TaskName("the count for a quota of", Some(dir)),
             &Work::Unshadow { dir, .. } => TaskName("the dropping of the shadow of", Some(dir)),
             &Work::SweepLocks(file) => TaskName("the sweep of the file locks of", Some(file)),
             Work::Cast(cast) => TaskName("the casting of shadows above", Some(cast.dir())),

@@ -136,7 +136,7 @@ impl Transactions {
         txn: TxnId,
         is_unwanted: impl Fn(&ChangeTask, Instant) -> bool,
     ) -> Progress<Option<(Goal, Proposal, Rows)>> {
-        let Some(undecided) = self.undecided.get(&txn) else { return Ok(None) };
+        let Some(undecided) = self.undecided.get_mut(&txn) else { return Ok(None) };
         if matches!(&undecided.task.goal, Goal::Change(change) if !cx.db.ledger().sessions.contains_key(&change.session))
         {
             // Its tombstone already says that this request never committed.
@@ -149,7 +149,7 @@ impl Transactions {
             self.abort(cx, txn);
             return Ok(None);
         }
-        let rows = match undecided.proposal.plan.local.rows(&mut cx.db) {
+        let rows = match cx.rows_for(&undecided.proposal.plan.local, &mut undecided.proposal.edits) {
             Err(Miss::Damaged) => {
                 self.abort_for_damage(cx, txn);
                 return Ok(None);

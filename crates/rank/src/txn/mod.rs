@@ -34,6 +34,7 @@ use crate::{
     deposits::carrying::CarryingMessage,
     ledger::{NameLock, Share},
     locks::Locks,
+    quotas,
     tasks::{Goal, PeerRead, Task, Wait},
 };
 
@@ -83,6 +84,8 @@ pub enum PeerMessage {
     },
     /// For the balancer.
     Load(Load),
+    QuotaPoll(quotas::Poll),
+    QuotaReturn(quotas::Return),
     /// No reader of the participant can miss the commit any more. `Finished` says so too.
     Applied {
         txn: TxnId,
@@ -244,6 +247,8 @@ impl Transactions {
             PeerMessage::Ping => cx.outbox.send_at_once(conn, PeerMessage::Pong),
             PeerMessage::Pong
             | PeerMessage::Load(_)
+            | PeerMessage::QuotaPoll(_)
+            | PeerMessage::QuotaReturn(_)
             | PeerMessage::Snapshot(_)
             | PeerMessage::Carrying(_) => {}
             PeerMessage::Read { id, tenant, keys, ancestors, snapshot } => {

@@ -7,14 +7,16 @@ use rankfs_namespace::{
     rows::{Key, StoredCounts},
     shadows,
 };
-use rankfs_proto::{Counts, Ino, Instant, Resource, Timestamp, TxnId, control::Service, machine::Conn, mark};
+use rankfs_proto::{
+    Counts, Ino, Instant, Resource, Timestamp, TxnId, control::Service, machine::Conn, mark, probe::Breach,
+};
 
 use super::{PeerMessage, Transactions, early};
 use crate::{
     coherence::{Cause, Coherence},
     context::Context,
     host::{Actor, operate},
-    ledger::{Edit, Prepared, Share},
+    ledger::{Edit, Edits, Prepared, QuotaEdit, Share},
     tasks::{Goal, Interrupt, Progress, Wait},
 };
 
@@ -205,9 +207,12 @@ impl Transactions {
         Prepared { share: Share { part, tombstones }, locks, .. }: &Prepared,
         is_covered: bool,
     ) -> Progress<()> {
-        let rows = part.rows(&mut cx.db)?;
+        let mut edits = Edits::from_iter([Edit::Finish { txn }, Edit::Inodes { added: part.inodes_added }]);
+        let rows = cx.rows_for(part, &mut edits)?;
         cx.budget.count(rows.len());
-        let edits = [Edit::Finish { txn }, Edit::Inodes { added: part.inodes_added }];
+        if Breach::UnchargedShare.planted() {
+            edits.retain(|edit| !matches!(edit, Edit::Quota(QuotaEdit::Charge(_))));
+        }
         let seq = cx.db.commit(rows, tombstones.iter().cloned().map(Edit::Tombstone).chain(edits));
         for &lock @ (_, mode) in locks {
             let author = (is_covered && mode == Mode::Adjusting).then(|| early::author_of(part));

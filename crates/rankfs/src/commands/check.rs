@@ -36,6 +36,7 @@ pub async fn run(dir: &Path, Args { skim, format: Format { json } }: Args) -> Re
         damage.extend(
             check_blocks(dir, paths.client(), if skim { Look::AtTheEnd } else { Look::Throughout }).await?,
         );
+        damage.extend(rankfs_admin::quotas::verify(paths.client()).await?);
         report(json, totals, &damage, unverified)?;
         ensure!(damage.is_empty(), "the namespace is damaged");
         Ok(())

@@ -18,6 +18,7 @@ mod mon;
 mod mount;
 mod pin;
 mod prepare_ceph;
+mod quota;
 mod rank;
 mod restore;
 mod seal;
@@ -30,6 +31,7 @@ mod status;
 mod survey;
 mod top;
 mod up;
+mod values;
 mod watchdog;
 
 use std::{
@@ -81,6 +83,9 @@ enum Command {
     Spread(spread::Args),
     /// Make a tree immutable, so that every client can cache it for good; or remove such a tree
     Seal(seal::Args),
+    /// Limit the bytes and files of a tree, a user or a group, and show what they use
+    #[command(subcommand)]
+    Quota(quota::Args),
     /// Take, list, schedule or remove snapshots of the whole file system
     #[command(subcommand)]
     Snapshot(snapshot::Args),
@@ -147,6 +152,7 @@ impl Cli {
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),
             Command::Seal(args) => block_on(seal::run(dir, args)),
+            Command::Quota(args) => block_on(quota::run(dir, args)),
             Command::Snapshot(args) => block_on(snapshot::run(dir, args)),
             Command::Backup(args) => block_on(backup::run(dir, args)),
             Command::Restore(args) => block_on(restore::run(dir, args)),

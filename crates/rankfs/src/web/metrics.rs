@@ -8,7 +8,7 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use rankfs_admin::status::health;
+use rankfs_admin::status::{health, quotas};
 use rankfs_proto::control::{ClusterStatus, Phase, RankCounters, RankInfo};
 
 type Labels = Vec<(&'static str, String)>;
@@ -59,6 +59,7 @@ pub fn render(status: &ClusterStatus) -> String {
     let mut registry = Registry::with_prefix("rankfs");
     of_ranks(registry.sub_registry_with_prefix("rank"), status);
     of_cluster(&mut registry, status);
+    of_quotas(&mut registry, status);
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a string");
     text
@@ -119,6 +120,23 @@ fn of_cluster(registry: &mut Registry, status: &ClusterStatus) {
     let warnings =
         health::warnings(status).into_iter().map(|warning| (vec![("code", warning.code.into())], 1.0));
     gauge(registry, "warnings", "How many of each kind `rankfs status` shows", warnings);
+}
+
+fn of_quotas(registry: &mut Registry, status: &ClusterStatus) {
+    let Some(quotas) = quotas::of(status) else { return };
+    gauge(
+        registry,
+        "quotas_nearly_full",
+        "Quotas of which 90% or more is used",
+        [(vec![], quotas.nearly_full as f64)],
+    );
+    gauge(registry, "quotas_full", "Quotas that are used up", [(vec![], quotas.full as f64)]);
+    let fullest = quotas.fullest.iter().filter_map(|quota| {
+        let labels =
+            vec![("tree", quota.account.tree.to_string()), ("owner", quota.account.owner.to_string())];
+        Some((labels, quota.percent_used()? as f64 / 100.0))
+    });
+    gauge(registry, "quota_used_ratio", "How full the fullest of those are", fullest);
 }
 
 /// Values with the same labels add up.

@@ -139,6 +139,12 @@ fn an_undurable_intent_is_noticed() {
 
 #[test]
 #[ignore = "slow"]
+fn a_quotas_usage_stays_exact() {
+    chaos("", "--quotas --seconds 30 --job-scale 10", |kept, _| kept);
+}
+
+#[test]
+#[ignore = "slow"]
 fn what_would_let_a_sealed_tree_change_or_go_too_soon_is_noticed() {
     for (breach, promise) in [("NoVoiding", "SealedTrees"), ("HeldTreeGoes", "RemovedTrees")] {
         let words = format!("{TREES} --seconds 60 --mounts 3 --overlap 0");
@@ -197,6 +203,7 @@ is_noticed! {
     #[ignore = "slow"] a_shallow_intent_is_noticed: ShallowIntents => Linearizable, "--seconds 40 --store rados --faults kill-with-witnesses --wandering --ranks 1 --overlap 1 --mounts 0";
     #[ignore = "slow"] a_zombies_commit_is_noticed: IgnoredFence => Linearizable, "--seconds 40 --faults zombie";
     #[ignore = "slow"] a_zombies_read_is_noticed: NoLease => Linearizable, "--seconds 100 --store rados --overlap 1 --faults zombie";
+    #[ignore = "slow"] a_wrong_usage_is_noticed: UnchargedShare => Intact, "--seconds 20 --overlap 0 --quotas";
     #[ignore = "slow"] a_reused_inode_is_noticed: SharedInodes => FreshInodes, "--seconds 20 --overlap 0";
     #[ignore = "slow"] a_hasty_eviction_is_noticed: HastyEviction => LiveClients, "--seconds 20 --faults pause-client";
     #[ignore = "slow"] a_stalled_rank_is_noticed: StallWithPeer => OtherRanks, "--seconds 40 --overlap 1 --faults kill-with-standbys";

@@ -124,6 +124,7 @@ fn claims(record: &Record) -> Vec<(Claim, Option<RankId>)> {
             Call::Change {
                 change:
                     Change::Move { .. }
+                    | Change::QuotaTop { .. }
                     | Change::Spread { .. }
                     | Change::ReserveBlocks { .. }
                     | Change::ReleaseBlocks { .. },
@@ -196,6 +197,7 @@ fn facts(read: &Read, value: &Value) -> Vec<(Fact, Option<RankId>)> {
         (
             Read::Usage
             | Read::Raw { .. }
+            | Read::Quotas { .. }
             | Read::IsSealed { .. }
             | Read::IsRunning { .. }
             | Read::QueueForLock { .. }
@@ -230,6 +232,7 @@ fn refusal(read: &Read, errno: Errno) -> Option<Fact> {
         Read::TestLock { file, lock } => Query::TestLock { file: file.ino, lock },
         Read::Usage
         | Read::Raw { .. }
+        | Read::Quotas { .. }
         | Read::IsSealed { .. }
         | Read::IsRunning { .. }
         | Read::QueueForLock { .. }

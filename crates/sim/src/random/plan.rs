@@ -58,6 +58,8 @@ pub enum Jobs {
     Racks,
     /// Mostly look-ups of a few names, with little or no cache, so that readers answer them while those change
     Readers,
+    /// Trees get and lose quotas, while clients change, link and rename what is in them, and move it between ranks
+    Quotas,
 }
 
 #[derive(Clone, Debug)]
@@ -99,6 +101,8 @@ impl Plan {
         let plan = Plan::mixed(dice);
         let mut plan = match jobs {
             Jobs::Mixed | Jobs::Sealing => plan,
+            Jobs::Quotas if dice.chance(0.3) => plan.intents(dice),
+            Jobs::Quotas => plan,
             Jobs::Hostile | Jobs::LittleMemory => plan.little_memory(),
             Jobs::Sharing => plan.sharing(dice),
             Jobs::Outages if dice.chance(0.3) => plan.sharing(dice).outages(dice),

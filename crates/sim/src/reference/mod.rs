@@ -200,6 +200,7 @@ impl FileSystem {
             | Change::ReleaseBlocks { .. }
             | Change::Seal { .. }
             | Change::Move { .. }
+            | Change::QuotaTop { .. }
             | Change::Spread { .. } => {
                 unreachable!(
                     "placement is not part of a file system's state, and sealing has a check of its own"

@@ -329,6 +329,14 @@ fn what_a_hostile_client_would_exploit() {
 }
 
 #[test]
+fn what_would_make_a_quota_wrong() {
+    is_noticed_by_chance(Breach::UnchargedShare, Jobs::Quotas, "usage is wrong");
+    is_noticed_by_chance(Breach::RenameKeepsTrees, Jobs::Quotas, "is charged to");
+    is_noticed_by_script(Breach::HastyCount, crate::quotas::count_back_and_forth);
+    is_noticed_by_script(Breach::QuotaRefusesReplay, crate::quotas::replay_into_a_full_tree);
+}
+
+#[test]
 fn what_would_let_a_sealed_tree_change() {
     is_noticed_by_chance(Breach::NoVoiding, Jobs::Sealing, "broken promise");
     is_noticed_by_chance(Breach::WriteThroughSeal, Jobs::Sealing, "in the sealed");

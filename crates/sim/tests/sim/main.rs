@@ -35,6 +35,7 @@ mod outages;
 mod overtaken;
 mod packs;
 mod page_leases;
+mod quotas;
 mod readers;
 mod regressions;
 mod scene;

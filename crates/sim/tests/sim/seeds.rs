@@ -104,6 +104,12 @@ fn two_clients_that_compact_one_chunk_do_not_undo_each_other_for_ever() {
 }
 
 #[test]
+fn sixty_seeds_of_quotas_pass() {
+    let total = all_pass(0..60, Jobs::Quotas);
+    assert!(total.takeovers > 60 && total.early_replies > 100, "too tame: {total:?}");
+}
+
+#[test]
 fn sixty_seeds_of_sealing_pass() {
     let total = all_pass(0..60, Jobs::Sealing);
     assert!(total.takeovers > 60, "too tame: {total:?}");

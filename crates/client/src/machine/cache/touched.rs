@@ -152,6 +152,7 @@ impl Table {
             | Change::Lock { .. }
             | Change::Seal { .. }
             | Change::Move { .. }
+            | Change::QuotaTop { .. }
             | Change::Spread { .. } => {}
         }
         resources

@@ -1,0 +1,188 @@
+//! Quotas refuse what they should and nothing else, through takeovers. These end with the audit of quotas.
+
+use rankfs_proto::{
+    Errno, Handle, Kind,
+    ops::{Change, Outcome, SetAttr},
+    quota::{Account, Owner, QuotaLimits, QuotaRequest, TreeId},
+};
+use rankfs_rank::Limits;
+use rankfs_sim::{
+    cluster::Shape,
+    dice::{millis, seconds},
+    promise,
+    quotas::{Administrator, ask, audit},
+};
+
+use crate::scene::{A, B, C, Scene, create, link, rename, unlink};
+
+const REFUSED: Outcome = Outcome::Error(Errno::OverQuota);
+
+fn files(most: u64) -> QuotaLimits {
+    QuotaLimits { bytes: None, files: Some(most) }
+}
+
+fn limit_files(scene: &mut Scene, top: Handle, owner: Owner, most: u64) -> TreeId {
+    let tree = Administrator::new(top, owner, files(most)).set(scene, C);
+    scene.run_for(seconds(1));
+    tree
+}
+
+/// Makes files until one is refused, and says how many it made.
+fn fill(scene: &mut Scene, dir: Handle, stem: &str) -> usize {
+    (0..50).take_while(|n| scene.by(A).change(create(dir, &format!("{stem}{n}"))) != REFUSED).count()
+}
+
+#[test]
+fn a_limit_binds_on_every_rank_and_their_successors_until_files_are_removed() {
+    let mut scene = Scene::new(3, 3);
+    let top = scene.dirs[1];
+    let far = scene.by(A).mkdir_on(top, "far", 2);
+    limit_files(&mut scene, top, Owner::Anyone, 10);
+    assert_eq!(fill(&mut scene, top, "f"), 8);
+    scene.run_for(millis(700));
+    assert_eq!(fill(&mut scene, far, "f"), 0);
+    for rank in [2, 0, 1] {
+        scene.fail_over(rank);
+        scene.run_for(millis(500));
+        assert_eq!([top, far].map(|dir| fill(&mut scene, dir, "g")), [0, 0], "after rank {rank}'s takeover");
+    }
+    assert_eq!(scene.by(A).change(create(top, "f0")), Outcome::Error(Errno::Exists));
+    assert_eq!(scene.by(A).change(rename((top, "f0"), (far, "f0"))), Outcome::Done);
+    assert_eq!(scene.by(A).change(unlink(top, "f1")), Outcome::Done);
+    scene.run_for(seconds(10));
+    assert_eq!(fill(&mut scene, far, "h"), 1);
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
+fn a_limit_binds_while_rank_0_is_down() {
+    let mut scene = Scene::new(2, 0);
+    let top = scene.dirs[1];
+    limit_files(&mut scene, top, Owner::Anyone, 5);
+    scene.kill(0);
+    scene.run_for(seconds(10));
+    assert_eq!(fill(&mut scene, top, "f"), 4);
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
+fn neither_a_rename_nor_a_chown_gets_past_a_limit() {
+    let mut scene = Scene::new(2, 0);
+    let (outside, top) = (scene.dirs[0], scene.dirs[1]);
+    let [one, other] = ["one", "other"].map(|name| scene.by(A).make(top, name, Kind::File));
+    let stranger = scene.by(A).make(outside, "stranger", Kind::File);
+    scene.by(A).make(outside, "dir", Kind::Directory);
+    limit_files(&mut scene, top, Owner::User(7), 1);
+    let chown = |node| Change::SetAttr { node, set: SetAttr { uid: Some(7), ..SetAttr::default() } };
+    let refusals = [one, stranger, other, one].map(|node| scene.by(A).change(chown(node)) == REFUSED);
+    assert_eq!(refusals, [false, false, true, false]);
+    scene.run_for(millis(500));
+    assert_eq!(scene.by(A).change(rename((outside, "stranger"), (top, "in"))), REFUSED);
+    assert_eq!(scene.by(A).change(rename((outside, "dir"), (top, "in"))), Outcome::Error(Errno::CrossDevice));
+    assert_eq!(scene.by(A).change(rename((top, "one"), (outside, "one"))), Outcome::Done);
+    assert_ne!(scene.by(A).change(chown(other)), REFUSED);
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
+fn a_dead_client_keeps_deleted_files_charged_only_until_it_can_be_evicted() {
+    let mut scene = Scene::new(1, 0);
+    let top = scene.dirs[0];
+    limit_files(&mut scene, top, Owner::Anyone, 3);
+    assert_eq!(fill(&mut scene, top, "f"), 2);
+    scene.exists(B, top, "f0");
+    scene.cut_off(B);
+    scene.run_for(seconds(1));
+    scene.by(A).change(unlink(top, "f0"));
+    scene.run_for(seconds(60));
+    assert_eq!(fill(&mut scene, top, "g"), 1);
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
+fn renames_from_another_rank_do_not_outrun_the_reports() {
+    let mut scene = Scene::new(2, 0);
+    let (outside, top, names) = (scene.dirs[0], scene.dirs[1], ["a", "b", "c", "d", "e", "f"]);
+    names.iter().for_each(|name| _ = scene.by(A).make(outside, name, Kind::File));
+    limit_files(&mut scene, top, Owner::Anyone, 3);
+    let calls = names.map(|name| scene.begin(A, rename((outside, name), (top, name))));
+    assert_eq!(calls.into_iter().filter(|&call| scene.finish(call) == Some(REFUSED)).count(), 4);
+    audit::conclude(&mut scene, true);
+}
+
+pub fn replay_into_a_full_tree() {
+    let mut scene = Scene::new(2, 1);
+    let top = scene.dirs[1];
+    let tree = limit_files(&mut scene, top, Owner::Anyone, 10);
+    let dir = scene.own_dir(A, 1);
+    scene.stall_journal(1);
+    let made = scene.early(A, create(dir, "promised"));
+    let cut = scene.cut_off(A);
+    scene.fail_over(1);
+    ask(&mut scene, C, QuotaRequest::Set { account: Account::whole(tree), limits: Some(files(1)) });
+    scene.run_for(seconds(2));
+    scene.lift(cut);
+    scene.finish(made);
+    promise!(scene.exists(B, dir, "promised"), "a quota has refused a replay");
+    assert_eq!(fill(&mut scene, dir, "f"), 0);
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
+fn a_quota_never_refuses_a_replay() {
+    replay_into_a_full_tree();
+}
+
+pub fn count_back_and_forth() {
+    let mut scene = Scene::new(3, 0);
+    let top = scene.dirs[1];
+    let last = (0..30).fold(top, |dir, level| scene.by(A).mkdir_on(dir, "d", 1 + level % 2));
+    // The last step must wait for this client's cache.
+    let file = scene.by(B).make(last, "f", Kind::File);
+    (0..3).for_each(|_| _ = scene.by(B).open(file));
+    let cut = scene.cut_off(B);
+    let tree = Administrator::new(top, Owner::Anyone, files(100)).set(&mut scene, C);
+    let found = audit::reported(&mut scene, C, Some(tree))[0].used.files;
+    promise!(found == 32, "a tree is called counted at {found} of its 32 files");
+    scene.lift(cut);
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
+fn a_tree_is_called_counted_only_when_all_ranks_are_done() {
+    count_back_and_forth();
+}
+
+#[test]
+fn nothing_escapes_a_count_by_moving_behind_it() {
+    for moment in 0..60 {
+        let mut scene = Scene::with(Shape { limits: Limits::tiny(), ..Shape::new(2, 0) }, moment);
+        let last = (0..8).fold(Handle::ROOT, |dir, level| scene.by(C).mkdir_on(dir, "z", level % 2));
+        let linked = scene.by(C).make(last, "linked", Kind::File);
+        scene.by(C).make(last, "file", Kind::File);
+        let dir = scene.by(C).make(last, "dir", Kind::Directory);
+        scene.by(C).make(dir, "inner", Kind::File);
+
+        let mut administrator = Administrator::new(Handle::ROOT, Owner::Anyone, files(1));
+        administrator.begin_setting();
+        for _ in 0..5 * moment {
+            administrator.poll(&mut scene, |_| Some(C));
+            scene.run_for(millis(1));
+        }
+        let top = Handle::ROOT;
+        let moves =
+            [link(linked, top, "a"), rename((last, "file"), (top, "b")), rename((last, "dir"), (top, "c"))];
+        for call in moves.map(|what| scene.begin(A, what)) {
+            assert!(
+                matches!(scene.finish(call), Some(Outcome::Done | Outcome::Node(_))),
+                "{}",
+                scene.history.describe(call)
+            );
+        }
+        scene.by(A).change(unlink(last, "linked"));
+        if !administrator.is_idle() {
+            administrator.set(&mut scene, C);
+        }
+        audit::conclude(&mut scene, false);
+    }
+}
