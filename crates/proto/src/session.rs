@@ -195,6 +195,7 @@ pub enum Proviso {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRank {
+    // New variants go last, since `cases/access.py` knows these by their places.
     Hello(Hello),
     /// A change that was answered early, with what that reply said.
     Replay {
@@ -216,13 +217,6 @@ pub enum ToRank {
     Renew {
         sent: Instant,
         acked: Acked,
-    },
-    /// Its renewals will be as rare as `MayRest` allows, until its next change or connection.
-    Rests,
-    /// Answers an `Outline`. The client has met no inode of the other parts, and caches nothing from answers that are still due.
-    Knows {
-        census: u64,
-        parts: PartsMask,
     },
     /// Answers every `Revoke` up to this serial.
     Revoked {
@@ -298,6 +292,13 @@ pub enum ToRank {
     },
     /// What the `Replay` just before this was carrying when it was answered.
     Carried(Vec<Deposit>),
+    /// Its renewals will be as rare as `MayRest` allows, until its next change or connection.
+    Rests,
+    /// Answers an `Outline`. The client has met no inode of the other parts, and caches nothing from answers that are still due.
+    Knows {
+        census: u64,
+        parts: PartsMask,
+    },
 }
 
 impl ToRank {
@@ -313,6 +314,7 @@ impl ToRank {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToClient {
+    // New variants go last, since `cases/access.py` knows these by their places.
     /// The session is durable and so is every replay. This also grants a lease from `Hello::sent`.
     Welcome,
     /// The session is over; open a new one. Of its unacknowledged changes, these committed and the
@@ -348,13 +350,6 @@ pub enum ToClient {
     Renewed {
         sent: Instant,
         lease: Option<Duration>,
-    },
-    /// How long a session with no lock may leave between renewals, on this connection.
-    MayRest(Option<Duration>),
-    /// A question of a census: the [stretches](stretch_of) of each of several parts. Answer with `Knows`.
-    Outline {
-        census: u64,
-        parts: Arc<[Candidates]>,
     },
     /// No resources means all. It may come before `Welcome`. Serials start anew with each connection.
     Revoke {
@@ -426,6 +421,13 @@ pub enum ToClient {
     AnswerWithoutLease {
         id: u64,
         answer: Answer,
+    },
+    /// How long a session with no lock may leave between renewals, on this connection.
+    MayRest(Option<Duration>),
+    /// A question of a census: the [stretches](stretch_of) of each of several parts. Answer with `Knows`.
+    Outline {
+        census: u64,
+        parts: Arc<[Candidates]>,
     },
 }
 
