@@ -58,6 +58,15 @@ impl Layouts {
         }
     }
 
+    pub fn forget(&mut self, file: Ino) {
+        self.remove_where(file, |_, _| true);
+    }
+
+    /// A sealed opening names a version without asking whether that is still the file's, and must not find one known to be gone.
+    pub fn forget_before(&mut self, file: Ino, version: u64) {
+        self.remove_where(file, |_, old| old.core.version < version);
+    }
+
     fn remove_where(&mut self, file: Ino, is_useless: impl Fn(u64, &Window) -> bool) {
         let windows = self.windows.range((file, 0)..=(file, u64::MAX));
         let useless: Vec<Key> =

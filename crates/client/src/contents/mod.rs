@@ -429,6 +429,7 @@ impl Contents {
         self.bar_seals_while_held(client, ino);
         if self.files[&ino].is_unused() {
             self.retired_serial = self.retired_serial.max(self.files[&ino].backlog.last_serial());
+            self.layouts.forget_before(ino, self.files[&ino].seen().version);
             self.files.remove(&ino);
             client.let_go(ino);
         }

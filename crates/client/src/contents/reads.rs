@@ -93,6 +93,8 @@ impl Contents {
                 // Somebody replaced those bytes meanwhile, unless the file has not changed.
                 Err(_) if run.reading.unreadable_at != Some(version) => {
                     run.reading = Reading { waits: true, unreadable_at: Some(version), ..Reading::default() };
+                    // A sealed opening has no other reason to ask the rank.
+                    self.layouts.forget(run.file().ino);
                     run.begin_again();
                 }
                 Err(error) => {
@@ -111,7 +113,10 @@ impl Contents {
         wanted: Range<u64>,
     ) -> Step<()> {
         let (ino, sealed) = self.opening(opening).map(|it| (it.file.ino, it.sealed.clone()))?;
-        if sealed.is_some() {
+        if let Some(sealed) = &sealed {
+            if self.files[&ino].seen().version > sealed.version {
+                return Err(Errno::Stale.into());
+            }
             // The file can have a backlog, from a writer that was evicted before the seal. The rank will refuse that.
             run.reading.overlay = Some(Default::default());
         } else if run.reading.overlay.is_none() {
