@@ -28,7 +28,10 @@ The other two would need every write to any file to wait for all absent sessions
 
 **Test.** The cases of B252. Five failed before; the other two guard against the mend's own dangers. H12's case now meets ETXTBSY, as on a local disk.
 
-**Cost.** One query for a program's first start on a node in 30 s. Two messages to each rank in use for each executable file that is written. After a takeover with a dead client, overwriting an ELF file in place waits up to 45 s.
+**Cost.** One query for a program's first start on a node in 30 s. Two messages to each rank in use for each executable file that is written. After a takeover with a dead client, overwriting an ELF file in place waits up to 45 s, unless it was made since the takeover.
+
+**Shortening that wait.** A node's first start asks the file's rank, so no absent session can be running a file that the new holder has made. The holder now remembers those, and a build that links and then strips waits for nobody (`a_program_made_since_a_takeover_waits_for_no_absent_node`).
+For older files, an absent session's read grants prove nothing: they go when its cache is emptied, while its programs run on. A journaled filter of each session's programs would do, but a first start would then wait for the store, and hang while that is down. Neither was built.
 
 **Review.** A reader who wrote none of it attacked this mend with those of B5, A140, B24 and B44, on real processes and the local store, for about 20 minutes. Ceph and older kernels were not tried.
 That found [B423](bug-B423-a-waking-thread-hides-io-uring.md), [H420](bug-H420-io-uring-keeps-set-uid.md), [B422](bug-B422-io-uring-is-refused-for-ever.md), [A423](bug-A423-io-uring-waits-for-room.md) and [C420](bug-C420-a-snapshots-program-is-busy.md).

@@ -5,6 +5,9 @@
 //! A client announces a use and then asks for its rivals, so of two that begin at once, at least one sees the other.
 //! It withdraws a run only some time after its end, unless it is told that somebody wants to write.
 //!
+//! So a session that is not back after a takeover may be running any file, except one that has been made since: its start
+//! would have had to ask this holder.
+//!
 //! A writer does neither if the file is not executable as it opens it. So the rank also guards each change of contents.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,18 +23,22 @@ use rankfs_proto::{
 };
 
 use crate::{
-    coherence::alters_contents,
+    coherence::{Absent, alters_contents},
     context::Context,
     sessions::Sessions,
     tasks::{Progress, Wait},
 };
 
 const LOOK_AGAIN_AFTER: std::time::Duration = std::time::Duration::from_millis(20);
+/// A writer of any further one waits for the absent sessions, as for an old file.
+const MOST_NEW_FILES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Programs {
     users: BTreeMap<(Ino, ProgramUse, SessionNo), Stage>,
     by_session: BTreeMap<(SessionNo, ProgramUse), BTreeSet<Ino>>,
+    /// The files that this holder has made while some session was absent.
+    new_files: BTreeSet<Ino>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -107,6 +114,17 @@ impl Programs {
         running
     }
 
+    /// For a file that is made for the first time. One that is replayed may have been seen by its maker.
+    pub fn note_made(&mut self, absent: &Absent, file: Ino) {
+        if !absent.is_empty() && self.new_files.len() < MOST_NEW_FILES {
+            self.new_files.insert(file);
+        }
+    }
+
+    pub fn may_run_unannounced(&self, cx: &Context, sessions: &Sessions, absent: &Absent, file: Ino) -> bool {
+        !self.new_files.contains(&file) && any_counts(cx, sessions, absent)
+    }
+
     /// Whether a change must be refused, since it would alter a program that another session runs. It waits until that is
     /// known, and then a while for the run to end. `met_at` is kept with the change.
     pub fn bars(
@@ -130,13 +148,20 @@ impl Programs {
         }
     }
 
-    pub fn sweep(&mut self, cx: &Context) {
+    pub fn sweep(&mut self, cx: &Context, sessions: &Sessions, absent: &Absent) {
+        if !any_counts(cx, sessions, absent) {
+            self.new_files.clear();
+        }
         let ended = self.by_session.keys().filter(|(no, _)| !cx.db.ledger().sessions.contains_key(no));
         ended.copied().collect::<Vec<_>>().into_iter().for_each(|(no, _)| self.forget(no));
     }
 }
 
 /// A session that has been silent for long enough to be evicted does not count, so a dead node blocks no file for good.
-pub fn counts(cx: &Context, sessions: &Sessions, no: SessionNo) -> bool {
+fn counts(cx: &Context, sessions: &Sessions, no: SessionNo) -> bool {
     sessions.contact(no, cx.now.instant).is_some_and(|(_, silence)| silence < EVICT_AFTER)
+}
+
+fn any_counts(cx: &Context, sessions: &Sessions, absent: &Absent) -> bool {
+    absent.sessions().iter().any(|&no| counts(cx, sessions, no))
 }

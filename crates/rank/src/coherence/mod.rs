@@ -28,8 +28,15 @@ use rankfs_database::Seq;
 use rankfs_namespace::{Mode, Plan, rows::SessionNo};
 use rankfs_proto::{Ino, Instant, Resource, hash::HashMap};
 
-use self::{
+pub use self::{
     absent::Absent,
+    atimes::AtimeNews,
+    intents::Late,
+    lessor::{Lessor, Offer},
+    pages::{Cause, alters_contents},
+    unclaimed::Unclaimed,
+};
+use self::{
     absent_readers::AbsentReaders,
     caches::SessionCache,
     capabilities::Capabilities,
@@ -38,13 +45,6 @@ use self::{
     readers::{Board, Readers},
     undurable::{Grant, Undurable},
     vacating::Vacating,
-};
-pub use self::{
-    atimes::AtimeNews,
-    intents::Late,
-    lessor::{Lessor, Offer},
-    pages::{Cause, alters_contents},
-    unclaimed::Unclaimed,
 };
 use crate::context::Context;
 

@@ -105,6 +105,9 @@ impl Rank {
         if let (Change::Lock { file, lock }, Outcome::Done) = (&request.change, &outcome) {
             self.on_locks_changed(file.ino, no, lock);
         }
+        if let (Change::Make { .. }, Outcome::Node(made), None) = (&request.change, &outcome, &replay) {
+            self.programs.note_made(self.coherence.absent(), made.handle.ino);
+        }
         if early || (replay.is_some() && !Breach::ReplaysReadNothing.planted()) {
             self.coherence.read_early(&plan, seq, no);
         }

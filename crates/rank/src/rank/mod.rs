@@ -356,7 +356,7 @@ impl Rank {
             self.coherence.fit_leases_to_the_store(&mut self.cx);
             self.coherence.age_intents(self.cx.now.instant);
             self.begin_round();
-            self.programs.sweep(&self.cx);
+            self.programs.sweep(&self.cx, &self.sessions, self.coherence.absent());
         }
     }
 

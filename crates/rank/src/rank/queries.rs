@@ -26,7 +26,6 @@ use crate::{
     coherence::Lessor,
     host::{Actor, operate},
     ledger::Edit,
-    programs,
     sessions::tokens,
     snapshot_host::read_snapshot,
     tasks::{Progress, QueryTask, Work},
@@ -79,9 +78,8 @@ impl Rank {
         let cx = &mut self.cx;
         if let (&Query::IsRunning { file, how }, Answer::IsRunning(is_used)) = (&task.query, &mut answer) {
             *is_used = self.programs.is_used(cx, &self.sessions, (file, how), task.session);
-            // A session that has yet to come back after a takeover has not said what it runs.
-            let mut absent = self.coherence.absent().sessions().iter();
-            if how == ProgramUse::Run && absent.any(|&no| programs::counts(cx, &self.sessions, no)) {
+            let absent = self.coherence.absent();
+            if how == ProgramUse::Run && self.programs.may_run_unannounced(cx, &self.sessions, absent, file) {
                 *is_used = Running::Perhaps.max(*is_used);
             }
         }
