@@ -13,7 +13,6 @@ If it has some and the time is due to move, the `open` drops them first. That is
 
 **What is left.** The pages stay, and the `open` counts, if the file is in use on that node: another opening reads it, or a read there has counted within a day, and the time has not been set back since.
 No mend can keep both promises here, that no read is missed and that reading again fetches nothing. With the pages in place, `fuse_cache_read_iter` sends no request for a read within the size, nor does a fault in a mapping, and the kernel keeps no time of its own for FUSE (`S_NOATIME`).
-Also, an opening that reads back only what it has itself written through the cache does not move the time.
 
 | Other mend, on paper | Why not |
 |---|---|
@@ -26,3 +25,6 @@ Also, an opening that reads back only what it has itself written through the cac
 **Cost.** A file is fetched again if it was written through the cache and is then opened to read, or if no node has read it for a day. The `open` of a file with pages asks for its times if they are not cached. Neither was timed.
 
 **Review.** A non-author compared 13 ways of using a file, in five states of the cache, with a local disk. One difference was new: a file that was written and read back through one opening never counted, however long it stayed open, so a purge could have taken it. Each hour for which a file is open for reading now counts. That hour has no test.
+
+**Second mend.** That hour was itself wrong both ways: a shorter opening's read was missed, and a longer one counted with no read. It is gone. Until its first read, the whole pages that an opening writes through the cache are dropped before the write is answered, so that read is a request. The opening that makes a file is now watched too.
+It costs a notice for each such write of a whole page or more. In `reading_back_cached_writes_moves_the_atime`, no read counted before.

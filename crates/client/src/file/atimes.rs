@@ -96,6 +96,11 @@ impl File {
         is_first
     }
 
+    /// Whether a first read is awaited, and nothing has counted in its place.
+    pub fn is_unread(&self) -> bool {
+        self.inode.awaits_read.load(Relaxed) && !self.inode.is_being_read.load(Relaxed)
+    }
+
     pub fn cached_counts(&self) -> Option<Counts> {
         self.inode.files().cached_counts(self.handle())
     }
@@ -201,11 +206,8 @@ impl Files {
 
     fn note_open_files(&self) {
         let open: Vec<_> = self.0.open.lock().values().cloned().collect();
-        // A program that reads only what it has written is never seen to read.
-        let being_read = open
-            .iter()
-            .filter_map(Weak::upgrade)
-            .filter(|inode| inode.is_being_read.load(Relaxed) || inode.awaits_read.load(Relaxed));
+        let being_read =
+            open.iter().filter_map(Weak::upgrade).filter(|inode| inode.is_being_read.load(Relaxed));
         being_read.for_each(|inode| self.note_read(inode.handle));
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! The mount sees a read only if the kernel lacks its pages. So an opening of a file with no pages counts at its first
 //! read. If the time of access is due to move, pages that nobody here has read lately are dropped for that purpose.
-//! Those of a file that is in use must stay, and there the `open` itself counts.
+//! So are those that it writes before its first read. Those of a file that is in use must stay, and there the `open`
+//! itself counts.
 
 use fuser::INodeNo;
-use rankfs_client::file::File;
+use rankfs_client::file::{Access, File};
 use rankfs_net::clock;
 use rankfs_proto::{
     Attr, Counts, Timestamp,
@@ -16,6 +17,10 @@ use super::OpenFile;
 use crate::serve::{Call, Shared};
 
 impl Call {
+    pub(super) fn moves_atime(&self, flags: i32) -> bool {
+        Access::from_flags(flags).read && flags & libc::O_NOATIME == 0 && self.mount.atimes.files
+    }
+
     /// For an opening whose reads are to count. Says whether the file's pages must be dropped.
     pub(super) async fn watch_for_reads(&self, id: INodeNo, file: &File) -> bool {
         let Shared { kernel, client, .. } = &*self.mount;

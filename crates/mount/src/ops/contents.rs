@@ -102,6 +102,11 @@ impl OpenFile {
         flags
     }
 
+    /// Whether the kernel's pages or size matter to it, and can be out of date.
+    pub(super) fn is_renewed_by_locks(&self) -> bool {
+        !self.is_sealed && (self.access.read || self.flags & libc::O_APPEND == 0)
+    }
+
     /// Whether it can have a mapping whose stores go to the file.
     pub(super) fn may_store(&self) -> bool {
         self.access.read && self.access.write
@@ -120,6 +125,9 @@ impl Call {
                 }
                 if self.mount.kernel.has_readers(id) {
                     attr.core.anticipate_size(self.pages(id).size_to_set(self.pid, attr.core.size).await);
+                }
+                if self.moves_atime(flags) {
+                    file.await_first_read();
                 }
                 let open = OpenFile::new(&self, file, flags);
                 Ok((Found::new(dir, name, attr), open))
@@ -155,7 +163,7 @@ impl Call {
             return Err(Errno::Stale);
         }
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        let moves_atime = access.read && flags & libc::O_NOATIME == 0 && self.mount.atimes.files;
+        let moves_atime = self.moves_atime(flags);
         let pages_hide_reads = moves_atime && self.watch_for_reads(id, &file).await;
         let mut open = OpenFile::new(&self, file, flags);
         if access.execute {
@@ -163,6 +171,9 @@ impl Call {
             open.program = self.mount.kernel.begin_program(id, program).await?;
         }
         open.pages = self.pages(id).open(flags, self.pid, open.program.is_some() || pages_hide_reads).await?;
+        if !access.read {
+            self.pages(id).rule_out_ends_before(core.size).await;
+        }
         if moves_atime {
             self.count_unseen_reads(&open);
         }

@@ -53,7 +53,6 @@ pub(super) struct Locking {
     pub closers: Mutex<Closers>,
     pub memory: MemoryUse,
     pub job: JobWatch,
-    pub is_readable: bool,
     pub(super) is_writable: bool,
     /// Who opened it, if it can have a mapping that writes.
     mapper: Option<Process>,
@@ -69,7 +68,6 @@ impl Locking {
             closers: Mutex::default(),
             memory: MemoryUse::default(),
             job: JobWatch::default(),
-            is_readable: access.read,
             is_writable: access.write,
             mapper: (access.read && access.write).then(|| opener.process()),
             is_renewed_aside: AtomicBool::new(false),
@@ -214,7 +212,7 @@ impl Call {
     pub(super) async fn refresh_others(&self, locked: INodeNo, holders: &[Process]) {
         let mount = &self.mount;
         let read_by =
-            |uid| mount.open_files.one_of_each(Group::Readers(uid, 0)..=Group::Readers(uid, u64::MAX));
+            |uid| mount.open_files.one_of_each(Group::Renewed(uid, 0)..=Group::Renewed(uid, u64::MAX));
         let mut files: Vec<_> = self.lenders().flat_map(read_by).filter(|open| open.id != locked).collect();
         files.sort_unstable_by_key(|open| open.id);
         files.dedup_by_key(|open| open.id);
@@ -224,7 +222,7 @@ impl Call {
         let has_strangers_stores = |it: &Renewal| {
             mount.kernel.may_have_stores(it.open.id)
                 && !self
-                    .readers_of(it.open.id)
+                    .renewed_openings_of(it.open.id)
                     .iter()
                     .any(|open| open.locking.was_opened_to_store_by(holders))
         };
@@ -248,14 +246,16 @@ impl Call {
         [0].into_iter().chain(Some(self.caller.uid).filter(|&uid| uid != 0))
     }
 
-    fn readers_of(&self, id: INodeNo) -> Vec<Arc<OpenFile>> {
-        self.lenders().flat_map(|uid| self.mount.open_files.all_in(Group::Readers(uid, id.0))).collect()
+    fn renewed_openings_of(&self, id: INodeNo) -> Vec<Arc<OpenFile>> {
+        self.lenders().flat_map(|uid| self.mount.open_files.all_in(Group::Renewed(uid, id.0))).collect()
     }
 
     fn renewal(&self, renewed: Arc<OpenFile>) -> Renewal {
         let (call, open) = (self.clone(), renewed.clone());
         let work = async move {
-            if call.pages(open.id).renew(call.pid).await.is_err() {
+            if !call.mount.kernel.has_readers(open.id) {
+                _ = call.pages(open.id).rule_out_old_ends().await;
+            } else if call.pages(open.id).renew(call.pid).await.is_err() {
                 _ = call.mount.kernel.drop_all_pages(open.id).await;
             }
         };

@@ -19,8 +19,8 @@ pub(super) enum Group {
     File(Ino),
     /// Those that one job has opened to write.
     Writers(Ino, Job),
-    /// One user's openings that can read an unsealed file, by that user and the file's node id.
-    Readers(u32, u64),
+    /// One user's openings that a lock's grant must renew, by that user and the file's node id.
+    Renewed(u32, u64),
     /// Those that can have a mapping that writes, by the file's node id.
     Mappers(u64),
 }
@@ -80,11 +80,11 @@ fn key(group: Group, open: &OpenFile) -> (Group, usize) {
 
 /// Those that it is put in when it is opened.
 fn first_groups(open: &OpenFile) -> impl Iterator<Item = Group> {
-    let OpenFile { file, id, locking, is_sealed, .. } = open;
+    let OpenFile { file, id, locking, .. } = open;
     let groups = [
         Some(Group::File(file.handle().ino)),
         file.opener().job().filter(|_| locking.is_writable).map(|job| Group::Writers(file.handle().ino, job)),
-        (locking.is_readable && !is_sealed).then_some(Group::Readers(locking.opener_uid, id.0)),
+        open.is_renewed_by_locks().then_some(Group::Renewed(locking.opener_uid, id.0)),
         open.may_store().then_some(Group::Mappers(id.0)),
     ];
     groups.into_iter().flatten()

@@ -81,7 +81,11 @@ impl Call {
                 pages.write(self.pid, (offset, &data), true, taking).await
             }
             written => written,
+        }?;
+        if how.is_cached && open.file.is_unread() {
+            pages.drop_written(offset..offset + data.len() as u64).await;
         }
+        Ok(())
     }
 
     async fn take_part(&self, open: &Arc<OpenFile>, offset: u64, how: How, data: Bytes) -> Result<Placement> {

@@ -83,6 +83,8 @@ pub(super) struct State {
     readers: u32,
     /// Those of them that write through the cache.
     cached_writers: u32,
+    /// The openings that can write and lack `O_APPEND`.
+    placing_writers: u32,
     may_have_pages: bool,
     /// The lowest offset from which a page may have zeros that stand for no bytes.
     padding: Option<u64>,
@@ -182,6 +184,9 @@ impl Pages {
         }
         guards.push(self.count(|state| &mut state.openings));
         guards.push(self.guard(Pages::release_lease_when_idle));
+        if access.write && flags & libc::O_APPEND == 0 {
+            guards.push(self.count(|state| &mut state.placing_writers));
+        }
         if access.read && access.write {
             let is_first = self.kernel().begin_keeping_originals(self.id);
             self.with(|state| state.lease.is_spoilt |= is_first && state.may_have_pages);
@@ -237,6 +242,7 @@ impl Pages {
             .await;
         }
         self.show_seen(thread, size).await;
+        self.rule_out_ends_before(size.size).await;
         *last_done = number;
         Ok(())
     }
@@ -301,6 +307,7 @@ impl State {
             openings: 0,
             readers: 0,
             cached_writers: 0,
+            placing_writers: 0,
             may_have_pages: false,
             padding: None,
             is_padding_stale: false,

@@ -155,9 +155,30 @@ impl Pages {
         }
     }
 
-    /// For a write that is being refused. If that is repeated, its offset shows whether it is an append.
+    /// What a lock renews of a file that has no readers.
+    pub async fn rule_out_old_ends(&self) -> Result<()> {
+        self.rule_out_ends_before(self.true_size().await?).await;
+        Ok(())
+    }
+
+    /// For an `open` or a lock. Afterwards no write within this size is taken for an append.
+    ///
+    /// A notice would not do: an append may have picked its offset just before. Only a request under the file's lock shows that
+    /// none is on its way, so the helper makes one.
+    pub async fn rule_out_ends_before(&self, size: u64) {
+        if self.with(|state| state.placing_writers > 0 && state.size.least_at_lock < size) {
+            _ = timeout(PATIENCE_UNDER_A_LOCK, self.kernel().helper.outwait(self.id)).await;
+        }
+    }
+
+    /// For a request that has the file's lock. The offset of the next write shows whether that is an append.
     pub async fn grow_for_the_next_write(&self) -> Result<()> {
         let size = self.true_size().await?;
+        self.with(|state| {
+            if state.readers == 0 {
+                state.size.begin_watching();
+            }
+        });
         self.extend_under_lock(size).await;
         self.raise_to(size, true).await;
         self.with(|state| state.size.least_at_lock = state.size.least);
@@ -167,10 +188,8 @@ impl Pages {
     /// For a request that has the file's lock, and is no write. Brings the kernel up to the file's size.
     pub(super) async fn grow_under_lock(&self) -> Result<()> {
         self.with(|state| state.size.finish());
-        if self.with(|state| state.readers > 0) {
-            let size = self.true_size().await?;
-            self.extend_under_lock(size).await;
-            self.raise_to(size, true).await;
+        if self.with(|state| state.readers > 0 || state.placing_writers > 0) {
+            self.grow_for_the_next_write().await?;
         }
         Ok(())
     }

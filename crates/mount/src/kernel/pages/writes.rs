@@ -135,6 +135,13 @@ impl Pages {
         Ok(())
     }
 
+    /// For a write through the cache that has yet to be answered, so that reading its bytes takes a request. The kernel has
+    /// made only those pages usable that it has written whole.
+    pub async fn drop_written(&self, range: Range<u64>) {
+        let _in_cache = self.begin_cached_write(&range);
+        self.sweep(range.start.next_multiple_of(page_bytes())..range.end - range.end % page_bytes()).await;
+    }
+
     fn begin_cached_write(&self, range: &Range<u64>) -> Guard {
         let last_page = whole_pages(range.end.saturating_sub(1)..range.end);
         let may_be_locked = range.start > last_page.start || range.end < last_page.end;
