@@ -186,6 +186,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 217 [Early votes, and why a popular file's link still takes two commits](217-early-votes.md)
 - 218 [The balancer acts only for a rank that is short of time](218-balancing-only-when-short.md)
 - 220 [Lending directories to the kernel](220-lending-directories-to-the-kernel.md)
+- 250 [A second defence for loans](250-a-second-defence-for-loans.md)
 - 230 [Racks](230-racks.md)
 - 231 [Judging servers by their service](231-judging-by-service.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
@@ -508,6 +509,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C420 | [A snapshot's program and the present file give each other ETXTBSY](bug-C420-a-snapshots-program-is-busy.md) | mended |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |
 | C441 | [Each step of a path takes up to three trips](220-lending-directories-to-the-kernel.md) | partly mended |
+| C500 | [A walk that begins with no request sees old directories for good](bug-C500-a-walk-begins-with-no-request.md) | **partly mended** |
+| C502 | [A walk waits for the recall of thousands of names](bug-C502-a-walk-waits-for-many-recalls.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -728,6 +731,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H331 | [Long access lists fill a mount's memory](bug-H331-long-lists-fill-a-mounts-memory.md) | mended |
 | H360 | [A second import opens a user's directory to another](bug-H360-a-second-import-gives-a-directory-away.md) | mended |
 | H420 | [A user's write by io_uring keeps a set-uid bit, if root opened the file](bug-H420-io-uring-keeps-set-uid.md) | mended |
+| H501 | [A capability leads through a closed directory whose names are lent](bug-H501-a-capability-passes-lent-names.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |

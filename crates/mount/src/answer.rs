@@ -113,14 +113,14 @@ impl Answer<Attr> for ReplyAttr {
     }
 }
 
-/// With whether they are lent.
-impl Answer<(Option<Attr>, bool)> for ReplyAttr {
-    fn answer(self, mount: &Shared, (attr, is_lent): (Option<Attr>, bool)) {
+/// With the time for which they are lent.
+impl Answer<(Option<Attr>, Option<Duration>)> for ReplyAttr {
+    fn answer(self, _: &Shared, (attr, term): (Option<Attr>, Option<Duration>)) {
         match attr {
-            Some(Attr { handle, core, counts }) if is_lent => {
-                self.attr(&FOR_GOOD, &convert::file_attr(convert::shown(handle.ino), &core, &counts))
-            }
-            Some(attr) => self.answer(mount, attr),
+            Some(Attr { handle, core, counts }) => self.attr(
+                &term.unwrap_or(NO_CACHING),
+                &convert::file_attr(convert::shown(handle.ino), &core, &counts),
+            ),
             None => self.error(fuser::Errno::ESTALE),
         }
     }

@@ -104,7 +104,7 @@ impl Mount {
         let is_read_only = options.is_read_only() || writing == Err(Errno::ReadOnly);
         client.prove_data_pool(!is_read_only).await.map_err(Error::DataPool)?;
         let guards_access = options.kernel_checks_permissions()
-            && !((is_read_only || options.lend_sealed) && root_reads_all)
+            && !(is_read_only && root_reads_all)
             && process::can_see_every_check();
         let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
         let shared = Arc::new(Shared::new(client, root, path.to_owned(), options, sealed));

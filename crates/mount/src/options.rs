@@ -35,17 +35,6 @@ pub struct Options {
     pub follow_callers: bool,
     /// Lets the kernel keep busy directories, if it checks permissions and the mount can see its callers' system calls.
     lend: bool,
-    // Off by default. A start of Snakemake then takes 25,000 trips in place of 43,000.
-    // It is off because a program can reopen a
-    // listed directory through `/proc/self/fd` with `O_PATH`, or bind it from there, and the mount hears nothing of that. Calls
-    // through what it gets can then see old directories. Turn it on where no program does so. See journal 220.
-    /// Also lends the attributes of directories that `opendir` has opened, once they are closed.
-    pub lend_listed: bool,
-    // Off by default. It saves up to two trips for each step of a path in a sealed tree, and one for each `stat`.
-    // It is off because `access` then tells root and a sealed file's owner that
-    // they may write, which `open` refuses. Turn it on if other users run the sealed software. See journals 220 and bug-C30.
-    /// Lets the kernel keep the attributes of all that is in a sealed tree.
-    pub lend_sealed: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,
     // `nodefault_permissions` is off by default. It saves a trip for each step of a path: in a user's own tree,
@@ -76,8 +65,6 @@ impl Options {
             sealed: false,
             follow_callers: true,
             lend: true,
-            lend_listed: false,
-            lend_sealed: false,
             snapshot: None,
             default_permissions: None,
             acl: true,
@@ -95,8 +82,6 @@ impl Options {
                 self.default_permissions = Some(option == "default_permissions")
             }
             ("lend" | "nolend", "") => self.lend = option == "lend",
-            ("lend_listed", "") => self.lend_listed = true,
-            ("lend_sealed", "") => self.lend_sealed = true,
             ("acl" | "noacl", "") => self.acl = option == "acl",
             ("diratime" | "nodiratime", "") => self.nodiratime = option == "nodiratime",
             ("sealed", "") => self.sealed = true,

@@ -4,6 +4,7 @@
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are never read by a thread that the mount cannot do without.
 
+mod directories;
 mod family;
 mod paths;
 mod purposes;
@@ -20,9 +21,11 @@ use std::{
 
 use nix::unistd::getpgid;
 use rankfs_proto::{Caller, Core, Kind};
+use rustix::thread::{CapabilitySet, capabilities};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
+    directories::working_directories,
     family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, threads, uses_of},
     paths::{may_be_renaming_to, names_a_directory, unmounts},
     purposes::{Purpose, Purposes, has_left},
@@ -64,6 +67,15 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
         groups: ids("Groups:").collect(),
         can_change: permitted & CAP_SETGID != 0,
         capabilities: u64::from_str_radix(field(status, "CapEff:"), 16).unwrap_or(0),
+    })
+}
+
+/// Whether the kernel may let the thread through a directory whatever its mode.
+pub fn may_override_modes(pid: u32) -> bool {
+    let sets = rustix::thread::Pid::from_raw(pid as i32).and_then(|pid| capabilities(Some(pid)).ok());
+    // `access` can go by those that are only permitted.
+    sets.is_none_or(|sets| {
+        sets.permitted.intersects(CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH)
     })
 }
 

@@ -67,6 +67,7 @@ pub struct Shared {
     pub kernel_checks_permissions: bool,
     /// And those checks go by access control lists.
     pub kernel_checks_acls: bool,
+    pub is_root_squashed: bool,
     pub open_files: OpenFiles,
     pub open_directories: Handles<OpenDirectory>,
     pub listing_shares: ListingShares,
@@ -129,9 +130,8 @@ impl Shared {
         let (files, kernel) = (Files::new(client.clone()), Arc::new(Kernel::new(root, mount_point)));
         let is_root_squashed = client.may(&Caller::root(), READ, &Core::new(Kind::File, 0)).is_err();
         Shared {
-            loans: options
-                .lends()
-                .then(|| Loans::new(client.clone(), kernel.clone(), is_root_squashed, options.lend_listed)),
+            loans: options.lends().then(|| Loans::new(client.clone(), kernel.clone())),
+            is_root_squashed,
             page_cache: PageCache::new(kernel.clone(), client.clone(), files.clone()),
             files,
             client,

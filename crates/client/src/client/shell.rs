@@ -59,6 +59,7 @@ pub(super) struct Shell {
     /// Wakes those who wait for each lock.
     pub lock_calls: FxHashMap<(Ino, FileLock), Arc<Notify>>,
     page_news: Option<mpsc::UnboundedSender<PageNews>>,
+    pub shut_gate: Box<dyn Fn(Ino) + Send>,
 }
 
 impl Shell {
@@ -84,6 +85,7 @@ impl Shell {
             lock_news: None,
             lock_calls: FxHashMap::default(),
             page_news: None,
+            shut_gate: Box::new(drop),
         }
     }
 
@@ -221,6 +223,9 @@ impl Machine for Shell {
         }
         while let Some(news) = self.machine.next_page_news() {
             self.page_news.iter().for_each(|listener| _ = listener.send(news));
+        }
+        while let Some(dir) = self.machine.next_gate_to_shut() {
+            (self.shut_gate)(dir);
         }
         if let Some(mapped) = self.mapped.take_if(|_| !self.machine.map().ranks.is_empty()) {
             _ = mapped.send(());

@@ -1,9 +1,17 @@
 //! What the owner has lent on from the cache to somebody who uses it with no call of ours, as a mount does to its kernel.
 //!
-//! No rank knows of a loan, and no revoke waits for one. Instead the owner must [review](ClientMachine::review_loans) them
-//! within each of its borrower's calls, before any is used. A loan that survives a review is as good as a cache hit at that instant.
+//! No rank knows of a loan. The owner keeps them true in two ways.
+//!
+//! - It [reviews](ClientMachine::review_loans) them within each of its borrower's calls, before any is used. A loan that survives
+//!   a review is as good as a cache hit at that instant.
+//! - For a call that it does not hear of, a directory's attributes are the *gate* to themselves and to the names in it. The owner
+//!   opens a gate only [until](Review::until) a lease ends, and [shuts](ClientMachine::next_gate_to_shut) it before any rank hears
+//!   that the cache has let go.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankfs_proto::{Attr, Handle, Ino, Instant, Name, RankId, Resource, probe::Breach, time::CACHE_LEASE};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -30,10 +38,11 @@ pub enum LoanKey {
     NameOf(Ino),
 }
 
-#[derive(Default)]
 pub struct Review {
     /// These have ended, and must not be used again. They may still be true.
     pub ended: Vec<LoanKey>,
+    /// When the first lease ends on which the others rest.
+    pub until: Instant,
     /// A lease is to be renewed, so the machine needs a poll.
     pub needs_poll: bool,
 }
@@ -44,6 +53,9 @@ pub(super) struct Loans {
     all: FxHashMap<LoanKey, (Loan, [RankId; 2])>,
     by_resource: FxHashMap<Resource, FxHashSet<LoanKey>>,
     lessors: BTreeMap<RankId, Lessor>,
+    /// Since the last review.
+    ended: Vec<LoanKey>,
+    gates_to_shut: BTreeSet<Ino>,
 }
 
 struct Lessor {
@@ -58,6 +70,14 @@ impl Loan {
         match self {
             Loan::Attributes(attr) => LoanKey::Attributes(attr.handle.ino),
             Loan::Name { step, .. } => LoanKey::NameOf(step.entry.handle.ino),
+        }
+    }
+
+    /// The directory whose attributes the borrower needs, to use this loan.
+    pub fn gate(&self) -> Ino {
+        match self {
+            Loan::Attributes(attr) => attr.handle.ino,
+            Loan::Name { dir, .. } => dir.ino,
         }
     }
 
@@ -109,7 +129,7 @@ impl ClientMachine {
             })
         };
         let [Some(first), Some(second)] = [0, 1].map(lessor_of) else { return false };
-        let Loans { all, by_resource, lessors } = &mut self.loans;
+        let Loans { all, by_resource, lessors, .. } = &mut self.loans;
         for session in [first, second] {
             let new = Lessor { session, last_lent_at: now, renewed: Instant(0) };
             lessors.entry(session.rank).or_insert(new).last_lent_at = now;
@@ -132,16 +152,41 @@ impl ClientMachine {
 
     /// Ends the loans that the cache no longer vouches for. `now` must have been read after the borrower's call began.
     pub fn review_loans(&mut self, now: Instant) -> Review {
-        let (mut review, has_stopped) = (Review::default(), self.check_nothing_lost().is_err());
-        let Loans { all, by_resource, lessors } = &mut self.loans;
+        self.end_unfounded_loans(now);
+        let (mut until, mut needs_poll) = (Instant::NEVER, false);
+        for (rank, lessor) in &mut self.loans.lessors {
+            let session =
+                self.sessions.get_mut(rank).expect("a lessor with no session has just been dropped");
+            let end = session.cache.lease_end();
+            until = until.min(end);
+            if now + CACHE_LEASE / 2 > end && lessor.renewed != end && now < lessor.last_lent_at + RENEWED_FOR
+            {
+                (lessor.renewed, session.loans_want_renewal, needs_poll) = (end, true, true);
+                self.env.wake_by(now);
+            }
+        }
+        Review { ended: std::mem::take(&mut self.loans.ended), until, needs_poll }
+    }
+
+    /// The owner must take all of these after each poll, and shut them before it sends that turn's messages.
+    pub fn next_gate_to_shut(&mut self) -> Option<Ino> {
+        self.loans.gates_to_shut.pop_first()
+    }
+
+    pub(super) fn end_unfounded_loans(&mut self, now: Instant) {
+        let (mut ended, has_stopped) = (Vec::new(), self.check_nothing_lost().is_err());
+        let Loans { all, by_resource, lessors, .. } = &mut self.loans;
         lessors.retain(|rank, lessor| {
             let of_this_rank =
                 || all.iter().filter(|(_, (_, ranks))| ranks.contains(rank)).map(|(&key, _)| key);
-            let session = self.sessions.get_mut(rank).filter(|it| it.id == lessor.session && !has_stopped);
+            let session = self
+                .sessions
+                .get_mut(rank)
+                .filter(|it| it.id == lessor.session && !it.leaving && !has_stopped);
             let Some(session) =
                 session.filter(|it| it.cache.has_lease(now) || Breach::EndlessLoans.planted())
             else {
-                review.ended.extend(of_this_rank());
+                ended.extend(of_this_rank());
                 return false;
             };
             let suspects: Vec<_> = match session.cache.take_losses() {
@@ -149,21 +194,24 @@ impl ClientMachine {
                 Some(lost) => lost.iter().filter_map(|it| by_resource.get(it)).flatten().copied().collect(),
                 None => of_this_rank().collect(),
             };
-            review.ended.extend(suspects.into_iter().filter(|key| {
+            ended.extend(suspects.into_iter().filter(|key| {
                 let (loan, ranks) = &all[key];
                 (0..2).any(|part| ranks[part] == *rank && !loan.has_part_in(part, &mut session.cache))
             }));
-            let end = session.cache.lease_end();
-            if now + CACHE_LEASE / 4 > end && lessor.renewed != end && now < lessor.last_lent_at + RENEWED_FOR
-            {
-                (lessor.renewed, session.loans_want_renewal, review.needs_poll) = (end, true, true);
-                self.env.wake_by(now);
+            // The borrower may have started its clock late.
+            if now < session.cache.lease_end() {
+                self.env.wake_by(session.cache.lease_end());
             }
             true
         });
-        review.ended.sort_unstable();
-        review.ended.dedup();
-        review.ended.iter().for_each(|&key| self.end_loan(key));
-        review
+        ended.sort_unstable();
+        ended.dedup();
+        for key in ended {
+            if !Breach::OpenGates.planted() {
+                self.loans.gates_to_shut.insert(self.loans.all[&key].0.gate());
+            }
+            self.loans.ended.push(key);
+            self.end_loan(key);
+        }
     }
 }

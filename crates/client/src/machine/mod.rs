@@ -613,6 +613,7 @@ impl Machine for ClientMachine {
         self.finish_syncs();
         self.leave_if_stopped();
         self.go_on_closing();
+        self.end_unfounded_loans(now.instant);
         out.append(&mut self.env.out);
         self.env.wake
     }

@@ -140,6 +140,10 @@ impl Directories {
         }
     }
 
+    pub fn is_open(&self, ino: Ino) -> bool {
+        self.openings.contains_key(&ino)
+    }
+
     /// The directories that the kernel has above the open ones.
     pub fn above_openings(&self) -> FxHashSet<Ino> {
         let (mut passed, mut above) = (FxHashSet::default(), FxHashSet::default());

@@ -92,7 +92,9 @@ pub struct Kernel {
     /// When a check last gave up waiting for a directory's own rank.
     waited_in_vain_at: Mutex<Option<Instant>>,
     cannot_forget: CannotForget,
-    binds: Arc<unlinked::Binds>,
+    /// The names of what is bound from this mount.
+    binds: Arc<unlinked::Search<Vec<u8>>>,
+    working_directories: Arc<unlinked::Search<u64>>,
     helper: Helper,
     originals: Arc<Mutex<Originals>>,
     notifier: OnceLock<Notifier>,
@@ -160,6 +162,7 @@ impl Kernel {
             obstacles: Obstacles::default(),
             cannot_forget: CannotForget::default(),
             binds: Arc::default(),
+            working_directories: Arc::default(),
             helper: Helper::new(mount_point),
             originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
             notifier: OnceLock::new(),

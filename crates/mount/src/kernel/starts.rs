@@ -13,16 +13,13 @@ pub(super) struct Start {
     pub is_one: bool,
     /// Each directory in it may be one.
     are_children: bool,
-    /// Open descriptors that count only until they are closed.
-    listings: u32,
 }
 
 impl Kernel {
     pub fn is_start(&self, id: INodeNo) -> bool {
-        let parent = self.inodes.with(id, |known| {
-            (!known.start.is_one && known.start.listings == 0 && id != INodeNo::ROOT)
-                .then_some(known.found_as.0)
-        });
+        let parent = self
+            .inodes
+            .with(id, |known| (!known.start.is_one && id != INodeNo::ROOT).then_some(known.found_as.0));
         !parent.is_some_and(|parent| self.inodes.with(parent, |known| !known.start.are_children))
     }
 
@@ -45,10 +42,14 @@ impl Kernel {
         self.note_start(parent);
     }
 
-    pub fn count_listings(&self, id: INodeNo, change: i32) {
-        self.inodes
-            .with(id, |known| known.start.listings = known.start.listings.saturating_add_signed(change));
-        self.take_attributes_back(id);
+    /// Its descriptor can be opened again through `/proc`, with no request. A container's runtime also mounts on one in that
+    /// way, though not on that of an `opendir`, and `..` then leads to the parent.
+    pub fn note_opened_start(&self, id: INodeNo, flags: i32) {
+        const AS_BY_OPENDIR: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
+        self.note_start(id);
+        if flags & AS_BY_OPENDIR != AS_BY_OPENDIR {
+            self.position(id).inspect(|position| self.note_start(position.parent));
+        }
     }
 
     /// Says whether a directory's attributes may be lent, and if so takes it that they are.

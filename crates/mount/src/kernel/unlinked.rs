@@ -9,6 +9,7 @@
 //! If this mount has removed the file, that does not wait for a census.
 
 use std::{
+    hash::Hash,
     mem,
     sync::{
         Arc,
@@ -24,8 +25,8 @@ use rankfs_proto::{Counts, Ino, Kind};
 use rustc_hash::FxHashSet;
 use tokio::{sync::Semaphore, time::sleep};
 
-use super::{Kernel, helper, links::with_spare_link};
-use crate::mount_points;
+use super::{Kernel, helper, inodes::Known, links::with_spare_link};
+use crate::{convert, mount_points, process};
 
 /// Each takes a thread of the helper's.
 const LOOK_UPS_FOR_A_CENSUS: usize = 256;
@@ -37,11 +38,11 @@ const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct CannotForget(Arc<AtomicBool>);
 
-/// Such a kernel's inodes are kept only if a bind mount has their name.
+/// A look at all processes, which takes too long for a census to wait for it.
 #[derive(Default)]
-pub(super) struct Binds {
-    /// When the last search that has ended began, and the names that it found.
-    found: Mutex<(Option<Instant>, FxHashSet<Vec<u8>>)>,
+pub(super) struct Search<T> {
+    /// When the last that has ended began, and what it found.
+    found: Mutex<(Option<Instant>, FxHashSet<T>)>,
     is_searching: AtomicBool,
 }
 
@@ -89,11 +90,21 @@ impl Kernel {
 
     /// Those of these unlinked inodes that must stay for now.
     ///
-    /// Nothing can be done with a removed directory. But only those above an open one show that it is inside a credential's path.
+    /// A removed directory that is in use is needed only for its extended attributes, since the mount remembers the others.
+    /// And only those above an open one show that it is inside a credential's path.
     pub fn unlinked_in_use(&self, unlinked: impl Iterator<Item = Ino>) -> Vec<Ino> {
         let above_openings = self.inodes.directories.lock().above_openings();
         let (directories, others): (Vec<_>, Vec<_>) = unlinked.partition(|ino| above_openings.contains(ino));
-        [directories, self.unlinked_files_in_use(others.into_iter())].concat()
+        let has_xattrs = |&ino: &Ino| self.directory(self.id(ino)).is_some_and(|attr| attr.core.has_xattrs);
+        let (open, closed) = others
+            .iter()
+            .copied()
+            .filter(has_xattrs)
+            .partition(|&ino| self.inodes.directories.lock().is_open(ino));
+        let number = |known: &Known| convert::shown(known.attr.handle.ino).0;
+        let entered =
+            self.found_among(closed, &self.working_directories, process::working_directories, number);
+        [directories, open, entered, self.unlinked_files_in_use(others.into_iter())].concat()
     }
 
     fn unlinked_files_in_use(&self, unlinked: impl Iterator<Item = Ino>) -> Vec<Ino> {
@@ -105,7 +116,10 @@ impl Kernel {
         };
         let known: Vec<_> = unlinked.filter(is_known).collect();
         if cannot_forget.load(Relaxed) {
-            return self.bound_among(known);
+            // Such a kernel's inodes are kept only if a bind mount has their name.
+            return self.found_among(known, &self.binds, mount_points::bound_names, |known| {
+                known.found_as.1.to_vec()
+            });
         }
         let ids: Vec<_> = known.iter().map(|&ino| self.id(ino)).collect();
         let has_stayed = |&&id: &&INodeNo| {
@@ -124,21 +138,26 @@ impl Kernel {
         known
     }
 
-    /// Each counts as bound until a search that began after its first census has ended.
-    fn bound_among(&self, mut unlinked: Vec<Ino>) -> Vec<Ino> {
-        let (now, (began, names)) = (Instant::now(), self.binds.found.lock().clone());
+    /// Each counts as found until a search that began after its first census has ended.
+    fn found_among<T: Clone + Eq + Hash + Send + 'static>(
+        &self,
+        mut unlinked: Vec<Ino>,
+        search: &Arc<Search<T>>,
+        look: fn(&str) -> FxHashSet<T>,
+        key: impl Fn(&Known) -> T,
+    ) -> Vec<Ino> {
+        let (now, (began, found)) = (Instant::now(), search.found.lock().clone());
         unlinked.retain(|&ino| {
             self.inodes.with(self.id(ino), |known| {
-                began < Some(*known.links.first_census.get_or_insert(now))
-                    || names.contains(&*known.found_as.1)
+                began < Some(*known.links.first_census.get_or_insert(now)) || found.contains(&key(known))
             })
         });
-        if !unlinked.is_empty() && !self.binds.is_searching.swap(true, Relaxed) {
-            let (binds, device) = (self.binds.clone(), self.device().to_owned());
+        if !unlinked.is_empty() && !search.is_searching.swap(true, Relaxed) {
+            let (search, device) = (search.clone(), self.device().to_owned());
             crate::readers::spawn_blocking(move || {
-                let names = mount_points::bound_names(&device);
-                *binds.found.lock() = (Some(now), names);
-                binds.is_searching.store(false, Relaxed);
+                let found = look(&device);
+                *search.found.lock() = (Some(now), found);
+                search.is_searching.store(false, Relaxed);
             });
         }
         unlinked

@@ -1,16 +1,20 @@
 //! Lends busy directories' names and attributes to the kernel, which then walks through them with no trip.
 //!
-//! A loan has no timeout, since the kernel would measure that by a clock that lags after a pause. It rests on one rule
-//! instead: **every walk begins with a request, and that is answered only once no loan is out of date.** So a mount that is
-//! stopped or cut off shows nothing old, and no other node waits for a loan.
+//! The kernel measures a timeout by a clock that lags after the machine has been paused. So loans rest on another rule:
+//! **a walk begins with a request, and that is answered only once no loan is out of date.** A mount that is stopped or cut off
+//! then shows nothing old, and no other node waits for a loan.
 //!
 //! - A walk begins with a check of its first directory, a *start*. That is a request, because no start's attributes are lent.
-//!   [`walks`] looks at each caller's system call, and so sees every start come about.
+//!   [`walks`] looks at each caller's system call, and so sees starts come about.
 //! - The client's machine says which loans have ended. The [`book`] takes attributes back at once, by a notice.
 //! - A name that has ended is *in doubt*. Its directory's attributes are taken back, and a check of that directory waits until
 //!   the cache vouches for the name again, or until its [`recall`].
 //!
-//! Files, symbolic links and absent names are never lent. See journal 220.
+//! A program that tries can still make a start with no request at all: it mounts something on a descriptor, leaves that by `..`,
+//! and does the same again. So there is a second defence. Attributes are lent only for a short term, which ends before the
+//! leases of the names behind them, and they are taken back before a revoke is answered.
+//!
+//! Files, symbolic links and absent names are never lent. See journals 220 and 250.
 
 mod book;
 mod recall;
@@ -34,10 +38,6 @@ pub struct Loans {
     kernel: Arc<Kernel>,
     book: Mutex<Book>,
     purposes: Purposes,
-    /// The kernel would let root through any directory whose name is lent.
-    is_root_squashed: bool,
-    /// See [`Options::lend_listed`](crate::Options::lend_listed).
-    lends_listed: bool,
     errand: Mutex<Option<Errand>>,
     /// For one errand at a time.
     turn: tokio::sync::Mutex<()>,
@@ -45,18 +45,14 @@ pub struct Loans {
 }
 
 impl Loans {
-    pub fn new(
-        client: Client,
-        kernel: Arc<Kernel>,
-        is_root_squashed: bool,
-        lends_listed: bool,
-    ) -> Arc<Loans> {
+    pub fn new(client: Client, kernel: Arc<Kernel>) -> Arc<Loans> {
+        let borrower = Arc::downgrade(&kernel);
+        // The book hears of it at its next review.
+        client.shut_gates_by(move |dir| _ = borrower.upgrade().map(|it| it.drop_pending_answers(it.id(dir))));
         Arc::new(Loans {
             book: Mutex::new(Book::new(client, kernel.clone())),
             kernel,
             purposes: Purposes::new(),
-            is_root_squashed,
-            lends_listed,
             errand: Mutex::default(),
             turn: tokio::sync::Mutex::default(),
             recalled: Notify::new(),
@@ -84,7 +80,7 @@ impl Loans {
     ) {
         let mut book = self.reviewed();
         book.note_request(thread);
-        if let Some(old) = book.name_to_make_room() {
+        if let Some(old) = book.name_to_make_room(id, place.0) {
             self.begin_recall(&mut book, old);
         }
         if book.lend_name(thread, place, id, step) {
@@ -96,17 +92,26 @@ impl Loans {
         }
     }
 
-    /// The last thing before any answer with a directory's attributes. Says whether the kernel may keep them.
-    pub async fn end_check(self: &Arc<Self>, thread: u32, id: INodeNo, lendable: Option<&Attr>) -> bool {
+    /// The last thing before any answer with a directory's attributes. Says for how long the kernel may keep them.
+    pub async fn end_check(
+        self: &Arc<Self>,
+        thread: u32,
+        id: INodeNo,
+        attr: &Attr,
+        is_lendable: bool,
+    ) -> Option<Duration> {
         let mut has_asked = false;
         loop {
             let recalled = self.recalled.notified();
             let asking = {
                 let mut book = self.reviewed();
                 book.note_request(thread);
+                if book.must_refuse_a_walk(&attr.core) {
+                    book.doubt_names_in(id);
+                }
                 let in_doubt = book.settle_names_in(id);
                 if in_doubt.is_empty() {
-                    return lendable.is_some_and(|attr| book.lend_attributes(id, attr));
+                    return is_lendable.then(|| book.lend_attributes(id, attr))?;
                 }
                 if has_asked {
                     in_doubt.iter().for_each(|&name| self.begin_recall(&mut book, name));
@@ -120,7 +125,7 @@ impl Loans {
             }
             // Any other check is followed by no look-up, or comes after a walk's. It may hold a lock that the recall needs.
             if crate::process::stack(thread).await.is_some_and(|stack| !stack.walks()) {
-                return false;
+                return None;
             }
             recalled.await;
         }
@@ -129,17 +134,5 @@ impl Loans {
     /// Whether all the names above a directory are lent, which shows that it is still where the kernel has it.
     pub fn vouches_for_way_to(&self, id: INodeNo) -> bool {
         self.reviewed().has_names_above(id)
-    }
-
-    /// For an `opendir`. Says whether [`Kernel::count_listings`] has counted it.
-    pub fn note_opening(&self, id: INodeNo, flags: i32) -> bool {
-        const AS_BY_OPENDIR: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
-        let is_brief = self.lends_listed && flags & AS_BY_OPENDIR == AS_BY_OPENDIR;
-        if is_brief {
-            self.kernel.count_listings(id, 1)
-        } else {
-            self.kernel.note_start(id)
-        }
-        is_brief
     }
 }

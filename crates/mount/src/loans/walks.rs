@@ -3,11 +3,14 @@
 //! One that may make a new start must be seen to its end. So at each of its checks, the attributes of all directories that
 //! are one step away are taken back, which makes its next check a request too. A rename or an `rmdir` must look its names
 //! up, because the workarounds in [`kernel`](crate::kernel) go by what those look-ups found.
+//!
+//! So must a *privileged* caller, in any directory that is closed to it. That is one whom the kernel lets through any directory
+//! and the ranks do not: a squashed root, or another user with a capability.
 
 use std::{sync::Arc, time::Duration};
 
 use fuser::INodeNo;
-use rankfs_proto::{Errno, Name};
+use rankfs_proto::{Caller, Errno, Name};
 use tokio::time::sleep;
 
 use super::Loans;
@@ -18,6 +21,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) struct Walk {
     pub purpose: Purpose,
+    pub privileged: Option<Caller>,
     call: Option<String>,
     /// Counts the checks of its thread.
     serial: u64,
@@ -36,38 +40,49 @@ impl Walk {
 
 impl Loans {
     /// The first thing for any request for a directory's attributes.
-    pub async fn begin_check(self: &Arc<Self>, thread: u32, uid: u32, id: INodeNo) {
+    pub async fn begin_check(self: &Arc<Self>, thread: u32, privileged: Option<Caller>, id: INodeNo) {
         let (purpose, call) = match self.purposes.of(thread).await {
             (Purpose::Stack, _) => return self.close().await,
-            (Purpose::Pass, call) if uid != 0 || !self.is_root_squashed => (Purpose::Pass, call),
+            (Purpose::Pass | Purpose::Access, call) if privileged.is_none() => (Purpose::Pass, call),
             _ if self.kernel.is_the_helper(thread) => return,
             // It may be about to stack a mount.
             (_, None) if thread == UNSEEN => {
                 let mut book = self.book.lock();
                 return book.close().into_iter().for_each(|name| self.begin_recall(&mut book, name));
             }
-            (_, call) if uid == 0 && self.is_root_squashed => (Purpose::Unknown, call),
             seen => seen,
         };
         let mut book = self.book.lock();
-        if purpose == Purpose::Pass && !book.walks.contains_key(&thread) {
+        if purpose == Purpose::Pass && privileged.is_none() && !book.walks.contains_key(&thread) {
             return;
         }
+        let last = book.walks.get(&thread).and_then(|last| last.privileged.as_ref());
+        if let Some(caller) = privileged.as_ref().filter(|&caller| last != Some(caller)) {
+            book.take_back_what_is_closed_to(caller);
+        }
         let serial = book.walks.get(&thread).map_or(0, |last| last.serial + 1);
-        let walk =
-            Walk { purpose, call, serial, at: id, above: self.kernel.position(id).map(|it| it.parent) };
+        let walk = Walk {
+            purpose,
+            privileged,
+            call,
+            serial,
+            at: id,
+            above: self.kernel.position(id).map(|it| it.parent),
+        };
         match &walk.purpose {
             Purpose::Pass => {}
             Purpose::Change(names) => names.iter().for_each(|name| book.doubt_name(name)),
-            _ => book.take_attributes_back_if(|id, parent| walk.may_step_to(id, parent)),
+            _ => book.take_attributes_back_if(|id, parent, _| walk.may_step_to(id, parent)),
         }
         if walk.purpose == Purpose::Unknown {
-            book.doubt_names_in(|dir| dir == id);
+            book.doubt_names_in(id);
             self.kernel.note_starts_around(id);
         }
+        let may_be_a_new_walk = walk.purpose == Purpose::Hold(None) && self.kernel.is_start(id);
         match book.walks.get(&thread) {
             Some(last)
                 if Some(last.at) == walk.above
+                    && !may_be_a_new_walk
                     && (&last.purpose, &last.call) == (&walk.purpose, &walk.call) => {}
             Some(last) => self.note_end(last),
             None => _ = tokio::spawn(self.clone().await_end(thread)),

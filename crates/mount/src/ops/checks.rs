@@ -9,7 +9,7 @@ use std::{pin::pin, time::Duration};
 
 use fuser::{FileHandle, INodeNo};
 use rankfs_client::Read;
-use rankfs_proto::{Attr, Core, Errno, Kind, access::READ};
+use rankfs_proto::{Attr, Caller, Core, Errno};
 use tokio::time::timeout;
 
 use crate::{
@@ -30,30 +30,42 @@ impl Call {
         self.mount.loans.as_deref().filter(|loans| loans.is_recalling(self.pid))
     }
 
-    /// For any GETATTR. Says too whether the kernel may keep the answer.
+    /// For any GETATTR. Says too for how long the kernel may keep the answer.
     pub async fn getattr_or_lend(
         self,
         id: INodeNo,
         file: Option<FileHandle>,
         is_within_a_walk: bool,
-    ) -> Result<(Option<Attr>, bool)> {
+    ) -> Result<(Option<Attr>, Option<Duration>)> {
         let Shared { kernel, loans, .. } = &*self.mount;
         let Some(loans) = loans.as_ref().filter(|_| id != HELPER_DIRECTORY && kernel.directory(id).is_some())
         else {
-            return Ok((self.getattr_or_check(id, file, is_within_a_walk).await?, false));
+            return Ok((self.getattr_or_check(id, file, is_within_a_walk).await?, None));
         };
         if loans.is_recalling(self.pid) {
-            return Ok((loans.answer_recalls_check(self.pid, id), false));
+            return Ok((loans.answer_recalls_check(self.pid, id), None));
         }
-        loans.begin_check(self.pid, self.caller.uid, id).await;
+        loans.begin_check(self.pid, self.privileged(), id).await;
         let is_in_place = is_within_a_walk || id == INodeNo::ROOT || loans.vouches_for_way_to(id);
-        let attr = self.getattr_or_check(id, file, is_in_place).await?;
+        let Some(attr) = self.getattr_or_check(id, file, is_in_place).await? else { return Ok((None, None)) };
         // A check of those others may need our word.
-        let lendable = attr
-            .as_ref()
-            .filter(|it| !it.core.seal.has_marks() && !self.mount.hides_acl_from_kernel(&it.core));
-        let is_lent = loans.end_check(self.pid, id, lendable).await;
-        Ok((attr, is_lent))
+        let is_lendable = !attr.core.seal.has_marks() && !self.mount.hides_acl_from_kernel(&attr.core);
+        let term = loans.end_check(self.pid, id, &attr, is_lendable).await;
+        Ok((Some(attr), term))
+    }
+
+    /// The caller with its groups, if the kernel lets it through directories that the ranks do not.
+    fn privileged(&self) -> Option<Caller> {
+        let is_privileged = if self.caller.is_root() {
+            self.mount.is_root_squashed
+        } else {
+            process::may_override_modes(self.pid)
+        };
+        is_privileged.then(|| {
+            let mut call = self.clone();
+            call.learn_groups();
+            call.caller
+        })
     }
 
     /// None makes the kernel begin its walk again.
@@ -111,7 +123,7 @@ impl Call {
         let Shared { client, kernel_checks_permissions, .. } = &*self.mount;
         if *kernel_checks_permissions
             && self.caller.is_root()
-            && client.may(&self.caller, READ, &Core::new(Kind::File, 0)).is_err()
+            && self.mount.is_root_squashed
             && let Some(wanted) = process::rights_asked_about(self.pid).await
             && client.may(&self.caller, wanted, core) == Err(Errno::Denied)
         {

@@ -17,8 +17,6 @@ pub struct OpenDirectory {
     directory: tokio::sync::Mutex<Directory>,
     watched: Mutex<Option<Arc<Watched>>>,
     moves_atime: bool,
-    /// Walks may begin there only until it is closed.
-    is_brief_start: bool,
 }
 
 /// Each user's share of the memory for open directories.
@@ -40,21 +38,18 @@ impl Call {
         let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await;
         let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
         self.mount.kernel.note_directory_opening(id);
+        self.mount.kernel.note_opened_start(id, flags);
         let directory = directory.sharing(self.mount.listing_shares.of(self.caller.uid)).into();
         let moves_atime = self.mount.atimes.directories && flags & libc::O_NOATIME == 0;
         Ok(OpenDirectory {
             directory,
             moves_atime,
-            is_brief_start: self.mount.loans.as_ref().is_some_and(|loans| loans.note_opening(id, flags)),
             watched: self.watch_directory(self.handle(id)?, flags).into(),
         })
     }
 
     pub async fn releasedir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
-        if let Ok(open) = self.mount.open_directories.remove(dir) {
-            if open.is_brief_start {
-                self.mount.kernel.count_listings(id, -1);
-            }
+        if self.mount.open_directories.remove(dir).is_ok() {
             self.mount.kernel.note_directory_release(id);
         }
         Ok(())

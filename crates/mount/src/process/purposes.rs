@@ -13,7 +13,7 @@ use rankfs_proto::Name;
 
 use super::{
     can_be_believed,
-    paths::{parse_call, path_at},
+    paths::{parse_call, path_at, word_at},
     read_aside, waiting_call,
 };
 
@@ -21,19 +21,30 @@ const SLOTS: usize = 128;
 /// A reader may have taken the core from its caller, just before that would have gone to sleep.
 const YIELDS: u32 = 4;
 
+// New calls have one number on all machines.
+const SYS_FCHMODAT2: c_long = 452;
+const SYS_SETXATTRAT: c_long = 463;
+const SYS_GETXATTRAT: c_long = 464;
+const SYS_LISTXATTRAT: c_long = 465;
+const SYS_REMOVEXATTRAT: c_long = 466;
+
+/// File systems that use no directory of another.
+const SELF_CONTAINED: &str =
+    "tmpfs ramfs proc sysfs devpts mqueue cgroup cgroup2 squashfs erofs ext3 ext4 xfs fuse";
+
 /// They keep no hold on a directory, unless the mount hears of that as an opening, and move none.
 #[rustfmt::skip]
 const PASSING: &[c_long] = &[
-    SYS_newfstatat, SYS_statx, SYS_fstat, SYS_faccessat, SYS_faccessat2, SYS_readlinkat, SYS_execve, SYS_execveat,
+    SYS_newfstatat, SYS_statx, SYS_fstat, SYS_readlinkat, SYS_execve, SYS_execveat,
     SYS_mkdirat, SYS_mknodat, SYS_linkat, SYS_symlinkat, SYS_fchmodat, SYS_fchownat, SYS_utimensat, SYS_truncate,
     SYS_statfs, SYS_fstatfs, SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr,
     SYS_listxattr, SYS_llistxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr, SYS_inotify_add_watch,
-    SYS_connect, SYS_bind,
+    SYS_connect, SYS_bind, SYS_FCHMODAT2, SYS_SETXATTRAT, SYS_GETXATTRAT, SYS_LISTXATTRAT, SYS_REMOVEXATTRAT,
 ];
 #[cfg(target_arch = "x86_64")]
 #[rustfmt::skip]
 const OLDER_PASSING: &[c_long] = &[
-    SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_creat, SYS_mkdir, SYS_mknod, SYS_link, SYS_symlink, SYS_unlink,
+    SYS_stat, SYS_lstat, SYS_readlink, SYS_creat, SYS_mkdir, SYS_mknod, SYS_link, SYS_symlink, SYS_unlink,
     SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes,
 ];
 #[cfg(not(target_arch = "x86_64"))]
@@ -42,13 +53,15 @@ const OLDER_PASSING: &[c_long] = &[];
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Pass,
+    /// `access`, which the kernel answers from its check of the path's end.
+    Access,
     /// `chdir` or the like, to this path. The kernel checks the directory at its end.
     Enter(Vec<u8>),
-    /// An `open` of this path with `O_PATH`. The kernel does not.
-    Hold(Vec<u8>),
+    /// An `open` with `O_PATH`, a bind or the like. The kernel does not. With its path, if that tells one call from the next.
+    Hold(Option<Vec<u8>>),
     /// A rename or an `rmdir`, of paths that end in these names.
     Change(Vec<Name>),
-    /// A mount that is no bind. An overlay, for one, then uses directories with no walk at all.
+    /// A mount of something that may, like an overlay, then use directories with no walk at all.
     Stack,
     Unknown,
 }
@@ -110,23 +123,41 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 4]) -> Option<Purpos
         Some(Name::new(Path::new(OsStr::from_bytes(&path)).file_name().unwrap_or_default().as_bytes()))
     };
     let has = |index: usize, flag: c_int| arguments[index] as c_int & flag != 0;
+    // Two calls can look alike and yet begin at different directories, by a descriptor's number or a new working directory.
+    let is_anchored = |path: &Vec<u8>| {
+        path.starts_with(b"/") && !path.starts_with(b"/proc/") && !path.starts_with(b"/dev/fd/")
+    };
+    let hold = async |index| Purpose::Hold(path(index).await.filter(is_anchored));
+    let is_self_contained = |kind: Vec<u8>| {
+        SELF_CONTAINED.split(' ').any(|it| kind.split(|&byte| byte == b'.').next() == Some(it.as_bytes()))
+    };
+    const MAKES_NO_FILE_SYSTEM: c_ulong =
+        MS_BIND | MS_MOVE | MS_REMOUNT | MS_PRIVATE | MS_SLAVE | MS_SHARED | MS_UNBINDABLE;
+    // An old program's magic number covers some of those flags.
+    let mount_flags =
+        if arguments[3] & MS_MGC_MSK == MS_MGC_VAL { arguments[3] & !MS_MGC_MSK } else { arguments[3] };
     Some(match number {
         _ if PASSING.contains(&number) || OLDER_PASSING.contains(&number) => Purpose::Pass,
-        SYS_openat if has(2, O_PATH) => {
-            // Two calls through one descriptor's number can look alike, and yet begin at different directories.
-            let path =
-                path(1).await.filter(|path| arguments[0] as c_int == AT_FDCWD || path.starts_with(b"/"));
-            Purpose::Hold(path?)
-        }
+        SYS_faccessat | SYS_faccessat2 => Purpose::Access,
+        SYS_openat if has(2, O_PATH) => hold(1).await,
+        SYS_openat2 if word_at(pid, arguments[2]).await? & O_PATH as u64 != 0 => hold(1).await,
+        SYS_open_tree | SYS_name_to_handle_at => hold(1).await,
+        SYS_move_mount | SYS_pivot_root => Purpose::Hold(None),
         SYS_unlinkat if has(2, AT_REMOVEDIR) => Purpose::Change(vec![name(1).await?]),
-        SYS_openat | SYS_unlinkat => Purpose::Pass,
+        SYS_openat | SYS_openat2 | SYS_unlinkat | SYS_umount2 | SYS_mount_setattr => Purpose::Pass,
         SYS_chdir | SYS_chroot => Purpose::Enter(path(0).await?),
         SYS_fchdir => Purpose::Enter(Vec::new()),
         SYS_renameat | SYS_renameat2 => Purpose::Change(vec![name(1).await?, name(3).await?]),
-        SYS_mount if !has(3, (MS_BIND | MS_REMOUNT | MS_PRIVATE | MS_SLAVE) as c_int) => Purpose::Stack,
-        SYS_fsconfig => Purpose::Stack,
+        SYS_mount
+            if mount_flags & MAKES_NO_FILE_SYSTEM != 0 || path(2).await.is_some_and(is_self_contained) =>
+        {
+            hold(1).await
+        }
+        SYS_mount | SYS_fsconfig => Purpose::Stack,
         #[cfg(target_arch = "x86_64")]
-        SYS_open if has(1, O_PATH) => Purpose::Hold(path(0).await?),
+        SYS_access => Purpose::Access,
+        #[cfg(target_arch = "x86_64")]
+        SYS_open if has(1, O_PATH) => hold(0).await,
         #[cfg(target_arch = "x86_64")]
         SYS_open => Purpose::Pass,
         #[cfg(target_arch = "x86_64")]

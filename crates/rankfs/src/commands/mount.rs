@@ -50,7 +50,7 @@ pub struct Args {
     /// noacl (a little faster, if nobody uses access control lists),
     /// async (stay fast even where syncfs and umount would then save nothing, as on an ordinary user's mount),
     /// root=DIRECTORY, sealed (if that is a sealed tree),
-    /// nolend (let the kernel keep no directories), lend_listed and lend_sealed (faster, and less strict),
+    /// nolend (let the kernel keep no directories),
     /// nofollow_callers (never serve a program on its own core), credential=NAME, snapshot=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,

@@ -3,13 +3,18 @@
 use std::collections::BTreeMap;
 
 use rankfs_client::machine::{ClientMachine, Loan, LoanKey, Read, Value};
-use rankfs_proto::{Caller, Core, Errno, Instant, Kind};
+use rankfs_proto::{Caller, Core, Errno, Ino, Instant, Kind};
 
 #[derive(Default)]
-pub(super) struct Borrower(BTreeMap<LoanKey, (Read, Value)>);
+pub(super) struct Borrower {
+    /// Each with its gate.
+    loans: BTreeMap<LoanKey, (Read, Value, Ino)>,
+    /// When each shuts by itself.
+    open_gates: BTreeMap<Ino, Instant>,
+}
 
 impl Borrower {
-    /// Answers from a loan if there is one, and else from the cache.
+    /// Answers from a loan if there is one, and else from the cache. Behind an open gate it asks for no review.
     pub fn read(
         &mut self,
         machine: &mut ClientMachine,
@@ -17,13 +22,21 @@ impl Borrower {
         caller: &Caller,
         read: &Read,
     ) -> Option<Result<Value, Errno>> {
-        machine.review_loans(now).ended.iter().for_each(|key| _ = self.0.remove(key));
+        while let Some(gate) = machine.next_gate_to_shut() {
+            self.open_gates.remove(&gate);
+        }
+        let gate = self.loans.values().find(|(lent, ..)| lent == read).map(|&(.., gate)| gate);
+        if gate.and_then(|gate| self.open_gates.get(&gate)).is_none_or(|&until| until <= now) {
+            let review = machine.review_loans(now);
+            review.ended.iter().for_each(|key| _ = self.loans.remove(key));
+            self.open_gates.extend(gate.zip(Some(review.until)));
+        }
         // A kernel checks permissions for itself. This uses names only for root, who owns what nobody does.
         let may_use = |read: &Read| {
             matches!(read, Read::GetAttr { .. })
                 || machine.owns(caller, &Core { uid: u32::MAX - 1, ..Core::new(Kind::File, 0) })
         };
-        if let Some((_, value)) = self.0.values().find(|(lent, _)| lent == read && may_use(read)) {
+        if let Some((_, value, _)) = self.loans.values().find(|(lent, ..)| lent == read && may_use(read)) {
             return Some(Ok(value.clone()));
         }
         let hit = machine.cached(now, caller, read)?;
@@ -36,9 +49,11 @@ impl Borrower {
             }
             _ => return Some(hit),
         };
-        let key = loan.key();
-        if !self.0.contains_key(&key) && machine.lend(now, loan) {
-            self.0.insert(key, (read.clone(), hit.clone().ok()?));
+        let (key, gate) = (loan.key(), loan.gate());
+        if !self.loans.contains_key(&key) && machine.lend(now, loan) {
+            // Its lease may end sooner.
+            self.open_gates.remove(&gate);
+            self.loans.insert(key, (read.clone(), hit.clone().ok()?, gate));
         }
         Some(hit)
     }
