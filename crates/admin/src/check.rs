@@ -1,22 +1,20 @@
 //! Verifies the whole namespace. The rules are in `rankfs_namespace::audit`.
 //!
-//! Memory stays bounded because the facts are spilled to temporary files by inode, and judged a few files at a time.
+//! It is a [scan](crate::scan): it reads each rank's rows from the store, and judges a piece of the inodes at a time. So it
+//! needs no temporary space, and its memory grows only with the directories that have subdirectories.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
-    io::{BufWriter, Read, Seek},
     path::Path,
-    sync::Arc,
-    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{executor::block_on, future::try_join_all};
-use indicatif::ProgressBar;
+use itertools::Itertools;
 use parking_lot::Mutex;
+use postcard::experimental::serialized_size;
 use rankfs_client::Client;
 use rankfs_database::inspect::{Inspector, LostTail};
 use rankfs_monitor::backup::stored_map;
@@ -34,20 +32,18 @@ use rankfs_proto::{
     time::{EVICT_AFTER, SLOW_STORE_CACHE_LEASE},
 };
 use rankfs_rank::{Edit, Ledger, find_damaged_deposits};
+use rankfs_store::SharedStore;
+use rayon::prelude::*;
 use tokio::task::spawn_blocking;
-use xxhash_rust::xxh3::xxh3_64;
 
 pub use crate::contents::Look;
 use crate::{
     Admin,
     contents::{LOOKS_AT_ONCE, Needed, find_lost},
-    output::progress,
     revocations,
+    scan::{Piece, Scan, Unapplied, with_scan},
 };
 
-/// About 400 MB of memory to judge.
-const INODES_PER_FILE: u64 = 1 << 20;
-const MAX_JUDGES: usize = 8;
 const BETWEEN_PASSES: Duration = Duration::from_secs(1);
 /// A dead client can hold up a migration or a transaction until its eviction. One that outlasts that is reported.
 const PATIENCE: Duration = EVICT_AFTER.saturating_add(SLOW_STORE_CACHE_LEASE);
@@ -133,59 +129,68 @@ pub async fn check_metadata(dir: &Path) -> Result<Vec<String>> {
 /// Looks in the data pool for every block that a file needs. Returns what is lost, in words.
 pub async fn check_blocks(dir: &Path, client: &Client, look: Look) -> Result<Vec<String>> {
     let pools = ClusterConfig::load(dir)?.pools();
-    let (data, map) = (&spawn_blocking(move || pools.open_data()).await??, client.map());
-    let ranks = map.living().map(|rank| async move {
-        let mut lost = BTreeMap::new();
-        walk_blocks(client, rank, None, async |blocks| {
-            let needed = blocks.iter().map(|(_, block)| Needed::block(block));
-            for missing in find_lost(data, look, needed).await? {
-                let owners = blocks.iter().filter(|(_, block)| Needed::block(block) == missing);
-                owners.for_each(|(ino, _)| {
-                    _ = lost.entry(*ino).or_insert_with(BTreeSet::new).insert(missing.object.clone())
-                });
-            }
-            Ok(())
-        })
-        .await?;
-        // A block that a file has let go of may be deleted at any time, and no file ever has it again.
-        let mut report = Vec::new();
-        for (ino, missing) in lost {
-            let mut still_needed = None;
-            walk_blocks(client, rank, Some(ino), async |blocks| {
-                let mut names = blocks.iter().map(|(_, block)| block.name.object());
-                still_needed = still_needed.take().or_else(|| names.find(|name| missing.contains(name)));
-                Ok(())
-            })
-            .await?;
-            report.extend(still_needed.map(|block| lost_contents(ino, &block)));
-        }
-        anyhow::Ok(report)
-    });
-    Ok(try_join_all(ranks).await?.concat())
+    let data = spawn_blocking(move || pools.open_data()).await??;
+    let lost = with_scan(client, Unapplied::Apply, move |scan| find_lost_blocks(scan, &data, look)).await?;
+    // A block that a file has let go of may be deleted at any time, and no file ever has it again.
+    let mut report = Vec::new();
+    for ((rank, ino), missing) in lost {
+        let still_needed = first_needed(client, (rank, ino), &missing).await?;
+        report.extend(still_needed.map(|block| lost_contents(ino, &block)));
+    }
+    Ok(report)
 }
 
-/// Visits, in batches, the blocks that all of a rank's files need, or `only` one of them.
-async fn walk_blocks(
+/// The objects that each file lacks.
+fn find_lost_blocks(
+    scan: &Scan,
+    data: &SharedStore,
+    look: Look,
+) -> Result<BTreeMap<(RankId, Ino), BTreeSet<String>>> {
+    scan.announce("blocks", scan.inode_pieces().len());
+    let lost = Mutex::new(BTreeMap::<_, BTreeSet<_>>::new());
+    // Each has many whole blocks in memory, so they are as many as the ranks and not as the cores.
+    let readers = scan.cut().ranks.iter().map(|_| Mutex::new(())).collect_vec();
+    scan.inode_pieces().into_par_iter().with_max_len(1).try_for_each(|piece| {
+        let (mut in_use, mut blocks) = (BTreeMap::<RankId, BlocksInUse>::new(), Vec::<(_, Block)>::new());
+        scan.read(piece, |_, rows| {
+            rows.visit(|rank, key, value| {
+                let needed = in_use.entry(rank).or_default().see(key, value);
+                blocks.extend(needed.into_iter().map(|(ino, block)| ((rank, ino), block)));
+            })
+        })?;
+        for batch in blocks.chunks(LOOKS_AT_ONCE) {
+            let _reader = readers[piece % readers.len()].lock();
+            let needed = batch.iter().map(|(_, block)| Needed::block(block));
+            for missing in scan.block_on(find_lost(data, look, needed))? {
+                for (file, _) in batch.iter().filter(|(_, block)| Needed::block(block) == missing) {
+                    lost.lock().entry(*file).or_default().insert(missing.object.clone());
+                }
+            }
+        }
+        anyhow::Ok(())
+    })?;
+    Ok(lost.into_inner())
+}
+
+/// One of these blocks that the file needs now, by its rank's account.
+async fn first_needed(
     client: &Client,
-    rank: RankId,
-    only: Option<Ino>,
-    mut visit: impl AsyncFnMut(&[(Ino, Block)]) -> Result<()>,
-) -> Result<()> {
-    let (start, end) = match only {
-        Some(ino) => (Key::Inode(ino).encode(), Table::Inodes.end_of(ino.0)),
-        None => (Table::Inodes.start(), Table::Inodes.end()),
-    };
+    (rank, ino): (RankId, Ino),
+    blocks: &BTreeSet<String>,
+) -> Result<Option<String>> {
+    let (start, end) = (Key::Inode(ino).encode(), Table::Inodes.end_of(ino.0));
     let (mut cursor, mut in_use) = (Some(Bytes::copy_from_slice(&start)), BlocksInUse::default());
     while let Some(from) = cursor.filter(|from| from[..] < end[..]) {
         let rows;
         (rows, cursor) = read_page(client, rank, from).await?;
         let rows = rows.iter().filter(|(key, _)| key[..] < end[..]);
-        let blocks: Vec<_> = rows.flat_map(|(key, value)| in_use.see(key, value)).collect();
-        for batch in blocks.chunks(LOOKS_AT_ONCE) {
-            visit(batch).await?;
+        let mut needed =
+            rows.flat_map(|(key, value)| in_use.see(key, value)).map(|(_, block)| block.name.object());
+        if let found @ Some(_) = needed.find(|name| blocks.contains(name)) {
+            return Ok(found);
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 fn lost_contents(ino: Ino, object: &str) -> String {
@@ -216,100 +221,68 @@ async fn await_migrations(client: &Client, give_up_at: Instant) -> Result<()> {
     Ok(())
 }
 
+/// With `only`, facts about other inodes are dropped.
 async fn pass(client: &Client, only: Option<BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
-    let expected = client.usage(&Caller::root()).await?.inodes;
-    let progress = progress("reading", expected);
-    let spill = Arc::new(Spill::new(expected / INODES_PER_FILE + 1, only)?);
-    let map = client.map();
-    let ranks = map.living();
-    try_join_all(ranks.map(|rank| read_rank(client, rank, &spill, &progress))).await?;
-
-    progress.reset();
-    progress.set_message("checking");
-    // Off the runtime's thread, which must go on renewing the sessions.
-    spawn_blocking(move || spill.judge(&map, &progress)).await?
+    with_scan(client, Unapplied::Leave, move |scan| audit(scan, only.as_ref())).await
 }
 
-/// Each page is spilled on another thread while the next one is fetched.
-async fn read_rank(client: &Client, rank: RankId, spill: &Arc<Spill>, progress: &ProgressBar) -> Result<()> {
-    let (mut cursor, mut spilling) = (Some(Bytes::new()), spawn_blocking(|| Ok(0)));
-    while let Some(from) = cursor {
-        let (rows, next) = read_page(client, rank, from).await?;
-        progress.inc(spilling.await??);
-        let spill = spill.clone();
-        (cursor, spilling) = (next, spawn_blocking(move || spill.add_page(rank, &rows)));
-    }
-    spilling.await?.map(drop)
+/// The facts of every other table, names above all, are joined to those of the inodes' own rows.
+fn audit(scan: &Scan, only: Option<&BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
+    let is_wanted = |(ino, _): &(Ino, Fact)| only.is_none_or(|only| only.contains(ino));
+    let each_fact = |piece: Piece, visit: &mut dyn FnMut((Ino, Fact))| {
+        scan.read(piece, |_, rows| {
+            rows.visit(|rank, key, value| facts_of(rank, key, value).filter(is_wanted).for_each(&mut *visit))
+        })
+    };
+    let others = scan.other_pieces().collect_vec();
+    scan.announce("names", others.len());
+    let measure = |piece| {
+        scan.reach(|count| {
+            each_fact(piece, &mut |fact| count(fact.0, serialized_size(&fact).unwrap_or_default()))
+        })
+    };
+    let sources: Vec<_> = others
+        .into_par_iter()
+        .with_max_len(1)
+        .map(|piece| Ok((piece, measure(piece)?)))
+        .collect::<Result<_>>()?;
+    let targets = match only {
+        Some(only) => only.iter().map(|&ino| scan.piece_of(ino)).dedup().collect_vec(),
+        None => scan.inode_pieces().collect(),
+    };
+    let cut = scan.cut();
+    let transactions =
+        cut.transactions.iter().flat_map(|&(rank, txn)| facts_of(rank, &Key::Transaction(txn).encode(), &[]));
+    let transactions = transactions.filter(is_wanted).collect_vec();
+    let whole = Mutex::new(Audit::new(&cut.map));
+    scan.join(
+        &sources,
+        &targets,
+        |piece, buckets| {
+            each_fact(piece, &mut |fact| {
+                if let Some(bytes) = buckets.of(fact.0) {
+                    postcard::to_io(&fact, bytes).expect("every fact can be encoded");
+                }
+            })
+        },
+        |piece, gathered| {
+            let mut facts =
+                transactions.iter().filter(|fact| scan.piece_of(fact.0) == piece).cloned().collect_vec();
+            each_fact(piece, &mut |fact| facts.push(fact))?;
+            let mut part = Audit::new(&cut.map);
+            part.judge(facts.into_iter().chain(gathered.iter().flat_map(|bytes| decode_facts(bytes))));
+            whole.lock().merge(part);
+            Ok(())
+        },
+    )?;
+    let whole = whole.into_inner();
+    Ok((whole.totals, whole.finish()))
 }
 
-const NO_ROOM: &str =
-    "cannot write temporary files: point TMPDIR at a folder with 100 bytes free for each inode";
-
-struct Spill {
-    files: Vec<Mutex<BufWriter<File>>>,
-    /// If there are any, facts about other inodes are dropped.
-    only: Option<BTreeSet<Ino>>,
-}
-
-impl Spill {
-    fn new(files: u64, only: Option<BTreeSet<Ino>>) -> Result<Spill> {
-        // A billion inodes take more files than a process may usually open.
-        rankfs_net::raise_descriptor_limit();
-        let files =
-            (0..files).map(|_| Ok(Mutex::new(BufWriter::new(tempfile::tempfile().context(NO_ROOM)?))));
-        Ok(Spill { files: files.collect::<Result<_>>()?, only })
-    }
-
-    fn add(&self, fact: &(Ino, Fact)) -> Result<()> {
-        if self.only.as_ref().is_some_and(|only| !only.contains(&fact.0)) {
-            return Ok(());
-        }
-        let file = xxh3_64(&fact.0.0.to_le_bytes()) % self.files.len() as u64;
-        postcard::to_io(fact, &mut *self.files[file as usize].lock())?;
-        Ok(())
-    }
-
-    /// Returns how many inodes the page had.
-    fn add_page(&self, rank: RankId, rows: &[(Bytes, Bytes)]) -> Result<u64> {
-        for (key, value) in rows {
-            facts_of(rank, key, value).try_for_each(|fact| self.add(&fact)).context(NO_ROOM)?;
-        }
-        Ok(rows.iter().filter(|(key, _)| matches!(Key::decode(key), Some(Key::Counts(_)))).count() as u64)
-    }
-
-    fn judge(&self, map: &RankMap, progress: &ProgressBar) -> Result<(Totals, Vec<Damage>)> {
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_JUDGES);
-        let mut whole = Audit::new(map);
-        thread::scope(|scope| {
-            let shares = self.files.chunks(self.files.len().div_ceil(threads));
-            let judges: Vec<_> = shares.map(|files| scope.spawn(|| judge(files, map, progress))).collect();
-            judges
-                .into_iter()
-                .try_for_each(|judge| judge.join().expect("it does not panic").map(|part| whole.merge(part)))
-        })?;
-        progress.finish_and_clear();
-        Ok((whole.totals, whole.finish()))
-    }
-}
-
-fn judge<'a>(
-    files: &[Mutex<BufWriter<File>>],
-    map: &'a RankMap,
-    progress: &ProgressBar,
-) -> Result<Audit<'a>> {
-    let mut audit = Audit::new(map);
-    for file in files {
-        let (mut file, mut bytes, before) = (file.lock(), Vec::new(), audit.totals.inodes);
-        file.rewind().context(NO_ROOM)?;
-        file.get_mut().read_to_end(&mut bytes)?;
-        let mut rest = &bytes[..];
-        audit.judge(std::iter::from_fn(|| {
-            let fact;
-            (fact, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(fact)
-        }));
-        anyhow::ensure!(rest.is_empty(), "a temporary file was damaged: run the check again");
-        progress.inc(audit.totals.inodes - before);
-    }
-    Ok(audit)
+fn decode_facts(mut bytes: &[u8]) -> impl Iterator<Item = (Ino, Fact)> {
+    std::iter::from_fn(move || {
+        let fact;
+        (fact, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(fact)
+    })
 }

@@ -12,6 +12,7 @@ pub mod output;
 pub mod quotas;
 pub mod revocations;
 pub mod runtime;
+pub mod scan;
 pub mod snapshots;
 pub mod status;
 pub mod subtree;

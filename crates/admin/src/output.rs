@@ -20,7 +20,11 @@ pub fn say(line: impl Display) -> Result<()> {
 }
 
 pub fn say_bytes(line: &[u8]) -> Result<()> {
-    match io::stdout().write_all(&[line, b"\n"].concat()) {
+    print_bytes(&[line, b"\n"].concat())
+}
+
+pub fn print_bytes(bytes: &[u8]) -> Result<()> {
+    match io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),
         written => Ok(written?),
     }

@@ -7,6 +7,7 @@
 mod client;
 pub mod contents;
 mod error;
+pub mod expiry;
 pub mod file;
 mod lock_set;
 pub mod machine;

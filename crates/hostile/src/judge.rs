@@ -64,6 +64,7 @@ impl Judge {
             | Query::Usage
             | Query::Snapshots(SnapshotRequest::List) => false,
             Query::ManageQuotas(_) => true,
+            Query::Expire(_) => true,
             Query::Rows { .. } | Query::Manage(_) | Query::Import(_) | Query::Snapshots(_) => true,
         }
     }

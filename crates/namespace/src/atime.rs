@@ -1,7 +1,7 @@
 //! Moving an inode's time of access. See `rankfs_proto::atime`.
 //!
 //! It claims nothing, so it hides the inode from no reader and makes no change late. That is sound because no operation
-//! decides anything by a time of access.
+//! that can be replayed decides anything by a time of access.
 
 use rankfs_database::{Key as RawKey, Value};
 use rankfs_proto::{

@@ -9,6 +9,7 @@ pub mod block;
 pub mod content;
 pub mod control;
 pub mod errno;
+pub mod expiry;
 pub mod hash;
 pub mod ids;
 pub mod inode_numbers;

@@ -29,6 +29,8 @@ pub enum Manage {
         secret: u64,
         is_cut_off_everywhere: bool,
     },
+    /// It is answered once that record is durable.
+    LastRecord,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,8 @@ pub enum Report {
     /// The oldest first, and no more than [`MAX_BLOCKED`].
     Blocked(Vec<BlockedRequest>),
     Done,
+    LastRecord(u64),
+    Expiry(crate::expiry::Stage),
 }
 
 pub const MAX_BLOCKED: usize = 1000;

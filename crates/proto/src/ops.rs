@@ -156,6 +156,8 @@ pub enum Query {
         /// Every other session's is recalled first.
         alone: bool,
     },
+    /// For administrators, at the files' rank. The answer is a `Report`.
+    Expire(crate::expiry::Expire),
 }
 
 /// A value, and whether a capability comes with it.

@@ -206,6 +206,12 @@ pub enum Breach {
     HeldTreeGoes,
     /// An answer to the census stays good, although its client has opened the file since.
     StaleCensus,
+    /// A file that a scan has found is removed although it has changed since.
+    ExpiryOfChangedFiles,
+    /// Or although a directory above it has been renamed.
+    ExpiryOfMovedFiles,
+    /// A client that has said that it does not use such a file goes on to open it from its cache.
+    ExpiryBehindCaches,
     /// A client says that it knows no part of a census's outline.
     NothingSeen,
     /// A rank holds the rest that it has allowed against its client.

@@ -90,6 +90,8 @@ pub struct Candidates {
     distances: Arc<[u64]>,
     /// They are the tops of removed sealed trees.
     pub are_trees: bool,
+    /// They still have names, and [lose those](crate::expiry) unless a client has had them open since this time.
+    pub unless_used_since: Option<Timestamp>,
 }
 
 /// A bit for each part of an outline, from the lowest up.
@@ -110,7 +112,7 @@ impl Candidates {
     pub fn new(inodes: &[Ino], are_trees: bool) -> Candidates {
         let before = [&Ino(0)].into_iter().chain(inodes);
         let distances = inodes.iter().zip(before).map(|(ino, before)| ino.0.wrapping_sub(before.0)).collect();
-        Candidates { distances, are_trees }
+        Candidates { distances, are_trees, unless_used_since: None }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Ino> {

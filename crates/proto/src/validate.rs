@@ -10,6 +10,7 @@ use crate::{
     Caller, Errno, Handle, Name,
     atime::MAX_NOTES,
     content::{Extent, MAX_REWRITTEN, MAX_SUPERSEDED, Room, inline_bytes},
+    expiry::{Expire, MAX_BATCH},
     ids::MAX_RANKS,
     lock::MAX_LOCKS_NAMED,
     name::MAX_NAME,
@@ -137,6 +138,9 @@ impl Query {
             | Query::List { after: it, .. } => name(it),
             Query::GetXattr { name, .. } => xattr_name(name),
             Query::NoteReads(notes) => at_most(notes, MAX_NOTES, Errno::TooBig),
+            Query::Expire(Expire::Begin(batch)) => Ok(at_most(&batch.names, MAX_BATCH, Errno::TooBig)?
+                + batch.names.iter().map(|it| name(&it.name)).sum::<Checked>()?),
+            Query::Expire(Expire::Poll(_)) => Ok(0),
             Query::Layouts { files } => at_most(files, MAX_LAYOUTS, Errno::TooBig),
             // Only an administrator's are run, and anyone's are charged for.
             Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),

@@ -379,6 +379,11 @@ impl Client {
         self.0.driver.read(|shell, _| shell.machine.map().clone())
     }
 
+    /// Where the cluster keeps its objects. Only an administrator may open the metadata pool.
+    pub fn pools(&self) -> &Pools {
+        &self.0.cluster.pools
+    }
+
     /// The pool of file contents. It is opened on first use, once for each [`Connector`].
     pub async fn data_store(&self) -> Result<SharedStore> {
         self.0.cluster.data_store().await
@@ -427,7 +432,10 @@ pub struct Held {
 impl Drop for Held {
     fn drop(&mut self) {
         if let Some(client) = self.client.upgrade() {
-            client.driver.read(|shell, _| (self.release)(&mut shell.machine, self.ino));
+            client.driver.read(|shell, now| {
+                shell.machine.note_use(now.wall, self.ino);
+                (self.release)(&mut shell.machine, self.ino)
+            });
         }
     }
 }

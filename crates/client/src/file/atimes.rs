@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{File, Files, Shared};
-use crate::{Read, Value};
+use crate::{Held, Read, Value};
 
 /// Long enough for many notes to share a message.
 const GATHER_FOR: Duration = Duration::from_millis(100);
@@ -50,6 +50,8 @@ pub(super) struct Atimes {
 #[derive(Default)]
 struct Notes {
     unanswered: FxHashMap<Ino, Noted>,
+    /// Those count as open, or `rankfs find --delete` could take a file whose read the rank has yet to hear of.
+    held: FxHashMap<Ino, Held>,
     /// Some may have been taken back since.
     to_send: Vec<Handle>,
     /// They may have changed nothing, or nothing that the cache shows.
@@ -132,6 +134,7 @@ impl Files {
         }
         let mut notes = atimes.notes.lock();
         if notes.add(node, note, counts.map(|counts| counts.ctime), opener) {
+            notes.held.entry(node.ino).or_insert_with(|| client.hold(node.ino));
             let sender = || send_in_turns(Arc::downgrade(&self.0), atimes.has_news.clone());
             atimes.sender.call_once(|| _ = tokio::spawn(sender()));
             atimes.has_news.notify_one();
@@ -161,6 +164,7 @@ impl Files {
     pub(super) fn forget_read(&self, node: Ino) {
         let mut notes = self.0.atimes.notes.lock();
         notes.unanswered.remove(&node);
+        notes.held.remove(&node);
         notes.answered.remove(&node);
     }
 
@@ -278,6 +282,7 @@ impl Notes {
             let Some(&sent) = self.unanswered.get(&note.node).filter(|it| it.note == *note) else { continue };
             if sent.since.elapsed() > GIVE_UP_AFTER || left.iter().all(|node| node.ino != note.node) {
                 self.unanswered.remove(&note.node);
+                self.held.remove(&note.node);
                 self.answered.insert(note.node, sent);
             }
         }

@@ -8,16 +8,20 @@ use std::{
 };
 
 use rankfs_proto::{
-    Ino, Instant, RankId,
+    Ino, Instant, RankId, Resource, Timestamp,
     machine::Conn,
+    probe::Breach,
     seal::MAX_WRITERS,
     session::{Candidates, MAX_CANDIDATES, ToClient, ToRank},
 };
 
-use super::{ClientMachine, Out, env::Env, link::Link, tokens::Tokens};
+use super::{ClientMachine, Out, env::Env, link::Link, recent::Recent, tokens::Tokens};
 
 /// If the owner takes longer, it is taken to use every candidate. The rank's other purges must not wait for it.
 const OWNERS_TIME: Duration = Duration::from_secs(5);
+
+/// The last use of so many files is remembered at least.
+const USES_REMEMBERED: usize = 16 << 10;
 
 /// A rank's question about inodes that it wants to purge.
 #[derive(Clone)]
@@ -35,6 +39,8 @@ pub(super) struct Censuses {
     /// Each rank's last such question and when it is due, until it is answered.
     unanswered: BTreeMap<RankId, (Question, Instant)>,
     missed_holds: u64,
+    /// When each file was last closed. A second read within a day leaves no other trace.
+    last_uses: Option<Recent<Timestamp>>,
 }
 
 impl Censuses {
@@ -111,7 +117,10 @@ impl ClientMachine {
         // A caller may hold an inode whose number it had from elsewhere.
         self.env.seen.note(self.held.keys().copied());
         session.cache.distrust_answers_due();
-        self.censuses.unanswered.remove(&rank);
+        // An expiry's census runs beside the purge's.
+        if outline.iter().all(|part| part.unless_used_since.is_none()) {
+            self.censuses.unanswered.remove(&rank);
+        }
         self.censuses.note_missed_holds();
         let parts = Candidates::parts_with(outline, |stretch| self.env.seen.has(stretch));
         session.link.send(ToRank::Knows { census, parts }, &mut self.env);
@@ -120,6 +129,9 @@ impl ClientMachine {
     pub(super) fn on_census(&mut self, rank: RankId, conn: Conn, number: u64) {
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let question = Question { candidates: mem::take(&mut session.candidates), rank, conn, number };
+        if let Some(since) = question.candidates.unless_used_since {
+            return self.answer_expiry(question, since);
+        }
         match &mut self.censuses.referred {
             Some(referred) => {
                 referred.push_back(question.clone());
@@ -128,6 +140,34 @@ impl ClientMachine {
             }
             None => self.answer(question, &[]),
         }
+    }
+
+    /// For a file that has been open until now. An expiry whose scan began earlier spares it.
+    pub fn note_use(&mut self, now: Timestamp, file: Ino) {
+        self.censuses.last_uses.get_or_insert_with(|| Recent::new(USES_REMEMBERED)).insert(file, now);
+    }
+
+    /// The owner is not asked: a kernel keeps any file that has a name, in use or not.
+    fn answer_expiry(&mut self, Question { candidates, rank, conn, number }: Question, since: Timestamp) {
+        let Some(session) = self.sessions.get_mut(&rank) else { return };
+        let files = || candidates.iter().filter(|_| self.env.config.snapshot.is_none());
+        if !Breach::ExpiryBehindCaches.planted() {
+            session.cache.distrust_answers_due();
+            for file in files() {
+                if session.cache.core(file).is_some() {
+                    let whole = session.cache.home_of(file).map(Resource::directory);
+                    whole
+                        .into_iter()
+                        .chain([Resource::core(file)])
+                        .for_each(|it| session.cache.forget(it, false));
+                }
+            }
+        }
+        let last_use = |file| self.censuses.last_uses.as_ref()?.get(file);
+        let open =
+            files().filter(|file| self.held.contains_key(file) || last_use(*file) >= Some(since)).collect();
+        self.censuses.note_missed_holds();
+        self.env.send(conn, ToRank::Holding { census: number, open });
     }
 
     pub(super) fn tick_censuses(&mut self) {

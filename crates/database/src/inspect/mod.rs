@@ -5,11 +5,13 @@
 mod backup;
 mod damage;
 mod packs;
+mod ranges;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use backup::{RankImage, erase_ranks, find_a_holder, last_epoch};
 pub use packs::{LostTail, PackReport};
+pub use ranges::{LoadedRange, RankRows};
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::{SharedStore, StoreError};
 use serde::de::DeserializeOwned;

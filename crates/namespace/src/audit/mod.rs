@@ -85,7 +85,7 @@ impl<'a> Audit<'a> {
 
     /// Takes all the facts about some of the inodes.
     pub fn judge(&mut self, facts: impl IntoIterator<Item = (Ino, Fact)>) {
-        let mut by_inode = BTreeMap::<_, judge::Dossier>::new();
+        let mut by_inode = BTreeMap::<_, Box<judge::Dossier>>::new();
         facts.into_iter().for_each(|(ino, fact)| by_inode.entry(ino).or_default().add(fact));
         for (ino, dossier) in by_inode {
             dossier.add_to(&mut self.totals);

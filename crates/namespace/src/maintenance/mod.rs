@@ -3,6 +3,7 @@
 mod cast;
 mod dismantle;
 mod evacuate;
+mod expire;
 mod export;
 mod purge;
 mod recount;
@@ -13,6 +14,7 @@ pub use self::{
     cast::Cast,
     dismantle::dismantle,
     evacuate::{evacuate, pass_on_watched},
+    expire::{Expiring, Sighting, doom},
     export::{export, gather, sweep},
     purge::Purging,
     recount::recount,

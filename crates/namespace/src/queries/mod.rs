@@ -68,6 +68,7 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         Query::Writers { .. }
         | Query::Quotas { .. }
         | Query::ManageQuotas(_)
+        | Query::Expire(_)
         | Query::NoteReads(_)
         | Query::Usage
         | Query::Rows { .. }

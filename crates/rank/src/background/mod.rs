@@ -4,6 +4,7 @@
 mod balance;
 mod census;
 mod drain;
+mod expiry;
 mod purge;
 mod questions;
 mod row_scan;
@@ -32,7 +33,8 @@ use rankfs_store::SharedStore;
 
 pub use self::census::Heard;
 use self::{
-    balance::Balancer, census::Overdue, drain::Drain, purge::Purger, row_scan::RowScan, writers::WriterCensus,
+    balance::Balancer, census::Overdue, drain::Drain, expiry::Expiry, purge::Purger, row_scan::RowScan,
+    writers::WriterCensus,
 };
 use crate::{
     coherence::{Cause, Coherence, Unclaimed},
@@ -66,6 +68,7 @@ pub struct Background {
     lock_sweeps: BTreeMap<Ino, bool>,
     drain: Drain,
     purge: Purger,
+    pub expiry: Expiry,
     collector: Collector,
     writers: WriterCensus,
     /// The sessions that have defied a census, and are not waited for again.
@@ -90,6 +93,7 @@ impl Background {
             lock_sweeps: BTreeMap::new(),
             drain: Drain::new(now),
             purge: Purger::new(now, epoch),
+            expiry: Expiry::new(epoch),
             collector: Collector::new(now, rank, Generation::of(epoch), data, ledger),
             balancer: Balancer::new(now, short_from_percent),
             writers: WriterCensus::new(now, epoch),
@@ -138,6 +142,7 @@ impl Background {
             Work::Recount(dir) => self.export_finished(&Key::Recount(dir)),
             Work::SweepLocks(file) => _ = self.lock_sweeps.insert(file, true),
             Work::Survey(_) => self.balancer.surveying = false,
+            Work::Expire(ref expiring) => self.expiry.finished(expiring.fates()),
             // The rest say so by dropping their batch.
             _ => {}
         }
@@ -171,6 +176,7 @@ impl Background {
     /// Asks a session again, on its new connection, whatever it has yet to answer.
     pub fn session_connected(&mut self, cx: &mut Context, no: SessionNo, conn: Conn) {
         self.purge.census().into_iter().for_each(|census| census.ask(cx, no, conn));
+        self.expiry.census().into_iter().for_each(|census| census.ask(cx, no, conn));
         self.writers.running.iter().for_each(|census| census.ask(cx, no, conn));
     }
 
@@ -240,6 +246,7 @@ impl Background {
     pub fn session_ended(&mut self, no: SessionNo) {
         self.defiant.remove(&no);
         self.purge.census().into_iter().for_each(|census| census.excuse(no));
+        self.expiry.census().into_iter().for_each(|census| census.excuse(no));
         self.writers.running.iter_mut().for_each(|census| census.excuse(no));
     }
 
@@ -292,13 +299,14 @@ impl Background {
                 .collector
                 .poll(cx.now.instant, &mut cx.db, draining, |job| cx.outbox.run(job.map(RankDone::Blocks)));
         cx.quarantine.end();
+        let is_asking = self.expiry.advance(cx, &mut coherence.unclaimed, sessions);
         for (issuer, snapshot) in self.collector.questions(cx.now.instant) {
             txns.send_to_peer(cx, issuer, PeerMessage::Snapshot(SnapshotMessage::AskUnused(snapshot)));
         }
         let vacating_due = coherence.vacate(cx);
         let Background { exports, shadows, drain, purge, .. } = self;
         let busy = [&*exports, shadows, &drain.scan, &purge.scan].into_iter().any(RowScan::is_in_stride);
-        if busy || collecting || purge.census().is_some_and(|census| census.is_beginning()) {
+        if busy || collecting || is_asking || purge.census().is_some_and(|census| census.is_beginning()) {
             cx.now.instant
         } else {
             vacating_due
@@ -378,6 +386,10 @@ impl Background {
             Work::Bequeath(sessions) if heir.is_some() => drain::tombstones_of(cx.db.ledger(), sessions),
             _ => Vec::new(),
         };
+        let idle = match work {
+            Work::Expire(expiring) => self.expiry.begin_step(cx, &coherence.unclaimed, expiring)?,
+            _ => Vec::new(),
+        };
         let mut hottest = None;
         let (ran, plan) = operate((cx, coherence, locks), Actor::Rank, remote, |view| {
             match work {
@@ -403,6 +415,7 @@ impl Background {
                     heir.map_or(Ok(()), |heir| maintenance::pass_on_watched(view, keys, heir))?
                 }
                 Work::Purge(purging) => purging.run(view, heir.is_some())?,
+                Work::Expire(expiring) => expiring.run(view, &idle)?,
             }
             // It may have shown each of its items under a name of its own.
             _ = view.host.begin(work.name());

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 use itertools::Itertools;
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
-    Ino,
+    Ino, Timestamp,
     hash::HashMap,
     session::{Candidates, MAX_CANDIDATES, PartsMask, ToClient, stretch_of},
 };
@@ -21,6 +21,8 @@ const OUTLINED_CANDIDATES: usize = MAX_CANDIDATES / 4;
 #[derive(Default)]
 pub struct Round {
     first_number: u64,
+    /// For an expiry. See [`Candidates::unless_used_since`].
+    unless_used_since: Option<Timestamp>,
     questions: Vec<Question>,
     /// The parts of its latest outline that each session has yet to be asked about, if there are any.
     wanted: HashMap<SessionNo, PartsMask>,
@@ -55,6 +57,16 @@ impl Round {
         Round { first_number, ..Round::default() }
     }
 
+    pub fn of_expiry(first_number: u64, scanned_at: Timestamp) -> Round {
+        Round { first_number, unless_used_since: Some(scanned_at), ..Round::default() }
+    }
+
+    fn candidates(&self, sorted: &[Ino], are_trees: bool) -> Candidates {
+        let mut candidates = Candidates::new(sorted, are_trees);
+        candidates.unless_used_since = self.unless_used_since;
+        candidates
+    }
+
     pub fn len(&self) -> u64 {
         self.questions.len() as u64
     }
@@ -66,7 +78,7 @@ impl Round {
     pub fn add(&mut self, sorted: &[Ino], are_trees: bool) {
         for part in sorted.chunks(MAX_CANDIDATES) {
             let group = self.len()..self.len() + 1;
-            self.questions.push(Question { about: About::Part(Candidates::new(part, are_trees)), group });
+            self.questions.push(Question { about: About::Part(self.candidates(part, are_trees)), group });
         }
     }
 
@@ -79,7 +91,7 @@ impl Round {
                 && let Some((part, stretches)) = parts.next_if(|(_, stretches)| stretches.len() <= room)
             {
                 room -= stretches.len();
-                chosen.push((Candidates::new(part, false), Candidates::new(&stretches, false)));
+                chosen.push((self.candidates(part, false), self.candidates(&stretches, false)));
             }
             let group = self.len() + 1..self.len() + 1 + chosen.len() as u64;
             let (parts, outline): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();

@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use rankfs_namespace::Use;
-use rankfs_proto::{Identity, Ino, Resource, hash::HashMap};
+use rankfs_proto::{
+    Identity, Ino, Resource,
+    hash::{HashMap, HashSet},
+};
 
 use super::readers::Board;
 
@@ -20,12 +23,21 @@ pub struct Unclaimed {
     claimants: Vec<Arc<Identity>>,
     /// Those that count as claiming every candidate.
     claiming_all: Claimants,
+    /// The cores of the files that an expiry is about to unlink. These have names, so a lease on a whole directory
+    /// would cover them too, and those are here as well.
+    expiring: HashSet<Resource>,
     board: Arc<Board>,
 }
 
 impl Unclaimed {
     pub(super) fn new(board: Arc<Board>) -> Unclaimed {
-        Unclaimed { candidates: HashMap::default(), claimants: Vec::new(), claiming_all: 0, board }
+        Unclaimed {
+            candidates: HashMap::default(),
+            claimants: Vec::new(),
+            claiming_all: 0,
+            expiring: HashSet::default(),
+            board,
+        }
     }
 
     /// Every session must be asked about it after this.
@@ -36,6 +48,28 @@ impl Unclaimed {
 
     pub fn claim(&mut self, ino: Ino) {
         self.candidates.remove(&Resource::core(ino));
+        self.spare(ino);
+    }
+
+    /// In place of any earlier ones. Each comes with the directory whose lease may cover it. Every session must be
+    /// asked about them after this.
+    pub fn set_expiring(&mut self, files: impl Iterator<Item = (Ino, Ino)>) {
+        let resources = files.flat_map(|(file, home)| [Resource::core(file), Resource::directory(home)]);
+        self.expiring = resources.collect();
+        self.expiring.iter().for_each(|&resource| self.board.withdraw(resource));
+    }
+
+    pub fn end_expiry(&mut self) {
+        self.expiring.clear();
+    }
+
+    /// Only from the expiry.
+    pub fn spare(&mut self, file: Ino) {
+        self.expiring.remove(&Resource::core(file));
+    }
+
+    pub fn is_expiring(&self, file: Ino) -> bool {
+        self.expiring.contains(&Resource::core(file))
     }
 
     pub fn claim_if_inside(&mut self, inodes: &[Ino], claimant: &Identity) {
@@ -69,11 +103,12 @@ impl Unclaimed {
     }
 
     pub fn claim_all(&mut self) {
-        *self = Unclaimed::new(self.board.clone());
+        *self =
+            Unclaimed { expiring: std::mem::take(&mut self.expiring), ..Unclaimed::new(self.board.clone()) };
     }
 
     pub fn includes(&self, core: Resource) -> bool {
-        self.candidates.contains_key(&core)
+        self.candidates.contains_key(&core) || self.expiring.contains(&core)
     }
 
     pub fn use_of(&self, ino: Ino) -> Use {

@@ -1,10 +1,10 @@
 //! What the ledger keeps of open transactions.
 
 use rankfs_namespace::{Mode, Part, rows::SessionNo};
-use rankfs_proto::{RankId, Resource, Timestamp, session::RequestId};
+use rankfs_proto::{RankId, Resource, Timestamp, TxnId, session::RequestId};
 use serde::{Deserialize, Serialize};
 
-use super::Tombstone;
+use super::{Ledger, Tombstone};
 
 /// One participant's share of a transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,4 +42,17 @@ pub struct NameLock {
     pub born: Timestamp,
     /// On the coordinator's changed names, and the listings that they are in.
     pub locks: Vec<(Resource, Mode)>,
+}
+
+/// For those who read a rank from the store.
+impl Ledger {
+    /// The transactions that it has voted for and not finished, each with its share.
+    pub fn prepared_parts(&self) -> impl Iterator<Item = (TxnId, &Part)> {
+        self.prepared.iter().map(|(txn, prepared)| (*txn, &prepared.share.part))
+    }
+
+    /// Those that it has committed and not forgotten.
+    pub fn decided(&self) -> impl Iterator<Item = TxnId> {
+        self.decisions.keys().copied()
+    }
 }

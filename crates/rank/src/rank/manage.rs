@@ -40,6 +40,7 @@ impl Rank {
                 Report::Done
             }
             Manage::Clients { after } => Report::Clients(self.clients(|no, _| no > after)),
+            Manage::LastRecord => Report::LastRecord(self.cx.db.submitted()),
             Manage::Resume => {
                 self.cx.quarantine.resume();
                 Report::Done

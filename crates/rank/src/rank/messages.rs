@@ -186,6 +186,12 @@ impl Rank {
                 sessions.renew(cx, coherence, (no, conn), sent, acked, serving && welcomed);
             }
             ToRank::Rests => sessions.set_resting(no, true),
+            ToRank::Knows { census, parts } if background.expiry.has_asked(census) => {
+                background.expiry.hear(cx, &mut coherence.unclaimed, (no, conn), census, (&[], Some(parts)))
+            }
+            ToRank::Holding { census, open } if background.expiry.has_asked(census) => {
+                background.expiry.hear(cx, &mut coherence.unclaimed, (no, conn), census, (&open, None))
+            }
             ToRank::Knows { census, parts } => background.note_known_parts(cx, (no, conn), census, parts),
             ToRank::Revoked { serial } => coherence.revokes_answered(cx, no, serial),
             ToRank::Release(resources) => coherence.release_in_bulk(no, &resources),

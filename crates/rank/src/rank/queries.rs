@@ -1,7 +1,7 @@
 //! A query runs at once, and its answer is held until all that it saw is durable.
 
 use bytes::Bytes;
-use rankfs_database::Wanted;
+use rankfs_database::{ChangesRoom, Wanted};
 use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
     access::{authority, confine},
@@ -12,7 +12,8 @@ use rankfs_namespace::{
 use rankfs_proto::{
     Errno, Ino, RankId,
     control::Service,
-    manage::Manage,
+    expiry::Stage,
+    manage::{Manage, Report},
     mark,
     ops::{Answer, Leased, ProgramUse, Query, Running},
     probe::Breach,
@@ -84,9 +85,9 @@ impl Rank {
             }
         }
         let depends_on = match task.query {
-            Query::Manage(Manage::CutOff { .. } | Manage::Evict { .. } | Manage::Dead { .. }) => {
-                cx.db.submitted()
-            }
+            Query::Manage(
+                Manage::CutOff { .. } | Manage::Evict { .. } | Manage::Dead { .. } | Manage::LastRecord,
+            ) => cx.db.submitted(),
             _ => plan.depends_on,
         };
         self.background.count_request(plan.claims.first().and_then(|claim| claim.scope));
@@ -144,6 +145,15 @@ impl Rank {
         }
         let is_confined = identity.path.is_some();
         let writers = match *query {
+            Query::Expire(ref request) if !identity.is_limited() => {
+                if self.cx.db.room_for_changes() == ChangesRoom::NoneBesideSnapshots {
+                    return after(0, Err(Errno::NoSpace.into()));
+                }
+                let Rank { cx, coherence, sessions, background, .. } = self;
+                let stage = background.expiry.request(cx, &mut coherence.unclaimed, sessions, request);
+                let depends_on = if let Stage::Done(_) = stage { cx.db.submitted() } else { 0 };
+                return after(depends_on, Ok(Answer::Report(Report::Expiry(stage))));
+            }
             Query::Manage(request) => return after(0, Ok(self.answer_administrator(session, request))),
             Query::NoteReads(ref notes) => return after(0, self.note_reads(task, notes, remote)),
             Query::Usage => return after(self.cx.db.submitted(), self.usage()),

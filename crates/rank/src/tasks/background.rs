@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rankfs_namespace::{
     TaskName,
-    maintenance::{Cast, Purging, Survey},
+    maintenance::{Cast, Expiring, Purging, Survey},
     rows::{Key, SessionNo},
 };
 use rankfs_proto::{Ino, mark};
@@ -67,6 +67,7 @@ pub enum Work {
     /// Moves these rows of the sweep to the heir.
     PassOnWatched(Vec<Key>),
     Purge(Purging),
+    Expire(Box<Expiring>),
 }
 
 impl Work {
@@ -101,6 +102,7 @@ impl Work {
             Work::Evacuate { .. } | Work::Bequeath(_) | Work::PassOnWatched(_) => DRAIN,
             Work::Survey(_) => TaskName("the balancer's survey", None),
             Work::Purge(_) => PURGE,
+            Work::Expire(_) => TaskName("the removals of `rankfs find`", None),
         }
     }
 
@@ -114,6 +116,7 @@ impl Work {
             Work::Unshadow { dir, next } => next.take().map(|next| *dir = next).is_some(),
             Work::Cast(cast) => cast.advance(),
             Work::Purge(purging) => purging.advance(),
+            Work::Expire(expiring) => expiring.advance(),
             Work::Evacuate { inodes, done } => {
                 inodes.drain(..std::mem::take(done));
                 !inodes.is_empty()

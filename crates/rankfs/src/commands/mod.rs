@@ -9,6 +9,8 @@ mod client;
 mod credential;
 mod daemon;
 mod down;
+mod du;
+mod find;
 mod fs;
 mod import;
 mod init;
@@ -77,6 +79,10 @@ enum Command {
     ExitHelper { errand: String },
     /// Work on the namespace without a mount; a change returns once it is safe
     Fs(fs::Args),
+    /// Sum up a tree's bytes and files, without walking it
+    Du(du::Args),
+    /// List or remove a tree's files by age, use, size and owner, without walking it
+    Find(find::Args),
     /// Move a directory and all below it to a rank, and keep it there
     Pin(pin::Args),
     /// Place each new child of a directory on a rank chosen by its name
@@ -149,6 +155,8 @@ impl Cli {
             Command::MountHelper { path } => Ok(rankfs_mount::run_helper(&path)?),
             Command::ExitHelper { errand } => Ok(rankfs_store::run_exit_helper(&errand)?),
             Command::Fs(args) => block_on(fs::run(dir, args)),
+            Command::Du(args) => block_on(du::run(dir, args)),
+            Command::Find(args) => block_on(find::run(dir, args)),
             Command::Pin(args) => block_on(pin::run(dir, args)),
             Command::Spread(args) => block_on(spread::run(dir, args)),
             Command::Seal(args) => block_on(seal::run(dir, args)),

@@ -17,19 +17,34 @@ pub async fn run(
     caller: Caller,
     work: impl AsyncFnOnce(&Paths) -> Result<()>,
 ) -> Result<()> {
+    run_until(ctrl_c(), dir, credential, caller, work).await
+}
+
+/// For work that sees to signals itself.
+pub async fn as_admin_to_the_end(dir: &Path, work: impl AsyncFnOnce(&Paths) -> Result<()>) -> Result<()> {
+    run_until(std::future::pending::<()>(), dir, "admin", Caller::root(), work).await
+}
+
+async fn run_until(
+    interruption: impl Future,
+    dir: &Path,
+    credential: &str,
+    caller: Caller,
+    work: impl AsyncFnOnce(&Paths) -> Result<()>,
+) -> Result<()> {
     let options =
         Options { credential: credential.to_owned(), connect_timeout: HINT_AFTER, ..Options::default() };
     let client = Client::connect(dir, options).await?;
     let paths = client.paths(caller);
     let result = select! {
         result = async { work(&paths).await.and(client.sync().await.map_err(Into::into)) } => result,
-        _ = ctrl_c() => Err(anyhow!("interrupted; a change that was under way may still take effect")),
+        _ = interruption => Err(anyhow!("interrupted; a change that was under way may still take effect")),
         () = hint_when_stuck(&client) => unreachable!(),
     };
     result.and(client.close_within(CLOSE_PATIENCE).await.map_err(Into::into))
 }
 
-/// The same, with the credential `admin` and as root.
+/// Like [`run`], with the credential `admin` and as root.
 pub async fn as_admin(dir: &Path, work: impl AsyncFnOnce(&Paths) -> Result<()>) -> Result<()> {
     run(dir, "admin", Caller::root(), work).await
 }

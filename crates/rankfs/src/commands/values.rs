@@ -1,6 +1,9 @@
-//! Parsers for the values of options.
+//! Users, sizes, ages and paths, as commands read and show them.
+
+use std::{borrow::Cow, fmt::Write, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
+use jiff::SpanRelativeTo;
 use nix::unistd::{Group, User};
 
 /// A number, or a name that this machine knows.
@@ -24,4 +27,60 @@ pub fn size(size: &str) -> Result<u64> {
 pub fn count(number: &str) -> Result<u64> {
     let parsed = parse_size::Config::new().with_byte_suffix(parse_size::ByteSuffix::Deny).parse_size(number);
     parsed.map_err(|_| anyhow!("give a number, such as 5000, 200k or 1.5M"))
+}
+
+/// The number, if this machine has no name for it.
+pub fn user_name(uid: u32) -> String {
+    User::from_uid(uid.into()).ok().flatten().map_or(uid.to_string(), |user| user.name)
+}
+
+pub fn group_name(gid: u32) -> String {
+    Group::from_gid(gid.into()).ok().flatten().map_or(gid.to_string(), |group| group.name)
+}
+
+pub fn duration(text: &str) -> Result<Duration> {
+    let parse = || {
+        anyhow::Ok(text.parse::<jiff::Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?.try_into()?)
+    };
+    // It would take `6M` for minutes, which somebody who means months must not be left to find out.
+    let parsed = parse().ok().filter(|_| !text.contains('M'));
+    parsed.context("give a length of time such as 15m, 6h, 30d or 8w; there are no months or years")
+}
+
+/// One line, with nothing that a terminal would obey. A backslash is doubled, and each byte of a control character or
+/// of invalid UTF-8 becomes `\xNN`, so `printf %b` gives the path back.
+pub fn printable(path: &[u8]) -> Cow<'_, str> {
+    let is_odd = |letter: char| {
+        letter.is_control() || matches!(letter, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    if let Some(plain) = str::from_utf8(path).ok().filter(|it| !it.contains(|it| is_odd(it) || it == '\\')) {
+        return plain.into();
+    }
+    let escape =
+        |text: &mut String, bytes: &[u8]| bytes.iter().for_each(|byte| _ = write!(text, "\\x{byte:02x}"));
+    let mut text = String::new();
+    for chunk in path.utf8_chunks() {
+        for letter in chunk.valid().chars() {
+            match letter {
+                '\\' => text.push_str("\\\\"),
+                _ if is_odd(letter) => escape(&mut text, letter.encode_utf8(&mut [0; 4]).as_bytes()),
+                _ => text.push(letter),
+            }
+        }
+        escape(&mut text, chunk.invalid());
+    }
+    text.into()
+}
+
+#[test]
+fn an_odd_path_is_one_line_that_no_other_path_shares() {
+    assert_eq!(printable("/a b/é".as_bytes()), "/a b/é");
+    assert_eq!(printable(b"/a\n/etc\x1b[2J\xff"), r"/a\x0a/etc\x1b[2J\xff");
+    assert_eq!(printable(br"/a\x0a"), r"/a\\x0a");
+}
+
+#[test]
+fn an_age_that_could_be_misread_is_refused() {
+    assert_eq!(duration("2w").unwrap(), Duration::from_secs(14 * 86_400));
+    assert!(["30", "-30d", "30d ago", "6M", "6mo", "1y", ""].iter().all(|text| duration(text).is_err()));
 }

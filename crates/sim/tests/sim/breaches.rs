@@ -165,6 +165,18 @@ fn rest_is_silence() {
 }
 
 #[test]
+fn careless_expiry() {
+    for breach in [
+        Breach::ExpiryOfChangedFiles,
+        Breach::ExpiryOfMovedFiles,
+        Breach::ExpiryBehindCaches,
+        Breach::StaleCensus,
+    ] {
+        is_noticed_by_script(breach, crate::expiry::nothing_goes_that_a_job_has_touched_since_the_scan);
+    }
+}
+
+#[test]
 fn stale_census() {
     is_noticed_by_script(
         Breach::StaleCensus,

@@ -20,6 +20,7 @@ mod early_votes;
 mod every_harm;
 mod evictions;
 mod exactly_once;
+mod expiry;
 mod fencing;
 mod file_locks;
 mod garbage;

@@ -12,6 +12,7 @@ mod jobs;
 mod links;
 mod locks;
 mod neighbours;
+mod scans;
 mod sealed;
 mod sizes;
 mod small_files;

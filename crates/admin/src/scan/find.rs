@@ -1,0 +1,97 @@
+//! Choosing a tree's files by their attributes, for `rankfs find`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rankfs_client::Client;
+use rankfs_namespace::maintenance::Sighting;
+use rankfs_proto::{Core, Counts, Handle, Kind, Name, RankId, Timestamp};
+
+use super::{
+    Scan, Top, Unapplied,
+    tree::{File, Named, Tree},
+    with_scan,
+};
+
+/// A file must pass every test that is given. Directories never do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Filter {
+    /// Neither read nor written.
+    pub unused_for: Option<Duration>,
+    pub unmodified_for: Option<Duration>,
+    /// By the ctime, which no program can set back.
+    pub unchanged_for: Option<Duration>,
+    pub larger_than: Option<u64>,
+    pub smaller_than: Option<u64>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub kind: Option<Kind>,
+}
+
+impl Filter {
+    fn passes(&self, now: Timestamp, core: &Core, counts: &Counts) -> bool {
+        let nanos = |time: Timestamp| i128::from(time.seconds) * 1_000_000_000 + i128::from(time.nanos);
+        let is_old = |age: Option<Duration>, time| {
+            age.is_none_or(|age| nanos(now) - nanos(time) >= age.as_nanos() as i128)
+        };
+        is_old(self.unused_for, counts.atime.max(counts.mtime))
+            && is_old(self.unmodified_for, counts.mtime)
+            && is_old(self.unchanged_for, counts.ctime)
+            && self.larger_than.is_none_or(|size| core.size > size)
+            && self.smaller_than.is_none_or(|size| core.size < size)
+            && self.uid.is_none_or(|uid| core.uid == uid)
+            && self.gid.is_none_or(|gid| core.gid == gid)
+            && self.kind.is_none_or(|kind| core.kind == kind)
+    }
+}
+
+pub struct Search {
+    pub top: Top,
+    pub filter: Filter,
+    /// Ages count from here. It is before the scan.
+    pub began: Timestamp,
+}
+
+/// Hands every path that matches to `emit`, some at a time and in no order.
+pub async fn find(
+    client: &Client,
+    search: Search,
+    emit: impl Fn(Vec<Vec<u8>>) -> Result<()> + Send + Sync + 'static,
+) -> Result<()> {
+    with_scan(client, Unapplied::Apply, move |scan| {
+        search.run(scan, |paths: &mut Vec<_>, _, _, places| paths.extend(places.iter().map(path_of)), emit)
+    })
+    .await
+}
+
+pub(super) fn path_of(place: &Sighting) -> Vec<u8> {
+    [&place.path[..], b"/", &place.name].concat()
+}
+
+impl Search {
+    /// Like [`Tree::files`], for those that match.
+    pub(super) fn run<S: Default>(
+        &self,
+        scan: &Scan,
+        visit: impl Fn(&mut S, &File<(RankId, Name)>, Counts, &[Sighting]) + Sync,
+        finish: impl Fn(S) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let tree = Tree::below(scan, self.top.clone())?;
+        let sighting = |Named { dir, kept: (rank, name), .. }: &Named<(RankId, Name)>| Sighting {
+            dir: Handle { ino: tree.directories[*dir as usize].ino, rank: *rank },
+            path: tree.path(*dir),
+            name: name.clone(),
+        };
+        tree.files(
+            |dir, name| (dir.rank, Name::new(name)),
+            |state, file| {
+                let counts = file.counts()?;
+                if self.filter.passes(self.began, &file.inode.core, &counts) {
+                    visit(state, &file, counts, &Vec::from_iter(file.names.iter().map(sighting)));
+                }
+                Ok(())
+            },
+            finish,
+        )
+    }
+}

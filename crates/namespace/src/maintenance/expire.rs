@@ -1,0 +1,159 @@
+//! Removing names that a scan has found, if all that it saw still holds. See `rankfs_proto::expiry`.
+//!
+//! It runs at the file's rank, which alone knows whether the file is open. The directory may be on another.
+
+use rankfs_proto::{
+    Counts, Errno, Handle, Ino, Name, Resource,
+    expiry::{Doomed, Fate},
+    probe::Breach,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    rows::{self, Inode},
+    stop::{Step, Stop},
+    view::{Claim, Mode, Node, View, shadows},
+};
+
+/// Jobs' requests wait for a whole step, so it is about as long as a few dozen of those. See journal 281.
+const NAMES_PER_STEP: usize = 16;
+
+/// Where a scan has seen a file.
+pub struct Sighting {
+    pub dir: Handle,
+    /// That of `dir`, with a slash before each name. The root's is empty.
+    pub path: Vec<u8>,
+    pub name: Name,
+}
+
+/// What to send to the file's rank, in this order, to remove it from these places.
+pub fn doom<'a>(
+    file: Ino,
+    inode: &'a Inode,
+    counts: Counts,
+    places: &'a [Sighting],
+) -> impl Iterator<Item = Doomed> + 'a {
+    (0..).zip(places).map(move |(earlier, Sighting { dir, path, name })| Doomed {
+        file,
+        home: inode.parent,
+        dir: *dir,
+        name: name.clone(),
+        path: xxh3_64(path),
+        links: counts.links.saturating_sub(earlier),
+        state: digest(inode, counts, earlier > 0),
+        is_further_name: earlier > 0,
+    })
+}
+
+fn digest(inode: &Inode, Counts { atime, mtime, ctime, .. }: Counts, is_further_name: bool) -> u64 {
+    xxh3_64(&rows::encode(&(inode, atime, mtime, (!is_further_name).then_some(ctime))))
+}
+
+/// A batch, to be worked off in steps.
+pub struct Expiring {
+    names: Vec<Doomed>,
+    /// Of the names so far.
+    fates: Vec<Fate>,
+    /// Those of the last step, which count only once that has committed.
+    planned: Vec<Fate>,
+    /// The next step ends at this name, whose removal has failed halfway and spoilt a plan.
+    refused: Option<(usize, Errno)>,
+}
+
+impl Expiring {
+    pub fn new(names: Vec<Doomed>) -> Expiring {
+        Expiring { names, fates: Vec::new(), planned: Vec::new(), refused: None }
+    }
+
+    pub fn fates(&self) -> &[Fate] {
+        &self.fates
+    }
+
+    /// Moves on past the step that has just ended, and says whether any names are left.
+    pub fn advance(&mut self) -> bool {
+        self.fates.append(&mut self.planned);
+        self.fates.len() < self.names.len()
+    }
+
+    /// Leaves the rest of the names alone.
+    pub fn give_up(&mut self) {
+        self.names.truncate(self.fates.len());
+    }
+
+    /// The files that the next step may remove.
+    pub fn next_files(&self) -> impl Iterator<Item = Ino> {
+        self.names[self.fates.len()..].iter().take(NAMES_PER_STEP).map(|it| it.file)
+    }
+
+    /// `idle` has those of the [next files](Self::next_files) that no client uses.
+    pub fn run(&mut self, view: &mut View, idle: &[Ino]) -> Step<()> {
+        self.planned.clear();
+        let mut last_dir = None;
+        for (place, doomed) in self.names.iter().enumerate().skip(self.fates.len()).take(NAMES_PER_STEP) {
+            if let Some((_, errno)) = self.refused.filter(|&(refused, _)| refused == place) {
+                self.planned.push(Fate::Refused(errno));
+                break;
+            }
+            let fate = expire(view, doomed, idle.contains(&doomed.file), &mut last_dir).map_err(|stop| {
+                let errno = match stop {
+                    Stop::Fail(errno) => errno,
+                    Stop::Damaged => Errno::Io,
+                    Stop::OverBudget => Errno::TooBig,
+                    passing => return passing,
+                };
+                self.refused = Some((place, errno));
+                Stop::Yield
+            })?;
+            self.planned.push(fate);
+            if !view.has_room() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `last_dir` is a directory that this step has found in its place, with the digest of that.
+fn expire(view: &mut View, doomed: &Doomed, is_idle: bool, last_dir: &mut Option<(Ino, u64)>) -> Step<Fate> {
+    // It is followed even to another rank, since an earlier sending of the batch may have removed this name.
+    let file = unless_purged(view.node(Handle { ino: doomed.file, rank: view.rank }))?;
+    let counts = file.as_ref().map(|file| view.exact_counts(file)).transpose()?.unwrap_or_default();
+    let dir = unless_purged(view.node(doomed.dir))?;
+    let entry = dir.as_ref().map(|dir| view.entry(dir, &doomed.name)).transpose()?.flatten();
+    let (file, dir) = match (file, dir, entry) {
+        (Some(file), Some(dir), Some(entry)) if entry.handle.ino == file.ino => (file, dir),
+        (.., Some(_)) => return Ok(Fate::Changed),
+        (.., None) => return Ok(if counts.links < doomed.links { Fate::Gone } else { Fate::Moved }),
+    };
+    if file.rank != view.rank {
+        return Ok(Fate::Moved);
+    }
+    if *last_dir != Some((dir.ino, doomed.path)) && !has_path(view, &dir, doomed.path)? {
+        return Ok(Fate::Moved);
+    }
+    *last_dir = Some((dir.ino, doomed.path));
+    let state = (counts.links, digest(&file.inode, counts, doomed.is_further_name));
+    if file.is_directory() {
+        return Ok(Fate::Refused(Errno::IsDirectory));
+    } else if !is_idle {
+        return Ok(Fate::InUse);
+    } else if state != (doomed.links, doomed.state) && !Breach::ExpiryOfChangedFiles.planted() {
+        return Ok(Fate::Changed);
+    }
+    // Any step may become a transaction, which commits later. This makes an open wait until then, so none comes in between.
+    view.claim(Claim::new(Resource::core(file.ino), Mode::Exclusive, Some(file.scope()), false))?;
+    view.count_links(&file, -1)?;
+    view.set_entry(&dir, &doomed.name, None)?;
+    view.count_entries(&dir, -1, 0).map(|()| Fate::Removed)
+}
+
+fn unless_purged(found: Step<Node>) -> Step<Option<Node>> {
+    if let Err(Stop::Fail(Errno::Stale)) = found { Ok(None) } else { found.map(Some) }
+}
+
+/// The directories above it then stay as they are until the step commits.
+fn has_path(view: &mut View, dir: &Node, digest: u64) -> Step<bool> {
+    let (names, _) = shadows::path(view, dir.handle(), None)?;
+    let path: Vec<u8> = names.iter().flat_map(|name| b"/".iter().chain(&**name)).copied().collect();
+    Ok(xxh3_64(&path) == digest || Breach::ExpiryOfMovedFiles.planted())
+}

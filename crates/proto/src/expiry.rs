@@ -1,0 +1,74 @@
+//! Removing the files that a scan has found, as `rankfs find --delete` does.
+//!
+//! A scan is minutes old by the time that its last file's turn comes. So it only proposes, and the file's rank decides.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Errno, Handle, Ino, Name, Timestamp};
+
+/// The most names in a [`Batch`].
+pub const MAX_BATCH: usize = 8 << 10;
+
+/// One name of a file, with what the scan saw.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doomed {
+    pub file: Ino,
+    /// The directory whose lease may cover the file.
+    pub home: Ino,
+    pub dir: Handle,
+    pub name: Name,
+    /// A digest of the path of `dir`.
+    pub path: u64,
+    /// How many the file has once the names before this one are gone.
+    pub links: u32,
+    /// A digest of its other attributes.
+    pub state: u64,
+    /// The removal of an earlier name has moved the ctime, so `state` leaves that out.
+    pub is_further_name: bool,
+}
+
+/// A rank works on one at a time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Chosen at random.
+    pub id: u64,
+    pub names: Vec<Doomed>,
+    /// When the scan began.
+    pub scanned_at: Timestamp,
+    /// How many to remove in a second. With 0, the rank only asks its clients which of the files they use.
+    pub per_second: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expire {
+    Begin(Box<Batch>),
+    /// A batch that nobody has asked after for a few seconds is given up.
+    Poll(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Send it again. The rank was busy with another, or has given it up, or has a new holder.
+    Unknown,
+    /// With the clients that are slow to say what they have open, in words.
+    Running { waits_for: Option<String> },
+    /// One for each name. The removals are durable.
+    Done(Vec<Fate>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Removed,
+    /// The file had lost the name already, perhaps to an earlier sending of the same batch.
+    Gone,
+    /// No client of the rank uses it. Only for a batch that removes nothing.
+    Idle,
+    /// A client has it open, or has had since the scan began.
+    InUse,
+    /// It has been read, written, linked, replaced or given other attributes.
+    Changed,
+    /// It, or a directory above it, has been renamed, or it has gone to another rank.
+    Moved,
+    /// It is in a sealed tree, or its rows are damaged.
+    Refused(Errno),
+}

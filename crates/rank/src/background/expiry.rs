@@ -1,0 +1,199 @@
+//! Working off a batch of names that `rankfs find --delete` proposes. See `rankfs_proto::expiry`.
+//!
+//! As for a [purge](super::purge), the files' cores are no longer leased, a census asks every session, and a file is spared
+//! if it is claimed in an answer or by a later open. All this is only in memory. The command sends the batch again to a successor.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use rankfs_namespace::{maintenance::Expiring, rows::SessionNo};
+use rankfs_proto::{
+    Ino, Instant, RankId,
+    expiry::{Batch, Expire, Fate, Stage},
+    machine::Conn,
+    session::PartsMask,
+};
+
+use super::{census::Census, questions::Round};
+use crate::{
+    coherence::Unclaimed,
+    context::Context,
+    sessions::Sessions,
+    tasks::{Goal, Progress, Wait, Work},
+};
+
+/// So a command that has been killed removes nothing for long after that.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+const SLOW_CENSUS: Duration = Duration::from_secs(3);
+/// Steps that have been held up make up for no more than this, or they would come in a burst.
+const CATCH_UP: Duration = Duration::from_millis(4);
+/// It is set in the number of each question, and in none of a purge's.
+const OWN_NUMBERS: u64 = 1 << 31;
+
+pub struct Expiry {
+    running: Option<Running>,
+    /// The last batch that was finished.
+    done: Option<(u64, Vec<Fate>)>,
+    next_number: u64,
+}
+
+struct Running {
+    /// Its names go to the task when the census is over.
+    batch: Batch,
+    census: Option<Census<Round>>,
+    /// The ranks that had not retired when the census began. The clients of one that does may not have been asked.
+    living: Vec<RankId>,
+    polled_at: Instant,
+    is_given_up: bool,
+    next_step_at: Instant,
+    /// How many names that allows for.
+    paced: usize,
+}
+
+impl Running {
+    fn review(&mut self, cx: &Context) {
+        self.is_given_up |= cx.now.instant - self.polled_at > GIVE_UP_AFTER
+            || self.living.iter().copied().ne(cx.map.living());
+    }
+}
+
+impl Expiry {
+    pub(super) fn new(epoch: u64) -> Expiry {
+        Expiry { running: None, done: None, next_number: epoch << 32 | OWN_NUMBERS }
+    }
+
+    pub(super) fn census(&mut self) -> Option<&mut Census<Round>> {
+        self.running.as_mut()?.census.as_mut()
+    }
+
+    /// Whether the question with this number is an expiry's.
+    pub fn has_asked(&self, number: u64) -> bool {
+        number & OWN_NUMBERS != 0
+    }
+
+    pub fn request(
+        &mut self,
+        cx: &mut Context,
+        unclaimed: &mut Unclaimed,
+        sessions: &Sessions,
+        request: &Expire,
+    ) -> Stage {
+        let id = match request {
+            Expire::Begin(batch) => batch.id,
+            Expire::Poll(id) => *id,
+        };
+        if let Some((_, fates)) = self.done.as_ref().filter(|(done, _)| *done == id) {
+            return Stage::Done(fates.clone());
+        }
+        if let (Expire::Begin(batch), None) = (request, &self.running) {
+            self.begin(cx, unclaimed, sessions, Batch::clone(batch));
+        }
+        let Some(running) = self.running.as_mut().filter(|it| it.batch.id == id) else {
+            return Stage::Unknown;
+        };
+        running.polled_at = cx.now.instant;
+        Stage::Running {
+            waits_for: running.census.as_ref().and_then(|it| it.waits_for(cx, SLOW_CENSUS, |_| true)),
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context, unclaimed: &mut Unclaimed, sessions: &Sessions, batch: Batch) {
+        cx.budget.count_entries(batch.names.len());
+        unclaimed.set_expiring(batch.names.iter().map(|it| (it.file, it.home)));
+        let files = batch.names.iter().map(|it| it.file).sorted_unstable().dedup().collect_vec();
+        let mut round = Round::of_expiry(self.next_number, batch.scanned_at);
+        if sessions.rest().is_some() {
+            round.add_with_outlines(&files)
+        } else {
+            round.add(&files, false)
+        }
+        self.next_number += round.len();
+        self.running = Some(Running {
+            batch,
+            census: Some(Census::begin_in_turns(cx, sessions, round, |_| !files.is_empty())),
+            living: cx.map.living().collect(),
+            polled_at: cx.now.instant,
+            is_given_up: false,
+            next_step_at: cx.now.instant,
+            paced: 0,
+        });
+    }
+
+    /// A session's answer: the files that it uses or, to an outline, the `parts` that it knows. A lie can only keep
+    /// files, as opening them would, so it needs no proof.
+    pub fn hear(
+        &mut self,
+        cx: &mut Context,
+        unclaimed: &mut Unclaimed,
+        (no, conn): (SessionNo, Conn),
+        number: u64,
+        (used, parts): (&[Ino], Option<PartsMask>),
+    ) {
+        if let Some(census) = self.census()
+            && let Some(place) =
+                census.place_of(no).filter(|&place| census.questions.number_of(place) == number)
+        {
+            used.iter().for_each(|&file| unclaimed.spare(file));
+            let next = census.questions.next_place(no, place, parts);
+            census.answered(cx, (no, conn), next, true);
+        }
+    }
+
+    /// Says whether there are sessions left to ask.
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        unclaimed: &mut Unclaimed,
+        sessions: &Sessions,
+    ) -> bool {
+        let Some(running) = &mut self.running else {
+            unclaimed.end_expiry();
+            return false;
+        };
+        running.review(cx);
+        let Some(census) = &mut running.census else { return false };
+        if running.is_given_up {
+            self.running = None;
+            return false;
+        }
+        census.ask_more(cx, sessions);
+        if !census.is_over() {
+            return census.is_beginning();
+        }
+        running.census = None;
+        let names = std::mem::take(&mut running.batch.names);
+        if running.batch.per_second > 0 {
+            cx.spawn(Goal::background(Work::Expire(Box::new(Expiring::new(names))), None));
+        } else {
+            let fate = |file| if unclaimed.is_expiring(file) { Fate::Idle } else { Fate::InUse };
+            self.finished(&names.iter().map(|it| fate(it.file)).collect_vec());
+        }
+        false
+    }
+
+    /// Waits until the next step is due, and returns those of its files that nobody uses.
+    pub(super) fn begin_step(
+        &mut self,
+        cx: &Context,
+        unclaimed: &Unclaimed,
+        expiring: &mut Expiring,
+    ) -> Progress<Vec<Ino>> {
+        let running = self.running.as_mut().expect("a batch runs until its task has ended");
+        running.review(cx);
+        let unpaid = expiring.fates().len() - std::mem::replace(&mut running.paced, expiring.fates().len());
+        running.next_step_at = running.next_step_at.max(cx.now.instant.minus(CATCH_UP))
+            + Duration::from_secs(unpaid as u64) / running.batch.per_second;
+        if running.is_given_up {
+            expiring.give_up();
+        } else if cx.now.instant < running.next_step_at {
+            return Err(Wait::Until(running.next_step_at).into());
+        }
+        Ok(expiring.next_files().filter(|&file| unclaimed.is_expiring(file)).collect())
+    }
+
+    pub(super) fn finished(&mut self, fates: &[Fate]) {
+        if let Some(running) = self.running.take().filter(|it| !it.is_given_up) {
+            self.done = Some((running.batch.id, fates.to_vec()));
+        }
+    }
+}
