@@ -63,8 +63,7 @@ impl Judge {
             | Query::NoteReads(_)
             | Query::Usage
             | Query::Snapshots(SnapshotRequest::List) => false,
-            Query::ManageQuotas(_) => true,
-            Query::Expire(_) => true,
+            Query::ManageQuotas(_) | Query::Expire(_) | Query::Limit(_) => true,
             Query::Rows { .. } | Query::Manage(_) | Query::Import(_) | Query::Snapshots(_) => true,
         }
     }

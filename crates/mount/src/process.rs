@@ -110,6 +110,17 @@ pub fn group_of(pid: u32) -> u32 {
     group.and_then(Result::ok).map_or(UNSEEN, |group| group.as_raw() as u32)
 }
 
+/// By the environment that its program was started with. Reading that can wait for as long as one of the process's own
+/// calls does, so no request may wait for this.
+pub fn scheduler_job(pid: u32) -> std::io::Result<Option<rankfs_proto::load::Tag>> {
+    let mut environment = Vec::with_capacity(16 << 10);
+    std::io::Read::read_to_end(&mut std::fs::File::open(format!("/proc/{pid}/environ"))?, &mut environment)?;
+    let variables: Vec<_> = environment.split(|&byte| byte == 0).collect();
+    let value =
+        |name: &str| variables.iter().find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="));
+    Ok(rankfs_proto::load::Tag::of_job(value))
+}
+
 /// False for one of the kernel's own threads, such as an NFS server's, and for one that the mount cannot see.
 pub fn runs_a_program(pid: u32) -> bool {
     has_memory(&read(pid, "status"))

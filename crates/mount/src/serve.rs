@@ -19,7 +19,7 @@ use futures::{FutureExt, future::Either};
 use parking_lot::Mutex;
 use rankfs_client::{Client, file::Files};
 use rankfs_net::Threads;
-use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ};
+use rankfs_proto::{Caller, Core, Errno, Handle, Kind, access::READ, load::Thread};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -127,6 +127,7 @@ impl Shared {
     ) -> Shared {
         // Threads that a reader started later could inherit its scheduling class and its core.
         Client::start_transfer_threads();
+        client.name_jobs_by(process::scheduler_job);
         let (files, kernel) = (Files::new(client.clone()), Arc::new(Kernel::new(root, mount_point)));
         let is_root_squashed = client.may(&Caller::root(), READ, &Core::new(Kind::File, 0)).is_err();
         Shared {
@@ -252,7 +253,7 @@ impl Shared {
             (0, gid) => Caller { gid, ..Caller::root() },
             (uid, gid) => Caller::with_unknown_groups(uid, gid),
         };
-        let caller = Caller { process_group: Some(process::group_of(pid)), ..caller };
+        let caller = Caller { process_group: Some(process::group_of(pid)), thread: Thread(pid), ..caller };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(Err(Errno::Stale)) => drop(tokio::spawn(self.clone().wait(

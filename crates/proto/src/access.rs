@@ -137,6 +137,9 @@ pub struct Caller {
     /// For a write or an `fsync`, which of the processes that may share the descriptor asks. It is never sent.
     #[serde(skip)]
     pub process: Option<u32>,
+    /// It is never sent.
+    #[serde(skip)]
+    pub thread: crate::load::Thread,
 }
 
 /// One user's processes in one process group. A file's failed commit is reported once to each job that wrote it.

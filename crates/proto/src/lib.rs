@@ -13,6 +13,7 @@ pub mod expiry;
 pub mod hash;
 pub mod ids;
 pub mod inode_numbers;
+pub mod load;
 pub mod lock;
 pub mod machine;
 pub mod manage;

@@ -41,6 +41,7 @@ pub enum Report {
     Done,
     LastRecord(u64),
     Expiry(crate::expiry::Stage),
+    RateLimits(crate::load::RateLimits),
 }
 
 pub const MAX_BLOCKED: usize = 1000;

@@ -158,6 +158,8 @@ pub enum Query {
     },
     /// For administrators, at the files' rank. The answer is a `Report`.
     Expire(crate::expiry::Expire),
+    /// For administrators, at rank 0. It sets a limit, or lifts it with a rate of 0. The answer is a `Report` of them all.
+    Limit(Option<(crate::load::Subject, u32)>),
 }
 
 /// A value, and whether a capability comes with it.

@@ -301,6 +301,7 @@ pub enum ToRank {
         census: u64,
         parts: PartsMask,
     },
+    Load(crate::load::LoadReport),
 }
 
 impl ToRank {
@@ -431,6 +432,8 @@ pub enum ToClient {
         census: u64,
         parts: Arc<[Candidates]>,
     },
+    /// One for each limit, in place of all earlier ones. It also answers each `Load` that any limit concerns, or did.
+    Allowances(Arc<[crate::load::Allowance]>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use crate::{
     content::{Extent, MAX_REWRITTEN, MAX_SUPERSEDED, Room, inline_bytes},
     expiry::{Expire, MAX_BATCH},
     ids::MAX_RANKS,
+    load::MAX_TALLIES,
     lock::MAX_LOCKS_NAMED,
     name::MAX_NAME,
     ops::{Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
@@ -64,6 +65,10 @@ impl ToRank {
                 Ok(own + deposit.replies.iter().map(|(request, ..)| request.check()).sum::<Checked>()?)
             }
             ToRank::Carrying { steps, request } => Ok(Deposit::check_carried(steps)? + request.check()?),
+            ToRank::Load(report) if report.tallies.iter().flat_map(|it| &it.1).any(|job| !job.is_sound()) => {
+                Err(Errno::Invalid)
+            }
+            ToRank::Load(report) => at_most(&report.tallies, MAX_TALLIES, Errno::TooBig),
             ToRank::Carried(steps) => Deposit::check_carried(steps),
             ToRank::Query { caller, query, .. } => Ok(caller.check()? + query.check()?),
             ToRank::Rejoin(resources) | ToRank::Release(resources) => {
@@ -140,7 +145,8 @@ impl Query {
             Query::NoteReads(notes) => at_most(notes, MAX_NOTES, Errno::TooBig),
             Query::Expire(Expire::Begin(batch)) => Ok(at_most(&batch.names, MAX_BATCH, Errno::TooBig)?
                 + batch.names.iter().map(|it| name(&it.name)).sum::<Checked>()?),
-            Query::Expire(Expire::Poll(_)) => Ok(0),
+            Query::Limit(Some((subject, _))) if !subject.is_sound() => Err(Errno::Invalid),
+            Query::Expire(Expire::Poll(_)) | Query::Limit(_) => Ok(0),
             Query::Layouts { files } => at_most(files, MAX_LAYOUTS, Errno::TooBig),
             // Only an administrator's are run, and anyone's are charged for.
             Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),

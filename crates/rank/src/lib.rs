@@ -11,6 +11,7 @@
 //! | `ledger` | the journaled state that is wholly in memory |
 //! | `accounts` | the memory that is charged to each session and credential |
 //! | `quotas` | what inodes use of each quota, here and on all ranks, and refusing what would exceed one |
+//! | `loads` | whose the requests are, and each client's part of a limit on them |
 //! | `locks` | what open transactions hold |
 //! | `lock_waiters` | clients that a file lock has turned away, so that each gets its turn |
 //! | [`quarantine`] | background tasks in which holders hung or died |
@@ -39,6 +40,7 @@ mod context;
 mod deposits;
 mod host;
 mod ledger;
+mod loads;
 mod lock_holders;
 mod lock_waiters;
 mod locks;

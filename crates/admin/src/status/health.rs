@@ -246,6 +246,7 @@ mod tests {
             witnesses: Vec::new(),
             counters: RankCounters { inode_numbers_used_percent: 80, ..RankCounters::default() },
             hot_subtrees: Vec::new(),
+            busiest: <_>::default(),
         };
         let info = RankInfo {
             rank: 0,

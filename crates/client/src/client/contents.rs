@@ -123,6 +123,7 @@ impl Client {
 
     /// Dropping the future abandons the operation.
     pub(crate) async fn perform(&self, op: Op) -> Result<Done, Errno> {
+        self.pace(super::pacing::payer_of_op(&op)).await;
         let (finish, finished) = oneshot::channel();
         let id = self.0.driver.with(|shell, now, _| {
             let contents = &mut shell.contents;

@@ -5,6 +5,7 @@ mod contents;
 mod data_pool;
 mod loans;
 mod lock_queue;
+mod pacing;
 mod pages;
 pub(crate) mod programs;
 mod quotas;
@@ -23,7 +24,7 @@ use std::{
 use futures::future::try_join_all;
 use rankfs_net::{ClusterConfig, Credential, Driver, Refusal};
 use rankfs_proto::{
-    Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, manage::Manage, ops::Query,
+    Caller, Core, Errno, Ino, Kind, access::WRITE, control::RankMap, load::Tag, manage::Manage, ops::Query,
     session::Candidates, snapshot::SnapshotId, token::Access,
 };
 use rankfs_store::{Pools, SetupError, SharedStore, Watch};
@@ -144,6 +145,8 @@ impl Connector {
             confined: cluster.credential.identity().path.is_some(),
             label: label(),
             snapshot: cluster.options.snapshot,
+            reports_load: true,
+            job: Tag::of_job(|name| Some(std::env::var_os(name)?.into_encoded_bytes())),
             ..Config::new(cluster.monitors.clone(), rand::random())
         };
         let (mapped, has_map) = oneshot::channel();
@@ -153,7 +156,7 @@ impl Connector {
             cluster.data_watch.clone(),
             mapped,
         );
-        let stopped = shell.stopped.clone();
+        let (stopped, pacing) = (shell.stopped.clone(), shell.pacing.clone());
         let driver = Driver::start(shell, cluster.credential.clone(), None);
         tokio::select! {
             _ = has_map => {}
@@ -166,6 +169,7 @@ impl Connector {
             driver,
             cluster,
             stopped,
+            pacing,
             room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)),
             is_synchronous: AtomicBool::new(false),
             last_statfs: <_>::default(),
@@ -208,6 +212,7 @@ pub(crate) struct Inner {
     driver: Driver<Shell>,
     cluster: Arc<Cluster>,
     stopped: Arc<SetOnce<()>>,
+    pacing: Arc<pacing::Pacing>,
     room: Arc<Semaphore>,
     is_synchronous: AtomicBool,
     last_statfs: parking_lot::Mutex<Option<(std::time::Instant, StatFs)>>,
@@ -397,6 +402,7 @@ impl Client {
     }
 
     async fn call(&self, call: Call) -> Result<Finished> {
+        self.pace(pacing::payer_of_call(&call)).await;
         let room = self.0.room.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
         let (finish, finished) = oneshot::channel();
         let ticket = self

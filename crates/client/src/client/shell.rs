@@ -1,6 +1,9 @@
 //! Turns the machine's notices into finished futures.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc::SyncSender},
+    time::Duration,
+};
 
 use rankfs_net::Credential;
 use rankfs_proto::{
@@ -12,7 +15,7 @@ use rankfs_store::Watch;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OwnedSemaphorePermit, SetOnce, broadcast, mpsc, oneshot};
 
-use super::{contents::ContentsShell, reply::Fate};
+use super::{contents::ContentsShell, pacing::Pacing, reply::Fate};
 use crate::{
     Ending, Lost, Result, SessionEnd, Ticket, Value,
     contents::FIRST_TICKET,
@@ -44,6 +47,8 @@ pub(super) struct Shell {
     pub contents: ContentsShell,
     /// Set as soon as the machine has stopped, for those who must know without its lock.
     pub stopped: Arc<SetOnce<()>>,
+    pub pacing: Arc<Pacing>,
+    pub threads_to_name: Option<SyncSender<u32>>,
     credential: Credential,
     data_watch: Watch,
     next_look: Instant,
@@ -73,6 +78,8 @@ impl Shell {
             machine,
             contents: ContentsShell::default(),
             stopped: Arc::default(),
+            pacing: Arc::default(),
+            threads_to_name: None,
             credential,
             data_watch,
             next_look: Instant(0),
@@ -226,6 +233,10 @@ impl Machine for Shell {
         }
         while let Some(dir) = self.machine.next_gate_to_shut() {
             (self.shut_gate)(dir);
+        }
+        self.pacing.is_on.store(self.machine.knows_of_limits(), Relaxed);
+        while let Some(thread) = self.machine.next_thread_to_name() {
+            self.threads_to_name.iter().for_each(|namer| _ = namer.try_send(thread));
         }
         if let Some(mapped) = self.mapped.take_if(|_| !self.machine.map().ranks.is_empty()) {
             _ = mapped.send(());

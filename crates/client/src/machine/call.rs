@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Core, Entry, Handle, Name, RankId,
     content::Extent,
+    load::Tag,
     lock::FileLock,
     ops::{Answer, Change, Outcome, ProgramUse, Query, Running},
     snapshot::SnapshotId,
@@ -38,6 +39,12 @@ pub struct Config {
     pub label: String,
     /// The client sees this snapshot instead of the present, and can change nothing.
     pub snapshot: Option<SnapshotId>,
+    // Off by default for a bare machine, since only its owner can name jobs and put calls off. `Client` does both, and turns it
+    // on. It gains `rankfs top --by` and `rankfs limit`. See journal 282.
+    /// Whether it tells the ranks whose its requests are.
+    pub reports_load: bool,
+    /// The scheduler's job that the client's own process belongs to.
+    pub job: Option<Tag>,
 }
 
 impl Config {
@@ -52,6 +59,8 @@ impl Config {
             confined: false,
             label: String::new(),
             snapshot: None,
+            reports_load: false,
+            job: None,
         }
     }
 }

@@ -51,6 +51,8 @@ pub(super) struct Env {
     pub programs: Programs,
     pub pages: PageLeases,
     pub spares: Spares,
+    pub job_names: super::meter::JobNames,
+    pub has_heard_of_limits: bool,
     pub kept: KeptLocks,
     serial: u64,
 }
@@ -72,6 +74,8 @@ impl Env {
             programs: Programs::default(),
             pages: PageLeases::default(),
             spares: Spares::default(),
+            job_names: <_>::default(),
+            has_heard_of_limits: false,
             kept: KeptLocks::default(),
             serial: 0,
         }

@@ -22,6 +22,7 @@
 //! | `programs` | tells the ranks which programs run here |
 //! | `appeals` | tells the standbys of a holder that cannot be reached |
 //! | `lulls` | learns from the monitors that a silent rank is down, and so takes no locks away |
+//! | `meter` | counts requests by user and job, and says how long a limited one must wait |
 //! | `waits` | tells the monitors of a call that has waited long |
 //! | `endings`, `goodbyes`, `locks` | eviction, retirement and closing, and the file locks that go with a session |
 
@@ -41,6 +42,7 @@ mod link;
 mod loans;
 mod locks;
 mod lulls;
+mod meter;
 mod monitors;
 mod pages;
 mod programs;
@@ -74,6 +76,7 @@ use std::{
 pub use call::*;
 pub use loans::{Loan, LoanKey};
 pub use locks::{Inquiry, LockNews};
+pub use meter::Pause;
 use rankfs_proto::{
     Errno, Ino, Instant, Message, Now, RankId,
     control::{Control, RankMap},
@@ -474,6 +477,10 @@ impl ClientMachine {
             ToClient::RecallSize(file) => self.on_size_recall(rank, file),
             ToClient::SizeUnleased(file) => self.on_size_unleased(rank, file),
             ToClient::PagesRefused(file) => self.on_pages_refused(file),
+            ToClient::Allowances(allowances) => {
+                env.has_heard_of_limits = true;
+                session.meter.set_allowances(env.now, &allowances);
+            }
             ToClient::MayRest(rest) => {
                 session.link.may_rest = rest;
                 env.wake_by(env.now);

@@ -43,7 +43,7 @@ impl Seen {
             | Leave
             | Farewell
             | Renewed { .. }
-            | MayRest(_)
+            | MayRest(_) | Allowances(_)
             | StoreFull(_)
             | QuotasFull(_) => {}
             Safe { .. } | Busy(_) | Deposited { .. } | NotCarried(_) | Tokens(_) => {}

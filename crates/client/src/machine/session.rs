@@ -22,6 +22,7 @@ use super::{
     env::Env,
     link::Link,
     lulls::Silence,
+    meter::Meter,
     pages::PageLeases,
     shadows::Patience,
     shares::{Placed, Shares},
@@ -86,6 +87,7 @@ pub(super) struct Session {
     asked: FxHashMap<Stamp, (Instant, Asked)>,
     unasked: Shares<Asked>,
     pub deferrals: Deferrals,
+    pub meter: Meter,
     /// When it last went from having nothing open to having something.
     busy_since: Instant,
     /// When the rank last showed that it serves.
@@ -116,6 +118,7 @@ impl Session {
             asked: FxHashMap::default(),
             unasked: Shares::new(WINDOW as usize),
             deferrals: Deferrals::default(),
+            meter: Meter::default(),
             busy_since: env.now,
             served_at: env.now,
             silence: Silence::new(env.now),
@@ -176,6 +179,7 @@ impl Session {
             self.link.send(ToRank::Renew { sent: env.now, acked: self.window.acked() }, env);
         }
         self.follow(map, env);
+        self.meter.tick(&self.link, env);
         self.deferrals.take_due(env).into_iter().for_each(|request| self.send_again(request, env));
     }
 
@@ -301,6 +305,7 @@ impl Session {
         {
             let is_lock = message.request().is_some_and(|it| matches!(it.change, Change::Lock { .. }));
             self.link.on_change(is_lock, env);
+            message.request().inspect(|request| self.meter.count_change(&request.caller, env));
             self.link.send(message, env);
             env.stats.requests_sent += 1;
         }
@@ -337,6 +342,7 @@ impl Session {
                 },
                 env,
             );
+            self.meter.count_query(&asked.caller, env);
             self.asked.insert(id, (env.now, asked));
             env.stats.requests_sent += 1;
         }

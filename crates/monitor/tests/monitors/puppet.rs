@@ -92,6 +92,7 @@ impl Puppet {
             quotas: <_>::default(),
             lack_of_room: None,
             witnesses: Vec::new(),
+            busiest: <_>::default(),
             hot_subtrees: Vec::new(),
             phase,
             phase_micros: vec![(Phase::Replay, self.replay_micros)],

@@ -69,7 +69,7 @@ pub fn check_query(identity: &Identity, query: &Query) -> Step<()> {
         Query::Snapshots(request) => *request != SnapshotRequest::List,
         Query::ManageQuotas(_) => true,
         Query::Manage(Manage::Dead { .. }) => false,
-        Query::Expire(_) => true,
+        Query::Expire(_) | Query::Limit(_) => true,
         _ => matches!(query, Query::Rows { .. } | Query::Manage(_) | Query::Import(_)),
     };
     require(identity.role == Role::Admin || !administers, Errno::NotPermitted)

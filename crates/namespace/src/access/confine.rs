@@ -81,7 +81,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         // Each of its files is judged like the `Extents` of that one.
         Query::Layouts { .. } | Query::NoteReads(_) | Query::Usage | Query::Snapshots(_) => Ok(()),
         Query::Manage(Manage::Dead { .. }) => Ok(()),
-        Query::Expire(_) => Err(Errno::Denied.into()),
+        Query::Expire(_) | Query::Limit(_) => Err(Errno::Denied.into()),
         Query::Rows { .. } | Query::Manage(_) | Query::Import(_) => Err(Errno::Denied.into()),
     }
 }

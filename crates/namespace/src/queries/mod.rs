@@ -69,6 +69,7 @@ pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Que
         | Query::Quotas { .. }
         | Query::ManageQuotas(_)
         | Query::Expire(_)
+        | Query::Limit(_)
         | Query::NoteReads(_)
         | Query::Usage
         | Query::Rows { .. }

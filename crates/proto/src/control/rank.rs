@@ -48,6 +48,7 @@ pub struct RankStatus {
     pub counters: RankCounters,
     /// Where most of the last few seconds' requests went, the busiest first.
     pub hot_subtrees: Vec<HotSubtree>,
+    pub busiest: crate::load::Busiest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

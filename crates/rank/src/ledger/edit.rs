@@ -183,6 +183,7 @@ pub enum Edit {
         vote: EarlyVote,
     },
     Quota(QuotaEdit),
+    RateLimits(Arc<rankfs_proto::load::RateLimits>),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -231,6 +232,7 @@ impl rankfs_database::Ledger for Ledger {
             Edit::UseBlocks { session, ids } => {
                 self.edit(session, |record| ids.iter().for_each(|id| record.blocks.remove(id)))
             }
+            Edit::RateLimits(limits) => self.rate_limits = Some(limits),
             Edit::Uptime { seconds } => self.uptime_seconds = seconds,
             Edit::Snapshots(catalog) => {
                 self.newest_snapshots = self.newest_snapshots.max(catalog.version);

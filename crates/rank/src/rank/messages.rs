@@ -56,6 +56,7 @@ impl Rank {
                         self.hear_quota_return(rank, answer.clone());
                         self.poll_for_quotas();
                     }
+                    PeerMessage::RateLimits(limits) => self.adopt_limits(limits.clone()),
                     PeerMessage::Carrying(it) => self.carrying_message(rank, conn, it.clone()),
                     PeerMessage::Snapshot(it) => self.snapshots.message(&mut self.cx, rank, conn, it.clone()),
                     _ => {}
@@ -185,6 +186,7 @@ impl Rank {
             ToRank::Renew { sent, acked } => {
                 sessions.renew(cx, coherence, (no, conn), sent, acked, serving && welcomed);
             }
+            ToRank::Load(report) => self.hear_load(no, conn, report),
             ToRank::Rests => sessions.set_resting(no, true),
             ToRank::Knows { census, parts } if background.expiry.has_asked(census) => {
                 background.expiry.hear(cx, &mut coherence.unclaimed, (no, conn), census, (&[], Some(parts)))
@@ -252,6 +254,9 @@ impl Rank {
                 self.cx.send_without_lease(conn, ToClient::Leave);
             }
             self.quotas.all_full().into_iter().for_each(|it| self.cx.send_without_lease(conn, it));
+            if !self.loads.allowances().is_empty() {
+                self.tell_allowances(conn);
+            }
             if self.is_store_full {
                 self.cx.send_without_lease(conn, ToClient::StoreFull(true));
             }

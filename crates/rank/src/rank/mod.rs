@@ -12,6 +12,7 @@ mod outcomes;
 mod overtaken;
 mod queries;
 mod quotas;
+mod rate_limits;
 mod status;
 mod tasks;
 mod upkeep;
@@ -45,6 +46,7 @@ use crate::{
     context::Context,
     deposits::Deposits,
     ledger::{Edit, Ledger},
+    loads::Loads,
     lock_holders::LockHolders,
     lock_waiters::LockWaiters,
     outbox::{Held, Link, Outbox, RankDone},
@@ -127,6 +129,7 @@ pub struct Rank {
     quotas: Member,
     /// Only rank 0 has one.
     quota_leader: Option<Leader>,
+    loads: Loads,
     upkeep: upkeep::Upkeep,
 
     may_be_out_of_reach: bool,
@@ -202,6 +205,7 @@ impl Rank {
             programs: Programs::default(),
             quotas: Member::new(epoch, cx.db.ledger().quotas()),
             quota_leader: (cx.id == 0).then(|| Leader::new(now.instant, epoch, &cx.db)),
+            loads: Loads::new(now.instant),
             lock_waiters: LockWaiters::default(),
             ready_pages: ReadyPages::default(),
             may_be_out_of_reach: false,
@@ -222,6 +226,7 @@ impl Rank {
         }
         rank.sessions.measure_accounts(&rank.cx, &rank.coherence, &Vec::from_iter(rank.sessions.numbers()));
         rank.txns.resolve(&mut rank.cx);
+        rank.loads.review(now.instant, &rank.rate_limits());
         rank
     }
 
@@ -357,6 +362,7 @@ impl Rank {
             self.coherence.age_intents(self.cx.now.instant);
             self.begin_round();
             self.programs.sweep(&self.cx, &self.sessions, self.coherence.absent());
+            self.review_loads();
         }
     }
 

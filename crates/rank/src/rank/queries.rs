@@ -154,6 +154,10 @@ impl Rank {
                 let depends_on = if let Stage::Done(_) = stage { cx.db.submitted() } else { 0 };
                 return after(depends_on, Ok(Answer::Report(Report::Expiry(stage))));
             }
+            Query::Limit(ref change) if !identity.is_limited() => {
+                let answer = self.change_limit(change);
+                return after(self.cx.db.submitted(), answer);
+            }
             Query::Manage(request) => return after(0, Ok(self.answer_administrator(session, request))),
             Query::NoteReads(ref notes) => return after(0, self.note_reads(task, notes, remote)),
             Query::Usage => return after(self.cx.db.submitted(), self.usage()),

@@ -44,6 +44,7 @@ impl Rank {
             counters,
             witnesses: self.witnesses().map(String::from).collect(),
             hot_subtrees: self.background.hottest().to_vec(),
+            busiest: self.loads.busiest().clone(),
         }
     }
 

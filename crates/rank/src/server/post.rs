@@ -405,6 +405,7 @@ impl Post {
             quotas: <_>::default(),
             lack_of_room: None,
             witnesses: Vec::new(),
+            busiest: <_>::default(),
             hot_subtrees: Vec::new(),
             phase: Phase::Replay,
             phase_micros: vec![(Phase::Replay, (now - since).as_micros() as u64)],

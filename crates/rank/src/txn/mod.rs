@@ -101,6 +101,8 @@ pub enum PeerMessage {
     },
     Carrying(CarryingMessage),
     Early(early::EarlyMessage),
+    /// From rank 0.
+    RateLimits(std::sync::Arc<rankfs_proto::load::RateLimits>),
 }
 
 /// Of one rank, in its last period.
@@ -249,6 +251,7 @@ impl Transactions {
             | PeerMessage::Load(_)
             | PeerMessage::QuotaPoll(_)
             | PeerMessage::QuotaReturn(_)
+            | PeerMessage::RateLimits(_)
             | PeerMessage::Snapshot(_)
             | PeerMessage::Carrying(_) => {}
             PeerMessage::Read { id, tenant, keys, ancestors, snapshot } => {

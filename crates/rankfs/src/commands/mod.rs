@@ -15,6 +15,7 @@ mod fs;
 mod import;
 mod init;
 mod journal;
+mod limit;
 mod manuals;
 mod mon;
 mod mount;
@@ -65,8 +66,10 @@ enum Command {
     Down,
     /// Show the ranks, standbys and monitors, and what is wrong
     Status(Format),
-    /// Watch each rank's load and the busiest subtrees
+    /// Watch each rank's load and the busiest subtrees, or the busiest users, jobs or nodes
     Top(top::Args),
+    /// Cap the rate of a user's or a job's requests, or list the caps
+    Limit(limit::Args),
     /// List the requests that wait, and what each waits for
     Blocked(Format),
     /// Mount the file system as a new client; `fusermount3 -u PATH` ends it
@@ -168,6 +171,7 @@ impl Cli {
             Command::Check(args) => block_on(check::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),
             Command::Top(args) => block_on(top::run(dir, args)),
+            Command::Limit(args) => block_on(limit::run(dir, args)),
             Command::Blocked(args) => block_on(blocked::run(dir, args)),
             Command::Client(args) => block_on(client::run(dir, args)),
             Command::Balancer(args) => block_on(balancer::run(dir, args)),

@@ -1,7 +1,8 @@
-//! `rankfs top`: each rank's load, refreshed.
+//! `rankfs top`: each rank's load, or whose the load is, refreshed.
 
 use std::{
     cmp::Reverse,
+    collections::BTreeMap,
     io::{self, IsTerminal},
     path::Path,
     time::{Duration, Instant},
@@ -13,7 +14,15 @@ use rankfs_admin::{
     output::{or_dash, say, table},
     status::report,
 };
-use rankfs_proto::control::{ClusterStatus, RankCounters, RankInfo};
+use rankfs_proto::{
+    RankId,
+    control::{ClusterStatus, RankCounters, RankInfo},
+    load::{Load, Tag},
+};
+use serde::Serialize;
+use serde_json::json;
+
+use super::{Format, values};
 
 const REFRESH: Duration = Duration::from_secs(2);
 const SUBTREES_SHOWN: usize = 10;
@@ -21,47 +30,99 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Stop after this many screens [default: at Ctrl-C]
+    /// Stop after this many screens [default: at Ctrl-C, or after one with --json]
     #[arg(short = 'n', long, value_name = "N")]
     count: Option<u64>,
+    /// Show the busiest users, scheduler jobs or nodes
+    #[arg(long)]
+    by: Option<By>,
+    #[command(flatten)]
+    format: Format,
 }
 
-pub async fn run(dir: &Path, args: Args) -> Result<()> {
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum By {
+    User,
+    Job,
+    Node,
+}
+
+pub async fn run(dir: &Path, Args { count, by, format: Format { json } }: Args) -> Result<()> {
     let admin = Admin::open_to_watch(dir)?;
     let clear = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
     let (mut before, mut taken) = (admin.status().await?, Instant::now());
-    for _ in 0..args.count.unwrap_or(u64::MAX) {
+    for _ in 0..count.unwrap_or(if json { 1 } else { u64::MAX }) {
         tokio::time::sleep(REFRESH).await;
         let now = admin.status().await?;
-        let (load, health) = (load(&before, &now, taken.elapsed()), report::health(&now));
+        let (object, text) = match by {
+            Some(by) => {
+                let busiest = busiest(&now, by);
+                (json!({ "by": by, "busiest": busiest }), table_of_busiest(&busiest, by))
+            }
+            None => {
+                let (ranks, subtrees) = (rank_loads(&before, &now, taken.elapsed()), hot_subtrees(&now));
+                let text = format!("{}\n\n{}", table_of_ranks(&ranks), table_of_subtrees(&subtrees));
+                (json!({ "ranks": ranks, "subtrees": subtrees }), text)
+            }
+        };
         taken = Instant::now();
-        say(format_args!("{clear}{load}\n\n{}\n\n{health}", hot_subtrees(&now)))?;
+        if json { say(object) } else { say(format_args!("{clear}{text}\n\n{}", report::health(&now))) }?;
         before = now;
     }
     Ok(())
 }
 
-fn load(before: &ClusterStatus, now: &ClusterStatus, elapsed: Duration) -> String {
+#[derive(Serialize)]
+struct RankLoad {
+    rank: RankId,
+    phase: String,
+    server: Option<String>,
+    queries_per_s: Option<u64>,
+    changes_per_s: Option<u64>,
+    transactions_per_s: Option<u64>,
+    revokes_per_s: Option<u64>,
+    clients: Option<u64>,
+    blocked: Option<u64>,
+}
+
+fn rank_loads(before: &ClusterStatus, now: &ClusterStatus, elapsed: Duration) -> Vec<RankLoad> {
     let counters = |rank: &RankInfo| rank.status.as_ref().map(|status| status.counters);
-    let rows = now.living_ranks().map(|rank| {
+    let loads = now.living_ranks().map(|rank| {
         // Totals start again with each epoch.
         let old = before.ranks.get(usize::from(rank.rank)).filter(|old| old.epoch == rank.epoch);
         let (old, new) = (old.and_then(counters), counters(rank));
-        let level = |field: fn(RankCounters) -> u64| or_dash(new.map(field));
         let rate = |field: fn(RankCounters) -> u64| {
             let growth = old.zip(new).map(|(old, new)| field(new).saturating_sub(field(old)));
-            or_dash(growth.map(|growth| (growth as f64 / elapsed.as_secs_f64()).round()))
+            growth.map(|growth| (growth as f64 / elapsed.as_secs_f64()).round() as u64)
         };
+        RankLoad {
+            rank: rank.rank,
+            phase: report::state(rank),
+            server: rank.server.clone(),
+            queries_per_s: rate(|counters| counters.queries_total),
+            changes_per_s: rate(|counters| counters.changes_total),
+            transactions_per_s: rate(|counters| counters.transactions_total),
+            revokes_per_s: rate(|counters| counters.revokes_total),
+            clients: new.map(|counters| counters.sessions),
+            blocked: new.map(|counters| counters.blocked_requests),
+        }
+    });
+    loads.collect()
+}
+
+fn table_of_ranks(loads: &[RankLoad]) -> String {
+    let rows = loads.iter().map(|load| {
         [
-            rank.rank.to_string(),
-            report::state(rank),
-            or_dash(rank.server.as_ref()),
-            rate(|counters| counters.queries_total),
-            rate(|counters| counters.changes_total),
-            rate(|counters| counters.transactions_total),
-            rate(|counters| counters.revokes_total),
-            level(|counters| counters.sessions),
-            level(|counters| counters.blocked_requests),
+            load.rank.to_string(),
+            load.phase.clone(),
+            or_dash(load.server.as_ref()),
+            or_dash(load.queries_per_s),
+            or_dash(load.changes_per_s),
+            or_dash(load.transactions_per_s),
+            or_dash(load.revokes_per_s),
+            or_dash(load.clients),
+            or_dash(load.blocked),
         ]
     });
     table(
@@ -80,14 +141,104 @@ fn load(before: &ClusterStatus, now: &ClusterStatus, elapsed: Duration) -> Strin
     )
 }
 
-fn hot_subtrees(status: &ClusterStatus) -> String {
+#[derive(Serialize)]
+struct SubtreeLoad<'a> {
+    requests_per_s: u64,
+    rank: RankId,
+    path: &'a str,
+}
+
+fn hot_subtrees(status: &ClusterStatus) -> Vec<SubtreeLoad<'_>> {
     let mut subtrees = Vec::new();
     for rank in &status.ranks {
-        subtrees
-            .extend(rank.status.iter().flat_map(|status| &status.hot_subtrees).map(|hot| (rank.rank, hot)));
+        let hot = rank.status.iter().flat_map(|status| &status.hot_subtrees);
+        subtrees.extend(hot.map(|it| SubtreeLoad {
+            requests_per_s: it.requests_per_s,
+            rank: rank.rank,
+            path: &it.path,
+        }));
     }
-    subtrees.sort_by_key(|(_, hot)| Reverse(hot.requests_per_s));
-    let rows = subtrees.into_iter().take(SUBTREES_SHOWN);
-    let rows = rows.map(|(rank, hot)| [hot.requests_per_s.to_string(), rank.to_string(), hot.path.clone()]);
+    subtrees.sort_by_key(|it| Reverse(it.requests_per_s));
+    subtrees.truncate(SUBTREES_SHOWN);
+    subtrees
+}
+
+fn table_of_subtrees(subtrees: &[SubtreeLoad]) -> String {
+    let rows =
+        subtrees.iter().map(|it| [it.requests_per_s.to_string(), it.rank.to_string(), it.path.to_owned()]);
     table(["REQUESTS/S", "RANK", "SUBTREE"], rows)
+}
+
+/// A user's, job's or node's load on all the ranks that have it among their busiest.
+#[derive(Serialize)]
+struct Culprit {
+    uid: Option<u32>,
+    user: Option<String>,
+    job: Option<Tag>,
+    node: Option<Tag>,
+    requests_per_s: u64,
+    queries_per_s: u64,
+    changes_per_s: u64,
+    /// The one that gets most of it.
+    rank: RankId,
+    limit: Option<u32>,
+}
+
+fn busiest(status: &ClusterStatus, by: By) -> Vec<Culprit> {
+    let mut all = BTreeMap::<_, Vec<(RankId, &Load)>>::new();
+    for (rank, busiest) in
+        status.living_ranks().filter_map(|it| Some((it.rank, &it.status.as_ref()?.busiest)))
+    {
+        let loads = match by {
+            By::User => &busiest.users,
+            By::Job => &busiest.jobs,
+            By::Node => &busiest.nodes,
+        };
+        loads.iter().for_each(|load| all.entry((load.uid, &load.name)).or_default().push((rank, load)));
+    }
+    let culprits = all.into_iter().map(|((uid, name), mut loads)| {
+        loads.sort_by_key(|(_, load)| Reverse(load.queries_per_s + load.changes_per_s));
+        let queries_per_s = loads.iter().map(|(_, load)| load.queries_per_s).sum();
+        let changes_per_s = loads.iter().map(|(_, load)| load.changes_per_s).sum();
+        Culprit {
+            uid,
+            user: uid.map(values::user_name),
+            job: name.clone().filter(|_| by == By::Job),
+            node: name.clone().filter(|_| by == By::Node),
+            requests_per_s: queries_per_s + changes_per_s,
+            queries_per_s,
+            changes_per_s,
+            rank: loads[0].0,
+            limit: loads[0].1.limit,
+        }
+    });
+    let mut culprits: Vec<_> = culprits.collect();
+    culprits.sort_by_key(|it| Reverse(it.requests_per_s));
+    culprits
+}
+
+fn table_of_busiest(culprits: &[Culprit], by: By) -> String {
+    let rows = culprits.iter().map(|it| {
+        let who = match by {
+            By::User => or_dash(it.user.as_ref()),
+            By::Job => format!("{} ({})", or_dash(it.job.as_ref()), or_dash(it.user.as_ref())),
+            By::Node => or_dash(it.node.as_ref()),
+        };
+        [
+            who,
+            it.queries_per_s.to_string(),
+            it.changes_per_s.to_string(),
+            it.rank.to_string(),
+            or_dash(it.limit),
+        ]
+    });
+    let who = match by {
+        By::User => "USER",
+        By::Job => "JOB (USER)",
+        By::Node => "NODE",
+    };
+    match culprits {
+        [] => "Nobody is sending requests.".into(),
+        _ => table([who, "QUERIES/S", "CHANGES/S", "MOSTLY AT RANK", "LIMIT"], rows),
+    }
 }

@@ -1,5 +1,5 @@
 //! The status as Prometheus reads it. Every monitor reports the whole cluster. No label holds a file's
-//! name, so users can neither forge a line nor multiply the series.
+//! name, and a rank names only its few busiest jobs, by plain tags. So users can neither forge a line nor multiply the series.
 
 use std::sync::atomic::AtomicU64;
 
@@ -9,7 +9,10 @@ use prometheus_client::{
     registry::Registry,
 };
 use rankfs_admin::status::{health, quotas};
-use rankfs_proto::control::{ClusterStatus, Phase, RankCounters, RankInfo};
+use rankfs_proto::{
+    control::{ClusterStatus, Phase, RankCounters, RankInfo},
+    load::{Busiest, Load},
+};
 
 type Labels = Vec<(&'static str, String)>;
 /// A name, its help, and where its value is.
@@ -60,6 +63,9 @@ pub fn render(status: &ClusterStatus) -> String {
     of_ranks(registry.sub_registry_with_prefix("rank"), status);
     of_cluster(&mut registry, status);
     of_quotas(&mut registry, status);
+    of_busiest(&mut registry, status, "user", |busiest| &busiest.users);
+    of_busiest(&mut registry, status, "job", |busiest| &busiest.jobs);
+    of_busiest(&mut registry, status, "node", |busiest| &busiest.nodes);
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a string");
     text
@@ -103,6 +109,32 @@ fn of_ranks(registry: &mut Registry, status: &ClusterStatus) {
         report.phase_micros.iter().map(move |&(phase, micros)| (by_phase(info, phase), micros as f64 / 1e6))
     });
     gauge(registry, "takeover_seconds", "How long each phase of the latest takeover took", times);
+}
+
+fn of_busiest(
+    registry: &mut Registry,
+    status: &ClusterStatus,
+    who: &'static str,
+    loads: fn(&Busiest) -> &[Load],
+) {
+    let mut values = Vec::new();
+    for info in status.living_ranks() {
+        for load in info.status.iter().flat_map(|report| loads(&report.busiest)) {
+            for (kind, rate) in [("queries", load.queries_per_s), ("changes", load.changes_per_s)] {
+                let mut labels = vec![("rank", info.rank.to_string()), ("kind", kind.to_owned())];
+                labels.extend(load.uid.map(|uid| ("uid", uid.to_string())));
+                // Prometheus has a label `job` of its own.
+                labels.extend(
+                    load.name
+                        .iter()
+                        .map(|name| (if who == "job" { "job_id" } else { who }, name.to_string())),
+                );
+                values.push((labels, rate as f64));
+            }
+        }
+    }
+    let help = format!("The load of each rank's busiest {who}s");
+    gauge(registry, &format!("{who}_requests_per_second"), &help, values);
 }
 
 fn of_cluster(registry: &mut Registry, status: &ClusterStatus) {

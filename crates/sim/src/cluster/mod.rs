@@ -191,6 +191,19 @@ impl Cluster {
         self.connect(identity, config)
     }
 
+    /// One that belongs to a scheduler's job, and reports its load.
+    pub fn add_client_of_job(&mut self, job: &str) -> ClientId {
+        let name = format!("c{}", self.clients.len());
+        let config = Config {
+            cache_entries: 0,
+            reports_load: true,
+            job: Some(rankfs_proto::load::Tag::new(job.as_bytes())),
+            label: name.clone(),
+            ..Config::new(MONITORS.map(String::from).into(), self.dice.any())
+        };
+        self.connect(Identity::unrestricted(Role::Client, &name), config)
+    }
+
     fn connect(&mut self, identity: Identity, config: Config) -> ClientId {
         let node = self.world.add_node(identity.clone());
         self.world.start(node, ClientMachine::new(config.clone()));

@@ -37,6 +37,7 @@ mod overtaken;
 mod packs;
 mod page_leases;
 mod quotas;
+mod rate_limits;
 mod readers;
 mod regressions;
 mod scene;

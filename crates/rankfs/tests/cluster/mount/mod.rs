@@ -12,6 +12,7 @@ mod jobs;
 mod links;
 mod locks;
 mod neighbours;
+mod rate_limits;
 mod scans;
 mod sealed;
 mod sizes;
