@@ -34,6 +34,7 @@ use rankfs_proto::{
 use rankfs_rank::{Edit, Ledger, find_damaged_deposits};
 use rankfs_store::SharedStore;
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 use tokio::task::spawn_blocking;
 
 pub use crate::contents::Look;
@@ -48,6 +49,18 @@ const BETWEEN_PASSES: Duration = Duration::from_secs(1);
 /// A dead client can hold up a migration or a transaction until its eviction. One that outlasts that is reported.
 const PATIENCE: Duration = EVICT_AFTER.saturating_add(SLOW_STORE_CACHE_LEASE);
 
+/// One rank, or all.
+#[derive(Clone, Copy)]
+pub struct Scope(pub Option<RankId>);
+
+impl Scope {
+    pub const ALL: Scope = Scope(None);
+
+    fn has(self, rank: RankId) -> bool {
+        self.0.is_none_or(|only| only == rank)
+    }
+}
+
 pub struct Verdict {
     pub totals: Totals,
     /// What every pass found, in inodes that did not change meanwhile.
@@ -58,24 +71,29 @@ pub struct Verdict {
 
 /// Needs an administrator's client.
 pub async fn check(client: &Client) -> Result<Verdict> {
+    check_namespace(client, Scope::ALL).await
+}
+
+/// For one rank, it judges each inode of which that has a row, a name or a stub, by what all the ranks say of it.
+pub async fn check_namespace(client: &Client, scope: Scope) -> Result<Verdict> {
     let give_up_at = Instant::now() + PATIENCE;
     await_migrations(client, give_up_at).await?;
-    let (totals, found) = pass(client, None).await?;
+    let (totals, found) = pass(client, scope, None).await?;
     let mut passes = Passes::new(found);
     while passes.needs_another() || (passes.saw_work_stand_still() && Instant::now() < give_up_at) {
         tokio::time::sleep(BETWEEN_PASSES).await;
-        let (_, found) = pass(client, passes.inodes_in_question()).await?;
+        let (_, found) = pass(client, scope, passes.inodes_in_question()).await?;
         passes.add(&found);
     }
     Ok(Verdict { totals, damage: passes.damage().cloned().collect(), unverified: passes.unverified() })
 }
 
 /// Reads the contents of every small file from its pack, straight from the store. Returns what is lost, in words.
-pub async fn check_packs(dir: &Path, map: &RankMap) -> Result<Vec<String>> {
+pub async fn check_packs(dir: &Path, map: &RankMap, scope: Scope) -> Result<Vec<String>> {
     let pools = ClusterConfig::load(dir)?.pools();
     let open = move || anyhow::Ok((pools.open_metadata()?, pools.open_data()?));
     let (metadata, data) = spawn_blocking(open).await??;
-    let ranks = map.living().map(|rank| {
+    let ranks = map.living().filter(|&rank| scope.has(rank)).map(|rank| {
         let (metadata, data) = (metadata.clone(), data.clone());
         let verify = async move {
             let Some(inspector) = Inspector::open(metadata, rank).await? else { return Ok(Vec::new()) };
@@ -94,15 +112,19 @@ pub async fn check_packs(dir: &Path, map: &RankMap) -> Result<Vec<String>> {
 
 /// Reads the metadata straight from the store, since daemons hide damage to what they have in memory, and a rank that
 /// has stopped answers nothing. Returns what is damaged, in words.
-pub async fn check_metadata(dir: &Path) -> Result<Vec<String>> {
+pub async fn check_metadata(dir: &Path, scope: Scope) -> Result<Vec<String>> {
     let pools = ClusterConfig::load(dir)?.pools();
     let open = move || anyhow::Ok((pools.open_metadata()?, pools.open_data()?));
     let (metadata, data) = spawn_blocking(open).await??;
     let mut damage = Vec::from_iter(rankfs_monitor::backup::find_damage(&metadata).await);
-    let ranks: BTreeSet<_> = match stored_map(&metadata).await {
+    let mut ranks: BTreeSet<_> = match stored_map(&metadata).await {
         Ok(map) => map.living().collect(),
         Err(_) => Inspector::ranks(&metadata).await?,
     };
+    ranks.retain(|&rank| scope.has(rank));
+    if let Some(rank) = scope.0.filter(|_| ranks.is_empty()) {
+        bail!("there is no rank {rank}: see `rankfs status`");
+    }
     let searches = ranks.iter().map(|&rank| {
         let search = Inspector::find_damage::<Ledger>(metadata.clone(), rank);
         let found = spawn_blocking(|| block_on(search));
@@ -127,10 +149,11 @@ pub async fn check_metadata(dir: &Path) -> Result<Vec<String>> {
 }
 
 /// Looks in the data pool for every block that a file needs. Returns what is lost, in words.
-pub async fn check_blocks(dir: &Path, client: &Client, look: Look) -> Result<Vec<String>> {
+pub async fn check_blocks(dir: &Path, client: &Client, scope: Scope, look: Look) -> Result<Vec<String>> {
     let pools = ClusterConfig::load(dir)?.pools();
     let data = spawn_blocking(move || pools.open_data()).await??;
-    let lost = with_scan(client, Unapplied::Apply, move |scan| find_lost_blocks(scan, &data, look)).await?;
+    let lost =
+        with_scan(client, Unapplied::Apply, move |scan| find_lost_blocks(scan, &data, scope, look)).await?;
     // A block that a file has let go of may be deleted at any time, and no file ever has it again.
     let mut report = Vec::new();
     for ((rank, ino), missing) in lost {
@@ -144,6 +167,7 @@ pub async fn check_blocks(dir: &Path, client: &Client, look: Look) -> Result<Vec
 fn find_lost_blocks(
     scan: &Scan,
     data: &SharedStore,
+    scope: Scope,
     look: Look,
 ) -> Result<BTreeMap<(RankId, Ino), BTreeSet<String>>> {
     scan.announce("blocks", scan.inode_pieces().len());
@@ -155,7 +179,9 @@ fn find_lost_blocks(
         scan.read(piece, |_, rows| {
             rows.visit(|rank, key, value| {
                 let needed = in_use.entry(rank).or_default().see(key, value);
-                blocks.extend(needed.into_iter().map(|(ino, block)| ((rank, ino), block)));
+                blocks.extend(
+                    needed.into_iter().filter(|_| scope.has(rank)).map(|(ino, block)| ((rank, ino), block)),
+                );
             })
         })?;
         for batch in blocks.chunks(LOOKS_AT_ONCE) {
@@ -222,12 +248,12 @@ async fn await_migrations(client: &Client, give_up_at: Instant) -> Result<()> {
 }
 
 /// With `only`, facts about other inodes are dropped.
-async fn pass(client: &Client, only: Option<BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
-    with_scan(client, Unapplied::Leave, move |scan| audit(scan, only.as_ref())).await
+async fn pass(client: &Client, scope: Scope, only: Option<BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
+    with_scan(client, Unapplied::Leave, move |scan| audit(scan, scope, only.as_ref())).await
 }
 
 /// The facts of every other table, names above all, are joined to those of the inodes' own rows.
-fn audit(scan: &Scan, only: Option<&BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
+fn audit(scan: &Scan, scope: Scope, only: Option<&BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
     let is_wanted = |(ino, _): &(Ino, Fact)| only.is_none_or(|only| only.contains(ino));
     let each_fact = |piece: Piece, visit: &mut dyn FnMut((Ino, Fact))| {
         scan.read(piece, |_, rows| {
@@ -269,8 +295,14 @@ fn audit(scan: &Scan, only: Option<&BTreeSet<Ino>>) -> Result<(Totals, Vec<Damag
             let mut facts =
                 transactions.iter().filter(|fact| scan.piece_of(fact.0) == piece).cloned().collect_vec();
             each_fact(piece, &mut |fact| facts.push(fact))?;
+            let joined = || gathered.iter().flat_map(|bytes| decode_facts(bytes));
+            let in_scope: Option<FxHashSet<_>> = scope.0.map(|rank| {
+                let own = facts.iter().cloned().chain(joined()).filter(|(_, fact)| fact.rank == rank);
+                own.map(|(ino, _)| ino).chain([Ino::ROOT]).collect()
+            });
+            let is_in_scope = |(ino, _): &(Ino, Fact)| in_scope.as_ref().is_none_or(|it| it.contains(ino));
             let mut part = Audit::new(&cut.map);
-            part.judge(facts.into_iter().chain(gathered.iter().flat_map(|bytes| decode_facts(bytes))));
+            part.judge(facts.into_iter().chain(joined()).filter(is_in_scope));
             whole.lock().merge(part);
             Ok(())
         },

@@ -113,7 +113,10 @@ async fn read_everything(cluster: &Path, session: &Session, paths: &Paths, histo
     }
     let verdict = check::check(paths.client()).await?;
     verdict.damage.iter().for_each(|damage| damaged(format!("`rankfs check` says: {damage}")));
-    check::check_packs(cluster, &paths.client().map()).await?.into_iter().for_each(damaged);
+    check::check_packs(cluster, &paths.client().map(), check::Scope::ALL)
+        .await?
+        .into_iter()
+        .for_each(damaged);
     if verdict.unverified > 0 {
         damaged(format!("`rankfs check` could not verify {} inodes", verdict.unverified));
     }

@@ -43,7 +43,8 @@ impl Seen {
             | Leave
             | Farewell
             | Renewed { .. }
-            | MayRest(_) | Allowances(_)
+            | MayRest(_)
+            | Allowances(_)
             | StoreFull(_)
             | QuotasFull(_) => {}
             Safe { .. } | Busy(_) | Deposited { .. } | NotCarried(_) | Tokens(_) => {}

@@ -12,7 +12,7 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fact {
     /// The rank that holds the row.
-    pub(super) rank: RankId,
+    pub rank: RankId,
     pub(super) says: Says,
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    check::{Look, Totals, Verdict, check, check_blocks, check_metadata, check_packs},
+    check::{Look, Scope, Totals, Verdict, check_blocks, check_metadata, check_namespace, check_packs},
     output::say,
 };
 
@@ -18,23 +18,28 @@ pub struct Args {
     /// Only look whether the blocks of large files are there and long enough, without reading them
     #[arg(long)]
     skim: bool,
+    /// Only this rank's objects, inodes, names and contents. A cycle of directories through several ranks is then missed
+    #[arg(long)]
+    rank: Option<rankfs_proto::RankId>,
     #[command(flatten)]
     format: Format,
 }
 
-pub async fn run(dir: &Path, Args { skim, format: Format { json } }: Args) -> Result<()> {
-    let damage = check_metadata(dir).await?;
+pub async fn run(dir: &Path, Args { skim, rank, format: Format { json } }: Args) -> Result<()> {
+    let scope = Scope(rank);
+    let damage = check_metadata(dir, scope).await?;
     if !damage.is_empty() {
         report(json, Totals::default(), &damage, 0)?;
     }
     // The rest could wait for ever for a rank that has stopped.
     ensure!(damage.is_empty(), "the store is damaged: put that right, and check again");
     session::as_admin(dir, async |paths| {
-        let Verdict { totals, damage, unverified } = check(paths.client()).await?;
+        let Verdict { totals, damage, unverified } = check_namespace(paths.client(), scope).await?;
         let mut damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
-        damage.extend(check_packs(dir, &paths.client().map()).await?);
+        damage.extend(check_packs(dir, &paths.client().map(), scope).await?);
         damage.extend(
-            check_blocks(dir, paths.client(), if skim { Look::AtTheEnd } else { Look::Throughout }).await?,
+            check_blocks(dir, paths.client(), scope, if skim { Look::AtTheEnd } else { Look::Throughout })
+                .await?,
         );
         damage.extend(rankfs_admin::quotas::verify(paths.client()).await?);
         report(json, totals, &damage, unverified)?;

@@ -72,6 +72,8 @@ async fn planted_damage_is_reported(cluster: &mut Harness) {
     assert_reports(cluster, &["is unreachable", "counts 3 links, and has 1 names", "is its own ancestor"])
         .await;
     cluster.refuses("check", "the namespace is damaged");
+    cluster.refuses("check --rank 0", "the namespace is damaged");
+    cluster.refuses("check --rank 9", "there is no rank 9");
 }
 
 async fn assert_reports(cluster: &Harness, expected: &[&str]) {

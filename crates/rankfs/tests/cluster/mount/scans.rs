@@ -31,6 +31,10 @@ fn du_and_find_go_by_names_across_ranks() {
     assert_eq!(json(&mounts, "find /t --type symlink")["paths"], serde_json::json!(["/t/link"]));
     assert_eq!(json(&mounts, "find /t --older-than 1d")["found"], 0);
 
+    let [all, one] =
+        ["check", "check --rank 1"].map(|words| json(&mounts, words)["inodes"].as_u64().unwrap());
+    assert!((2..all).contains(&one));
+
     mounts.cluster.refuses("du /t/twice", "ot a directory");
     mounts.cluster.refuses("du /absent", "/absent, from the root of the file system");
     mounts.cluster.refuses("find /t/link", "is a symbolic link");
