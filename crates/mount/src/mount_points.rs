@@ -50,11 +50,36 @@ pub fn bound_names(device: &str) -> FxHashSet<Vec<u8>> {
     tables().flat_map(|table| names_in(&table, device)).collect()
 }
 
+/// The paths of whatever is bound from that file system, and of the directories to which `..` leads from a mount inside it.
+/// None if a namespace that has no process is being kept, whose table cannot be read. It may take long.
+pub fn starts(device: &str) -> Option<FxHashSet<PathBuf>> {
+    let (namespaces, tables): (FxHashSet<_>, Vec<_>) = tables_by_namespace().unzip();
+    let mut starts = FxHashSet::default();
+    for table in &tables {
+        for [_, _, its, root, _] in mounts_in(table) {
+            if root.starts_with(b"mnt:[") && !namespaces.contains(&unescape(root)) {
+                return None;
+            } else if its == device.as_bytes() {
+                let root = unescape(root.strip_suffix(b"//deleted").unwrap_or(root));
+                starts.insert(root.strip_prefix("/").ok()?.to_owned());
+            }
+        }
+        starts.extend(points_in(table, device).iter().filter_map(|point| Some(point.parent()?.to_owned())));
+    }
+    Some(starts)
+}
+
 fn tables() -> impl Iterator<Item = Vec<u8>> {
+    tables_by_namespace().map(|(_, table)| table)
+}
+
+fn tables_by_namespace() -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
     let (mut namespaces, processes) = (FxHashSet::default(), fs::read_dir("/proc").into_iter().flatten());
-    (processes.flatten().map(|process| process.path()))
-        .filter(move |process| fs::read_link(process.join("ns/mnt")).is_ok_and(|it| namespaces.insert(it)))
-        .map(|process| fs::read(process.join("mountinfo")).unwrap_or_default())
+    processes.flatten().map(|process| process.path()).filter_map(move |process| {
+        let namespace =
+            fs::read_link(process.join("ns/mnt")).ok().filter(|it| namespaces.insert(it.clone()))?;
+        Some((namespace, fs::read(process.join("mountinfo")).unwrap_or_default()))
+    })
 }
 
 /// Each mount's id, its parent's, its device, its root and its path.

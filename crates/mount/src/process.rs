@@ -25,7 +25,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    directories::working_directories,
+    directories::{held_directories, may_hold_a_path, working_directories},
     family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, threads, uses_of},
     paths::{may_be_renaming_to, names_a_directory, unmounts},
     purposes::{Purpose, Purposes, has_left},
@@ -401,6 +401,13 @@ fn stack_of(call: &str) -> Option<u64> {
 /// False if the mount [cannot see](can_see_stacks).
 pub async fn waits_in(pid: u32, function: &str) -> bool {
     stack(pid).await.is_some_and(|stack| stack.0.contains(function))
+}
+
+/// The same for a thread that waits for a directory's attributes, on a mount that [can see every check](can_see_every_check).
+/// A look at that one never blocks, so it needs no other thread unless it has yet to go to sleep.
+pub async fn checker_waits_in(pid: u32, function: &str) -> bool {
+    let stack = read(pid, "stack");
+    if stack.contains("fuse_") { stack.contains(function) } else { waits_in(pid, function).await }
 }
 
 /// The functions of the kernel in which a thread waits for this mount.

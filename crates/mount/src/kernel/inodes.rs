@@ -204,6 +204,9 @@ impl Kernel {
         if let Entry::Occupied(mut known) = shard.known.entry(id) {
             known.get_mut().lookups = known.get().lookups.saturating_sub(lookups);
             if known.get().lookups == 0 && id != INodeNo::ROOT {
+                if known.get().start.has_marks() {
+                    self.marked_starts.lock().remove(&id);
+                }
                 shard.weight -= known.remove().weight;
                 directories.forget(id);
             }

@@ -11,7 +11,7 @@ use rankfs_client::{
 use rankfs_proto::{Attr, Caller, Core, Counts, Name, access::EXECUTE};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::walks::Walk;
+use super::{search::Searches, walks::Walk};
 use crate::{kernel::Kernel, process::Purpose};
 
 /// Of each kind. When a lease lapses, taking all attributes back is a system call for each.
@@ -49,6 +49,7 @@ pub(super) struct Book {
     on_their_way: FxHashMap<u32, INodeNo>,
     /// By thread, those that do more than pass.
     pub walks: FxHashMap<u32, Walk>,
+    searches: Arc<Searches>,
     /// Nothing is lent any more.
     is_closed: bool,
 }
@@ -73,6 +74,7 @@ impl Book {
             checks: FxHashMap::default(),
             on_their_way: FxHashMap::default(),
             walks: FxHashMap::default(),
+            searches: Arc::default(),
             is_closed: false,
         }
     }
@@ -95,7 +97,10 @@ impl Book {
 
     /// No name in the directory may be in doubt. Gives the loan's term.
     pub fn lend_attributes(&mut self, id: INodeNo, attr: &Attr) -> Option<Duration> {
-        if self.is_closed || self.kernel.is_start(id) || id != self.kernel.id(attr.handle.ino) {
+        if self.is_closed || id == INodeNo::ROOT || id != self.kernel.id(attr.handle.ino) {
+            return None;
+        } else if self.kernel.is_start(id) {
+            self.searches.note_check(&self.kernel);
             return None;
         }
         let (counts, checks) = counter(&mut self.checks, id);

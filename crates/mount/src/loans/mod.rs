@@ -5,7 +5,7 @@
 //! then shows nothing old, and no other node waits for a loan.
 //!
 //! - A walk begins with a check of its first directory, a *start*. That is a request, because no start's attributes are lent.
-//!   [`walks`] looks at each caller's system call, and so sees starts come about.
+//!   [`walks`] looks at each caller's system call, and so sees starts come about. A [`search`] ends them.
 //! - The client's machine says which loans have ended. The [`book`] takes attributes back at once, by a notice.
 //! - A name that has ended is *in doubt*. Its directory's attributes are taken back, and a check of that directory waits until
 //!   the cache vouches for the name again, or until its [`recall`].
@@ -18,6 +18,7 @@
 
 mod book;
 mod recall;
+mod search;
 mod walks;
 
 use std::{sync::Arc, time::Duration};

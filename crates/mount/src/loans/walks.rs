@@ -109,7 +109,7 @@ impl Loans {
 
     fn note_end(&self, walk: &Walk) {
         match walk.purpose {
-            Purpose::Enter(_) => self.kernel.note_start(walk.at),
+            Purpose::Enter(_) => self.kernel.note_entered(walk.at),
             Purpose::Hold(_) => self.kernel.note_starts_around(walk.at),
             _ => {}
         }

@@ -144,7 +144,11 @@ impl Call {
                 Err(_) => kernel.note_wait_in_vain(),
             }
         }
-        if process::waits_in(self.pid, CHECK).await
+        let is_a_check = match self.mount.loans {
+            Some(_) => process::checker_waits_in(self.pid, CHECK).await,
+            None => process::waits_in(self.pid, CHECK).await,
+        };
+        if is_a_check
             && let Ok(core) = client.core(&self.caller, node).await
             && let Some(attr) = kernel.answer_check(id, self.pid, core)
         {
