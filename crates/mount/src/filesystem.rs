@@ -20,9 +20,9 @@ use crate::{
     convert,
     groups::Groups::{self, IfNeededIn, OnceRefused},
     kernel::{HELPER_DIRECTORY, HelperLookup},
-    ops::{Source, Xattr},
+    ops::{MaybeAcl, Source, Xattr},
     sealed::NO_OPENING,
-    serve::{IfKilled, Shared},
+    serve::{Call, IfKilled, Shared},
     stop::STATE,
 };
 
@@ -193,6 +193,8 @@ impl fuser::Filesystem for Filesystem {
     fn getattr(&self, req: &Request, id: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
         let is_within_a_walk = self.0.kernel.has_just_found(req.pid(), id);
         self.0.kernel.note_no_rename(req.pid());
+        let repeat = |call: &Call| call.repeat_attributes(id, file, is_within_a_walk);
+        let Some(reply) = self.0.serve_at_once(req, reply, repeat) else { return };
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve(req, reply, |call| call.getattr_sealed(node, file.is_some())),
             None => self.0.serve(req, reply, |call| call.getattr_or_lend(id, file, is_within_a_walk)),
@@ -223,6 +225,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         if let Some(which) = Which::named(name.as_bytes()) {
+            let repeat = |call: &Call| call.repeat_no_acl(id).then_some(MaybeAcl(None));
+            let Some(reply) = self.0.serve_at_once(req, reply, repeat) else { return };
             return self.0.serve(req, reply, |call| call.get_acl(id, which, room));
         }
         let name = name_of(name);

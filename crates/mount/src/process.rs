@@ -394,7 +394,7 @@ fn can_be_believed(call: &str) -> bool {
 }
 
 fn stack_of(call: &str) -> Option<u64> {
-    u64::from_str_radix(call.split_whitespace().nth_back(1)?.strip_prefix("0x")?, 16).ok()
+    u64::from_str_radix(call.rsplit(' ').nth(1)?.strip_prefix("0x")?, 16).ok()
 }
 
 /// Whether the thread, which is waiting for this mount, does so within that function of the kernel. It cannot forge that.

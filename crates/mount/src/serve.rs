@@ -176,6 +176,25 @@ impl Shared {
         synced.and(self.client.close().await.map_err(Errno::from))
     }
 
+    /// Tries the short way of `ops::repeats`, and gives the reply back if that has no answer.
+    pub fn serve_at_once<R: Answer<T>, T: Send + 'static>(
+        self: &Arc<Self>,
+        request: &Request,
+        reply: R,
+        operation: impl FnOnce(&Call) -> Option<T>,
+    ) -> Option<R> {
+        self.readers.get().inspect(|readers| readers.begin());
+        let (_runtime, pid) = (self.runtime.enter(), request.pid());
+        let call = Call { mount: self.clone(), caller: caller_of(request), pid };
+        let needs_more = self.directory_locks.may_have_any()
+            || call.recall().is_some()
+            || self.is_root_squashed && call.caller.is_root();
+        let Some(value) = (!needs_more).then(|| operation(&call)).flatten() else { return Some(reply) };
+        self.reply(pid, move || call.mount.finish(pid, reply, Ok(value)));
+        self.pause(pid);
+        None
+    }
+
     /// For an operation that checks no permission.
     pub fn serve<R, T, F>(self: &Arc<Self>, request: &Request, reply: R, operation: impl FnOnce(Call) -> F)
     where
@@ -248,12 +267,8 @@ impl Shared {
             self.reply(pid, || reply.fail(fuser::Errno::EIO));
             return self.pause(pid);
         }
-        let caller = match (request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX)) {
-            // Groups never matter to root.
-            (0, gid) => Caller { gid, ..Caller::root() },
-            (uid, gid) => Caller::with_unknown_groups(uid, gid),
-        };
-        let caller = Caller { process_group: Some(process::group_of(pid)), thread: Thread(pid), ..caller };
+        let caller =
+            Caller { process_group: Some(process::group_of(pid)), thread: Thread(pid), ..caller_of(request) };
         let mut work = Box::pin(operation(Call { mount: self.clone(), caller, pid }));
         match (&mut work).now_or_never() {
             Some(Err(Errno::Stale)) => drop(tokio::spawn(self.clone().wait(
@@ -321,5 +336,13 @@ impl Shared {
             Ok(value) => reply.answer(self, value),
             Err(errno) => reply.fail(self.kernel.answer_error(pid, errno)),
         }
+    }
+}
+
+fn caller_of(request: &Request) -> Caller {
+    match (request.uid().unwrap_or(u32::MAX), request.gid().unwrap_or(u32::MAX)) {
+        // Groups never matter to root.
+        (0, gid) => Caller { gid, ..Caller::root() },
+        (uid, gid) => Caller::with_unknown_groups(uid, gid),
     }
 }

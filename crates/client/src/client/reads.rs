@@ -10,7 +10,7 @@ use rankfs_proto::{
 };
 
 use super::Client;
-use crate::{Extents, Page, PageEntry, Read, Result, Step, Usage, Value, machine::Call};
+use crate::{Extents, Page, PageEntry, Read, Result, Step, Usage, Value, contents::SizeFor, machine::Call};
 
 const SPACE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long `statfs` waits for new figures if it has old ones.
@@ -42,13 +42,30 @@ impl Client {
     pub async fn read(&self, caller: &Caller, read: Read) -> Result<Value> {
         match self.cached(caller, &read) {
             Some(hit) => Ok(hit?),
-            None => Ok(self.call(Call::Read { caller: caller.clone(), read }).await?.value),
+            // Boxed, or every future that might miss would be as large, and be copied at each hit.
+            None => Ok(Box::pin(self.call(Call::Read { caller: caller.clone(), read })).await?.value),
         }
     }
 
     /// The read's result, if the cache has it. It never waits.
     pub fn cached(&self, caller: &Caller, read: &Read) -> Option<Result<Value, Errno>> {
         self.0.driver.read(|shell, now| shell.machine.cached(now.instant, caller, read))
+    }
+
+    /// The same for an inode's attributes, unless this client has writes of its own to add to them.
+    pub fn cached_if_unwritten(&self, caller: &Caller, node: Handle) -> Option<Attr> {
+        self.0.driver.read(|shell, now| {
+            let Value::Attr(attr) =
+                shell.machine.cached(now.instant, caller, &Read::GetAttr { node })?.ok()?
+            else {
+                return None;
+            };
+            let contents = &shell.contents.machine;
+            let is_written = contents.has_backlog(node.ino)
+                || contents.is_size_unsure(attr.clone(), SizeFor::Reading)
+                || contents.with_own_writes(attr.clone()) != attr;
+            (!is_written).then_some(attr)
+        })
     }
 
     /// As much of a path walk as the cache can do: the directory that it reached, and the rest of the path.

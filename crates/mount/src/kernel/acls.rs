@@ -72,7 +72,7 @@ impl Kernel {
     }
 
     /// The same, but false if it would have to wait.
-    fn try_to_forbid_keeping_acl(&self, id: INodeNo, thread: u32) -> bool {
+    pub fn try_to_forbid_keeping_acl(&self, id: INodeNo, thread: u32) -> bool {
         let must_wait = self.inodes.with(id, |known| {
             known.permissions.news.take_if(|news| news.is_taken_in(thread));
             let must_wait = known.permissions.news.as_ref().is_some_and(|news| !news.is_quiet(thread));

@@ -204,6 +204,14 @@ impl Kernel {
         }
     }
 
+    pub fn is_misled(&self, pid: u32) -> bool {
+        self.last_lookups
+            .shard(pid)
+            .by_thread
+            .get(&pid)
+            .is_some_and(|last| matches!(last.since, Since::Misled(..)))
+    }
+
     /// Fails the request that follows such a look-up, and first makes the thread walk again. But its call may have ended
     /// with no other request, as an `open` with `O_PATH` does. Then the directory is rightly its own.
     pub async fn check_not_misled(&self, pid: u32, id: INodeNo) -> Result<(), Errno> {

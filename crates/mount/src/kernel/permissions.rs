@@ -11,9 +11,9 @@
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
-use rankfs_proto::{Attr, Core};
+use rankfs_proto::{Attr, Core, Kind};
 
-use super::{Kernel, acls::News, links::TAKEN_IN_WITHIN};
+use super::{HELPER_DIRECTORY, Kernel, acls::News, links::TAKEN_IN_WITHIN};
 
 /// A touch needs the file's lock, and may need one that the caller holds.
 const TOUCH_PATIENCE: Duration = Duration::from_secs(2);
@@ -113,6 +113,18 @@ impl Kernel {
             known.permissions.offer(&core);
             known.permissions.note_told(pid);
             Some(known.attr.clone())
+        })
+    }
+
+    /// What the kernel was last told of an inode outside sealed trees, if it has surely taken that mode and owner in.
+    pub fn steady_attributes(&self, id: INodeNo) -> Option<Attr> {
+        self.inodes.with(id, |known| {
+            let is_settled =
+                |at: Instant| known.attr.core.kind == Kind::Directory && at.elapsed() >= TAKEN_IN_WITHIN;
+            (id != HELPER_DIRECTORY
+                && known.sealed.is_none()
+                && known.permissions.told_others_at.is_none_or(is_settled))
+            .then(|| known.attr.clone())
         })
     }
 

@@ -95,12 +95,18 @@ impl Book {
         self.on_their_way.remove(&thread);
     }
 
+    pub fn note_check_of_a_start(&self, id: INodeNo) {
+        if id != INodeNo::ROOT && !self.is_closed {
+            self.searches.note_check(&self.kernel);
+        }
+    }
+
     /// No name in the directory may be in doubt. Gives the loan's term.
     pub fn lend_attributes(&mut self, id: INodeNo, attr: &Attr) -> Option<Duration> {
-        if self.is_closed || id == INodeNo::ROOT || id != self.kernel.id(attr.handle.ino) {
+        if self.is_closed || id != self.kernel.id(attr.handle.ino) {
             return None;
         } else if self.kernel.is_start(id) {
-            self.searches.note_check(&self.kernel);
+            self.note_check_of_a_start(id);
             return None;
         }
         let (counts, checks) = counter(&mut self.checks, id);

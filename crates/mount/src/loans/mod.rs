@@ -132,6 +132,19 @@ impl Loans {
         }
     }
 
+    /// Stands for both ends of a start's check, if its caller is not privileged. False if either has more to do.
+    pub fn lets_pass(&self, thread: u32, id: INodeNo, is_within_a_walk: bool) -> bool {
+        if !self.purposes.surely_passes(thread) {
+            return false;
+        }
+        let mut book = self.reviewed();
+        book.note_request(thread);
+        book.note_check_of_a_start(id);
+        !book.walks.contains_key(&thread)
+            && (is_within_a_walk || book.has_names_above(id))
+            && book.settle_names_in(id).is_empty()
+    }
+
     /// Whether all the names above a directory are lent, which shows that it is still where the kernel has it.
     pub fn vouches_for_way_to(&self, id: INodeNo) -> bool {
         self.reviewed().has_names_above(id)

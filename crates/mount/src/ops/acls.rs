@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// None is no failure of the caller's call, which goes on after a check. So nothing takes note of it as one.
-pub struct MaybeAcl(Option<Xattr>);
+pub struct MaybeAcl(pub Option<Xattr>);
 
 impl Call {
     pub async fn get_acl(self, id: INodeNo, which: Which, room: u32) -> Result<MaybeAcl> {

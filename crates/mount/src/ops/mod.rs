@@ -16,10 +16,12 @@ mod moves;
 mod names;
 mod open_files;
 mod removals;
+mod repeats;
 mod shared_memory;
 mod unmapped_jobs;
 mod writes;
 
+pub use acls::MaybeAcl;
 pub use attributes::Xattr;
 pub use contents::{OpenFile, Source};
 pub use directories::{ListingShares, OpenDirectory};

@@ -55,11 +55,19 @@ async fn call_of(pid: u32) -> Option<(libc::c_long, [u64; 4])> {
 }
 
 pub(super) fn parse_call(call: &str) -> Option<(libc::c_long, [u64; 4])> {
-    stack_of(call).filter(|&stack| stack > u32::MAX.into())?;
-    let mut words = call.split_whitespace();
-    let number = words.next()?.parse().ok()?;
-    let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
+    let (number, mut arguments) = number_of(call)?;
+    let mut next = || arguments.next()?;
     Some((number, [next()?, next()?, next()?, next()?]))
+}
+
+/// The same, but it reads only the arguments that are asked for.
+pub(super) fn number_of(call: &str) -> Option<(libc::c_long, impl Iterator<Item = Option<u64>>)> {
+    stack_of(call).filter(|&stack| stack > u32::MAX.into())?;
+    let mut words = call.split(' ');
+    Some((
+        words.next()?.parse().ok()?,
+        words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()),
+    ))
 }
 
 pub(super) async fn path_at(pid: u32, address: u64) -> Option<Vec<u8>> {

@@ -13,7 +13,7 @@ use rankfs_proto::Name;
 
 use super::{
     can_be_believed,
-    paths::{parse_call, path_at, word_at},
+    paths::{number_of, parse_call, path_at, word_at},
     read_aside, waiting_call,
 };
 
@@ -87,6 +87,15 @@ impl Purposes {
             None => None,
         };
         (purpose.unwrap_or(Purpose::Unknown), call)
+    }
+
+    /// Whether a first look shows that it does no more than pass.
+    pub fn surely_passes(&self, pid: u32) -> bool {
+        let call = self.call_if_asleep(pid);
+        call.as_deref().and_then(number_of).is_some_and(|(number, mut arguments)| match number {
+            libc::SYS_openat => arguments.nth(2).flatten().is_some_and(|flags| flags as c_int & O_PATH == 0),
+            _ => PASSING.contains(&number) || OLDER_PASSING.contains(&number),
+        })
     }
 
     fn call_if_asleep(&self, pid: u32) -> Option<String> {

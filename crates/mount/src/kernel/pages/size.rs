@@ -105,7 +105,7 @@ impl Pages {
     /// Must come before an answer that shows the file to be as long as `size`, or no longer, unless that answers a `setattr`.
     /// Its caller may go by that at once. Says whether the kernel may have been made to discard the answer.
     pub async fn show(&self, thread: u32, size: u64) -> bool {
-        if self.with(|state| state.readers == 0 || state.size.is_for(thread, size)) {
+        if self.is_shown(thread, size) {
             return false;
         }
         // `size` may be from before one of this mount's own truncations.
@@ -113,6 +113,11 @@ impl Pages {
             self.show_seen(thread, seen).await;
         }
         true
+    }
+
+    /// Whether that would have nothing to do.
+    pub fn is_shown(&self, thread: u32, size: u64) -> bool {
+        self.with(|state| state.readers == 0 || state.size.is_for(thread, size))
     }
 
     /// The same for bytes that a read round the cache has found.
