@@ -30,7 +30,7 @@ def trips_of_a_stat(mount, path):
     """A trip is counted only after its answer, so it takes several to tell."""
     before = trips(mount)
     for _ in range(20):
-        os.stat(mount / path)
+        os.stat(f"{mount}/{path}")
     return round((trips(mount) - before) / 20)
 
 
