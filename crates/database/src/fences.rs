@@ -51,7 +51,9 @@ pub async fn seal_all(objects: &Objects, epoch: Epoch) -> Fallible<Option<Guards
     };
     let spared = u8::from(Breach::UnsealedFence.planted() && epoch > 1);
     let were_sound = try_join_all((spared..FENCES).map(|number| seal(Object::Fence(number)))).await?;
-    Ok(if were_sound.contains(&false) { None } else { guards(objects).await })
+    let found = if were_sound.contains(&false) { None } else { guards(objects).await };
+    // A guard that does not show the seal was read from before it, and may hide a later write.
+    Ok(found.filter(|guards| guards.iter().all(|guard| guard.epoch >= epoch)))
 }
 
 async fn write(objects: &Objects, fence: Object, epoch: Epoch) -> Fallible<()> {
@@ -59,7 +61,9 @@ async fn write(objects: &Objects, fence: Object, epoch: Epoch) -> Fallible<()> {
     if found.epoch < epoch {
         objects.seal(fence, epoch).await?;
     }
-    objects.swap(fence, Guard { epoch, ..found }, Default::default()).await
+    // Not `Objects::swap`, which takes a read's word that a refused write had landed before.
+    let swap = objects.store.swap(&objects.name(fence), Guard { epoch, ..found }, Default::default());
+    swap.await.map_err(Failure::Store)
 }
 
 pub struct Renewal {
@@ -126,4 +130,48 @@ fn an_unreadable_fence_is_not_replaced_by_one_of_a_lower_epoch() {
     (0..FENCES).for_each(|number| store.make_unreadable(&objects.name(Object::Fence(number))).unwrap());
     assert!(seal(3).is_err());
     seal(6).unwrap();
+}
+
+#[cfg(test)]
+mod with_stale_reads {
+    use std::{any::Any, sync::Arc, sync::Mutex};
+
+    use futures::FutureExt;
+    use rankfs_store::{Layer, Layered, MemoryStore, Pending};
+
+    use super::*;
+
+    /// Reads of guards return these, from the last to the first.
+    struct Stale(Mutex<Vec<Guard>>);
+
+    impl Layer for Stale {
+        fn around<T: Send + 'static>(&self, _: Option<&str>, mut operation: Pending<T>) -> Pending<T> {
+            if let Some(read) = (&mut operation as &mut dyn Any).downcast_mut::<Pending<Guard>>() {
+                *read = std::future::ready(Ok(self.0.lock().unwrap().pop().unwrap())).boxed();
+            }
+            operation
+        }
+    }
+
+    /// The holder of epoch 1 has written the first fence once.
+    fn objects_that_read(positions: &[u64]) -> Objects {
+        let objects = Objects { store: Arc::new(MemoryStore::default()), rank: 0 };
+        seal_all(&objects, 1).now_or_never().unwrap().unwrap();
+        write(&objects, Object::Fence(0), 1).now_or_never().unwrap().unwrap();
+        let guards = positions.iter().rev().map(|&position| Guard { epoch: 1, position }).collect();
+        Objects { store: Arc::new(Layered(Stale(Mutex::new(guards)), objects.store)), rank: 0 }
+    }
+
+    #[test]
+    fn a_deposed_holder_gets_no_lease() {
+        let objects = objects_that_read(&[0, 1]);
+        objects.seal(Object::Fence(0), 2).now_or_never().unwrap().unwrap();
+        assert!(write(&objects, Object::Fence(0), 1).now_or_never().unwrap().is_err());
+    }
+
+    #[test]
+    fn a_successor_does_not_take_the_fences_for_unmoved() {
+        let objects = objects_that_read(&[0; FENCES as usize]);
+        assert_eq!(seal_all(&objects, 2).now_or_never().unwrap(), Ok(None));
+    }
 }

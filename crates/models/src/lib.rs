@@ -8,6 +8,7 @@ mod commit;
 mod deposits;
 mod early_votes;
 mod fencing;
+mod last_renewal;
 mod witnesses;
 
 use std::{fmt::Debug, hash::Hash};
