@@ -37,11 +37,9 @@ def stopped(pids):
 
 
 @contextlib.contextmanager
-def limping(pid, pause=0.7):
-    """It runs for 7 ms between pauses."""
-
+def limping(pid, pause=0.7, turn=0.007):
     def limp():
-        while not is_over.wait(0.007):
+        while not is_over.wait(turn):
             with stopped([pid]):
                 time.sleep(pause)
 
@@ -154,6 +152,34 @@ def a_limping_standby_is_named_and_passed_over(cluster, a, b):
         heirs = [it["to"] for it in cluster.status()["takeovers"] if it["from"] == holder["server"]]
     is_well = named is not None and len(heirs) == 1 and ill["server"] not in heirs
     return is_well, f"{ill['server']} was named after {named} s, and the rank went to {heirs}"
+
+
+@case("G490")
+@by_hand
+@shape("--ranks", 1, "--standbys", 1)
+def throttling_in_bursts_sends_no_rank_back(cluster, a, b):
+    """After each calm, whichever server has the rank stands still for 70 ms in every 100."""
+    keep_writing([a])
+    for _ in range(4):
+        time.sleep(8)
+        with limping(cluster.status()["ranks"][0]["pid"], pause=0.07, turn=0.03):
+            time.sleep(12)
+    moves = [it["cause"] for it in cluster.status()["takeovers"] if it["from"]]
+    return moves == ["limping"], f"moves: {moves}"
+
+
+@case("G491")
+@by_hand
+@shape("--ranks", 1, "--standbys", 1)
+def a_standby_with_slight_pauses_relieves_a_limping_holder(cluster, a, b):
+    waits = []
+    for _ in range(4):
+        time.sleep(8)
+        status = cluster.status()
+        ill = status["ranks"][0]
+        with limping(status["standbys"][0]["pid"], pause=0.15, turn=2), limping(ill["pid"]):
+            waits.append(seconds_until(lambda ill=ill: cluster.status()["ranks"][0]["epoch"] > ill["epoch"], 15))
+    return all(it is not None and it <= 10 for it in waits), f"the rank moved after {waits} s"
 
 
 @case("G45")

@@ -15,6 +15,7 @@ struct Tally<'a> {
     silent: usize,
     exited: usize,
     paces: Vec<Pace>,
+    running_times: Vec<Duration>,
     silences: Vec<Duration>,
 }
 
@@ -31,6 +32,7 @@ impl<'a> Survey<'a> {
             let beacons = tally.latest.into_iter().chain(sighting.beacon.as_deref());
             tally.latest = beacons.max_by_key(|beacon| beacon.serial);
             tally.paces.push(sighting.pace);
+            tally.running_times.push(sighting.running_time);
             tally.silences.push(sighting.silence);
             match sighting.health {
                 Health::Alive => tally.alive += 1,
@@ -55,6 +57,13 @@ impl<'a> Survey<'a> {
         let paces = self.servers.get(server).map_or(&[][..], |tally| &tally.paces);
         let is_agreed = |pace: &Pace| paces.iter().filter(|seen| *seen >= pace).count() >= self.majority;
         paces.iter().copied().filter(is_agreed).max().unwrap_or(Pace::Punctual)
+    }
+
+    /// For how much of the last seconds it has run at most, as a majority of the monitors have seen.
+    pub fn running_time(&self, server: &ServerId) -> Option<Duration> {
+        let mut times = self.servers.get(server)?.running_times.clone();
+        times.sort_unstable();
+        times.get(self.majority - 1).copied()
     }
 
     pub fn limps(&self, server: &ServerId) -> bool {

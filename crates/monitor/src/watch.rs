@@ -70,6 +70,7 @@ pub struct Sighting {
     pub server: ServerId,
     pub health: Health,
     pub pace: Pace,
+    pub running_time: Duration,
     /// Since its last beacon, on the listening clock.
     pub silence: Duration,
     /// None for a holder that this monitor has never heard.
@@ -264,7 +265,8 @@ impl Watch {
         let sight = |(server, watched): (&ServerId, &Watched)| Sighting {
             server: server.clone(),
             health: self.health(now, server, watched, silence),
-            pace: watched.gaps.pace(self.clock(now)),
+            pace: watched.gaps.pace(),
+            running_time: watched.gaps.running_time(),
             silence: self.clock(now) - watched.heard_after,
             beacon: watched.beacon.clone(),
         };

@@ -10,7 +10,10 @@ mod transport;
 
 pub use config::{ClusterConfig, ConfigError, Tuning};
 pub use credential::{Authority, Credential, CredentialError, DAY, Issued};
-pub use driver::{Driver, Threads, spin_before_sleeping, start_threads_for_jobs, start_threads_for_replay};
+pub use driver::{
+    Driver, Threads, run_ahead_of_other_threads, spin_before_sleeping, start_threads_for_jobs,
+    start_threads_for_replay,
+};
 pub use rankfs_store::PerProcess;
 pub use spin::Spinner;
 pub use transport::{

@@ -11,7 +11,7 @@ use rankfs_proto::{
 };
 
 use super::{Draft, has_the_store, is_warm};
-use crate::pace::Pace;
+use crate::pace::{Pace, WINDOW};
 
 /// For this long, a server that has lost a rank for limping is not taken to be sound just because it is punctual when idle.
 const DOUBTED_FOR: Duration = Duration::from_secs(3600);
@@ -35,10 +35,19 @@ impl Draft<'_> {
     /// A rank goes back to a server that limped under it only if the present holder's trouble is plainly not the load.
     pub(super) fn would_not_limp(&self, rank: RankId, standby: &Beacon) -> bool {
         let has_limped = self.deposals(standby, Cause::Limping).any(|ago| ago < DOUBTED_FOR);
-        let has_collapsed = |holder: &Beacon| self.survey.pace(&holder.server) == Pace::Collapsed;
-        self.survey.pace(&standby.server) == Pace::Punctual
+        let Some(holder) = self.working_holder(rank) else { return false };
+        self.runs_far_more(standby, holder) == Some(true)
             && self.is_within_reach(standby)
-            && (!has_limped || self.working_holder(rank).is_some_and(has_collapsed))
+            && (!has_limped || self.survey.pace(&holder.server) == Pace::Collapsed)
+    }
+
+    /// Whether the standby runs for most of the time, and for twice as long as the holder. So must half of the other
+    /// servers. On an overloaded host they all lose time, and some standby is always luckier than some holder.
+    fn runs_far_more(&self, standby: &Beacon, holder: &Beacon) -> Option<bool> {
+        let enough = (2 * self.survey.running_time(&holder.server)?).max(WINDOW / 2);
+        let runs_enough = |it: &&Beacon| self.survey.running_time(&it.server) >= Some(enough);
+        let others = || self.survey.all_living().filter(|it| it.server != holder.server);
+        Some(runs_enough(&standby) && 2 * others().filter(runs_enough).count() >= others().count())
     }
 
     /// Whether the standby has read the journal to its end, while the holder at its rate so far is still long from there.

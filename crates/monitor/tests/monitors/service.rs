@@ -138,3 +138,69 @@ fn a_holder_whose_beacons_are_on_time_is_replaced_if_it_says_that_it_mostly_stan
         assert_eq!(world.epochs(), [epoch]);
     }
 }
+
+/// For `millis`, each of the servers says that it stands still for so many percent of the time.
+fn throttle(world: &mut World, percents: &[(usize, u64)], millis: u64) {
+    for _ in 0..millis / 100 {
+        for &(server, percent) in percents {
+            world.server(server).stood_still += std::time::Duration::from_millis(percent);
+        }
+        world.run(100);
+    }
+}
+
+#[test]
+fn bursts_that_use_up_any_holders_quota_never_send_the_rank_back() {
+    for percent in [55, 70, 88] {
+        let mut world = World::new(1, 2);
+        for second in 0..200 {
+            let (holder, is_burst) = (world.holder(0), second % 20 < 12);
+            throttle(&mut world, &[(holder, if is_burst { percent } else { 0 })], 1000);
+        }
+        assert_eq!(world.epochs(), [2], "at {percent}%");
+    }
+}
+
+#[test]
+fn a_holder_that_loses_a_third_of_its_time_in_longer_pauses_stays() {
+    let mut world = World::new(1, 2);
+    for _ in 0..100 {
+        world.server(0).stood_still += std::time::Duration::from_millis(110);
+        limp(&mut world, &[Server(0)], (110, 250), 360);
+    }
+    assert_eq!(world.epochs(), [1]);
+}
+
+#[test]
+fn a_standby_relieves_a_holder_if_it_loses_far_less_time() {
+    for (holder, standby, epoch) in [(60, 5, 2), (60, 15, 2), (97, 40, 2), (60, 30, 1), (97, 90, 1)] {
+        let mut world = World::new(1, 2);
+        world.run(4000);
+        for _ in 0..20 {
+            world.server(1).stood_still += std::time::Duration::from_millis(5 * standby);
+            throttle(&mut world, &[(0, holder)], 500);
+        }
+        assert_eq!(world.epochs(), [epoch], "{holder}% against {standby}%");
+    }
+}
+
+#[test]
+fn one_lucky_standby_moves_no_rank_while_most_servers_lose_time() {
+    let mut world = World::new(3, 6);
+    throttle(&mut world, &[(0, 65), (1, 45), (2, 45), (3, 35), (4, 35), (5, 15)], 20_000);
+    assert_eq!(world.epochs(), [1, 1, 1]);
+}
+
+#[test]
+fn a_silent_successor_is_not_waited_for_because_a_standby_pauses_slightly() {
+    let mut world = World::new(2, 4);
+    let (successor, other) = (world.followers(0)[0], world.followers(1)[0]);
+    world.server(other).slow = true;
+    world.paused.insert(Server(successor));
+    world.kill(Server(0));
+    for _ in 0..2 {
+        world.server(other).stood_still += std::time::Duration::from_millis(110);
+        world.run(710);
+    }
+    assert_eq!(world.epochs(), [3, 1]);
+}

@@ -23,7 +23,10 @@ use rankfs_proto::{
 };
 
 use self::shared::Shared;
-pub use self::threads::{Threads, spin_before_sleeping, start_threads_for_jobs, start_threads_for_replay};
+pub use self::threads::{
+    Threads, run_ahead_of_other_threads, spin_before_sleeping, start_threads_for_jobs,
+    start_threads_for_replay,
+};
 use crate::{Credential, Refusal, clock};
 
 /// Dropping it stops the machine.

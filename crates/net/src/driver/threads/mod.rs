@@ -98,6 +98,11 @@ pub fn urgent() -> &'static Handle {
     &THREAD.get().runtime
 }
 
+/// Gives the calling thread the priority of those that every request must pass.
+pub fn run_ahead_of_other_threads() {
+    set_niceness(URGENT_NICENESS);
+}
+
 /// A storm of new clients is seconds of cryptography, which those who are connected must not queue behind.
 /// These threads watch no sockets themselves, so they start even in a process that has no descriptor left.
 pub fn for_handshake() -> &'static Handle {
