@@ -11,6 +11,7 @@ import threading
 import time
 
 from cluster import pinned, says, seconds_until, within
+from outages import ask
 from rig import by_hand, case, on, sync
 
 
@@ -236,15 +237,20 @@ def worst_day_survives_a_pause_of_the_successor(cluster, a, b):
 @case("G461")
 @by_hand
 @shape("--ranks", 3, "--standbys", 3, "--racks", 3)
-def overload_moves_no_rank_and_evicts_nobody(cluster, a, b):
-    """Ten minutes of a benchmark beside four busy loops for each core. Daemons and a mount keep pausing."""
+def overload_moves_no_rank_and_evicts_nobody(cluster, a, b, launcher=()):
+    """A benchmark beside four busy loops for each core, while daemons and a mount keep pausing.
+
+    It lasts for ten minutes, or `LONG_CASE_SECONDS`.
+    """
     for _ in range(4 * len(os.sched_getaffinity(0))):
         subprocess.Popen(["sh", "-c", "while :; do :; done"], start_new_session=True)
     keep_writing([a, b])
     status = cluster.status()
     daemons = [it["pid"] for it in servers(status) + status["monitors"]]
-    words = ["bench", "pipeline", "--ranks", "3", "--seconds", "600", "--json"]
-    bench = subprocess.Popen([*cluster.command, *words], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    daemons += [int(path.read_text()) for path in cluster.folder.glob("cluster/ceph/run/*.pid")]
+    words = ["bench", "pipeline", "--ranks", "3", "--seconds", os.environ.get("LONG_CASE_SECONDS", "600"), "--json"]
+    log = cluster.folder / "bench.log"
+    bench = subprocess.Popen([*launcher, *cluster.command, *words], stdout=subprocess.DEVNULL, stderr=log.open("w"))
     while bench.poll() is None:
         pid, longest = (cluster.mounts[b].pid, 10) if random.random() < 0.05 else (random.choice(daemons), 0.5)
         with stopped([pid]):
@@ -254,4 +260,19 @@ def overload_moves_no_rank_and_evicts_nobody(cluster, a, b):
     moves = [it["cause"] for it in status["takeovers"] if it["from"]]
     evictions = sum(rank["status"]["counters"]["evictions_total"] for rank in status["ranks"])
     is_well = not moves and not evictions and not bench.returncode
-    return is_well, f"moves: {moves}; {evictions} evictions; the benchmark's status was {bench.returncode}"
+    ending = log.read_text().splitlines()[-2:] if bench.returncode else "well"
+    return is_well, f"moves: {moves}; {evictions} evictions; the benchmark ended {ending}"
+
+
+@case("G531")
+@by_hand
+@shape("--ranks", 3, "--standbys", 3, "--racks", 3, "--store", "rados")
+def overload_on_ceph_marks_no_osd_down_and_calls_no_election(cluster, a, b):
+    """The same, with Ceph's three monitors and its OSDs among the daemons."""
+    cluster.ceph = cluster.folder / "cluster/ceph"
+    before = ask(cluster, "quorum_status")["election_epoch"]
+    # The scheduler shares cores out by session. In the daemons' own, the benchmark would not get through its setup.
+    is_well, seen = overload_moves_no_rank_and_evicts_nobody(cluster, a, b, ["setsid", "--wait"])
+    elections = (ask(cluster, "quorum_status")["election_epoch"] - before) // 2
+    marked = [osd["osd"] for osd in ask(cluster, "osd", "dump")["osds"] if osd["down_at"]]
+    return is_well and not elections and not marked, f"{seen}; {elections} elections; OSDs marked down: {marked}"

@@ -53,7 +53,7 @@ impl LocalCluster {
             monitors: MONITORS.into_iter().map(address).collect::<Result<_>>()?,
             web: Some(address(MONITORS[0])?),
             initial_ranks: plan.ranks,
-            store: create_store(dir, plan.store).await?,
+            store: create_store(dir, plan.store, plan.racks).await?,
             tuning: plan.tuning,
         };
         let folder = dir.clone();
@@ -87,12 +87,13 @@ fn create_default_clients_key(store: &StoreConfig) -> Result<()> {
     Ok(())
 }
 
-async fn create_store(dir: &Path, choice: StoreChoice) -> Result<StoreConfig> {
+async fn create_store(dir: &Path, choice: StoreChoice, racks: u16) -> Result<StoreConfig> {
     Ok(match choice {
         StoreChoice::Folder => StoreConfig::Local { dir: dir.join("store") },
         StoreChoice::OwnCeph { erasure_coded } => {
             let ceph = own_ceph(dir);
-            start_ceph(ceph.clone(), Options { erasure_coded, ..Options::default() }).await?;
+            let options = Options { erasure_coded, is_like_a_site: racks > 0, ..Options::default() };
+            start_ceph(ceph.clone(), options).await?;
             ceph.store_config()
         }
         StoreChoice::Given(store) => store,

@@ -34,7 +34,7 @@ pub enum Silenced {
     Monitor,
     /// Each OSD, if the store has any
     Osd,
-    /// Each rack, with its holders, witnesses, monitor and OSD, and those nodes
+    /// Each rack, with its holders, witnesses, monitor, OSD and monitor of Ceph's, and those nodes
     Rack,
 }
 

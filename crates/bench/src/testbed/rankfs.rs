@@ -247,7 +247,10 @@ impl Testbed for Rankfs {
             _ => false,
         });
         let osds = osds.filter_map(|id| local.ceph()?.osd_pid(id));
-        Ok(nodes.filter_map(|name| local.pid(&name)).chain(osds).collect())
+        let is_in_rack = |index| matches!(machines, Machines::Rack(number) if rack(index) == rack(number));
+        let cephs_monitors = (0..).map_while(|index| Some((index, local.ceph()?.monitor_pid(index)?)));
+        let cephs_monitors = cephs_monitors.filter_map(|(index, pid)| is_in_rack(index).then_some(pid));
+        Ok(nodes.filter_map(|name| local.pid(&name)).chain(osds).chain(cephs_monitors).collect())
     }
 
     fn restart_osds(&mut self, pids: &[u32]) -> Result<()> {
@@ -257,7 +260,12 @@ impl Testbed for Rankfs {
     }
 
     fn is_whole(&mut self) -> Result<bool> {
-        self.local.iter().filter_map(LocalCluster::ceph).try_for_each(|ceph| ceph.wait_until_clean())?;
+        if let Some(ceph) = self.local.as_ref().and_then(LocalCluster::ceph) {
+            ceph.wait_until_clean()?;
+            if !ceph.has_full_quorum()? {
+                return Ok(false);
+            }
+        }
         let status = self.status()?;
         let has_monitors = status.monitors.iter().all(|monitor| monitor.pid.is_some());
         Ok(status.is_serving() && has_monitors && self.standbys_ready()?)

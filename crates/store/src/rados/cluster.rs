@@ -29,6 +29,9 @@ const SETTINGS: &[(&CStr, &CStr)] = &[
     // A client whose OSD is silent hears of the new one only by asking for the map, by default after 10 s.
     (c"objecter_timeout", c"0.5"),
     (c"objecter_tick_interval", c"0.25"),
+    // It asks one monitor, which may have died with that OSD. By default it turns to another after 30 s.
+    (c"mon_client_ping_interval", c"1.2"),
+    (c"mon_client_ping_timeout", c"2"),
     // Come back soon after a monitor does.
     (c"ms_max_backoff", c"1"),
     (c"mon_client_hunt_interval_max_multiple", c"1"),

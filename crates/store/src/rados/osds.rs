@@ -20,8 +20,17 @@ use crate::{
 
 /// A placement group that has lost an OSD waits until that OSD's read lease has run out, by default for up to 16 s.
 const READ_LEASE: Limit = Limit { name: "read_lease_interval", seconds: 1.5 };
-/// It also needs two new maps, and by default Ceph's monitors make one a second at most.
-const MAP_INTERVAL: Limit = Limit { name: "paxos_propose_interval", seconds: 0.05 };
+/// Each with the kind of Ceph's daemons that it is for.
+const TIMERS: [(&str, Limit); 5] = [
+    // The group also needs two new maps, and by default Ceph's monitors make one a second at most.
+    ("mon", Limit { name: "paxos_propose_interval", seconds: 0.05 }),
+    // If one of them has died too, they make none until two leases and an election have passed, by default of 5 s each.
+    ("mon", Limit { name: "mon_lease", seconds: 1.0 }),
+    ("mon", Limit { name: "mon_election_timeout", seconds: 0.5 }),
+    // The OSDs that listened to that one must find another, which by default they do after 30 s.
+    ("osd", Limit { name: "mon_client_ping_interval", seconds: 0.5 }),
+    ("osd", Limit { name: "mon_client_ping_timeout", seconds: 2.0 }),
+];
 
 struct Limit {
     name: &'static str,
@@ -96,13 +105,13 @@ impl CephOsds {
                 missing.push((format!("a {name} of {seconds} s for the pool {pool}"), set));
             }
         }
-        let Limit { name, seconds } = MAP_INTERVAL;
-        let interval =
-            ceph.command(Service::Monitor, &json!({"prefix": "config get", "who": "mon", "key": name}))?;
-        if interval.trim().parse::<f64>().map_err(io::Error::other)? > seconds {
-            let set =
-                json!({"prefix": "config set", "who": "mon", "name": name, "value": seconds.to_string()});
-            missing.push((format!("a {name} of {seconds} s for its own monitors"), set));
+        for (who, Limit { name, seconds }) in TIMERS {
+            let found = ceph.command(Service::Monitor, &json!({"prefix": "config get", "who": who, "key": name}))?;
+            if found.trim().parse::<f64>().map_err(io::Error::other)? > seconds {
+                let set = json!({"prefix": "config set", "who": who, "name": name, "value": seconds.to_string()});
+                let whom = if who == "mon" { "own monitors" } else { "OSDs" };
+                missing.push((format!("a {name} of {seconds} s for its {whom}"), set));
+            }
         }
         Ok(missing)
     }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, anyhow};
 use rankfs_store::replace_file;
 
-use super::{LocalCeph, Options};
+use super::{LocalCeph, MONITORS, Options};
 use crate::free_port;
 
 /// Does nothing to a cluster that has been made already.
@@ -28,14 +28,16 @@ pub fn create(ceph: &LocalCeph, options: &Options) -> Result<()> {
     for folder in ["keys", "log", "run"] {
         DirBuilder::new().recursive(true).mode(0o700).create(ceph.dir.join(folder))?;
     }
+    let quick_timers = include_str!("../../../../deploy/ceph/fast-failover.conf");
+    let (monitors, timers) = if options.is_like_a_site { (MONITORS.len(), "") } else { (1, quick_timers) };
+    let addresses = (0..monitors).map(|_| Ok(format!("[v2:{}:{}]", options.host, free_port()?)));
     let local = include_str!("local.conf")
         .replace("{fsid}", &random_uuid())
         .replace("{host}", &options.host.to_string())
-        .replace("{port}", &free_port()?.to_string())
+        .replace("{monitors}", &addresses.collect::<Result<Vec<_>>>()?.join(" "))
         .replace("{osd_bytes}", &options.osd_bytes.to_string())
         .replace("{dir}", &dir);
-    let failover = include_str!("../../../../deploy/ceph/fast-failover.conf");
-    let text = format!("{local}\n{failover}\n[global]\n{}\n", options.extra_conf);
+    let text = format!("{local}\n{timers}\n[global]\n{}\n", options.extra_conf);
     Ok(replace_file(&ceph.conf_path(), &text)?)
 }
 

@@ -26,6 +26,8 @@ use self::daemon::Daemon;
 use rankfs_store::{Cluster, Login, RadosStore, Service, Store, StoreConfig};
 
 pub const OSDS: u32 = 3;
+/// There are as many as `ceph.conf` has addresses for.
+const MONITORS: [&str; 3] = ["a", "b", "c"];
 pub const METADATA_POOL: &str = "rankfs-metadata";
 pub const DATA_POOL: &str = "rankfs-data";
 const SERVER_USER: &str = "rankfs-server";
@@ -48,6 +50,10 @@ pub struct Options {
     // and 138.
     /// The data pool keeps two halves and their parity, in place of three copies.
     pub erasure_coded: bool,
+    // Off by default, and `--racks` turns it on. A rack can then take one of Ceph's monitors with it. It is off
+    // because one monitor starts sooner, and tests that leave a fault to Ceph end sooner. See journal 265.
+    /// As at a site: three monitors in place of one, and Ceph's own timers in place of `fast-failover.conf`.
+    pub is_like_a_site: bool,
     /// Lines for the end of `ceph.conf`, in `[global]` unless they say otherwise.
     pub extra_conf: String,
 }
@@ -58,6 +64,7 @@ impl Default for Options {
             host: Ipv4Addr::LOCALHOST,
             osd_bytes: 8 << 30,
             erasure_coded: false,
+            is_like_a_site: false,
             extra_conf: String::new(),
         }
     }
@@ -79,7 +86,7 @@ impl LocalCeph {
     pub fn start(&self, options: &Options) -> Result<()> {
         daemon::check_installed()?;
         conf::create(self, options)?;
-        self.start_monitor()?;
+        self.start_monitors()?;
         let admin = self.admin()?;
         // The manager measures pools, and so enforces quotas. It runs without its modules on purpose.
         admin.run(json!({"prefix": "health mute", "code": "MGR_MODULE_ERROR", "sticky": true}))?;
@@ -125,6 +132,17 @@ impl LocalCeph {
         Daemon::all(self).iter().filter_map(Daemon::pid).collect()
     }
 
+    /// None unless there is such a monitor, and it is running.
+    pub fn monitor_pid(&self, index: usize) -> Option<u32> {
+        Daemon::new(self, "mon", MONITORS.get(index)?).pid()
+    }
+
+    /// Whether every monitor is in the quorum.
+    pub fn has_full_quorum(&self) -> Result<bool> {
+        let status = self.admin()?.query(json!({"prefix": "quorum_status"}))?;
+        Ok(items(&status["quorum"]).count() == items(&status["monmap"]["mons"]).count())
+    }
+
     /// Zero lifts the quota. Ceph takes a few seconds to notice that a pool is over it, or back under.
     pub fn set_quota(&self, pool: &str, bytes: u64) -> Result<()> {
         let command = json!({"prefix": "osd pool set-quota", "pool": pool, "field": "max_bytes", "val": bytes.to_string()});
@@ -143,27 +161,41 @@ impl LocalCeph {
         Ok(Admin(Cluster::connect(&self.admin_login())?))
     }
 
-    fn start_monitor(&self) -> Result<()> {
-        let monitor = Daemon::new(self, "mon", "a");
-        monitor.format_once(|| {
-            let keys = self.keyring(&monitor.name()).display().to_string();
-            for (entity, create) in [("mon.", &["--create-keyring"][..]), ("client.admin", &[])] {
-                let caps = ["mon", "mgr", "osd", "mds"].map(|service| ["--cap", service, "allow *"]).concat();
-                self.run(
-                    "ceph-authtool",
-                    &[create, &[&keys, "--gen-key", "--name", entity], &caps].concat(),
-                )?;
-            }
-            fs::copy(&keys, self.keyring("client.admin"))?;
-            let map = self.dir.join("run/first.monmap").display().to_string();
-            let (fsid, address) = (conf::setting(self, "fsid")?, conf::setting(self, "mon_host")?);
-            self.run(
-                "monmaptool",
-                &["--create", "--clobber", "--fsid", &fsid, "--addv", "a", &address, &map],
-            )?;
-            monitor.run(&["--mkfs", "--monmap", &map])
-        })?;
-        monitor.start()
+    fn start_monitors(&self) -> Result<()> {
+        let addresses = conf::setting(self, "mon_host")?;
+        let monitors: Vec<_> = MONITORS.into_iter().zip(addresses.split(' ')).collect();
+        let keys = self.keyring("mon.a").display().to_string();
+        let map = self.dir.join("run/first.monmap").display().to_string();
+        for &(id, _) in &monitors {
+            let monitor = Daemon::new(self, "mon", id);
+            monitor.format_once(|| {
+                if id == MONITORS[0] {
+                    self.create_first_keys(&keys)?;
+                    self.create_first_map(&map, &monitors)?;
+                } else {
+                    fs::copy(&keys, self.keyring(&monitor.name()))?;
+                }
+                monitor.run(&["--mkfs", "--monmap", &map])
+            })?;
+            monitor.start()?;
+        }
+        Ok(())
+    }
+
+    fn create_first_keys(&self, keys: &str) -> Result<()> {
+        for (entity, create) in [("mon.", &["--create-keyring"][..]), ("client.admin", &[])] {
+            let caps = ["mon", "mgr", "osd", "mds"].map(|service| ["--cap", service, "allow *"]).concat();
+            self.run("ceph-authtool", &[create, &[keys, "--gen-key", "--name", entity], &caps].concat())?;
+        }
+        Ok(fs::copy(keys, self.keyring("client.admin")).map(drop)?)
+    }
+
+    /// Takes each monitor's name and address.
+    fn create_first_map(&self, map: &str, monitors: &[(&str, &str)]) -> Result<()> {
+        let fsid = conf::setting(self, "fsid")?;
+        let mut words = vec!["--create", "--clobber", "--fsid", &fsid, map];
+        words.extend(monitors.iter().flat_map(|&(id, address)| ["--addv", id, address]));
+        self.run("monmaptool", &words)
     }
 
     fn start_with_key(&self, admin: &Admin, kind: &'static str, id: &str, caps: &[&str]) -> Result<()> {
