@@ -143,6 +143,8 @@ def no_takeover_lets_a_reader_see_the_past(cluster, a, b):
             time.sleep(3)
             assert race.goes_on(), fault.__name__
         waits.setdefault(fault.__name__, []).append(round(race.longest.value, 1))
+    for process in race.processes:
+        process.kill()
     return race.stale.value == 0, f"{race.stale.value} of {race.reads.value} reads were stale; changes waited {waits}"
 
 

@@ -340,7 +340,8 @@ impl<L: Ledger> Follower<L> {
             let seen =
                 replay.chain.label.map(|label| Reached { epoch: label.epoch, seq: replay.chain.at.seq });
             self.reached = self.reached.max(seen);
-            self.quiet.see_journal(now, replay.chain.at.volume);
+            let stamp = stretch.labels.zip(stretch.sent).map(|((_, last), sent)| (last.epoch, sent));
+            self.quiet.see_journal(now, replay.chain.at.volume, stamp);
             if stretch.cuts_earlier {
                 self.start_afresh();
             } else {

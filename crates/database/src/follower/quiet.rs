@@ -5,11 +5,14 @@
 //! append makes the journal longer, and a write to a fence moves its position. So a follower notes when it last saw either
 //! change. If the sealed journal and the sealed fences show nothing newer, every lease began before then.
 //!
-//! A read that was stale only makes the seal find something newer.
+//! If an OSD dies with the holder, the last frames can be read only seconds later. But each says when it was sent, on the
+//! holder's clock. So it was sent no longer after the follower saw an earlier frame than the two are apart.
+//!
+//! A read that was stale only makes the seal find something newer. `models/src/last_renewal.rs` checks all this.
 
 use std::time::Duration;
 
-use rankfs_proto::{Epoch, Instant, mark, probe::Breach};
+use rankfs_proto::{Epoch, Instant, mark, probe::Breach, time::outwait};
 use rankfs_store::Guard;
 
 use crate::fences::Guards;
@@ -17,18 +20,37 @@ use crate::fences::Guards;
 /// Fences change only while appends are late, so an old sight of them is nearly always as good as a new one.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
+/// A frame's writer, and the time on that one's clock.
+type Stamp = (Epoch, Instant);
+
+#[derive(Clone, Copy)]
+struct LastFrame {
+    /// The journal's, up to its end.
+    volume: u64,
+    stamp: Option<Stamp>,
+    seen_at: Instant,
+    sent_before: Instant,
+}
+
 #[derive(Default)]
 pub struct Quiet {
-    /// The journal's volume, and when it was first seen.
-    journal: Option<(u64, Instant)>,
+    journal: Option<LastFrame>,
     fences: Option<(Guards, Instant)>,
     /// Never, while a look is under way.
     next_look: Instant,
 }
 
 impl Quiet {
-    pub fn see_journal(&mut self, now: Instant, volume: u64) {
-        self.journal = self.journal.filter(|(seen, _)| *seen == volume).or(Some((volume, now)));
+    pub fn see_journal(&mut self, now: Instant, volume: u64, stamp: Option<Stamp>) {
+        if self.journal.is_some_and(|last| last.volume == volume) {
+            return;
+        }
+        let by_stamps = self.journal.and_then(|last| {
+            let ((earlier_epoch, earlier), (epoch, sent)) = last.stamp.zip(stamp)?;
+            (earlier_epoch == epoch).then(|| last.seen_at + outwait(sent - earlier))
+        });
+        let sent_before = by_stamps.map_or(now, |at| at.min(now));
+        self.journal = Some(LastFrame { volume, stamp, seen_at: now, sent_before });
     }
 
     /// Says whether to read the fences' guards now.
@@ -48,13 +70,13 @@ impl Quiet {
 
     /// A time before which every predecessor's lease began, given what the holder of `epoch` has found under its seals.
     pub fn since(&self, epoch: Epoch, sealed_volume: u64, sealed_fences: &Guards) -> Option<Instant> {
-        let ((volume, grew_at), (fences, moved_at)) = self.journal.zip(self.fences.as_ref())?;
+        let (last, (fences, moved_at)) = self.journal.zip(self.fences.as_ref())?;
         // A holder in between could have replaced a damaged fence, whose position then begins anew.
         let expected = sealed_fences.iter().map(|&sealed| Guard { epoch: epoch - 1, ..sealed });
         let fences_are_unmoved = expected.eq(fences.iter().copied()) || Breach::UnheededFences.planted();
-        (volume == sealed_volume && fences_are_unmoved).then(|| {
+        (last.volume == sealed_volume && fences_are_unmoved).then(|| {
             mark!("database: a successor knows when the last lease began");
-            grew_at.max(*moved_at)
+            last.sent_before.max(*moved_at)
         })
     }
 }

@@ -1,6 +1,6 @@
-//! The contents of one append: a label, then records. A frame with no record renews the lease.
+//! The contents of one append: a label, the time at which it was sent, then records. A frame with no record renews the lease.
 
-use rankfs_proto::Epoch;
+use rankfs_proto::{Epoch, Instant};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -17,6 +17,8 @@ use crate::{
 const END: u8 = 0;
 const ROW: u8 = 1;
 const EDIT: u8 = 2;
+/// Only straight after the label.
+const SENT: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
@@ -56,9 +58,9 @@ pub fn end_record(out: &mut Vec<u8>) {
     out.push(END);
 }
 
-pub fn encode(place: Place, label: &Label, records: &[u8]) -> Vec<u8> {
+pub fn encode(place: Place, label: &Label, sent: Instant, records: &[u8]) -> Vec<u8> {
     let (mut head, mut bytes) = (Vec::new(), Vec::new());
-    format::put(&mut head, label);
+    format::put(&mut head, &(label, SENT, sent));
     place.wrap(&[&head, records], &mut bytes);
     bytes
 }
@@ -67,6 +69,8 @@ pub struct Frame<'a> {
     pub offset: u64,
     pub end: u64,
     pub label: Label,
+    /// On its holder's clock. Frames from before store 13 do not say.
+    pub sent: Option<Instant>,
     records: &'a [u8],
 }
 
@@ -81,7 +85,9 @@ impl<'a> Frame<'a> {
         let mut records = place.open(bytes)?;
         let end = place.offset + (HEADER_BYTES + records.len()) as u64;
         let label = format::take(&mut records)?;
-        Ok(Frame { offset: place.offset, end, label, records })
+        let sent = records.starts_with(&[SENT]).then(|| format::take::<(u8, Instant)>(&mut records));
+        let sent = sent.transpose()?.map(|(_tag, sent)| sent);
+        Ok(Frame { offset: place.offset, end, label, sent, records })
     }
 
     #[inline]

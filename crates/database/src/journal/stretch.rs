@@ -1,6 +1,6 @@
 //! The job that reads one segment from some offset to its end, and sorts the rows in it.
 
-use rankfs_proto::{Epoch, probe::Breach};
+use rankfs_proto::{Epoch, Instant, probe::Breach};
 use serde::de::DeserializeOwned;
 
 use super::{
@@ -28,6 +28,8 @@ pub struct Request {
 pub struct Stretch<N> {
     /// The first frame's label and the last one's.
     pub labels: Option<(Label, Label)>,
+    /// When the last was sent, on its holder's clock.
+    pub sent: Option<Instant>,
     pub records: u64,
     pub rows: Option<Run>,
     /// In batches, since one vector would be copied each time that it grew, and edits are large.
@@ -108,5 +110,6 @@ pub fn digest<N: DeserializeOwned>(
         visited.map_err(|flaw| flaw.at(name, frame.offset))?;
     }
     let rows = (!rows.is_empty()).then(|| Run::from_history(&rows, block_bytes));
-    Ok(Stretch { labels, records, rows, edits, end, position, has_rot: rot.is_some(), cuts_earlier })
+    let sent = sound.last().and_then(|frame| frame.sent);
+    Ok(Stretch { labels, sent, records, rows, edits, end, position, has_rot: rot.is_some(), cuts_earlier })
 }

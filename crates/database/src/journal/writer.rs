@@ -148,7 +148,7 @@ impl Writer {
         // A cut goes alone: if it rotted, it could pass for more of the torn append, and be cut in its turn.
         label.cut = self.torn_from.take();
         if label.cut.is_some() || self.awaits_a_segment() {
-            self.enqueue(now, label, self.encode(&label, &[]));
+            self.enqueue(now, label, self.encode(now, &label, &[]));
             return false;
         }
         let (records, last) = self.unsent.first_batch();
@@ -160,7 +160,7 @@ impl Writer {
         if self.framed.offset + records.len() as u64 >= self.segment_bytes {
             label.next = self.spares.take();
         }
-        self.enqueue(now, label, self.encode(&label, records));
+        self.enqueue(now, label, self.encode(now, &label, records));
         self.unsent.drop_first_batch();
         self.framed.seq = last;
         if takes_all {
@@ -173,10 +173,10 @@ impl Writer {
         takes_all
     }
 
-    fn encode(&self, label: &Label, records: &[u8]) -> Bytes {
+    fn encode(&self, now: Instant, label: &Label, records: &[u8]) -> Bytes {
         let Position { segment, offset, .. } = self.framed;
-        frame::encode(Place { object: &self.objects.name(Object::Segment(segment)), offset }, label, records)
-            .into()
+        let place = Place { object: &self.objects.name(Object::Segment(segment)), offset };
+        frame::encode(place, label, now, records).into()
     }
 
     fn enqueue(&mut self, now: Instant, label: Label, bytes: Bytes) {

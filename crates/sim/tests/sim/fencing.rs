@@ -197,6 +197,28 @@ fn a_holder_and_a_client_that_fall_silent_together_cost_under_two_seconds() {
     }
 }
 
+/// The standby sees the holder's last frames only once the store is back. By then the reader's cache has long run out.
+#[test]
+fn the_wait_for_caches_passes_while_the_store_is_silent_too() {
+    for offset in (0..200).step_by(20) {
+        let mut scene = Scene::new(1, 1);
+        let (dir, holder, reader) = (scene.dirs[0], scene.server(0), scene.clients[B]);
+        scene.run_for(seconds(5) + millis(offset));
+        for _ in 0..2 {
+            assert!(!scene.exists(B, dir, "new"));
+            scene.run_for(millis(50));
+        }
+        scene.by(A).make(Handle::ROOT, "last", Kind::File);
+        scene.inflict(Fault::PowerCut(holder));
+        scene.inflict(Fault::Pause(reader));
+        let silence = scene.inflict(Fault::StoreStall(Objects::Named("")));
+        scene.run_for(seconds(3));
+        scene.lift(silence);
+        scene.promptly(A, create(dir, "new"), millis(900));
+        scene.end();
+    }
+}
+
 pub fn write_through_a_deposed_holder() {
     let mut scene = Scene::new(1, 1);
     let own = scene.own_dir(C, 0);

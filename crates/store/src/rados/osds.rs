@@ -106,9 +106,11 @@ impl CephOsds {
             }
         }
         for (who, Limit { name, seconds }) in TIMERS {
-            let found = ceph.command(Service::Monitor, &json!({"prefix": "config get", "who": who, "key": name}))?;
+            let found =
+                ceph.command(Service::Monitor, &json!({"prefix": "config get", "who": who, "key": name}))?;
             if found.trim().parse::<f64>().map_err(io::Error::other)? > seconds {
-                let set = json!({"prefix": "config set", "who": who, "name": name, "value": seconds.to_string()});
+                let set =
+                    json!({"prefix": "config set", "who": who, "name": name, "value": seconds.to_string()});
                 let whom = if who == "mon" { "own monitors" } else { "OSDs" };
                 missing.push((format!("a {name} of {seconds} s for its {whom}"), set));
             }
