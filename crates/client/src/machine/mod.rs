@@ -399,16 +399,22 @@ impl ClientMachine {
 
     fn hear_map(&mut self, conn: Conn, map: Arc<RankMap>) {
         self.monitors.on_map(conn, &map, &mut self.env);
-        self.on_map(map);
+        if self.monitors.have_all_lost(self.routes.map.version, &mut self.env) {
+            self.take_map(map);
+        } else {
+            self.on_map(map);
+        }
         self.review_unmapped();
     }
 
     fn on_map(&mut self, map: Arc<RankMap>) {
-        let known = &self.routes.map;
-        if !map.supersedes(known) && !known.ranks.is_empty() {
-            return;
+        if map.supersedes(&self.routes.map) || self.routes.map.ranks.is_empty() {
+            self.take_map(map);
         }
-        if known.generation().is_some_and(|ours| Some(ours) != map.generation()) {
+    }
+
+    fn take_map(&mut self, map: Arc<RankMap>) {
+        if self.routes.map.generation().is_some_and(|ours| Some(ours) != map.generation()) {
             tracing::error!("{}", Error::Restored);
             return self.shut_out(Error::Restored);
         }

@@ -85,6 +85,8 @@ pub(super) struct Monitors {
     waiting: Option<ClientWait>,
     /// What each monitor is told as soon as it answers.
     introductions: Vec<Control>,
+    /// The client's serial number when it last took a map.
+    map_taken: u64,
 }
 
 impl Monitors {
@@ -102,6 +104,7 @@ impl Monitors {
             relay_turn: env.rng.random::<u16>().into(),
             waiting: None,
             introductions: Vec::new(),
+            map_taken: 0,
         }
     }
 
@@ -141,8 +144,24 @@ impl Monitors {
         }
     }
 
+    /// Whether the stored map has gone back from the version that the client knows.
+    ///
+    /// An older map from one monitor may only mean that it lags. But the known one came from some monitor, which either
+    /// still has it or has read the store since. So it is gone if every monitor, asked afterwards, has an older one.
+    pub fn have_all_lost(&mut self, known: u64, env: &mut Env) -> bool {
+        let lacks_it =
+            |it: &&Subscription| it.serial > self.map_taken && it.version.is_some_and(|its| its < known);
+        let lacking = self.subscriptions.iter().filter(lacks_it).count();
+        if (1..self.subscriptions.len()).contains(&lacking) {
+            self.worry(env.now);
+            env.wake_by(env.now);
+        }
+        lacking == self.subscriptions.len()
+    }
+
     /// A subscription that works is kept, wherever it leads. The list says where to dial next.
     pub fn follow(&mut self, map: &RankMap, env: &mut Env) {
+        self.map_taken = env.next_serial();
         if self.list.follow(map) {
             let count = self.list.addresses().len();
             self.subscriptions.iter_mut().skip(count).for_each(|subscription| subscription.end(env));

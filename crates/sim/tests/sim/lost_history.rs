@@ -279,9 +279,8 @@ fn clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served
 }
 
 #[test]
-#[should_panic(expected = "E37 is open")]
 fn clients_follow_a_rank_map_that_has_gone_back_past_two_such_holders_of_every_rank() {
-    assert!(clients_follow_a_map_without([2, 2]), "E37 is open");
+    assert!(clients_follow_a_map_without([2, 2]));
 }
 
 fn put_back_both_maps(actions: Vec<Action>, and_then: impl FnOnce(&Scene)) -> Scene {
