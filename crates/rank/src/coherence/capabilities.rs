@@ -13,8 +13,8 @@ use super::{
     reclaimed::Reclaimed,
 };
 
-/// A few milliseconds' work.
-const ENTER_PER_SWEEP: usize = 128 << 10;
+/// A few milliseconds' work. More would take the rank's time just when its clients are catching up. See journal 267.
+const ENTER_PER_SWEEP: usize = 16 << 10;
 /// Counts that changed under a cache are likely to change again.
 const COOLING: Duration = Duration::from_secs(1);
 
