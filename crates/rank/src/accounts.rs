@@ -43,18 +43,32 @@ pub struct MemoryLimits {
     /// For all that is kept for a credential that is confined to a path, and for any other.
     pub confined: usize,
     pub unconfined: usize,
+    /// While a rank has more read grants than this, each session may have only its share of so many.
+    pub read_grants: usize,
 }
 
 impl Default for MemoryLimits {
     fn default() -> MemoryLimits {
-        MemoryLimits { prepaid: 16 << 10, session: 16 << 20, confined: 512 << 20, unconfined: 4 << 30 }
+        MemoryLimits {
+            prepaid: 16 << 10,
+            session: 16 << 20,
+            confined: 512 << 20,
+            unconfined: 4 << 30,
+            read_grants: 12 << 20,
+        }
     }
 }
 
 impl MemoryLimits {
     /// A session has three requests open, and a confined credential has a dozen sessions.
     pub fn tiny() -> MemoryLimits {
-        MemoryLimits { prepaid: 2 << 10, session: 4 << 10, confined: 64 << 10, unconfined: 1 << 20 }
+        MemoryLimits {
+            prepaid: 2 << 10,
+            session: 4 << 10,
+            confined: 64 << 10,
+            unconfined: 1 << 20,
+            ..MemoryLimits::default()
+        }
     }
 
     /// The most that a confined credential is ever charged. Replays and held answers may take it to twice its
@@ -230,6 +244,10 @@ pub struct Accounts {
 }
 
 impl Accounts {
+    pub fn limits(&self) -> &MemoryLimits {
+        &self.limits
+    }
+
     pub fn new(limits: MemoryLimits) -> Accounts {
         Accounts { limits, credentials: HashMap::default(), undurable: VecDeque::new() }
     }
@@ -320,8 +338,13 @@ mod tests {
 
     #[test]
     fn a_full_credential_leaves_each_of_its_sessions_a_little_and_others_everything() {
-        let limits =
-            MemoryLimits { prepaid: 2 << 10, session: 32 << 10, confined: 64 << 10, unconfined: 64 << 10 };
+        let limits = MemoryLimits {
+            prepaid: 2 << 10,
+            session: 32 << 10,
+            confined: 64 << 10,
+            unconfined: 64 << 10,
+            ..MemoryLimits::default()
+        };
         let mut accounts = Accounts::new(limits);
         let [first, second, third, stranger] = ["lab", "lab", "lab", "other"].map(|name| {
             accounts.recognise(&Identity::unrestricted(Role::Client, name));

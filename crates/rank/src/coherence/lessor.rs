@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// At this many, the session must empty its cache, and its grants start again from none.
-const MAX_READ_GRANTS: usize = 4096;
+pub(super) const MAX_READ_GRANTS: usize = 4096;
 
 /// A session roams once it has had enough new grants within this time, and until it has had none for as long.
 const ROAMING: Duration = Duration::from_secs(1);
@@ -109,7 +109,7 @@ impl Coherence {
             .get(&no)
             .filter(|session| !session.revokes.is_emptying() && session.account.may_cache());
         let may_roam = |record: &SessionRecord| {
-            record.roams && record.read_grants.len() + GRANTS_PER_ANSWER < MAX_READ_GRANTS
+            record.roams && record.read_grants.len() + GRANTS_PER_ANSWER < self.most_read_grants
         };
         let roams = session.is_some_and(|session| {
             cx.now.instant < session.roaming.until && session.roaming.recorded <= cx.db.durable()
@@ -175,10 +175,18 @@ impl Coherence {
         }
     }
 
+    /// Takes how many read grants all sessions have. They are most of the ledger, which every checkpoint writes whole
+    /// and a cold successor reads whole. This keeps them to about twice the limit, however many sessions there are.
+    pub fn ration_read_grants(&mut self, cx: &Context, total: usize) {
+        let limit = cx.accounts.limits().read_grants;
+        let share = (limit / self.sessions.len().max(1)).min(MAX_READ_GRANTS);
+        self.most_read_grants = if total > limit { share } else { MAX_READ_GRANTS };
+    }
+
     /// If there is none, it starts to make some.
     pub(super) fn has_room_for_read_grant(&mut self, cx: &mut Context, session: SessionNo) -> bool {
         let record = cx.db.ledger().sessions.get(&session);
-        let room = record.is_some_and(|record| record.read_grants.len() < MAX_READ_GRANTS);
+        let room = record.is_some_and(|record| record.read_grants.len() < self.most_read_grants);
         if !room {
             self.empty_cache(cx, session);
         }

@@ -56,6 +56,8 @@ pub struct Coherence {
     revokes_queued: BTreeSet<SessionNo>,
     revokes_unanswered: BTreeSet<SessionNo>,
     absent_readers: AbsentReaders,
+    /// For each session.
+    most_read_grants: usize,
     /// The record that last said whether long cache leases are granted.
     lease_recorded: Seq,
     /// By now every long one has surely ended.
@@ -79,6 +81,7 @@ impl Coherence {
             revokes_queued: BTreeSet::new(),
             revokes_unanswered: BTreeSet::new(),
             absent_readers: AbsentReaders::new(cx.db.ledger().sessions.keys().copied()),
+            most_read_grants: lessor::MAX_READ_GRANTS,
             lease_recorded: 0,
             long_leases_end: Instant(0),
             vacating: Vacating::default(),

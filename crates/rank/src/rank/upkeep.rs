@@ -18,6 +18,7 @@ pub(super) struct Upkeep {
     left: Vec<SessionNo>,
     next_slice: Instant,
     gathered: Contacts,
+    read_grants: usize,
     /// As of the last whole round.
     pub contacts: Contacts,
 }
@@ -48,8 +49,10 @@ impl Rank {
         coherence.drop_idle_intents(cx, &slice);
         coherence.stop_roaming(cx, &slice);
         sessions.note_contacts(cx.now.instant, &slice, &mut upkeep.gathered);
+        upkeep.read_grants += cx.db.ledger().among(&slice).map(|(_, it)| it.read_grants.len()).sum::<usize>();
         upkeep.next_slice = cx.now.instant + BETWEEN_SLICES;
         if upkeep.left.is_empty() {
+            coherence.ration_read_grants(cx, mem::take(&mut upkeep.read_grants));
             mem::swap(&mut upkeep.contacts, &mut upkeep.gathered);
             upkeep.gathered.nodes.clear();
             upkeep.gathered.silent.clear();

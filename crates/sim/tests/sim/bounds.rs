@@ -250,6 +250,30 @@ fn only_a_task_in_which_two_holders_stuck_is_set_aside_until_it_is_resumed() {
     scene.end();
 }
 
+#[test]
+fn read_grants_stay_near_the_ranks_limit_and_a_modest_client_keeps_its_own() {
+    let mut shape = Shape::new(1, 1);
+    shape.limits.memory.read_grants = 30;
+    let mut scene = Scene::with(shape, 0);
+    let top = scene.dirs[0];
+    let dirs: Vec<_> = (0..200).map(|n| scene.by(C).make(top, &n.to_string(), Kind::Directory)).collect();
+    let visit = |scene: &mut Scene, client, dir| {
+        for _ in 0..2 {
+            assert!(!scene.exists(client, dir, "absent"));
+            scene.run_for(millis(50));
+        }
+        let read =
+            scene.by(C).read(Read::Raw { rank: 0, query: Query::Manage(Manage::Clients { after: 0 }) });
+        let Ok(Value::Raw(Answer::Report(Report::Clients(all)))) = read else { panic!("{read:?}") };
+        all.iter().find(|it| Some(it.client) == scene.client_id(scene.clients[client])).unwrap().read_grants
+    };
+    let modest = dirs[..5].iter().map(|&dir| visit(&mut scene, A, dir)).max();
+    let greedy = dirs.iter().map(|&dir| visit(&mut scene, B, dir)).max();
+    assert!((Some(10)..Some(40)).contains(&greedy), "{greedy:?}");
+    assert!(Some(visit(&mut scene, A, dirs[5])) > modest);
+    scene.end();
+}
+
 fn session_of(scene: &mut Scene, client: usize) -> u64 {
     scene.exists(client, Handle::ROOT, "any");
     let Ok(Value::Raw(Answer::Report(Report::Clients(clients)))) =
