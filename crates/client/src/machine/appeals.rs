@@ -12,7 +12,7 @@ use std::{
 
 use rankfs_proto::{
     Instant,
-    control::{APPEAL_EVERY, Control, MAX_APPEALED, RankMap, Seat},
+    control::{APPEAL_EVERY, Control, MAX_APPEALED, RankMap, Seat, Settled},
     machine::Conn,
     mark,
 };
@@ -128,10 +128,13 @@ fn appeal<'a, 'b>(
 ) -> Control {
     let seats: Vec<_> = seats.take(MAX_APPEALED).copied().collect();
     // A link that knows of an epoch has left every earlier holder, so no early reply of theirs can still arrive.
-    let is_settled = |&(rank, epoch): &Seat| {
-        let mut there = sessions.clone().filter(|session| session.host == rank);
-        there.all(|session| session.link.epoch() == epoch && session.window.early().next().is_none())
+    let settlement = |&(rank, epoch): &Seat| {
+        let there = || sessions.clone().filter(|session| session.host == rank);
+        let early = || there().flat_map(|session| session.window.early());
+        let is_settled =
+            there().all(|session| session.link.epoch() == epoch) && early().all(|(.., it)| it.is_deposited);
+        is_settled.then(|| Settled { seat: (rank, epoch), by_deposits: early().next().is_some() })
     };
-    let settled = seats.iter().copied().filter(is_settled).collect();
+    let settled = seats.iter().filter_map(settlement).collect();
     Control::Appeal { seats, secret: env.secret, settled }
 }

@@ -68,6 +68,16 @@ impl ClientMachine {
         self.sessions[&through].link.send(ToRank::Deposit(deposit), &mut self.env);
     }
 
+    /// Others may be waiting for this client's replays, which such a holder can then take from the deposits.
+    pub(super) fn deposit_for_unreachable_holders(&mut self) {
+        let cut_off = self.sessions.iter().filter(|(_, it)| it.link.is_unreachable(&mut self.env));
+        for late in cut_off.map(|(&rank, _)| rank).collect::<Vec<_>>() {
+            if let Some((&through, _)) = self.sessions.iter().find(|(_, it)| it.link.is_welcomed()) {
+                self.deposit_if_late(late, through);
+            }
+        }
+    }
+
     /// `number` is the serial of the last early reply in the deposit. Those of a later session are all higher.
     pub(super) fn on_deposited(&mut self, rank: RankId, number: u64) {
         let Some(session) = self.sessions.get_mut(&rank) else { return };

@@ -567,6 +567,7 @@ impl ClientMachine {
         if self.shut_out.is_none() {
             self.review_waits();
             self.review_spares();
+            self.deposit_for_unreachable_holders();
             self.ask_after_locks();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
             let sessions = self.sessions.values().map(Box::as_ref);

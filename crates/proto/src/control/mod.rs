@@ -70,11 +70,11 @@ pub enum Control {
         address: String,
     },
     /// From a client to the standbys and the monitors, every [`APPEAL_EVERY`] while it cannot connect to these holders.
-    /// The secret is that of its hellos. It has no replay for the `settled` ones, and hears no earlier holder of theirs.
+    /// The secret is that of its hellos.
     Appeal {
         seats: Vec<Seat>,
         secret: u64,
-        settled: Vec<Seat>,
+        settled: Vec<Settled>,
     },
     /// From a monitor or a standby to a holder, every [`VOUCH_EVERY`]: these clients live, and cannot connect to it.
     Vouch(Vec<Vouched>),

@@ -82,10 +82,18 @@ pub struct AppealCount {
 /// Clients that have lately appealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouched {
-    /// No client can appeal under another's id. With each is the epoch, if any, for whose holder it has no replay.
-    pub clients: Vec<(u64, Option<Epoch>)>,
+    /// No client can appeal under another's id.
+    pub clients: Vec<(u64, Option<Settled>)>,
     /// Their credential, if it has limits. A holder that they have never reached could not know those otherwise.
     pub limits: Option<Identity>,
+}
+
+/// A client's word that this holder needs no replay from it, and that it hears no earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settled {
+    pub seat: Seat,
+    /// It does have early replies, but has deposited them all.
+    pub by_deposits: bool,
 }
 
 /// The appeals that one standby or monitor has had.
@@ -103,7 +111,7 @@ struct Appellant {
     node: Node,
     peer: Identity,
     secret: u64,
-    settled: Vec<Seat>,
+    settled: Vec<Settled>,
     heard: Instant,
     /// With when each was first named.
     seats: Vec<(Seat, Instant)>,
@@ -137,7 +145,7 @@ impl Appeals {
         self.has(conn)
     }
 
-    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64, settled: &[Seat]) {
+    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64, settled: &[Settled]) {
         let Some(appellant) = self.appellants.get_mut(&conn) else { return };
         appellant.secret = secret;
         appellant.settled = settled.iter().take(MAX_APPEALED).copied().collect();
@@ -205,7 +213,7 @@ impl Appeals {
             let is_meant = |rank| seats.len() == MAX_APPEALED || seats.iter().any(|(seat, _)| seat.0 == rank);
             for rank in map.living().filter(|rank| is_meant(*rank)) {
                 let group = by_rank.entry(rank).or_default().entry(limits.map(|it| &it.name));
-                let settled = settled.iter().find(|seat| seat.0 == rank).map(|seat| seat.1);
+                let settled = settled.iter().find(|it| it.seat.0 == rank).copied();
                 group.or_insert_with(nobody).clients.push((client, settled));
             }
         }

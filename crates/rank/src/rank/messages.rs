@@ -111,9 +111,8 @@ impl Rank {
         for (no, (settled, limits)) in vouched.collect::<Vec<_>>() {
             self.sessions.vouch_for(&mut self.cx, no, limits);
             // Others would wait for its replays for as long as it appeals.
-            if settled == Some(self.cx.epoch) && self.cx.db.ledger().owe_replays.contains(&no) {
-                self.cx.edit_ledger(Edit::Replayed { session: no });
-                self.cx.tasks.wake(Wait::Session(no));
+            if let Some(settled) = settled.filter(|it| it.seat == (self.cx.id, self.cx.epoch)) {
+                self.sessions.settle_appellant(&mut self.cx, no, settled.by_deposits);
             }
             if limits.is_some() && !is_out_of_reach {
                 self.expect_answers(no, Heard::Other);

@@ -89,6 +89,7 @@ impl Rank {
                     self.welcome(no, conn, self.cx.now.instant);
                 }
             }
+            Goal::ReplayDeposits(no) => sessions.replay_appellants_deposits(cx, no)?,
             Goal::Evict(no) => {
                 if sessions.evict_if_overdue(cx, coherence, no)? {
                     background.session_ended(no);

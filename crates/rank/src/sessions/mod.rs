@@ -87,6 +87,8 @@ struct Session {
     /// Its client may not come back to it, and only its eviction is left.
     is_cut_off: bool,
     eviction_queued: bool,
+    /// A task has been started that replays its deposits while its client appeals.
+    is_settled_by_deposits: bool,
     /// The deposited request that was last begun for it.
     last_deposited: Option<RequestId>,
 }
@@ -131,6 +133,7 @@ impl Session {
             last_early: 0,
             is_cut_off: false,
             eviction_queued: false,
+            is_settled_by_deposits: false,
             last_deposited: None,
         }
     }

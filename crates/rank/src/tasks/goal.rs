@@ -20,6 +20,7 @@ pub enum Goal {
     Change(ChangeTask),
     Welcome(SessionNo, Conn),
     Evict(SessionNo),
+    ReplayDeposits(SessionNo),
     Background(BackgroundTask),
     PeerRead(PeerRead),
     Prepare(TxnId),

@@ -400,6 +400,35 @@ fn a_client_that_appeals_is_waited_for_only_where_it_has_replays_and_returns_to_
     }
 }
 
+/// Its three changes are known only to itself. They run once, whenever it comes back and whoever dies meanwhile.
+#[test]
+fn nobody_waits_over_a_minute_for_a_client_that_appeals_and_reaches_another_rank() {
+    for (cut_for, dies_again) in [(10, false), (46, false), (46, true), (50, true), (60, false), (60, true)] {
+        let mut scene = settled(2, 2);
+        let (own, holder) = (scene.own_dir(A, 0), scene.server(0));
+        scene.stall_journal(0);
+        for change in [create(own, "e"), rename((own, "e"), (own, "f")), create(own, "g")] {
+            scene.early(A, change);
+        }
+        let others = scene.servers.iter().copied().filter(|&it| it != scene.server(1)).collect();
+        let from = nodes(&scene, &[A]);
+        let cut = scene.inflict(Fault::Partition(from, others, Ways::Both));
+        scene.inflict(Fault::PowerCut(holder));
+        scene.await_successor(0, holder);
+        let removal = scene.begin(B, unlink(own, "f"));
+        scene.run_for(seconds(cut_for));
+        assert!(cut_for < 60 || scene.is_answered(removal));
+        if dies_again {
+            scene.fail_over(0);
+        }
+        scene.lift(cut);
+        scene.answer(removal).unwrap();
+        assert_eq!(["e", "f", "g"].map(|name| scene.exists(A, own, name)), [false, false, true]);
+        assert_eq!(evictions(&scene), 0);
+        scene.end();
+    }
+}
+
 #[test]
 #[should_panic(expected = "G29 is open")]
 fn nobody_waits_over_a_minute_for_the_replays_of_a_client_that_appeals() {
