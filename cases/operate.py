@@ -812,6 +812,13 @@ def request_that_overflows_each_holders_stack(cluster, a, b):
     return beside_a_fatal_request(cluster, a, b, "RANKFS_OVERFLOW_AT")
 
 
+@case("G23")
+@by_hand
+def request_that_uses_up_each_holders_memory(cluster, a, b):
+    """The same, though each dies within a second."""
+    return beside_a_fatal_request(cluster, a, b, "RANKFS_BLOAT_AT")
+
+
 @case("G32")
 def server_ignores_the_signal_to_abort(cluster, a, b):
     """An administrator wants a core dump of a server, or a supervisor has given up on it."""

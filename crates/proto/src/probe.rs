@@ -39,19 +39,25 @@ pub static FLUSH_LOG: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
 // exact branch, which has no gain to measure. Turn one on to test what follows such a crash. See journals 11 and
 // 61.
 /// `RANKFS_DIE_AT` names a mark at which a real process crashes. `RANKFS_PANIC_AT`, `RANKFS_HANG_AT` and
-/// `RANKFS_OVERFLOW_AT`, which overflows the stack, are alike.
+/// `RANKFS_OVERFLOW_AT`, which overflows the stack, are alike. At `RANKFS_BLOAT_AT` it takes 640 MiB in under a second, and ends.
 #[cfg(debug_assertions)]
 #[doc(hidden)]
 pub fn die_if_asked(mark: &str) {
-    static FATAL: std::sync::LazyLock<[Option<String>; 4]> = std::sync::LazyLock::new(|| {
-        ["RANKFS_DIE_AT", "RANKFS_PANIC_AT", "RANKFS_HANG_AT", "RANKFS_OVERFLOW_AT"]
+    static FATAL: std::sync::LazyLock<[Option<String>; 5]> = std::sync::LazyLock::new(|| {
+        ["RANKFS_DIE_AT", "RANKFS_PANIC_AT", "RANKFS_HANG_AT", "RANKFS_OVERFLOW_AT", "RANKFS_BLOAT_AT"]
             .map(|name| std::env::var(name).ok())
     });
-    let [dies, panics, hangs, overflows] = FATAL.each_ref().map(|fatal| fatal.as_deref() == Some(mark));
+    let [dies, panics, hangs, overflows, bloats] =
+        FATAL.each_ref().map(|fatal| fatal.as_deref() == Some(mark));
     if dies {
         FLUSH_LOG.get().inspect(|flush| flush());
         eprintln!("dying, as asked, at: {mark}");
         std::process::abort();
+    }
+    if bloats {
+        let _taken = std::hint::black_box(vec![1u8; 640 << 20]);
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        std::process::exit(137);
     }
     assert!(!panics, "panicking, as asked, at: {mark}");
     fn descend(depth: u64) -> u64 {

@@ -15,10 +15,8 @@ use super::Rank;
 use crate::{
     accounts::Cost,
     background::Heard,
-    ledger::Edit,
     outbox::Link,
     sessions::Violation,
-    tasks::Wait,
     txn::{PeerMessage, SnapshotMessage},
 };
 

@@ -11,6 +11,8 @@ use rankfs_store::SharedStore;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// No sound task takes a tenth as long, and the monitors are about to replace the holder.
 const LOOKS_BEFORE_REPORT: u32 = 10;
+/// A task is reported sooner if the process grows by this much in it, since the kernel may be about to kill that.
+const GROWTH_BEFORE_REPORT: u64 = 128 << 20;
 /// After a crash, this leaves the store three seconds to take the report.
 const LOOKS_BEFORE_ABORT: u32 = 40;
 /// A server that hangs is no use as a standby either, so it makes way for a fresh one.
@@ -73,13 +75,21 @@ fn linger_on_abort(activity: Activity) {
 }
 
 fn watch(activity: &Activity, reporter: &mpsc::Sender<Running>) -> ! {
-    let (mut last, mut looks) = (None, 0);
+    let (mut last, mut looks, mut reported) = (None, 0, None);
+    let (mut size, mut size_before_task) = (resident_bytes(), None);
     loop {
         thread::sleep(LOOK_EVERY);
         let running = activity.running();
         looks = if std::mem::replace(&mut last, running) == running { looks + 1 } else { 0 };
+        let size_at_last_look = std::mem::replace(&mut size, resident_bytes());
+        if looks == 0 {
+            size_before_task = size_at_last_look;
+        }
+        let has_grown =
+            size.zip(size_before_task).is_some_and(|(now, then)| now >= then + GROWTH_BEFORE_REPORT);
+        let is_suspect = looks >= LOOKS_BEFORE_REPORT || (looks > 0 && has_grown);
         match running {
-            Some(running) if looks == LOOKS_BEFORE_REPORT => {
+            Some(running) if is_suspect && reported.replace(running) != Some(running) => {
                 tracing::error!(rank = running.rank, "this holder is stuck in {}", running.task);
                 _ = reporter.send(running);
             }
@@ -91,6 +101,11 @@ fn watch(activity: &Activity, reporter: &mpsc::Sender<Running>) -> ! {
             None => looks = 0,
         }
     }
+}
+
+fn resident_bytes() -> Option<u64> {
+    let sizes = procfs::process::Process::myself().and_then(|it| it.statm()).ok()?;
+    Some(sizes.resident * procfs::page_size())
 }
 
 #[test]
