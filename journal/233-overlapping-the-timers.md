@@ -35,4 +35,18 @@ took its own pause for the OSDs' delay, and allowed them 4 s for the next half m
 ## What went wrong
 The first script did not notice its planted breach, `UnheededFences`. The standby had happened to look at the fences just before the seal. The script now tries four moments.
 
-300 seeds each of `racks`, `zombies`, `leases` and `store-limits` passed. The model of fencing in `crates/models` does not have this rule.
+300 seeds each of `racks`, `zombies`, `leases` and `store-limits` passed.
+
+## Review
+A non-author read this, [236](236-spare-connections-and-map-updates.md) and [237](237-bounding-the-replay.md), and attacked them on real processes for 23 minutes, at a load near 150 (`cases/takeovers.py`, an optimised build).
+One mount changed names and appended to a log, and four readers on another checked each answer. There were 42 faults on each store: a holder that was deposed unawares together with the reader, on Ceph also cut from one OSD,
+and a silent holder alone, with a monitor, with a standby, with the reader, and after the spare connections had been cut. None of 572,000 reads was stale. A change waited 1.8 s at most, or 2.2 if the standby was silent too.
+
+The rule now has a model, `models/src/last_renewal.rs`. It shows that two reads were trusted which need not be ([G530](bug-G530-a-lease-rests-on-reads-of-a-fence.md)).
+
+The changed tests are as strict. Sixteen operations on fences are eight seals and the eight reads that the rule needs, and the limit on all others is unchanged. The test of 12,000 subscribers keeps its counts.
+
+`rankfs chaos --seed 4703 --seconds 120 --store rados --faults slow-store,pause-osd,limp-holder,kill-osd,cut-from-osd` had twice ended with "still waits for an answer", and did so again on three crowded cores. No call hung.
+The faults hold up the `outputs` jobs, of up to 8,000 files, so that each still has thousands to open when all is healed. At 10 to 25 ms each that outlasts the 105 s in which jobs must end. Two had been answered within
+the last 25 ms, and the third was storing 170 MB at its first close. On eight idle cores the same run ended 55 s after the healing. The limit was left as it is.
+That run still broke the 250 ms for bystanders five times, by 120 ms at most. The three that it showed came before the first fault, as all jobs started.

@@ -37,3 +37,5 @@ A rack's takeovers change slots all over the list, and so still send most of it.
 **Taking them back lazily was not built.** With 1,000 such clients and spares, the whole stall took 1.25 core-seconds in all processes, of which handshakes had 0.003 and the clients 0.5. The profile is flat: the largest entries are the clients' encoding of their lists, and `Reclaimed::add`, at about 4% each.
 The design that looks right: welcome a session without its list, keep it among the absent readers, and ask for the list when a change meets one of its read grants, or else in the background. That splits "absent" in two, and a session that is welcome renews the lease that a change would outwait.
 A cheaper step is to have the backlog feed all hellos before any list, since `reconnect` ends with the last hello.
+
+**Review.** By a non-author, with [233](233-overlapping-the-timers.md#review). Nothing was found. [267](267-storms-and-the-ledgers-bound.md) has figures at full size.

@@ -31,3 +31,5 @@ It costs a server 16 idle threads, and its peak of memory was 1.55 GiB, against 
 A holder may then write 128 MiB and a quarter of the longest term. So no term exceeds 171 MiB, and no journal 341, give or take a segment, however many die. At that bound changes wait for a checkpoint, as they would under one holder.
 
 **Not done: the ledger is still outside the bound.** A cold successor reads and decodes it whole, in one job. Read grants are most of it, so a limit on them for the whole rank, beyond which the session with the most empties its cache, would bound it with no new format.
+
+**Review.** A non-author read it, and a cold replay of 411 MiB passed its audit. Nothing was found. A successor at the journal's bound on a full store was not staged. [267](267-storms-and-the-ledgers-bound.md) bounds the ledger.

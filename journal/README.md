@@ -197,6 +197,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 236 [Taking handshakes and maps out of a takeover](236-spare-connections-and-map-updates.md)
 - 237 [A quicker replay, and an allowance that does not compound](237-bounding-the-replay.md)
 - 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
+- 265 [A rack with one of Ceph's monitors in it](265-a-rack-with-one-of-cephs-monitors.md)
+- 266 [Judging servers by the time that they lose](266-judging-by-lost-time.md)
+- 267 [Storms at full size, and a bound on the ledger](267-storms-and-the-ledgers-bound.md)
 - 290 [Containers](290-containers.md)
 
 ## Bugs
@@ -680,8 +683,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G480 | [A limping holder evicts nobody](bug-G480-a-limping-holder-evicts-nobody.md) | mended |
 | G481 | [Stuttering nodes keep a dead node's lock](bug-G481-stutterers-keep-a-dead-nodes-lock.md) | mended |
 | G482 | [A killed mount's locks stay though its path is mounted again](bug-G482-a-killed-mounts-locks-outlast-the-next-mount.md) | mended |
-| G490 | [A load in bursts moves a rank back and forth between throttled servers](bug-G490-bursts-move-a-rank-back-and-forth.md) | **open** |
-| G491 | [A standby's slight pauses delay takeovers](bug-G491-a-standbys-slight-pauses-delay-takeovers.md) | **open** |
+| G490 | [A load in bursts moves a rank back and forth between throttled servers](bug-G490-bursts-move-a-rank-back-and-forth.md) | mended |
+| G491 | [A standby's slight pauses delay takeovers](bug-G491-a-standbys-slight-pauses-delay-takeovers.md) | mended |
+| G530 | [A lease, and the wait for one, rested on reads of a fence](bug-G530-a-lease-rests-on-reads-of-a-fence.md) | mended |
+| G531 | [A silent rack costs up to 28 s if one of Ceph's monitors is in it](bug-G531-a-rack-with-a-monitor-of-cephs-costs-28-s.md) | mended |
 
 ### H. Access
 | | Bug | State |

@@ -10,12 +10,15 @@ State: partly mended
 
 **Mend.** A client also takes a map that gives an epoch which it knows to another holder. It then follows that map for every rank, even to a lower epoch.
 
-**What is left.** If every rank had two or more such holders in a row, the new map looks just like that of a monitor which lags, and a client must not follow those. It waits until a rank's epoch has caught up. Run `rankfs rank fail` on one rank until then, or mount again.
+If every rank had two or more such holders in a row, the new map looks just like that of a monitor which lags. But the map that a client knows came from some monitor, which still has it or has read the store since.
+So a client that is shown an older one on a new subscription asks all the monitors, and follows it if all show one (`client/src/machine/monitors.rs`).
+
+**What is left.** That takes an answer from every monitor. Until then such a client waits.
 
 **Tried and failed.** Map versions were made to follow the wall clock, so that the first map after the older copy was newer than any that a client knew. Three scripts then broke the simulator's rule that no epoch falls as versions rise.
 The rule is right: restarted monitors that had yet to hear a living holder could call its clients away. Making the jump only once every rank is active would avoid that, for one more map to every client after each takeover. That was not built.
 
-**Test.** `clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served` in `crates/sim/tests/sim/lost_history.rs`, which failed without the mend. The one after it shows what is left, and is expected to fail.
+**Test.** `clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served` in `crates/sim/tests/sim/lost_history.rs`, which failed without the mend. So did the one after it, with two such holders.
 
 **Cost.** None.
 

@@ -9,9 +9,13 @@ State: partly mended
 **Mend.** A holder also shows which request it is in: its session, whether it is a query or a change, and its inode. Once two holders have reported that, such requests fail with EIO until `rankfs rank resume`, and a replay costs its client the session. Other clients are served, even for that inode.
 The wait for the watchdog has moved from the panic's hook to a handler of SIGABRT, so it covers all three kinds of crash.
 
-What is left: a holder that is killed within the task's first second, as for lack of memory, says nothing. Nor is the decoding of a message or a peer's transaction ever set aside. Journal 85 has the ways that would catch those, and their price. Restart servers automatically, and evict the client.
+The watchdog speaks at its second look, and not its tenth, if the process has grown by 128 MiB in the task. So a task that uses up the memory is named before the kernel kills its holder.
 
-**Test.** `quarantine::a_request_that_panics_in_each_holder_fails_and_the_rank_serves` and the case `request_that_overflows_each_holders_stack` on real processes, and `bounds::requests_in_which_two_holders_stuck_fail_and_no_others_do` in the simulator. The case `request_that_gets_each_holder_killed` is expected to fail.
+An observer in another process could name the task of any death. It was not built, since two kills from outside could then set an innocent request aside.
+
+What is left: a holder that is killed within 0.2 s, or within a second without having grown, says nothing. Nor is the decoding of a message or a peer's transaction ever set aside. Journal 85 has the ways that would catch those, and their price. Restart servers automatically, and evict the client.
+
+**Test.** `quarantine::a_request_that_panics_in_each_holder_fails_and_the_rank_serves` and the cases `request_that_overflows_each_holders_stack` and `request_that_uses_up_each_holders_memory` on real processes, and `bounds::requests_in_which_two_holders_stuck_fail_and_no_others_do` in the simulator. The case `request_that_gets_each_holder_killed` is expected to fail.
 
 **Cost.** A new holder serves only when it has read the reports, or has waited 2 s for them. That read runs beside its other phases. Each request takes an idle lock twice. A holder that crashes in a request is replaced after about a second, and not at once. Not measured.
 

@@ -8,9 +8,12 @@ State: partly mended
 
 **Mend.** An appeal says for which holders the client has no early reply that is not yet safe. Such a holder lifts the locks, and the client keeps its session. An intent outlasts its changes by two seconds, so that covers a client that had paused in its work.
 
-What is left: a client that does have such replies is waited for, as in [H22](bug-H22-intents-stay-locked.md), and no snapshot can be taken meanwhile. `status` names it. To end the wait with no loss, mend the path or move the rank by `rankfs rank fail`. Mending it would need a way to carry replays through another server.
+A client that does have such replies [deposits](168-deposits.md) them through any rank that it reaches, and its appeal then says that they are all deposited. The holder replays them as it would before an eviction, and lifts the locks if none is left.
+Reading the deposits closes them to every other client, so it does that after 45 s, no sooner than an eviction would.
 
-**Test.** In `unreachable`: `nobody_waits_for_the_replays_of_a_client_that_appeals_and_has_none`, which was not run without the mend, and `the_early_replies_of_a_client_that_appeals_are_hidden_from_nobody`. `nobody_waits_over_a_minute_for_the_replays_of_a_client_that_appeals` is expected to fail.
+What is left: a client that reaches no other rank with which it has a session, or that comes after the deposits were closed, is waited for, as in [H22](bug-H22-intents-stay-locked.md), and no snapshot can be taken meanwhile. `status` names it. To end the wait with no loss, mend the path or move the rank by `rankfs rank fail`.
+
+**Test.** In `unreachable`: `nobody_waits_for_the_replays_of_a_client_that_appeals_and_has_none`, which was not run without the mend, and `the_early_replies_of_a_client_that_appeals_are_hidden_from_nobody`. `nobody_waits_over_a_minute_for_a_client_that_appeals_and_reaches_another_rank` is for the deposits. `nobody_waits_over_a_minute_for_the_replays_of_a_client_that_appeals` is expected to fail.
 
 **Cost.** A field in appeals, and a byte or so for each client that is vouched for.
 
@@ -21,4 +24,4 @@ A drain also waits for a client that appeals against the drained rank, and `stat
 
 Two ways to end the wait were thought through, and neither was built. Moving the rank to a standby that the client reaches would let one client's broken link depose a sound holder, and is no help if it reaches only monitors.
 Carrying its replays through a monitor would put up to a window of changes on the connection whose orders and beacons decide the holder's fate.
-[Deposits](168-deposits.md) now offer a third, which is not built either: a standby could store the appellant's requests, and the holder replay them. It needs the client's word that these are all, and a model, since reading the document closes it to every other client.
+Standbys and monitors could take deposits too, since they have the store and the key. That is not built.

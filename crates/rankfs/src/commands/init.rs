@@ -35,7 +35,7 @@ pub struct Args {
     server_user: String,
     // Off by default, since a silent OSD then stops jobs for 25 s in place of 2. It gains only that rankfs changes
     // nothing in Ceph. Turn it on if Ceph's other users must not be touched. See journal 235.
-    /// Do not run `prepare-ceph`, which lowers one of Ceph's cluster-wide settings
+    /// Do not run `prepare-ceph`, which lowers some of Ceph's cluster-wide timers
     #[arg(long)]
     no_prepare_ceph: bool,
 }
