@@ -25,8 +25,10 @@ use crate::{
 /// So a command that has been killed removes nothing for long after that.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const SLOW_CENSUS: Duration = Duration::from_secs(3);
-/// Steps that have been held up make up for no more than this, or they would come in a burst.
-const CATCH_UP: Duration = Duration::from_millis(4);
+/// Steps make up for this much of a delay, such as the one between two batches.
+const CATCH_UP: Duration = Duration::from_millis(50);
+/// The last files of a batch have been purged by then.
+const ECHO: Duration = Duration::from_secs(20);
 /// It is set in the number of each question, and in none of a purge's.
 const OWN_NUMBERS: u64 = 1 << 31;
 
@@ -35,6 +37,7 @@ pub struct Expiry {
     /// The last batch that was finished.
     done: Option<(u64, Vec<Fate>)>,
     next_number: u64,
+    last_step_at: Option<Instant>,
 }
 
 struct Running {
@@ -59,11 +62,16 @@ impl Running {
 
 impl Expiry {
     pub(super) fn new(epoch: u64) -> Expiry {
-        Expiry { running: None, done: None, next_number: epoch << 32 | OWN_NUMBERS }
+        Expiry { running: None, done: None, last_step_at: None, next_number: epoch << 32 | OWN_NUMBERS }
     }
 
     pub(super) fn census(&mut self) -> Option<&mut Census<Round>> {
         self.running.as_mut()?.census.as_mut()
+    }
+
+    /// Whether the files that wait to be purged are likely to be an expiry's. Nobody is in a hurry for those.
+    pub fn is_recent(&self, now: Instant) -> bool {
+        self.last_step_at.is_some_and(|last| now < last + ECHO)
     }
 
     /// Whether the question with this number is an expiry's.
@@ -114,7 +122,7 @@ impl Expiry {
             living: cx.map.living().collect(),
             polled_at: cx.now.instant,
             is_given_up: false,
-            next_step_at: cx.now.instant,
+            next_step_at: Instant(0),
             paced: 0,
         });
     }
@@ -183,11 +191,14 @@ impl Expiry {
         let unpaid = expiring.fates().len() - std::mem::replace(&mut running.paced, expiring.fates().len());
         running.next_step_at = running.next_step_at.max(cx.now.instant.minus(CATCH_UP))
             + Duration::from_secs(unpaid as u64) / running.batch.per_second;
+        // One step in a turn, so that requests which have come meanwhile go first.
+        let due = running.next_step_at.max(self.last_step_at.unwrap_or_default() + Duration::from_nanos(1));
         if running.is_given_up {
             expiring.give_up();
-        } else if cx.now.instant < running.next_step_at {
-            return Err(Wait::Until(running.next_step_at).into());
+        } else if cx.now.instant < due {
+            return Err(Wait::Until(due).into());
         }
+        self.last_step_at = Some(cx.now.instant);
         Ok(expiring.next_files().filter(|&file| unclaimed.is_expiring(file)).collect())
     }
 

@@ -12,7 +12,12 @@ use rankfs_namespace::{
 use rankfs_proto::{Ino, Instant, RankId, machine::Conn, session::PartsMask, token::OpenToken};
 
 use super::{Background, census::Census, questions::Round, row_scan::RowScan};
-use crate::{coherence::Unclaimed, context::Context, sessions::Sessions, tasks::Work};
+use crate::{
+    coherence::Unclaimed,
+    context::Context,
+    sessions::Sessions,
+    tasks::{Wait, Work},
+};
 
 /// Between choosing what to purge and the census. No promise rests on it. It lets a client that has just been given
 /// a handle open it, where that would otherwise fail.
@@ -20,6 +25,10 @@ const GRACE: Duration = Duration::from_secs(4);
 /// While the store is full, writers are waiting for these files to go.
 const GRACE_WHEN_FULL: Duration = Duration::from_secs(1);
 const ITEMS_PER_TASK: usize = 128;
+/// Beside an expiry a round is worked off in shorter tasks, spread over this part of the time in which it built up. So it
+/// still keeps up with any rate of deletions. See journal 281.
+const ITEMS_PER_GENTLE_TASK: usize = 16;
+const GENTLE_PERCENT: u32 = 60;
 const ITEMS_PER_LOOK: usize = 1024;
 /// The rest of the queue waits for the next round.
 const MAX_PER_ROUND: usize = 1 << 20;
@@ -37,6 +46,10 @@ pub struct Purger {
     living: Vec<RankId>,
     next_report: Instant,
     last_census_at: Instant,
+    chosen_at: Instant,
+    /// How long the round has taken to build up, and how many inodes it has.
+    growth: (Duration, usize),
+    next_task_at: Instant,
 }
 
 enum State {
@@ -62,12 +75,15 @@ impl Purger {
             living: Vec::new(),
             next_report: now,
             last_census_at: now,
+            chosen_at: now,
+            growth: <_>::default(),
+            next_task_at: now,
         }
     }
 
     fn start_purging(&mut self, now: Instant) {
         self.scan.restart(now);
-        self.state = State::Purging;
+        (self.state, self.next_task_at) = (State::Purging, now);
     }
 
     pub(super) fn waits_for(&self, no: SessionNo) -> bool {
@@ -172,6 +188,7 @@ impl Background {
             return;
         };
         let until = cx.now.instant + if cx.db.needs_all_room() { GRACE_WHEN_FULL } else { GRACE };
+        purger.growth.0 = cx.now.instant - std::mem::replace(&mut purger.chosen_at, cx.now.instant);
         if queued {
             purger.scan.to = end;
             purger.scan.restart(until);
@@ -201,6 +218,7 @@ impl Background {
             }
         }
         if is_complete {
+            purger.growth.1 = inodes.len() + trees.len();
             let mut round = Round::new(purger.next_number);
             inodes.sort_unstable();
             trees.sort_unstable();
@@ -229,7 +247,20 @@ impl Background {
 
     fn purge_some(&mut self, cx: &mut Context, unclaimed: &mut Unclaimed) {
         let (now, purger) = (cx.now.instant, &mut self.purge);
-        let Some(rows) = purger.scan.next(&mut cx.db, now, ITEMS_PER_TASK) else { return };
+        let (took, inodes) = purger.growth;
+        let is_gentle = self.expiry.is_recent(now)
+            && (ITEMS_PER_LOOK..MAX_PER_ROUND).contains(&inodes)
+            && !cx.db.needs_all_room();
+        if is_gentle && now < purger.next_task_at {
+            cx.tasks.wake_at(purger.next_task_at, Wait::Until(purger.next_task_at));
+            return purger.scan.rest();
+        }
+        let most = if is_gentle { ITEMS_PER_GENTLE_TASK } else { ITEMS_PER_TASK };
+        let Some(rows) = purger.scan.next(&mut cx.db, now, most) else { return };
+        if is_gentle {
+            purger.next_task_at =
+                purger.next_task_at + took * GENTLE_PERCENT / 100 * rows.len() as u32 / inodes as u32;
+        }
         let queued = rows.into_iter().filter_map(|(key, value)| Some((key, rows::decode(&value)?)));
         if let Some(purging) = Purging::new(queued) {
             purger.scan.start(cx, Work::Purge(purging));

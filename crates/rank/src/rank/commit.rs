@@ -17,7 +17,7 @@ use crate::{
     ledger::{Edit, Edits},
     outbox::Held,
     sessions::tokens,
-    tasks::{ChangeTask, Goal, Task, Wait},
+    tasks::{ChangeTask, Goal, Task, Wait, Work},
 };
 
 impl Rank {
@@ -52,6 +52,13 @@ impl Rank {
             self.coherence.has_left(dir);
         }
         let seq = self.record(&proposal.plan, proposal.edits, rows, None);
+        // An expiry has thousands of steps a second. If each were hurried, jobs would always find an append in their way.
+        let may_linger = matches!(task.work, Work::Expire(_) | Work::Purge(_))
+            && proposal.plan.remote.is_empty()
+            && self.background.expiry.is_recent(self.cx.now.instant);
+        if !may_linger {
+            self.cx.db.hurry(seq);
+        }
         if task.work.builds_on_its_last_step() {
             self.cx.hold(seq, Held::Background(Box::new(task)));
         } else {
@@ -65,9 +72,6 @@ impl Rank {
         let inodes =
             (plan.local.inodes_added != 0).then_some(Edit::Inodes { added: plan.local.inodes_added });
         let seq = self.cx.db.commit_unhurried(rows, edits.into_iter().chain(inodes));
-        if early_for.is_none() {
-            self.cx.db.hurry(seq);
-        }
         let claims = plan.claims.iter().map(|claim| (claim.resource, claim.mode));
         self.coherence.wrote(self.cx.now.instant, claims, seq, early_for);
         seq
@@ -101,6 +105,9 @@ impl Rank {
         self.tell_background(&request.change, scope);
         let crosses_ranks = !plan.remote.is_empty();
         let seq = self.record(&plan, edits, rows, early.then_some(no));
+        if !early {
+            self.cx.db.hurry(seq);
+        }
         self.overtaken.note(&mut self.cx, (no, &request), outcome.clone(), seq);
         if let (Change::Lock { file, lock }, Outcome::Done) = (&request.change, &outcome) {
             self.on_locks_changed(file.ino, no, lock);
