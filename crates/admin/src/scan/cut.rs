@@ -24,8 +24,19 @@ use rankfs_store::SharedStore;
 use rustc_hash::FxHashSet;
 use tokio::runtime::Handle;
 
-/// A checkpoint that overtakes the reading of a journal spoils a try.
-const TRIES: usize = 10;
+/// Tells an object that a holder has just replaced from one that is lost or damaged. Only that fails in the same way again.
+#[derive(Default)]
+pub struct Setbacks(Option<Failure>);
+
+impl Setbacks {
+    /// It succeeds if another try is worth making.
+    pub fn note(&mut self, failure: Failure) -> Result<()> {
+        let is_repeated = self.0.replace(failure.clone()).is_some_and(|last| {
+            last == failure || matches!((last, &failure), (Failure::Store(_), Failure::Store(_)))
+        });
+        if is_repeated { Err(failure).context("cannot read the metadata pool") } else { Ok(()) }
+    }
+}
 
 /// What to do about a transaction that has committed, and that a participant has yet to apply.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,13 +77,13 @@ struct Replayed {
 impl Origin {
     /// It has every change that was answered before the call. It waits for a rank that is down.
     pub fn cut(&self, earlier: Option<&Cut>) -> Result<Cut> {
-        let mut outcome = self.try_to_cut(earlier);
-        for _ in 1..TRIES {
-            if outcome.as_ref().is_err_and(|error| error.is::<Failure>()) {
-                outcome = self.try_to_cut(earlier);
+        let mut setbacks = Setbacks::default();
+        loop {
+            match self.try_to_cut(earlier) {
+                Err(error) => setbacks.note(error.downcast()?)?,
+                cut => return cut,
             }
         }
-        outcome.context("cannot read the metadata pool")
     }
 
     /// The records are chosen before any journal is read. So if a commit is in the cut, the journals have all its shares.
@@ -91,7 +102,7 @@ impl Origin {
         let replayed = on_threads(map.living().zip(inspectors).zip(records), |((rank, inspector), last)| {
             let inspector =
                 inspector.ok_or_else(|| Failure::Missing(format!("the manifest of rank {rank}")))?;
-            block_on(replay(inspector, last))
+            block_on(self.replay_or_follow(rank, inspector, last))
         })?;
         let committed: BTreeSet<_> = replayed.iter().flat_map(|it| &it.committed).copied().collect();
         let open =
@@ -109,6 +120,23 @@ impl Origin {
             block_on(replayed.inspector.rows(&replayed.history, earlier))
         })?;
         Ok(Cut { copies: copies(&ranks)?, map, ranks, transactions })
+    }
+
+    /// Among many busy ranks, some will always have trimmed its journal meanwhile. Its new checkpoint will mostly do as well.
+    async fn replay_or_follow(
+        &self,
+        rank: RankId,
+        inspector: Inspector,
+        last: Seq,
+    ) -> Result<Replayed, Failure> {
+        let replayed = replay(inspector, last).await;
+        if let Err(Failure::Missing(_)) = replayed
+            && let Some(later) = Inspector::open(self.store.clone(), rank).await?
+            && later.summary().checkpoint <= last
+        {
+            return replay(later, last).await;
+        }
+        replayed
     }
 
     async fn last_record(&self, rank: RankId) -> Result<Seq> {

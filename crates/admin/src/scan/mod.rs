@@ -12,20 +12,20 @@ pub mod usage;
 
 use std::{mem, ops::Range, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::executor::block_on;
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rankfs_client::Client;
-use rankfs_database::{Failure, Key as RawKey, inspect::LoadedRange};
+use rankfs_database::{Key as RawKey, inspect::LoadedRange};
 use rankfs_namespace::rows::Table;
 use rankfs_proto::Ino;
 use rayon::prelude::*;
 use tokio::task::spawn_blocking;
 
 pub(crate) use self::cut::Unapplied;
-use self::cut::{Cut, Origin};
+use self::cut::{Cut, Origin, Setbacks};
 pub use self::tree::Top;
 use crate::output::progress;
 
@@ -33,8 +33,6 @@ use crate::output::progress;
 const ROWS_PER_PIECE: u64 = 128 << 10;
 /// What a join keeps in memory at once.
 const ROUND_BYTES: usize = 512 << 20;
-/// How often one piece may find that a compaction has replaced its tables.
-const TRIES: usize = 10;
 /// A key's table, and its inode or directory.
 const HEAD_BYTES: usize = 9;
 
@@ -162,7 +160,7 @@ impl Scan {
     }
 
     pub fn read<T>(&self, piece: Piece, look: impl FnOnce(&Cut, &LoadedRange) -> T) -> Result<T> {
-        let mut tries = 1..TRIES;
+        let mut setbacks = Setbacks::default();
         loop {
             let cut = self.cut();
             match block_on(LoadedRange::load(&cut.ranks, &self.bounds[piece]..&self.bounds[piece + 1])) {
@@ -170,13 +168,13 @@ impl Scan {
                     self.progress.inc(1);
                     return Ok(look(&cut, &rows));
                 }
-                Err(Failure::Missing(_)) if tries.next().is_some() => {
+                Err(failure) => {
+                    setbacks.note(failure)?;
                     let mut latest = self.cut.lock();
                     if Arc::ptr_eq(&latest, &cut) {
                         *latest = Arc::new(self.origin.cut(Some(&cut))?);
                     }
                 }
-                Err(failure) => return Err(failure).context("cannot read a table"),
             }
         }
     }

@@ -24,5 +24,6 @@ mod quarantine;
 mod rados;
 mod ranks;
 mod readers;
+mod scans;
 mod sealing;
 mod takeover;

@@ -245,7 +245,9 @@ fn play_out(seed: u64) {
         let is_touched = play.targets.iter().any(|other| other.file == *file && other.is_touched);
         promise!(exists || !must_stay, "seed {seed}: {name} was removed although a job had touched it");
         let is_reported = matches!(fate, Fate::Removed | Fate::Gone);
-        promise!(exists != is_reported, "seed {seed}: {name} was said to be {fate:?}");
+        // A successor cannot tell a predecessor's removal, and then a job's new link, from a rename.
+        let looks_renamed = play.has_faults && is_touched && fate == Fate::Moved && found[place].2.links > 1;
+        promise!(exists != is_reported || looks_renamed, "seed {seed}: {name} was said to be {fate:?}");
         promise!(is_reported || is_touched || play.has_faults, "seed {seed}: {name} was spared as {fate:?}");
     }
     play.end();
