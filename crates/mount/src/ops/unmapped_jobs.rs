@@ -76,11 +76,15 @@ impl Shared {
         });
         let Some(pid) = pid else { return Stores::Possible(None) };
         let known = known.filter(|known| known.pid == pid);
-        if known.as_ref().is_some_and(|known| known.is_unchanged()) {
+        let new_faults = known.as_ref().and_then(|known| known.new_faults());
+        if new_faults == Some(0) {
             return Stores::None;
         }
-        let (holders, device) = (holders.to_vec(), self.kernel.device().to_owned());
-        let seen = spawn_blocking(move || Unmapped::look(pid, &holders, &device)).await.ok().flatten();
+        // Finding a job's members reads the children of all its ancestors' threads.
+        let (holders, device) =
+            (new_faults.is_none().then(|| holders.to_vec()), self.kernel.device().to_owned());
+        let seen =
+            spawn_blocking(move || Unmapped::look(pid, holders.as_deref(), &device)).await.ok().flatten();
         // Any mapping in between has been ended by the thread that now unlocks, which waited there for its write-back.
         let has_only_faulted = known.zip(seen.as_ref()).is_some_and(|(then, now)| {
             now.counts.threads == 1 && now.counts == Counts { faults: now.counts.faults, ..then.counts }
@@ -94,20 +98,25 @@ impl Shared {
 }
 
 impl Unmapped {
-    fn look(pid: u32, holders: &[Process], device: &str) -> Option<Unmapped> {
+    /// With no `holders`, it is known to be alone.
+    fn look(pid: u32, holders: Option<&[Process]>, device: &str) -> Option<Unmapped> {
         let (counts, threads) = (Counts::of(pid)?, process::threads(pid)?);
-        let is_alone = threads.len() <= MOST_THREADS && jobs::members(holders)?.len() == 1;
+        let is_alone = threads.len() <= MOST_THREADS
+            && holders.is_none_or(|it| jobs::members(it).is_some_and(|job| job.len() == 1));
         // One that is read-only now may have been writable.
         let is_unmapped =
             is_alone && process::read_shared_mappings(pid)?.iter().all(|it| it.device != device);
         is_unmapped.then_some(Unmapped { pid, threads, counts })
     }
 
-    /// It never blocks. A child that ends between the two looks shows in the second.
-    fn is_unchanged(&self) -> bool {
+    /// None if anything else has changed. It never blocks. A child that ends between the two looks shows in the second.
+    fn new_faults(&self) -> Option<u64> {
         let is_childless =
             |thread| read_once(self.pid, &format!("task/{thread}/children"), &mut [0]) == Some(0);
-        self.threads.iter().all(is_childless) && Counts::of(self.pid) == Some(self.counts)
+        let now = self.threads.iter().all(is_childless).then(|| Counts::of(self.pid))??;
+        now.faults
+            .checked_sub(self.counts.faults)
+            .filter(|_| now == Counts { faults: now.faults, ..self.counts })
     }
 }
 
