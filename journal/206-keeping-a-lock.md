@@ -41,8 +41,8 @@ The last two rows are of 5,000 queries. Shorter runs of `rankfs bench locks` gav
 
 **Tried and dropped.** Keeping the two files of `/proc` open between unlocks gained nothing that could be measured: 1.2 and 1.3 s of the mount's processor time for 5,000 queries, against 1.3.
 
-**Review.** A non-author attacked the queue, kept locks and appends for about 30 minutes, and mended [C580](bug-C580-a-kept-lock-refuses-after-a-move.md). Jobs on three mounts then ran for 150 s under about 30 kills, pauses and migrations each.
-They made 25,809 requests for locks of all three kinds, judged in shared memory, 6,697 queries of SQLite beside 100 updates, and 9,131 appends. No lock was shared or wrongly refused, and nothing was stale or lost. Stores by a thread or a child that came after a loop were passed on.
+**Review.** A non-author attacked the queue, kept locks and appends for about 30 minutes, and mended [C580](bug-C580-a-kept-lock-refuses-after-a-move.md). Jobs on three mounts then ran for 21 minutes under about 290 kills, pauses and migrations each.
+They made 404,542 requests for locks of all three kinds, judged in shared memory, 98,836 queries of SQLite beside 1,353 updates, and 86,798 appends. No lock was shared or wrongly refused, and nothing was stale or lost. Stores by a thread or a child that came after a loop were passed on.
 While `F_SETLK` waits for a silent keeper, that node's truncation of the same file waits too. Its other changes, locks and syncs do not. The one changed test is as strict as before.
 
 **On eight cores of their own,** with the other 24 busy, `rankfs bench locks --store rados` gave 806 and 1,148 queries a second, or 3,499 and 4,342 read-only. A lock reached its next waiter in 10.6 and 13.1 ms (medians; one run at each size).

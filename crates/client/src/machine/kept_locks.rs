@@ -123,7 +123,8 @@ impl KeptLocks {
 
 impl Habit {
     fn is_losing_marks(&self, now: Instant) -> bool {
-        self.marks_end.is_some_and(|end| now >= end)
+        // A mark mostly ends before the lease does, so that breach must undo both rules.
+        self.marks_end.is_some_and(|end| now >= end) && !Breach::KeptWithoutLease.planted()
     }
 }
 
