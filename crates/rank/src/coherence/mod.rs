@@ -11,6 +11,7 @@ mod atimes;
 mod cache_lease;
 mod caches;
 mod capabilities;
+mod hellos;
 mod holders;
 mod intents;
 mod lessor;
@@ -66,6 +67,8 @@ pub struct Coherence {
     undurable: Undurable,
     intents: Intents,
     absent: Absent,
+    /// The inherited sessions that have yet to say what they hold.
+    unready: BTreeSet<SessionNo>,
     pub unclaimed: Unclaimed,
 }
 
@@ -88,6 +91,7 @@ impl Coherence {
             undurable: Undurable::default(),
             intents: Intents::default(),
             absent: Absent::new(cx.db.ledger()),
+            unready: cx.db.ledger().sessions.keys().copied().collect(),
             unclaimed: Unclaimed::new(board),
         }
     }

@@ -73,6 +73,26 @@ pub enum Cause<'a> {
     Upkeep,
 }
 
+impl Cause<'_> {
+    fn ends_leases(
+        self,
+        plan: &Plan,
+        among: impl Fn(Ino) -> bool,
+    ) -> impl Iterator<Item = (Ino, Option<SessionNo>)> {
+        plan.local.writes.iter().filter_map(move |(key, value)| {
+            let &Key::Inode(file) = key else { return None };
+            let stays = among(file).then(|| stays(value.as_deref()))?;
+            match self {
+                Cause::Change(author, change) if stays => {
+                    alters_contents(change).then_some((file, Some(author)))
+                }
+                Cause::Upkeep if stays => None,
+                _ => Some((file, None)),
+            }
+        })
+    }
+}
+
 impl PageLeases {
     pub fn held_by(&self, no: SessionNo) -> usize {
         self.sessions.get(&no).map_or(0, |holder| holder.files.len())
@@ -80,22 +100,12 @@ impl PageLeases {
 
     /// Those of the plan's files that have leases or a recall, and whose leases it must end, each with the session that keeps its own.
     fn ended_by(&self, plan: &Plan, cause: Cause) -> Vec<(Ino, Option<SessionNo>)> {
-        let ended = plan.local.writes.iter().filter_map(|(key, value)| {
-            let &Key::Inode(file) = key else { return None };
-            let is_recalled = self.recalls.contains_key(&file) || self.truncations.contains_key(&file);
-            if !self.files.contains_key(&file) && !is_recalled {
-                return None;
-            }
-            let stays = stays(value.as_deref());
-            match cause {
-                Cause::Change(author, change) if stays => {
-                    alters_contents(change).then_some((file, Some(author)))
-                }
-                Cause::Upkeep if stays => None,
-                _ => Some((file, None)),
-            }
-        });
-        ended.collect()
+        let is_leased = |file| {
+            self.files.contains_key(&file)
+                || self.recalls.contains_key(&file)
+                || self.truncations.contains_key(&file)
+        };
+        cause.ends_leases(plan, is_leased).collect()
     }
 
     fn holders(&self, file: Ino) -> impl Iterator<Item = SessionNo> {
@@ -195,6 +205,7 @@ impl Coherence {
         cause: Cause,
         revoked: Progress<()>,
     ) -> Progress<()> {
+        self.await_hellos(cx, || cause.ends_leases(plan, |_| true).next().is_some())?;
         let files = self.pages.ended_by(plan, cause);
         if let (true, &[(file, Some(author))]) = (plan.shortens, &files[..]) {
             self.recall_size(cx, file, author)?;

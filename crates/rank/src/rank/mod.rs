@@ -189,7 +189,12 @@ impl Rank {
         let mut coherence = Coherence::new(&cx);
         let sessions = Sessions::inherit(&mut cx, &mut coherence, limits.silence, limits.crowd);
         let mut rank = Rank {
-            takeover: Takeover::new(now.instant, replay_took, cx.db.sealed_at(), sessions.numbers()),
+            takeover: Takeover::new(
+                now.instant,
+                replay_took,
+                cx.db.sealed_at().and(cx.db.quiet_since()),
+                sessions.numbers(),
+            ),
             background: Background::new(
                 now.instant,
                 cx.id,

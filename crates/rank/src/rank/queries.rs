@@ -37,6 +37,8 @@ impl Rank {
         if !self.sessions.is_welcomed_on(task.session, task.conn) {
             return Ok(());
         }
+        let is_about_contents = || matches!(task.query, Query::Pages { .. } | Query::IsRunning { .. });
+        self.coherence.await_hellos(&self.cx, is_about_contents)?;
         let pages_of = match task.query {
             Query::Pages { file, alone } if task.snapshot.is_none() => Some((file, alone)),
             _ => None,

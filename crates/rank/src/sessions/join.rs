@@ -215,6 +215,7 @@ impl Sessions {
             return Err(Violation("ready out of turn"));
         };
         session.stage = Stage::Replaying(std::mem::take(replays));
+        coherence.note_ready(no);
         self.replay_next(cx, coherence, no);
         Ok(())
     }

@@ -41,14 +41,14 @@ impl Takeover {
     pub fn new(
         now: Instant,
         replay_took: Duration,
-        sealed_at: Option<Instant>,
+        leases_began: Option<Instant>,
         sessions: impl Iterator<Item = SessionNo>,
     ) -> Takeover {
         Takeover {
             phase: Phase::Resolve,
             began: now,
             finished: vec![(Phase::Replay, replay_took)],
-            reconnect: reconnect::Reconnect::new(sealed_at, sessions),
+            reconnect: reconnect::Reconnect::new(leases_began, sessions),
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! Fencing stops a predecessor's writes, not its reads. So this phase lasts until its lease has run out, or
 //! until every session has moved here and ignores it. It leaves behind the grants of absent sessions.
+//!
+//! The lease of a holder that fell silent has run out before the takeover begins. The few things that depend on what live
+//! clients say in their hellos then wait for those by themselves (`coherence/hellos.rs`).
 
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
@@ -21,9 +24,9 @@ pub struct Reconnect {
 }
 
 impl Reconnect {
-    pub fn new(sealed_at: Option<Instant>, sessions: impl Iterator<Item = SessionNo>) -> Reconnect {
+    pub fn new(leases_began: Option<Instant>, sessions: impl Iterator<Item = SessionNo>) -> Reconnect {
         let lease_ends =
-            sealed_at.filter(|_| !Breach::NoLease.planted()).map(|at| at + outwait(HOLDER_LEASE));
+            leases_began.filter(|_| !Breach::NoLease.planted()).map(|at| at + outwait(HOLDER_LEASE));
         Reconnect { missing: sessions.collect(), lease_ends }
     }
 

@@ -437,3 +437,23 @@ pub fn races() {
 fn no_page_is_older_than_it_may_be() {
     races();
 }
+
+/// The store is silent too, so every lease and cache has run out before the takeover. The reader is slow to come back.
+#[test]
+fn after_a_silent_holder_names_are_served_at_once_and_contents_wait_for_the_hellos() {
+    let (mut scene, mut node) = cached_file(1);
+    let (dir, holder, reader) = (scene.dirs[0], scene.server(0), scene.clients[node.client]);
+    scene.run_for(seconds(5));
+    scene.inflict(Fault::PowerCut(holder));
+    let pause = scene.inflict(Fault::Pause(reader));
+    let silence = scene.inflict(Fault::StoreStall(rankfs_sim::world::Objects::Named("")));
+    let change = scene.begin(B, resize(node.file, 9));
+    scene.run_for(seconds(3));
+    scene.lift(silence);
+    scene.promptly(B, create(dir, "name"), millis(300));
+    scene.stays_blocked(change, millis(150));
+    scene.lift(pause);
+    node.serve_until(&mut scene, millis(5), |scene, _| scene.is_answered(change));
+    node.check(version_made_by(&scene, change));
+    scene.end();
+}
