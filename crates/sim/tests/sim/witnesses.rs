@@ -20,9 +20,13 @@ use crate::{absent_clients, cross_rank, exactly_once, fencing, scene::*};
 
 /// One rank whose witnesses are in its journal, and a directory in which `A` gets early replies.
 fn witnessed(standbys: usize, witnesses: usize) -> (Scene, Handle) {
-    let mut scene = Scene::with(Shape { witnesses, ..Shape::new(1, standbys) }, 0);
+    witnessed_in(Shape { witnesses, ..Shape::new(1, standbys) }, witnesses.min(standbys))
+}
+
+fn witnessed_in(shape: Shape, witnesses: usize) -> (Scene, Handle) {
+    let mut scene = Scene::with(shape, 0);
     scene.run_for(seconds(1));
-    assert_eq!(witnesses_of_rank_0(&scene).len(), witnesses.min(standbys));
+    assert_eq!(witnesses_of_rank_0(&scene).len(), witnesses);
     let own = scene.own_dir(A, 0);
     scene.exists(B, Handle::ROOT, "so that it has a session");
     (scene, own)
@@ -153,7 +157,10 @@ fn a_witness_that_fails_in_any_way_costs_a_reply_one_append_and_is_replaced() {
         |node, holder| Fault::Isolate { node, from: vec![holder], ways: Ways::Out },
     ];
     for (fault, standbys) in faults.into_iter().flat_map(|fault| [(fault, 1), (fault, 2)]) {
-        let (mut scene, own) = witnessed(standbys, 1);
+        let mut shape = Shape { witnesses: 1, ..Shape::new(1, standbys) };
+        // With the tiny cache, a few cold reads in a row take as long as what this looks for.
+        shape.tuning.cache_bytes = 16 << 20;
+        let (mut scene, own) = witnessed_in(shape, 1);
         let (holder, witness) = (scene.server(0), witnesses_of_rank_0(&scene)[0]);
         scene.inflict(fault(witness, holder));
         // A record that lingered would take 10 ms more than its append.
