@@ -5,11 +5,13 @@ use std::cmp::Reverse;
 
 use rankfs_proto::{
     RankId,
-    control::{Duty, Reach, ServerId},
+    control::{Duty, Phase, Reach, ServerId},
 };
 
 use super::Draft;
 use crate::placement::Nearness;
+
+const SESSIONS_WORTH_A_MOVE: u64 = 500;
 
 impl Draft<'_> {
     pub(super) fn assign_followers(&mut self) {
@@ -29,12 +31,32 @@ impl Draft<'_> {
             self.record.follows.insert(server, rank);
         }
         let staying: Vec<_> = ranks.into_iter().filter(|rank| !self.is_moving(*rank)).collect();
+        let relief = self.move_to_a_busier_rank(&staying);
+        self.record.follows.extend(relief);
         for &rank in &staying {
             if !self.followers(rank).any(|server| self.protects(rank, server)) {
                 let exchange = self.exchange_to_protect(rank, &staying);
                 self.record.follows.extend(exchange.into_iter().flatten());
             }
         }
+    }
+
+    /// With too few standbys, those ranks go without that have few clients. Each of those would need a handshake in a
+    /// cold takeover. A rank whose holder is in any doubt keeps what it has.
+    fn move_to_a_busier_rank(&self, ranks: &[RankId]) -> Option<(ServerId, RankId)> {
+        let with_sessions = |&rank: &RankId| {
+            let status = self.working_holder(rank)?.status.as_ref().filter(|it| it.phase == Phase::Active)?;
+            Some((status.counters.sessions, rank))
+        };
+        let (followed, bare): (Vec<_>, Vec<_>) = ranks
+            .iter()
+            .filter_map(with_sessions)
+            .partition(|&(_, rank)| self.followers(rank).next().is_some());
+        let &(many, rank) = bare.iter().max()?;
+        let offer =
+            |&(few, donor): &_| Some((few, self.followers(donor).find(|it| self.protects(rank, it))?));
+        let (few, server): (u64, _) = followed.iter().filter_map(offer).min()?;
+        (many >= SESSIONS_WORTH_A_MOVE && many / 2 >= few).then(|| (server.clone(), rank))
     }
 
     /// Whether the standby would be there, and of use, if the holder's machine or rack failed.

@@ -18,6 +18,7 @@ pub struct Puppet {
     /// How long it says that its replay has taken.
     pub replay_micros: u64,
     pub stood_still: Duration,
+    pub sessions: u64,
     pub standing: Standing,
     /// It never finishes reading a journal, as a standby or as a holder.
     pub slow: bool,
@@ -49,6 +50,7 @@ impl Puppet {
             replayed: 0..0,
             replay_micros: 7,
             stood_still: Duration::ZERO,
+            sessions: 0,
             standing,
             slow: false,
             damage: None,
@@ -97,7 +99,7 @@ impl Puppet {
             phase,
             phase_micros: vec![(Phase::Replay, self.replay_micros)],
             waiting_for: self.waiting_for.clone(),
-            counters: RankCounters::default(),
+            counters: RankCounters { sessions: self.sessions, ..RankCounters::default() },
         };
         let status = match self.standing.duty {
             Duty::Holding { active, .. } => Some(status(if active { Phase::Active } else { Phase::Replay })),

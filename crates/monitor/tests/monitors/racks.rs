@@ -45,3 +45,18 @@ fn racks_fall_silent_in_turn_and_each_rank_goes_to_its_own_standby() {
         assert_protected(&world, &racks, 4);
     }
 }
+
+#[test]
+fn a_rank_with_far_more_clients_gets_the_standby_of_the_one_with_fewest() {
+    let mut world = World::in_racks(3, &["a", "b", "c", "d", "e"]);
+    let bare = |world: &World| (0..3).find(|&rank| world.followers(rank).is_empty());
+    assert_eq!(bare(&world), Some(2));
+    for (sessions, left_bare) in [([9, 3, 90], 2), ([9000, 3000, 5000], 2), ([9000, 3000, 7000], 1)] {
+        for (rank, count) in (0..).zip(sessions) {
+            world.server(world.holder(rank)).sessions = count;
+            world.run(500);
+        }
+        world.run(2000);
+        assert_eq!(bare(&world), Some(left_bare), "{sessions:?}");
+    }
+}
