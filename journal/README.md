@@ -200,6 +200,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 265 [A rack with one of Ceph's monitors in it](265-a-rack-with-one-of-cephs-monitors.md)
 - 266 [Judging servers by the time that they lose](266-judging-by-lost-time.md)
 - 267 [Storms at full size, and a bound on the ledger](267-storms-and-the-ledgers-bound.md)
+- 268 [Serving names before every hello is in](268-serving-names-before-the-hellos.md)
 - 290 [Containers](290-containers.md)
 
 ## Bugs

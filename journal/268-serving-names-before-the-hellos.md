@@ -1,0 +1,16 @@
+# 268. Serving names before every hello is in
+
+**Problem.** When a holder falls silent together with some nodes, as in a rack, its successor served nobody for 0.53 s, though it could prove that the old lease was over ([233](233-overlapping-the-timers.md)).
+That time is for live clients to say which pages and sizes they have leased, and which programs they run. All calls piled up meanwhile, and working them off took the worst wait past 2 s.
+
+| Option | |
+|---|---|
+| End the phase once hellos have dried up | A slow but live node would get less time than it does, and could keep stale pages |
+| Serve only queries meanwhile | A job comes to a change within a few calls |
+| **Hold up only what those leases could stand in the way of** | Kept (`rank/src/coherence/hellos.rs`). That is each plan that would end a lease on pages if there were one, each request for such a lease, and each question about a program |
+
+The test of a plan is the one that recalls already use, so the two cannot drift apart. Another rank's transaction says nothing of what it does to a file, so it waits too. So does a change of what a dead node had cached, until 1.6 s.
+
+## Scarce standbys
+On 76 machines with 15 standbys for 16 ranks, the busiest rank was the one without. Its takeover was cold, with no spare connections, and took 10 s. Such a rank now takes the standby of the rank with the fewest
+sessions, if it has 500 and twice as many (`monitor/src/plan/follow.rs`). Sessions are steadier than rates, and a holder that nobody can reach keeps them. Its gain was not measured on machines.
