@@ -228,8 +228,11 @@ pub fn write_through_a_deposed_holder() {
     scene.await_successor(0, old);
     let dir = scene.dirs[0];
     scene.by(A).make(dir, "sub", Kind::Directory);
+    // Otherwise a refused write of the manifest may happen to stop it first, and the journal's seal goes untested.
+    let stalled = scene.inflict(Fault::StoreStall(Objects::Named("manifest")));
     scene.lift(frozen);
     scene.run_for(seconds(3));
+    scene.lift(stalled);
     rankfs_sim::promise!(
         !writes.iter().any(|&write| scene.history.records[write].is_finished()),
         "a deposed holder committed"
