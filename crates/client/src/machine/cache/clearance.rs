@@ -4,7 +4,8 @@
 //! had not used since fetching them, we give back the others there that we have not used either.
 //!
 //! The same goes for somebody who links or removes a tree that we have made or read. Inodes that were made together have
-//! neighbouring numbers, so once several of one run have been revoked, we give back the rest of that run.
+//! neighbouring numbers, so once several of one run have been revoked, we give back the rest of that run. A work tree is
+//! removed in quite another order than it was made, and so is seen only in the wider runs.
 
 use rankfs_proto::{Ino, Kind, Resource, mark};
 
@@ -14,14 +15,22 @@ const REVOKES_BEFORE_LEAVING: usize = 8;
 /// Looking through this many slots takes about as long as one revoke.
 const SLOTS_PER_REVOKE: usize = 16 << 10;
 
-/// Inode numbers that differ only in this many low bits are one run: a few hundred files.
-const RUN_BITS: u32 = 10;
+/// Inode numbers that differ only in so many low bits are one run: a few hundred files, or some tens of thousands. Each is
+/// given with how many times as many revokes it takes to leave it.
+const RUNS: [(u32, usize); 2] = [(16, 3), (10, 1)];
 
 /// Directories are apart, since paths still lead through those whose files are being linked or replaced.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Run {
+    bits: u32,
     number: u64,
     of_directories: bool,
+}
+
+impl Run {
+    fn of(ino: Ino, kind: Kind, bits: u32) -> Run {
+        Run { bits, number: ino.0 >> bits, of_directories: kind == Kind::Directory }
+    }
 }
 
 impl Slot {
@@ -54,9 +63,9 @@ impl Table {
             + self.slots.len() / SLOTS_PER_REVOKE
     }
 
-    /// The inode whose name or attributes the slot holds, and its run.
-    fn subject_of(&self, slot: &Slot) -> Option<(Ino, Run)> {
-        let (ino, kind) = match &slot.value {
+    /// The inode whose name or attributes the slot holds.
+    fn subject_of(&self, slot: &Slot) -> Option<(Ino, Kind)> {
+        Some(match &slot.value {
             Cached::Name { entry: Some(entry), .. } => (entry.handle.ino, entry.kind),
             Cached::Core { ino, core, .. } => (*ino, core.kind),
             Cached::Counts { ino, .. } => match &self.slots.get(&Resource::core(*ino))?.value {
@@ -65,31 +74,34 @@ impl Table {
             },
             Cached::Directory(whole) => (whole.ino, Kind::Directory),
             _ => return None,
-        };
-        Some((ino, Run { number: ino.0 >> RUN_BITS, of_directories: kind == Kind::Directory }))
+        })
     }
 
     fn leave_run(&mut self, resource: Resource) -> Vec<Resource> {
         let Some(slot) = self.slots.get(&resource) else { return Vec::new() };
-        let Some((ino, run)) = self.subject_of(slot) else { return Vec::new() };
+        let Some((ino, kind)) = self.subject_of(slot) else { return Vec::new() };
         // A directory's counts change wherever anybody works. Idle names are no reason to give up those in use.
-        if (run.of_directories && matches!(slot.value, Cached::Counts { .. })) || slot.idle_name().is_some() {
+        if (kind == Kind::Directory && matches!(slot.value, Cached::Counts { .. }))
+            || slot.idle_name().is_some()
+        {
             return Vec::new();
         }
         let enough = self.revokes_before_leaving();
-        let revoked = self.inodes_revoked.entry(run).or_default();
-        if !revoked.insert(ino) || revoked.len() < enough {
-            return Vec::new();
-        }
+        let left = RUNS.into_iter().find_map(|(bits, times)| {
+            let run = Run::of(ino, kind, bits);
+            let revoked = self.inodes_revoked.entry(run).or_default();
+            (revoked.insert(ino) && revoked.len() >= times * enough).then_some(run)
+        });
+        let Some(run) = left else { return Vec::new() };
         mark!("client: left a run of files that another is working through");
         self.inodes_revoked.remove(&run);
-        let is_in_run = |slot| self.subject_of(slot).is_some_and(|(_, other)| other == run);
-        let is_near = |slot: &Slot| !matches!(slot.value, Cached::Counts { ino, .. } if ino.0 >> RUN_BITS != run.number);
-        self.slots
-            .iter()
-            .filter(|(_, slot)| is_near(slot) && is_in_run(slot))
-            .map(|(&other, _)| other)
-            .collect()
+        let is_in_run = |slot: &Slot| match slot.value {
+            // Nothing says what they are of, and each could cost a revoke.
+            Cached::Unused => true,
+            Cached::Counts { ino, .. } if ino.0 >> run.bits != run.number => false,
+            _ => self.subject_of(slot).is_some_and(|(ino, kind)| Run::of(ino, kind, run.bits) == run),
+        };
+        self.slots.iter().filter(|(_, slot)| is_in_run(slot)).map(|(&other, _)| other).collect()
     }
 
     fn leave_directory(&mut self, resource: Resource) -> Vec<Resource> {
