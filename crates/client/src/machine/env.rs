@@ -14,6 +14,9 @@ use super::{
 };
 use crate::Result;
 
+/// Far less than a rank gives any client to answer a revoke.
+const LONGEST_DELAY: Duration = Duration::from_millis(20);
+
 /// Who is at the far end of a connection. It is kept in the low bits of the connection's number.
 #[derive(Clone, Copy)]
 pub(super) enum Peer {
@@ -55,6 +58,9 @@ pub(super) struct Env {
     pub has_heard_of_limits: bool,
     pub kept: KeptLocks,
     serial: u64,
+    /// Messages that wait for company, and when they go without.
+    delayed: Vec<(Conn, Message)>,
+    delayed_until: Instant,
 }
 
 impl Env {
@@ -78,6 +84,8 @@ impl Env {
             has_heard_of_limits: false,
             kept: KeptLocks::default(),
             serial: 0,
+            delayed: Vec::new(),
+            delayed_until: Instant::NEVER,
         }
     }
 
@@ -115,10 +123,31 @@ impl Env {
     }
 
     pub fn send(&mut self, conn: Conn, message: impl Into<Message>) {
+        self.send_delayed();
         self.out.push(Effect::Send { conn, message: message.into() });
     }
 
+    /// For a message that nobody waits for. It shares a packet with the next one, and nothing overtakes it. So its receiver
+    /// cannot tell this from a slow network.
+    pub fn send_soon(&mut self, conn: Conn, message: impl Into<Message>) {
+        self.delayed.push((conn, message.into()));
+        self.delayed_until = self.delayed_until.min(self.now + LONGEST_DELAY);
+        self.wake_by(self.delayed_until);
+    }
+
+    pub fn send_overdue(&mut self) {
+        if self.is_due(self.delayed_until) {
+            self.send_delayed();
+        }
+    }
+
+    fn send_delayed(&mut self) {
+        self.out.extend(self.delayed.drain(..).map(|(conn, message)| Effect::Send { conn, message }));
+        self.delayed_until = Instant::NEVER;
+    }
+
     pub fn close(&mut self, conn: Conn) {
+        self.send_delayed();
         self.out.push(Effect::Close { conn });
     }
 

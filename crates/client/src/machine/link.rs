@@ -169,6 +169,12 @@ impl Link {
         }
     }
 
+    pub fn send_soon(&self, message: ToRank, env: &mut Env) {
+        if let Some(conn) = self.conn {
+            env.send_soon(conn, message);
+        }
+    }
+
     pub fn say_hello(&self, rank: RankId, token: SessionToken, new: bool, env: &mut Env) {
         let (epoch, secret, label, attempt) =
             (self.epoch, env.secret, env.config.label.clone(), env.next_serial());

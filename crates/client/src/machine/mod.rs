@@ -552,6 +552,7 @@ impl ClientMachine {
     /// Fires every timer that is due. Each part says when it next wants to be woken.
     fn tick(&mut self) {
         self.env.wake = Instant::NEVER;
+        self.env.send_overdue();
         self.review_doubt();
         let mut worried = !self.unmapped.is_empty() || self.goodbyes.is_overdue(&mut self.env);
         for session in self.sessions.values_mut() {

@@ -98,8 +98,15 @@ impl ClientMachine {
 
     /// Once nothing can read the file's pages any more, or go by its size.
     pub fn release_pages(&mut self, file: Ino, out: &mut Out) {
-        let lessor = self.env.pages.leases.remove(&file).map(|(rank, _)| rank);
-        let recaller = self.env.pages.size_recalls.remove(&file).filter(|&rank| Some(rank) != lessor);
+        let (lease, recaller) =
+            (self.env.pages.leases.remove(&file), self.env.pages.size_recalls.remove(&file));
+        if let (Some((rank, State::Held)), None) = (lease, recaller)
+            && let Some(session) = self.sessions.get(&rank)
+        {
+            return session.link.send_soon(ToRank::ReleasePages(file), &mut self.env);
+        }
+        let lessor = lease.map(|(rank, _)| rank);
+        let recaller = recaller.filter(|&rank| Some(rank) != lessor);
         lessor.into_iter().chain(recaller).for_each(|rank| self.send_release(rank, file));
         out.append(&mut self.env.out);
     }
@@ -124,7 +131,7 @@ impl ClientMachine {
         match self.sessions.get(&rank).filter(|_| core.is_some()) {
             Some(session) => {
                 mark!("client: claims a lease on pages");
-                session.link.send(ToRank::HoldPages(vec![file.ino]), &mut self.env);
+                session.link.send_soon(ToRank::HoldPages(vec![file.ino]), &mut self.env);
                 self.env.pages.leases.insert(file.ino, (rank, State::Held));
             }
             None => _ = self.env.pages.asked_for.insert(file.ino, Meanwhile::default()),

@@ -263,3 +263,36 @@ fn a_client_gives_back_the_idle_names_of_a_directory_that_is_being_cleared() {
     assert_eq!(stage.cached(lookup("50")), None);
     assert!(!released.contains(&resource("99")) && stage.cached(lookup("99")).is_some());
 }
+
+#[test]
+fn a_claim_to_pages_waits_for_company_and_is_never_overtaken() {
+    let claim = || {
+        let mut stage = with_a_cached();
+        stage.read(Read::Pages { file: handle(5, 0), alone: false });
+        assert_eq!(stage.sent(0), []);
+        stage
+    };
+    let held = ToRank::HoldPages(vec![Ino(5)]);
+    let mut stage = claim();
+    stage.tell(0, ToClient::Revoke { serial: 1, resources: vec![Resource::core(Ino(5))] });
+    assert_eq!(stage.sent(0), [held.clone(), ToRank::Revoked { serial: 1 }]);
+
+    let mut stage = claim();
+    stage.pass(30);
+    assert_eq!(stage.sent(0), [held]);
+}
+
+#[test]
+fn scattered_revokes_give_back_a_wide_run_and_nothing_beyond_it() {
+    let mut stage = with_a_cached();
+    let inos = Vec::from_iter((64..128).map(|run| run << 10));
+    let counts = |ino| Read::GetAttr { node: handle(ino, 0) };
+    for &ino in &inos {
+        stage.fetch(0, counts(ino), Answer::Node(node(file(ino, 0)))).unwrap();
+    }
+    for (&ino, serial) in inos[..24].iter().zip(1..) {
+        assert!(stage.cached(counts(inos[63])).is_some());
+        stage.tell(0, ToClient::Revoke { serial, resources: vec![Resource::counts(Ino(ino))] });
+    }
+    assert!(stage.cached(counts(inos[63])).is_none() && stage.cached(lookup("a")).is_some());
+}
