@@ -9,7 +9,8 @@
 //!
 //! An intent for a subtree also covers directories that its session has not used yet. So it is only for a **sweep**, as
 //! by `rm -r`, `cp -al` or `chown -R`, which is on its way to all of them and would otherwise wait for the store in each.
-//! It lasts no longer than the sweep. Jobs that work in many directories of their own never earn one.
+//! It lasts no longer than the sweep. Jobs that work in many directories of their own never earn one. A session that
+//! has just removed several branches of a directory whole gets each further branch with its first removal there.
 //!
 //! The holder drops an idle intent without asking, because
 //! the edit that drops it follows every early change in the journal.
@@ -53,6 +54,8 @@ pub struct Intents {
     branches: HashMap<(SessionNo, Ino, Visit), Branches>,
     /// Until when a session counts as working in a directory, whatever it does there next.
     works_until: HashMap<(SessionNo, Ino), Instant>,
+    /// How many subdirectories a session has lately removed from a directory, and until when that counts.
+    removed_from: HashMap<(SessionNo, Ino), (usize, Instant)>,
     /// By directory, who last linked or unlinked one of its files that have several names.
     linkers: HashMap<Ino, Linker>,
 }
@@ -193,6 +196,10 @@ impl Coherence {
             return uncovered;
         }
         let now = cx.now.instant;
+        if let (Change::Rmdir { dir, .. }, true) = (change, can_earn(plan)) {
+            let (removed, until) = self.intents.removed_from.entry((session, dir.ino)).or_default();
+            (*removed, *until) = (*removed + 1, now + IDLE);
+        }
         for dir in plan.scopes() {
             let deserves = can_earn(plan) && !self.intents.is_linked_by_many(dir, session, plan, now);
             match self.covering(&mut cx.db, locks, session, dir) {
@@ -263,7 +270,9 @@ impl Coherence {
             let is_second =
                 self.intents.idle_at.insert((session, dir), now + IDLE).is_some_and(|idle_at| now < idle_at);
             let visit = self.intents.visit(now, session, dir, change);
-            let (dir, reach) = match self.intents.count_branch(cx, (session, identity), dir, visit) {
+            let removes = matches!(change, Change::Unlink { .. } | Change::Rmdir { .. })
+                && change.only_directory() == Some(dir);
+            let (dir, reach) = match self.intents.count_branch(cx, (session, identity), dir, visit, removes) {
                 Some(earned) => earned,
                 None if is_second => (dir, Reach::Directory),
                 None => continue,
@@ -298,6 +307,7 @@ impl Coherence {
         intents.idle_at.retain(|_, idle_at| now < *idle_at);
         intents.branches.retain(|_, branches| now < branches.until);
         intents.works_until.retain(|_, until| now < *until);
+        intents.removed_from.retain(|_, (_, until)| now < *until);
         intents.linkers.retain(|_, linker| now < linker.idle_at);
     }
 
@@ -342,6 +352,7 @@ impl Intents {
         (session, identity): (SessionNo, &Identity),
         visited: Ino,
         visit: Visit,
+        removes: bool,
     ) -> Option<(Ino, Reach)> {
         let top = identity.path.as_ref().and_then(|path| path.rsplit('/').find(|name| !name.is_empty()));
         let enough = cx.budget.limits().branches;
@@ -371,6 +382,11 @@ impl Intents {
                     mark!("rank: gives an intent for a subtree");
                     return Some((level.parent, Reach::Subtree));
                 }
+            }
+            let removed = self.removed_from.get(&(session, level.parent));
+            if removes && visit == Visit::Sweep && removed.is_some_and(|&(count, _)| count >= enough) {
+                mark!("rank: gives an intent for a branch that is being removed");
+                earned = Some((dir, Reach::Subtree));
             }
             (dir, level) = (level.parent, above);
         }

@@ -1,8 +1,14 @@
 //! What it costs in messages to make, scan and remove a tree. The judge checks whatever a cache answers.
 
 use rankfs_client::machine::{Read, Value};
-use rankfs_proto::{Caller, Handle, Kind, Name};
-use rankfs_sim::dice::{millis, seconds};
+use rankfs_proto::{
+    Caller, Handle, Kind, Name,
+    ops::{Change, Expected},
+};
+use rankfs_sim::{
+    cluster::Shape,
+    dice::{millis, seconds},
+};
 
 use crate::scene::*;
 
@@ -84,6 +90,20 @@ fn a_scan_in_order_is_fetched_ahead() {
     scene.end();
 }
 
+/// With a tiny cache the rank's rows are cold, so answers come late, and branches are not counted.
+fn scene_with_warm_rows() -> Scene {
+    Scene::with(Shape { tuning: Default::default(), ..Shape::new(1, 1) }, 0)
+}
+
+#[test]
+fn a_scan_of_warm_rows_seldom_waits() {
+    let mut scene = scene_with_warm_rows();
+    let (work, tasks) = work_tree(&mut scene);
+    let misses = misses_in(&mut scene, work, tasks.iter());
+    assert!(misses < TASKS / 2, "{misses}");
+    scene.end();
+}
+
 #[test]
 fn a_scan_out_of_order_asks_once_for_each_directory_and_for_no_other() {
     let mut scene = Scene::new(1, 0);
@@ -105,5 +125,37 @@ fn a_reader_gets_out_of_the_way_of_a_removal() {
         scene.by(B).change(unlink(dir, "f"));
     }
     assert!((1..TASKS / 3).contains(&in_the_way), "{in_the_way}");
+    scene.end();
+}
+
+#[test]
+fn whoever_removes_whole_branches_gets_the_next_at_once_and_no_other() {
+    let mut scene = scene_with_warm_rows();
+    let top = scene.own_dir(C, 0);
+    let groups = Vec::from_iter((0..40).map(|group| {
+        let dir = scene.by(C).make(top, &group.to_string(), Kind::Directory);
+        let tasks = ["a", "b"].map(|name| scene.by(C).make(dir, name, Kind::Directory));
+        tasks.iter().for_each(|&task| _ = scene.by(C).make(task, "f", Kind::File));
+        (dir, tasks)
+    }));
+    scene.run_for(seconds(3));
+    let rmdir = |dir, name: &str| Change::Rmdir { dir, name: Name::new(name), expected: Expected::Anything };
+    for (group, &(dir, [a, b])) in groups[..3].iter().enumerate() {
+        let whole = rmdir(top, &group.to_string());
+        for change in [unlink(a, "f"), rmdir(dir, "a"), unlink(b, "f"), rmdir(dir, "b"), whole] {
+            scene.by(A).change(change);
+        }
+    }
+    let [a, b] = groups[3].1;
+    scene.by(A).change(unlink(a, "f"));
+    scene.stall_journal(0);
+    scene.early(A, unlink(b, "f"));
+    let away = scene.cut_off(A);
+    scene.fail_over(0);
+    scene.promptly(B, create(groups[4].1[0], "g"), seconds(3));
+    let look = scene.begin_lookup(B, b, "f");
+    scene.stays_blocked(look, seconds(3));
+    scene.lift(away);
+    scene.finish(look);
     scene.end();
 }
