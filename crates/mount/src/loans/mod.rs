@@ -38,7 +38,7 @@ const PATIENCE_WITH_A_RANK: Duration = Duration::from_millis(20);
 pub struct Loans {
     kernel: Arc<Kernel>,
     book: Mutex<Book>,
-    purposes: Purposes,
+    pub purposes: Purposes,
     errand: Mutex<Option<Errand>>,
     /// For one errand at a time.
     turn: tokio::sync::Mutex<()>,

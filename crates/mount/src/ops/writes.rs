@@ -153,6 +153,11 @@ impl Call {
         {
             return (has_flag, None);
         }
+        // Every new file's first write gets here, and this look needs no other thread.
+        if !has_flag && self.mount.loans.as_ref().is_some_and(|loans| loans.purposes.writes_plainly(self.pid))
+        {
+            return (false, None);
+        }
         let appends = move |flags: Option<i32>| {
             let has = |flag| flags.is_some_and(|flags| flags & flag != 0);
             (has_flag && !has(RWF_NOAPPEND)) || has(libc::RWF_APPEND)

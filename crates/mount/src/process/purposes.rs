@@ -98,6 +98,14 @@ impl Purposes {
         })
     }
 
+    /// Whether it surely waits in a write that can have no flags.
+    pub fn writes_plainly(&self, pid: u32) -> bool {
+        let call = self.call_if_asleep(pid).filter(|call| can_be_believed(call));
+        call.as_deref()
+            .and_then(parse_call)
+            .is_some_and(|(number, _)| [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev].contains(&number))
+    }
+
     fn call_if_asleep(&self, pid: u32) -> Option<String> {
         let (mut slot, mut line) = (self.0[pid as usize % SLOTS].try_lock()?, [0; 256]);
         let file = match slot.take().filter(|(owner, _)| *owner == pid) {
