@@ -18,6 +18,8 @@ use super::{HELPER_DIRECTORY, Kernel, acls::News, links::TAKEN_IN_WITHIN};
 /// A touch needs the file's lock, and may need one that the caller holds.
 const TOUCH_PATIENCE: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_secs(2);
+/// The first answer in a directory comes before its read grant, and so cannot be cached. The grant is durable by then.
+const FIRST_ASK_AGAIN_AFTER: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub(super) struct Permissions {
@@ -26,6 +28,8 @@ pub(super) struct Permissions {
     /// When it was last told others, unless it has surely taken these since.
     told_others_at: Option<Instant>,
     asked_at: Option<Instant>,
+    /// It grows, for a directory that changes too often to be cached.
+    ask_again_after: Duration,
     pub news: Option<Box<News>>,
     last_notice: Option<Instant>,
     /// The kernel may be keeping them, with the other attributes and the access lists.
@@ -149,9 +153,11 @@ impl Kernel {
             return false;
         }
         self.inodes.with(id, |known| {
-            let is_time = known.permissions.asked_at.is_none_or(|at| at.elapsed() >= ASK_EVERY);
+            let Permissions { asked_at, ask_again_after, .. } = &mut known.permissions;
+            let is_time = asked_at.is_none_or(|at| at.elapsed() >= *ask_again_after);
             if is_time {
-                known.permissions.asked_at = Some(Instant::now());
+                *asked_at = Some(Instant::now());
+                *ask_again_after = (*ask_again_after * 2).clamp(FIRST_ASK_AGAIN_AFTER, ASK_EVERY);
             }
             is_time
         })
