@@ -73,15 +73,17 @@ def reading_again_is_as_fast_as_on_a_local_disk(cluster, a, b):
     is_shared, seen = jobs_fetch_a_file_once_between_them(cluster, a, b, 2048 * MIB)
     fill(local := cluster.folder / "local", 2048 * MIB, mmap.PAGESIZE)
     ours, theirs = (sorted(times)[2] for times in zip(*[map(seconds_to_read, [a / "f", local]) for _ in range(5)]))
-    # The `open` itself must ask, if the node's cache lease has run out.
+    asked_before = counters(a)["requests"]
     with open(a / "f", "rb", buffering=0) as file:
         before, buffer = counters(a)["trips"], bytearray(MIB)
         for _ in range(2048):
             file.readinto(buffer)
         after = counters(a)["trips"]
         requests = after - before - (counters(a)["trips"] - after)
-    is_well = is_shared and ours < 1.5 * theirs and requests <= 0
-    return is_well, f"{seen}; that took {ours:.2f} s against {theirs:.2f} s, and {requests} requests to the mount"
+    # The node's cache lease may have run out before the `open`, and again during the reads.
+    asked = counters(a)["requests"] - asked_before
+    is_well = is_shared and ours < 1.5 * theirs and requests <= 0 and asked <= 2
+    return is_well, f"{seen}; that took {ours:.2f} s against {theirs:.2f} s, {requests} trips and {asked} requests"
 
 
 @case("B240")
