@@ -47,3 +47,13 @@ An `open` asks the rank once if the node has asked nothing for a second, as clos
 ## Linux 6.1
 Under emulation, nine runs in turn, by default and with `-o async`. The aim was a ratio of 1.2. `tar -x` of 66 entries took 10.1 and 8.9 s in the median, which is 1.13.
 `seq 1000000 > f` took 2.30 and 1.90 s, which is 1.21, but its runs ranged from 1.5 to 4.5 s and from 1.4 to 3.7 s. So that one is not settled.
+
+## Review
+A non-author attacked this with 210 to 212, for over 30 minutes, on three mounts and two ranks of the local store. Holders were killed and paused, directories moved and mounts stopped all the while.
+10,796 whole readings after writes, truncations, holes and mapped stores on other nodes were right, through the cache and round it. So were 18,427 reads of streams that were being overwritten just ahead.
+A read-only mount showed no zero in 47,902 reads beside 6,309 truncations and writes.
+
+One thing was wrong. A sealed opening names its version without asking, so it found kept extents after its tree had gone and the file had changed. It read the sealed bytes where it should give ESTALE and, by reading the code, would give EIO once their blocks were freed.
+Extents now go when their client learns of a newer version, or cannot read their blocks. `a_sealed_opening_shows_neither_an_old_writers_bytes_nor_changes_after_its_tree_has_gone` failed without that.
+
+B240's case had stopped counting requests to the rank, so an `open` could have made any number. It now allows only the renewals of the cache lease.

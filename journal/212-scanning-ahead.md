@@ -53,3 +53,9 @@ I had guessed that requests were most of a scan's time. With the rank on the sam
 The library's `pipeline` made 0.52 requests an operation before and 0.53 after, at 4,244 and 4,459 a core-second of holders, against 4,680 and 4,225.
 
 **The loss in `workflow` that [journal 199](199-what-these-mends-cost.md) suspected did not show.** Debug builds of `44879182` and `e32640a2`, in turn at `--scale 0.1` and a load of 55, took 15.8, 15.1 and 15.9 s against 13.7, 11.7 and 11.7, with 13,700 requests against 8,700. RADOS was not tried.
+
+## Review
+Of 210 to 212, by a non-author, under the faults of [201's](201-what-a-stream-costs-a-mount.md#review). Nothing was stale in 11,268 looks at hard-linked files, by name and by descriptor, right after eight kinds of change to counts that had rested. Nor in 12,678 looks at a directory's counts after up to six changes at once,
+nor in 4,680 directories that a scan came to while those just ahead of it were rewritten, replaced and exchanged.
+
+`a_scan_in_order_is_fetched_ahead` allows 90 misses in 120 directories, which says little. It runs with a rank's tiny cache, whose answers come late. `a_scan_of_warm_rows_seldom_waits` now demands under 60 with a real one.

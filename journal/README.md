@@ -201,6 +201,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 266 [Judging servers by the time that they lose](266-judging-by-lost-time.md)
 - 267 [Storms at full size, and a bound on the ledger](267-storms-and-the-ledgers-bound.md)
 - 268 [Serving names before every hello is in](268-serving-names-before-the-hellos.md)
+- 255 [Where a tree's time goes](255-where-a-trees-time-goes.md)
 - 290 [Containers](290-containers.md)
 
 ## Bugs

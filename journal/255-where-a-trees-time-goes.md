@@ -1,0 +1,49 @@
+# 255. Where a tree's time goes
+
+**The problem.** Journals [210](210-caching-hard-linked-files.md) to [212](212-scanning-ahead.md) cut requests and gained little time, and nobody had traced why `cp -al` took 4 ms a link.
+I logged every request of the kernel's and every message, with its time, in a build that was not kept. The tree is Python's library, of 1,347 files in 93 directories, five levels down and as an ordinary user. Each stage ran on another mount than the one before.
+
+| | Trips | Of which checks of directories and `stat`s | Waits for the rank |
+|---|---|---|---|
+| `tar -x`, a file | 18 | 6.6 | 2.1 |
+| Reading it | 20 | 14 | 0.3 |
+| `cp -al` | 48 | 40 | 1.5 |
+| `rm -r`, a name | 6.5 | 2.7 | 1.2 |
+| A scan, a task | 74 | 46 | 0.3 |
+| `micromamba create`, a file | 170 | 126 | 3.3 |
+
+A trip took 20 to 25 µs while a follower served it, and 50 to 60 otherwise. A query took 300 µs, and a change 400 to 700, with its witness.
+So a link was 48 trips and one change. Most of those trips were checks of directories that had been listed, which [are not lent](220-lending-directories-to-the-kernel.md). That is a matter for loans. The log also showed five costs elsewhere.
+
+## What each change gained
+Times are from the log, inside the mount, on three cores of a machine at a load of 60 to 150. Each row touches other calls than the rest, so they do not mix.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| **A claim to pages waits up to 20 ms for another message,** and so does an idle release | An `open` | 180 µs | 50 µs |
+| **A plain write's call is read with no other thread** | A new file's first write, with 16 writers | 570 µs | 95 µs |
+| **A directory's counts are asked for again after 30 ms,** and then twice as late each time, in place of 2 s | All checks while the tree is read | 0.75 s | 0.39 s |
+| **Wide runs** of 65,536 inode numbers are given back too, after 24 revokes | Revokes in `rm -r` of 1,000 task directories that three nodes had cached | 685 | 207 |
+| | Capabilities revoked for 10,000 | 10,800 | 2,290 |
+| **A remover of whole branches gets each next one as a subtree** | Changes in that `rm` of 1,000 that waited for the store | 197 | 69 |
+| | The same for Python's library and its links | 48 | 40 |
+
+**Claims.** Every `open` of a cached file sent a packet and woke the rank, and another five seconds later. No counter showed those, since they get no answer. A claim needs only to precede the answer to a revoke, so it now leaves before the next message of any kind.
+To the rank that is a slow network, which the protocol already allows for. If another node writes within those 20 ms, its recall follows its revoke, where the two ran side by side.
+
+**Counts.** A first answer in a directory precedes its read grant and cannot be cached. The mount took that for a directory that keeps changing, and for two seconds read the caller's stack at every check, at 110 to 160 µs each. A directory that really keeps changing now costs each node six more queries, once.
+
+**Wide runs.** Task directories are made in one order and removed in that of their hashes, so eight revokes seldom fell in one narrow run in time. The price is that a node may give back more that it still wants.
+
+**Branches.** [Journal 232](232-intents-for-sweeps-only.md) made a sweep earn each branch by a quarter of its directories. Now a session that has just removed three subdirectories of one directory gets the next with its first removal there.
+If it then dies with the holder and its witness, it locks that one branch, from which it was already removing.
+
+## Not built
+| Idea | Why not |
+|---|---|
+| Intents for the directories that a remover fetches ahead | It would save the last 69 waits, but lock strangers' directories again, which 232 had ended |
+| The same rule for `cp -al`, which still waits 40 times | Nothing tells it from a task that links its inputs |
+| Attributes with a look-up's answer | One trip in four to twelve. A file that is open, or held with `O_PATH`, could then be stale, and the kernel marks attributes as valid before it has copied them |
+| Listing a task's directory, so that no create needs a look-up | About 6 of a task's 85 requests, and a hundredth of its time |
+| Namesakes across groups of tasks | 0.08 s of a scan's 2.8 |
+| Dropping only the oldest read grants | A scan of 10,000 directories by hash makes 9,000 queries to refill its cache, which is under a tenth of its time |
