@@ -145,6 +145,8 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 4]) -> Option<Purpos
         path.starts_with(b"/") && !path.starts_with(b"/proc/") && !path.starts_with(b"/dev/fd/")
     };
     let hold = async |index| Purpose::Hold(path(index).await.filter(is_anchored));
+    let hold_at =
+        async || if arguments[0] as c_int == AT_FDCWD { hold(1).await } else { Purpose::Hold(None) };
     let is_self_contained = |kind: Vec<u8>| {
         SELF_CONTAINED.split(' ').any(|it| kind.split(|&byte| byte == b'.').next() == Some(it.as_bytes()))
     };
@@ -156,9 +158,9 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 4]) -> Option<Purpos
     Some(match number {
         _ if PASSING.contains(&number) || OLDER_PASSING.contains(&number) => Purpose::Pass,
         SYS_faccessat | SYS_faccessat2 => Purpose::Access,
-        SYS_openat if has(2, O_PATH) => hold(1).await,
-        SYS_openat2 if word_at(pid, arguments[2]).await? & O_PATH as u64 != 0 => hold(1).await,
-        SYS_open_tree | SYS_name_to_handle_at => hold(1).await,
+        SYS_openat if has(2, O_PATH) => hold_at().await,
+        SYS_openat2 if word_at(pid, arguments[2]).await? & O_PATH as u64 != 0 => hold_at().await,
+        SYS_open_tree | SYS_name_to_handle_at => hold_at().await,
         SYS_move_mount | SYS_pivot_root => Purpose::Hold(None),
         SYS_unlinkat if has(2, AT_REMOVEDIR) => Purpose::Change(vec![name(1).await?]),
         SYS_openat | SYS_openat2 | SYS_unlinkat | SYS_umount2 | SYS_mount_setattr => Purpose::Pass,
