@@ -50,3 +50,12 @@ Snakemake ended 1.8 s after its last job, so no long timer of its own was in tha
 `cases/loans.py` takes twelve ways into a lent directory, stops the mount, and changes that directory from another node. In the simulator every read from a cache now goes through loans, and the breaches `UnrecalledLoans` and `EndlessLoans` are caught.
 
 With rank 0 stopped, H38's case once waited 0.4 s against its limit of 0.25, at a load of about 100. Each name whose lease had lapsed was then recalled at once. The mount now first asks for it, for 20 ms at most.
+
+## Review
+Somebody who wrote none of it attacked it on real processes for 40 minutes, and found [C500](bug-C500-a-walk-begins-with-no-request.md), [H501](bug-H501-a-capability-passes-lent-names.md) and [C502](bug-C502-a-walk-waits-for-many-recalls.md).
+
+These held: fifteen kinds of change to a lent directory, from its own node and from another; 1,561 changes of names beside busy readers; a directory bound on itself; `umount` just after a recall; and pjdfstest, with its directories kept busy.
+After the mends, with mounts stopped at random for up to 1.3 s, the differential test agreed on 21,791 calls in three seeds, through 90 stops, and five shapes of the race tester passed. One more run differed in a time of access, since the script that kept directories busy had listed the local model.
+On Linux 6.1, emulated, the cases of loans pass. Two of them first ran out of their 900 s side by side on two crowded cores, and then passed one at a time on three.
+
+The two changed tests are as strict as they were: they demand the old counts of a mount with no loans.

@@ -189,6 +189,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 250 [A second defence for loans](250-a-second-defence-for-loans.md)
 - 251 [Starts that end](251-starts-that-end.md)
 - 252 [A short way for repeated requests](252-a-short-way-for-repeated-requests.md)
+- 253 [Where the pipeline's time goes](253-where-the-pipelines-time-goes.md)
 - 230 [Racks](230-racks.md)
 - 231 [Judging servers by their service](231-judging-by-service.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
