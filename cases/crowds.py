@@ -40,7 +40,7 @@ def a_file_that_only_a_reader_has_shown_is_kept_while_it_is_used(cluster, a, b):
     for name in ["kept", "0"] * 3:
         cluster.run("fs", "stat", f"/d/{name}").check_returncode()
     os.stat(b / "d/1")
-    time.sleep(0.2)
+    time.sleep(2)  # For its read grant to be durable.
     os.stat(b / "d/0")
     handle = os.open(b / "d/kept", os.O_PATH)
     time.sleep(1)

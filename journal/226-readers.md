@@ -41,3 +41,8 @@ All these are from an optimised build without link-time optimisation, on the loc
 
 Readers then answered 98% of the queries. So the part that cannot be spread is a seventh of what it was, and the sum is about the same.
 While the board fills, it gains nothing and costs a little. A first run read 131,000 files about once each, at 53 µs against 43.
+
+## Review
+Somebody who had not written this attacked it for 30 minutes, together with [journal 240](240-upkeep-for-a-crowd.md), with both forced on. **The two together lost data:** [A520](bug-A520-a-file-shown-by-a-reader-is-purged.md), which reading found and no random run did.
+No stale answer was found. Four outside checks (486,000 calls, 188 faults, 779 moves) had no finding. Two runs of `chaos --starved` broke only the bound on a bystander's wait, on three cores of a machine with a load of 150. The last release broke it there too.
+The tests that this had changed only gained coverage.

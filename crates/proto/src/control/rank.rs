@@ -88,6 +88,8 @@ pub struct RankCounters {
     /// Those of them that were answered on the connections' own threads.
     pub queries_by_readers_total: u64,
     pub changes_total: u64,
+    /// What clients have sent only to keep their sessions, or to answer censuses.
+    pub upkeep_messages_total: u64,
     pub early_replies_total: u64,
     /// Early replies that were no sooner than safe ones, because the store had their records before a witness did.
     pub late_witnesses_total: u64,

@@ -136,6 +136,7 @@ impl Rank {
         let (welcomed, serving) = (self.sessions.is_welcomed_on(no, conn), self.is_serving());
         let Rank { cx, coherence, sessions, background, takeover, .. } = self;
         sessions.hear(no, cx.now.instant);
+        cx.counters.upkeep_messages_total += u64::from(is_upkeep(&message));
         if message.request().is_some() {
             sessions.set_resting(no, false);
         }
@@ -273,4 +274,18 @@ impl Rank {
             Some(Link::New(_) | Link::Ended(_)) | None => {}
         }
     }
+}
+
+fn is_upkeep(message: &ToRank) -> bool {
+    use ToRank::*;
+    matches!(
+        message,
+        Renew { .. }
+            | Rests
+            | Knows { .. }
+            | Holding { .. }
+            | HoldingByTokens { .. }
+            | Writing { .. }
+            | Unasked(_)
+    )
 }

@@ -14,12 +14,12 @@ use rankfs_store::MemoryStore;
 
 use crate::rig::Rig;
 
-fn inodes(rig: &Rig) -> u64 {
+pub fn inodes(rig: &Rig) -> u64 {
     rig.beacons.last().unwrap().status.as_ref().unwrap().counters.inodes
 }
 
 /// Makes files and removes them, with the requests from `2 * first` on.
-fn make_orphans(rig: &mut Rig, conn: Conn, first: u64, count: u64) {
+pub fn make_orphans(rig: &mut Rig, conn: Conn, first: u64, count: u64) {
     let (dir, name) = (Handle::ROOT, Name::new("f"));
     let node = NewNode { kind: Kind::File, mode: 0o644, rdev: 0, target: Default::default() };
     let changes = [Change::Make { dir, name: name.clone(), node }, Change::unlink(dir, name)];
@@ -57,7 +57,7 @@ fn answer(rig: &mut Rig, conn: Conn, is_held: impl Fn(Ino) -> bool) -> usize {
     questions
 }
 
-fn renew(rig: &mut Rig, conn: Conn) {
+pub fn renew(rig: &mut Rig, conn: Conn) {
     rig.say(conn, ToRank::Renew { sent: rig.now.instant, acked: <_>::default() });
 }
 

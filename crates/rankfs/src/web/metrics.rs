@@ -23,6 +23,7 @@ const TOTALS: &[Field] = &[
     ("queries_by_readers", "Those that were answered beside the rank's own thread", |counters| {
         counters.queries_by_readers_total
     }),
+    ("upkeep_messages", "Renewals, and answers to censuses", |counters| counters.upkeep_messages_total),
     ("changes", "Requests that change", |counters| counters.changes_total),
     ("early_replies", "Changes answered before they were safe", |counters| counters.early_replies_total),
     ("late_witnesses", "Early replies that the store allowed before a witness did", |counters| {
