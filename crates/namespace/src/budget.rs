@@ -41,7 +41,7 @@ impl Default for WorkLimits {
             quiet_seconds: 2,
             branches: 3,
             new_directories: 8,
-            busy_queries: 20_000,
+            busy_queries: 5000,
         }
     }
 }

@@ -59,7 +59,7 @@ pub struct Tuning {
     pub threads: Option<usize>,
     /// How many other servers must have a change before it is answered early.
     pub witnesses: Option<usize>,
-    /// At this many queries a second, the threads for connections begin to answer look-ups themselves.
+    /// At this many queries a second, the threads for connections begin to answer popular ones themselves.
     pub readers_from: Option<u64>,
     /// With this many sessions a rank is crowded: idle ones renew less often, and purges begin with an outline.
     pub crowded_from: Option<usize>,

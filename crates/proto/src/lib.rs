@@ -21,6 +21,7 @@ pub mod message;
 pub mod name;
 pub mod ops;
 pub mod powers;
+pub mod prefetch;
 pub mod probe;
 pub mod quota;
 pub mod seal;

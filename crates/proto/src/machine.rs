@@ -114,6 +114,9 @@ pub trait Machine {
     /// Called at the start, after each batch of events, and when the time that it last returned has
     /// come. Timers fire here, and work gathered from a batch is submitted.
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<Self::Done>>) -> Instant;
+
+    /// These messages will be handled next, so it may [prefetch](crate::prefetch) what they need. A driver need not call it.
+    fn prefetch(&self, _messages: &[(Conn, &Message)]) {}
 }
 
 /// A second machine, which deals with some of one connection's messages while the first runs on another thread.
@@ -124,15 +127,11 @@ pub trait Reader: Send + Sync {
     fn read(self: Arc<Self>, now: Now, message: &Message) -> Reading;
 }
 
-#[allow(
-    clippy::large_enum_variant,
-    reason = "most end in a message, and a box would cost each an allocation"
-)]
 pub enum Reading {
     /// The message is for the machine after all.
     Declined,
-    /// With the answer, if it needs one.
-    Done(Option<Message>),
+    /// With what is to be sent.
+    Done(Vec<Message>),
     /// The machine may act between two steps. They are apart so that the simulator can have it do so.
     Next(Box<dyn FnOnce() -> Reading>),
 }

@@ -24,6 +24,19 @@ pub enum Message {
     FromWitness(FromWitness),
 }
 
+impl Message {
+    /// Thousands of nodes ask these at once as they start an environment, and the answers are large.
+    pub fn is_bulk(&self) -> bool {
+        use crate::ops::Query::{Layouts, Sealed};
+        matches!(self, Message::ToRank(ToRank::Query { query: Sealed { .. } | Layouts { .. }, .. }))
+    }
+
+    /// Nobody waits for it, so it had better share a packet with the next.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Message::ToRank(ToRank::Release(_)))
+    }
+}
+
 impl From<Control> for Message {
     fn from(control: Control) -> Message {
         Message::Control(Box::new(control))

@@ -270,6 +270,8 @@ pub enum Breach {
     UnconfirmedRead,
     /// Readers answer after their holder's lease has ended.
     ReaderWithoutLease,
+    /// The read grants that readers have given to roaming sessions are never journaled.
+    UnjournaledGrants,
 }
 
 #[cfg(debug_assertions)]

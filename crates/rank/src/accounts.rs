@@ -19,7 +19,7 @@ use std::{
 };
 
 use rankfs_database::Seq;
-use rankfs_proto::{Identity, hash::HashMap, probe::Breach};
+use rankfs_proto::{Identity, hash::HashMap, prefetch::prefetch_shared, probe::Breach};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -144,6 +144,10 @@ impl Drop for SessionAccount {
 pub struct Account(Arc<SessionAccount>);
 
 impl Account {
+    pub fn prefetch(&self) {
+        prefetch_shared(&self.0);
+    }
+
     pub fn may_cache(&self) -> bool {
         self.0.credential.total() < self.0.credential.limit() / 4 * 3
     }

@@ -59,6 +59,7 @@ struct RankHost<'a> {
 
 impl Host for RankHost<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
+        self.lessor.iter_mut().for_each(|lessor| lessor.rows.note(key));
         self.db.get(key)
     }
 
@@ -73,6 +74,7 @@ impl Host for RankHost<'_> {
         wanted: Wanted,
         visit: &mut Visitor,
     ) -> Result<Option<RawKey>, Miss> {
+        self.lessor.iter_mut().for_each(|lessor| lessor.rows.note_scan());
         self.db.scan_for(wanted, from, to, visit)
     }
 

@@ -433,8 +433,9 @@ impl ClientMachine {
     }
 
     fn on_rank_message(&mut self, rank: RankId, conn: Conn, message: ToClient) {
-        let env = &mut self.env;
-        let Some(session) = self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) else {
+        let (env, session) = (&mut self.env, self.sessions.get_mut(&rank));
+        session.iter().for_each(|session| rankfs_proto::prefetch::prefetch::<Session>(session));
+        let Some(session) = session.filter(|session| session.link.is(conn)) else {
             if matches!(message, ToClient::Farewell) {
                 self.goodbyes.on_farewell(conn, env);
             }

@@ -30,6 +30,21 @@ impl<L: Ledger> Database<L> {
         self.get_for(key, Wanted::Whole)
     }
 
+    /// A hint that the row is about to be read or written.
+    pub fn prefetch(&self, key: &[u8]) {
+        self.row_cache.prefetch(Hashed::new(key));
+    }
+
+    /// Whether it is among the newest rows. Asking also brings in the memory that a write of it needs.
+    pub fn is_in_memtable(&self, key: &[u8]) -> bool {
+        self.memtable.get(Hashed::new(key)).is_some()
+    }
+
+    /// The row, if it exists and has been used lately.
+    pub fn get_if_recent(&self, key: &[u8]) -> Option<&[u8]> {
+        self.row_cache.value(self.row_cache.find(Hashed::new(key))?)
+    }
+
     /// Like `get`, but it reads no pack. So the value may lack its tail.
     pub fn get_head(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
         self.get_for(key, Wanted::Head)

@@ -4,6 +4,8 @@
 
 use std::hint::black_box;
 
+use rankfs_proto::prefetch::prefetch;
+
 use crate::format::filter::Hashed;
 
 /// A slot is the key's length plus one (or zero), the value's length plus one (or zero), key and value.
@@ -43,6 +45,11 @@ impl RowCache {
 
     pub fn clear(&mut self) {
         *self = RowCache::new(self.slots * SLOT_BYTES);
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: Hashed) {
+        prefetch(&self.bytes[self.place(key.hash)]);
     }
 
     #[inline]

@@ -49,6 +49,9 @@ fn read(view: &mut View, caller: &Caller, dir: Ino, limit: usize) -> Step<Option
     if !(is_worthwhile && view.host.would_lease(Resource::directory(dir.ino), dir.ino)) {
         return Ok(None);
     }
+    if let Some(ready) = view.host.ready_directory(dir.ino) {
+        return Ok(Some(WholeDirectory { core: dir.core().clone(), counts, parent: dir.parent(), ..ready }));
+    }
     let (entries, None) = view.entries(dir.ino, &Name::default(), limit + 1)? else { return Ok(None) };
     let Some(files) = files(view, &dir, &entries)? else { return Ok(None) };
     Ok(Some(WholeDirectory { core: dir.core().clone(), counts, parent: dir.parent(), entries, files }))

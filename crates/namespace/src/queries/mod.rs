@@ -22,24 +22,28 @@ pub struct Reader<'a> {
     pub client: u64,
 }
 
-/// These read a few rows, each by its key, and their answers depend on nothing else but the caller.
-pub fn is_about_one_name(query: &Query) -> bool {
-    matches!(query, Query::Lookup { .. } | Query::GetAttr { .. })
-}
-
-pub fn about_one_name(view: &mut View, caller: &Caller, query: &Query) -> Step<Answer> {
-    match query {
-        Query::Lookup { dir, name, counts } => lookup::lookup(view, caller, *dir, name, *counts),
-        Query::GetAttr { node, counts } => attributes::getattr(view, *node, *counts),
-        _ => Err(Errno::Invalid.into()),
-    }
+/// The answers to these depend on nothing but rows and who asks, and giving one changes nothing but what is leased.
+pub fn is_plain(query: &Query) -> bool {
+    use Query::*;
+    matches!(
+        query,
+        Lookup { .. }
+            | GetAttr { .. }
+            | Directory { .. }
+            | List { .. }
+            | Sealed { .. }
+            | ReadLink { .. }
+            | Extents { .. }
+            | Layouts { .. }
+    )
 }
 
 /// Questions about the rank itself are not for this function, and are invalid here.
-pub fn run(view: &mut View, ready: &mut ReadyPages, reader: &Reader, query: &Query) -> Step<Answer> {
+pub fn run(view: &mut View, ready: &ReadyPages, reader: &Reader, query: &Query) -> Step<Answer> {
     let caller = reader.caller;
     match query {
-        Query::Lookup { .. } | Query::GetAttr { .. } => about_one_name(view, caller, query),
+        Query::Lookup { dir, name, counts } => lookup::lookup(view, caller, *dir, name, *counts),
+        Query::GetAttr { node, counts } => attributes::getattr(view, *node, *counts),
         Query::Shadow { dir, name } => lookup::shadow(view, caller, *dir, name),
         Query::Parent { dir } => lookup::parent(view, *dir),
         Query::Outermost { dir } => lookup::outermost(view, *dir),

@@ -3,7 +3,10 @@
 //! What a sealed directory shows never changes, so an answer takes no capability and no grant, and the pages that
 //! are in demand are kept ready.
 
-use std::{mem, sync::Arc};
+use std::{
+    mem,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
 use rankfs_proto::{
     Attr, Caller, Counts, Entry, Errno, Handle, Ino, Kind, Name,
@@ -34,13 +37,22 @@ type PageKey = (Ino, u64, Name);
 
 /// Those that were asked for longest ago are forgotten, a whole generation at a time.
 #[derive(Default)]
-pub struct ReadyPages {
+pub struct ReadyPages(Mutex<Generations>);
+
+impl ReadyPages {
+    fn lock(&self) -> MutexGuard<'_, Generations> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+#[derive(Default)]
+struct Generations {
     newer: HashMap<PageKey, Arc<SealedPage>>,
     newer_bytes: usize,
     older: HashMap<PageKey, Arc<SealedPage>>,
 }
 
-impl ReadyPages {
+impl Generations {
     fn get(&mut self, key: &PageKey) -> Option<Arc<SealedPage>> {
         if let Some(page) = self.older.remove(key) {
             self.keep(key.clone(), page);
@@ -59,7 +71,7 @@ impl ReadyPages {
 
 /// It does not ask whether the seal is published. The client knows that from the top, and a page of a seal that never
 /// is shows nothing that a listing would not.
-pub fn read(view: &mut View, ready: &mut ReadyPages, caller: &Caller, dir: Ino, span: &Span) -> Step<Answer> {
+pub fn read(view: &mut View, ready: &ReadyPages, caller: &Caller, dir: Ino, span: &Span) -> Step<Answer> {
     let dir = view.home(dir)?;
     match span {
         Span::Only(name) => dir.check_search(caller, name)?,
@@ -82,13 +94,13 @@ pub fn read(view: &mut View, ready: &mut ReadyPages, caller: &Caller, dir: Ino, 
 
 fn page(
     view: &mut View,
-    ready: &mut ReadyPages,
+    ready: &ReadyPages,
     dir: &Node,
     seal: SealId,
     after: &Name,
 ) -> Step<Arc<SealedPage>> {
     let key = (dir.ino, seal.serial, after.clone());
-    if let Some(page) = ready.get(&key) {
+    if let Some(page) = ready.lock().get(&key) {
         mark!("seal: answers with a page that is ready");
         view.budget.spend(cost_of_row(page.entries.len() * BYTES_PER_READY_NAME))?;
         return Ok(page);
@@ -116,7 +128,7 @@ fn page(
         page.entries.push(describe(view, seal, name, entry)?);
     }
     let page = Arc::new(page);
-    ready.keep(key, page.clone());
+    ready.lock().keep(key, page.clone());
     Ok(page)
 }
 

@@ -68,6 +68,11 @@ pub trait Host {
     /// Whether [`Host::lease`] is likely to say yes, for an answer that is dear to work out.
     fn would_lease(&mut self, resource: Resource, scope: Ino) -> bool;
 
+    /// An earlier lease of the whole directory, whose names and files are still as it says.
+    fn ready_directory(&mut self, _dir: Ino) -> Option<rankfs_proto::ops::WholeDirectory> {
+        None
+    }
+
     /// Whether nobody has anything of the directory cached. If somebody has, it sets about changing that.
     fn vacate(&mut self, dir: Ino) -> bool;
 

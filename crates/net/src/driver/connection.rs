@@ -1,13 +1,16 @@
 //! The task behind each connection. It reads, and it writes what the socket had no room for.
 
 use std::{
+    convert::Infallible,
+    future::poll_fn,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::Poll,
     time::Duration,
 };
 
 use rankfs_proto::{
-    Role,
+    Message, Role,
     machine::{Conn, Machine},
 };
 use tokio::{
@@ -37,7 +40,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SLOW_PEER_PAUSE: Duration = Duration::from_millis(5);
 const MAX_UNDELIVERED: usize = 4 * MESSAGES_PER_TURN;
 const BACKLOG_PAUSE: Duration = Duration::from_millis(1);
-const IDLE_BUFFER_BYTES: usize = 512;
+/// Whatever else a limited credential sends at once goes to the machine, where it has only its share.
+const LIMITED_MESSAGES_FOR_A_READER: usize = 4;
+/// A connection that waits its turn for bulk work holds no more decoded messages than this.
+const MAX_BULK_WAITING: usize = 8;
 
 pub async fn dial<M: Machine + Send + 'static>(
     shared: Arc<Shared<M>>,
@@ -86,8 +92,13 @@ pub async fn serve<M: Machine + Send + 'static>(
     if matches!(conn, Conn::Accepted(_)) {
         wire.move_here()?;
     }
+    let prefetch = poll_fn(|_| {
+        link.prefetch();
+        Poll::<Infallible>::Pending
+    });
     select! {
         biased;
+        never = prefetch => match never {},
         home = read(shared, conn, link, wire) => return Ok(Exit::MoveTo(home?)),
         closed = write(link, wire) => closed?,
     };
@@ -110,11 +121,15 @@ async fn read<M: Machine + Send + 'static>(
     loop {
         let mut rest = &plain[..];
         loop {
-            let room = match &link.intake {
-                Some(intake) => intake.admit(rest, MESSAGES_PER_TURN).await,
-                None => None,
-            };
-            if deliver(shared, conn, link, decode_some(link, &mut rest)?, room) < MESSAGES_PER_TURN {
+            let unread = rest;
+            let mut room = admit(link, unread).await;
+            let messages = decode_some(link, &mut rest)?;
+            if (1..=MAX_BULK_WAITING).contains(&messages.len()) && messages.iter().all(Message::is_bulk) {
+                drop(room);
+                Box::pin(threads::await_turn_for_bulk()).await;
+                room = admit(link, unread).await;
+            }
+            if deliver(shared, conn, link, messages, room) < MESSAGES_PER_TURN {
                 break;
             }
             yield_now().await;
@@ -132,7 +147,8 @@ async fn read<M: Machine + Send + 'static>(
             (None, None) => {}
         }
         if plain.is_empty() {
-            plain.shrink_to(IDLE_BUFFER_BYTES);
+            // The next that the allocator gives will be in the cache, as this one will not.
+            plain = Vec::new();
             if may_move && let Some(home) = shared.threads.better_home(conn) {
                 return Ok(home.clone());
             }
@@ -142,10 +158,15 @@ async fn read<M: Machine + Send + 'static>(
             Some(reservation) => Box::pin(timeout_at(reservation.deadline, wire.readable())).await??,
             None => wire.readable().await?,
         }
+        shared.prefetch();
         threads::note_work();
         wire.receive(&mut plain)?;
         may_move = matches!(conn, Conn::Accepted(_)) && !link.urgent;
     }
+}
+
+async fn admit(link: &Link, unread: &[u8]) -> Option<OwnedSemaphorePermit> {
+    Box::pin(link.intake.as_ref()?.admit(unread, MESSAGES_PER_TURN)).await
 }
 
 /// A peer that does not read its answers gets no more work done. Only the accepting end holds back,
@@ -160,13 +181,15 @@ async fn hold_back(conn: Conn, link: &Link, wire: &Wire) {
 }
 
 fn decode_some(link: &Link, bytes: &mut &[u8]) -> Result<Messages, Refusal> {
-    let mut decode = || {
+    let mut messages = Vec::with_capacity(frame::whole_lengths(bytes).take(MESSAGES_PER_TURN).count());
+    while messages.len() < MESSAGES_PER_TURN {
         if link.is_from_client {
             frame::check_from_client(bytes)?;
         }
-        frame::decode(bytes)
-    };
-    std::iter::from_fn(|| decode().transpose()).take(MESSAGES_PER_TURN).collect()
+        let Some(message) = frame::decode(bytes)? else { break };
+        messages.push(message);
+    }
+    Ok(messages)
 }
 
 fn deliver<M: Machine + Send + 'static>(
@@ -177,7 +200,8 @@ fn deliver<M: Machine + Send + 'static>(
     room: Option<OwnedSemaphorePermit>,
 ) -> usize {
     let count = messages.len();
-    let read = messages.iter().take_while(|message| link.offer_to_reader(message)).count();
+    let offered = if link.intake.is_some() { LIMITED_MESSAGES_FOR_A_READER } else { count };
+    let read = messages.iter().take(offered).take_while(|message| link.offer_to_reader(message)).count();
     if read > 0 {
         messages.drain(..read);
         link.flush();

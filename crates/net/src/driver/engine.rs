@@ -188,7 +188,7 @@ fn run<M: Machine + Send + 'static>(shared: &Arc<Shared<M>>) {
         // To leave the alarm to the timer would cost two hand-offs between one turn and the next.
         let now = clock::instant();
         if engine.next_batch(&mut batch, shared.take_alarm_due_by(now) <= now) {
-            shared.turn(|core, now| batch.drain(..).for_each(|arrival| core.take_in(now, arrival)));
+            shared.turn(|core, now| core.take_in_all(now, &mut batch));
         }
     }
 }

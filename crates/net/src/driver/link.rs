@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rankfs_proto::{
     Message,
     machine::{Reader, Reading},
+    prefetch::{prefetch, prefetch_at, prefetch_shared},
 };
 use tokio::sync::Notify;
 
@@ -99,8 +100,24 @@ impl Link {
             self.fail(io::Error::other("too many messages are waiting to be sent"));
             return None;
         }
+        // Most go alone, and the least that a vector would reserve is four.
+        let room = usize::from(queue.messages.is_empty());
+        queue.messages.reserve_exact(room);
         queue.messages.push(message);
         (queue.messages.len() == 1).then_some(queue.home)
+    }
+
+    /// A system call takes long enough for all this to arrive meanwhile.
+    pub fn prefetch(self: &Arc<Self>) {
+        prefetch_shared(self);
+        self.reader.get().into_iter().for_each(prefetch_shared);
+    }
+
+    /// Only what a turn touches. The rest had better stay with the thread that reads and writes.
+    pub fn prefetch_queue(self: &Arc<Self>) {
+        prefetch_at(Arc::as_ptr(self).addr() - size_of::<[usize; 2]>(), 1);
+        prefetch(&self.queue);
+        prefetch(&self.undelivered);
     }
 
     pub fn delegate(&self, reader: Arc<dyn Reader>) {
@@ -123,6 +140,10 @@ impl Link {
             match reading {
                 Reading::Next(step) => reading = step(),
                 Reading::Declined => return false,
+                Reading::Done(answer) if queue.messages.is_empty() => {
+                    queue.messages = answer;
+                    return true;
+                }
                 Reading::Done(answer) => {
                     queue.messages.extend(answer);
                     return true;

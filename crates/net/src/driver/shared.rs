@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rankfs_proto::{
     Identity, Instant, Message, Now, Role,
     machine::{Conn, Effect, Event, Job, Machine},
+    prefetch::{prefetch, touch_each},
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -92,6 +93,24 @@ impl<T> Arrival<T> {
 }
 
 impl<M: Machine> Core<M> {
+    pub fn take_in_all(&mut self, now: Now, arrivals: &mut Vec<Arrival<M::Done>>) {
+        self.prefetch_for(arrivals);
+        arrivals.drain(..).for_each(|arrival| self.take_in(now, arrival));
+    }
+
+    fn prefetch_for(&self, arrivals: &[Arrival<M::Done>]) {
+        let mut coming = SmallVec::<[_; 32]>::new();
+        for arrival in arrivals {
+            if let Arrival::Messages(conn, link, messages, _) = arrival {
+                link.prefetch_queue();
+                prefetch(&messages[..]);
+                coming.extend(messages.iter().map(|message| (*conn, message)));
+            }
+        }
+        touch_each(&coming, |(conn, _)| self.links.get(conn));
+        self.machine.prefetch(&coming);
+    }
+
     pub fn take_in(&mut self, now: Now, arrival: Arrival<M::Done>) {
         let mut deliver = |event| self.machine.handle(now, event, &mut self.effects);
         match arrival {
@@ -127,6 +146,13 @@ impl<M: Machine + Send + 'static> Shared<M> {
             alarm_moved: Notify::new(),
             last_refusal: Mutex::new(None),
             stopped: CancellationToken::new(),
+        }
+    }
+
+    /// For a thread that is about to take a turn. A machine that has an engine is in use elsewhere, and is left alone.
+    pub fn prefetch(&self) {
+        if self.engine.is_none() {
+            prefetch(self);
         }
     }
 
@@ -172,9 +198,9 @@ impl<M: Machine + Send + 'static> Shared<M> {
     fn turn_for_gathered(self: &Arc<Self>) {
         if let Some(engine) = &self.engine {
             let core = self.lock();
-            let arrivals = engine.take_gathered();
+            let mut arrivals = engine.take_gathered();
             if !arrivals.is_empty() {
-                self.turn_with(core, |core, now| arrivals.into_iter().for_each(|it| core.take_in(now, it)));
+                self.turn_with(core, |core, now| core.take_in_all(now, &mut arrivals));
             }
         }
     }
@@ -213,12 +239,19 @@ impl<M: Machine + Send + 'static> Shared<M> {
 
     fn queue_effects(&self, core: &mut Core<M>) -> DeferredWork<M::Done> {
         let mut deferred = DeferredWork::new();
+        for effect in &core.effects {
+            if let Effect::Send { conn, .. } = effect {
+                core.links.get(conn).into_iter().for_each(Link::prefetch_queue);
+            }
+        }
         for effect in core.effects.drain(..) {
             match effect {
                 Effect::Send { conn, message } => {
-                    if let Some(link) = core.links.get(&conn)
-                        && let Some(home) = link.push(message)
-                    {
+                    let Some(link) = core.links.get(&conn) else { continue };
+                    if message.can_wait() {
+                        link.set_crowded(true);
+                    }
+                    if let Some(home) = link.push(message) {
                         deferred.push(Deferred::Flush(link.clone(), home));
                     }
                 }
@@ -267,7 +300,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
             }
         }
         batch.send();
-        own.iter().for_each(|link| link.flush());
+        threads::flush_all(&own);
     }
 
     /// A heavy job's result is delivered from here, so that no thread of low priority holds the lock.

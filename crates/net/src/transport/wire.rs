@@ -41,7 +41,8 @@ pub struct Wire {
 }
 
 struct State {
-    tls: Box<Connection>,
+    /// In place, so that it is prefetched with its link.
+    tls: Connection,
     /// Encrypted, but the socket had no room.
     unsent: VecDeque<u8>,
     /// A message was left out, so none may follow.
@@ -51,7 +52,7 @@ struct State {
 impl Wire {
     pub fn new(Secured { socket, mut tls, .. }: Secured) -> Wire {
         tls.set_buffer_limit(None);
-        let state = Mutex::new(State { tls, unsent: VecDeque::new(), broken: false });
+        let state = Mutex::new(State { tls: *tls, unsent: VecDeque::new(), broken: false });
         Wire { socket: RwLock::new(Some(socket)), state, unsent_bytes: AtomicUsize::new(0) }
     }
 

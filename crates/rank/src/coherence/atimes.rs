@@ -35,8 +35,9 @@ impl Coherence {
         if self.absent_readers.wait_for_one(&self.absent, cx.db.ledger(), new.scope, None).is_some() {
             return Err(Stop::Retry);
         }
-        self.readers.board.withdraw(Resource::counts(ino));
-        for resource in [Resource::counts(ino), Resource::directory(new.scope)] {
+        let resources = [Resource::counts(ino), Resource::directory(new.scope)];
+        resources.into_iter().for_each(|resource| self.readers.board.withdraw(resource));
+        for resource in resources {
             let holders = self.capabilities.take(resource);
             cx.budget.count_entries(holders.len());
             for holder in holders {

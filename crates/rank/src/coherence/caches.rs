@@ -1,7 +1,7 @@
 //! Each session's cache: its lease, and the connection on which it is told what to drop.
 
 use rankfs_namespace::rows::{Key, SessionNo};
-use rankfs_proto::{Instant, Resource, machine::Conn, mark};
+use rankfs_proto::{Instant, Resource, machine::Conn, mark, prefetch::prefetch};
 
 use super::{
     Coherence, cache_lease::inherited_lease_end, holders::CacheId, lessor::Roaming, readers::Delegate,
@@ -81,6 +81,12 @@ impl Coherence {
         let Some(session) = self.sessions.get_mut(&no) else { return };
         (session.conn, session.reader) = (Some(conn), None);
         session.revokes.messages().for_each(|revoke| cx.send_without_lease(conn, revoke));
+    }
+
+    pub fn prefetch_sessions(&self, numbers: impl Iterator<Item = SessionNo> + Clone) {
+        let sessions = numbers.filter_map(|no| self.sessions.get(&no));
+        sessions.clone().for_each(prefetch);
+        sessions.filter_map(|session| self.capabilities.holder(session.cache)).for_each(|it| it.prefetch());
     }
 
     pub fn disconnect(&mut self, no: SessionNo) {

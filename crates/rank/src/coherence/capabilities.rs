@@ -9,8 +9,9 @@ use rankfs_proto::{
 use smallvec::SmallVec;
 
 use super::{
-    holders::{CacheId, Holder, Holders, SHARDS},
+    holders::{CacheId, Holder, Holders},
     reclaimed::Reclaimed,
+    table::{SHARDS, Scrambled},
 };
 
 /// A few milliseconds' work. More would take the rank's time just when its clients are catching up. See journal 267.
@@ -96,7 +97,7 @@ impl Capabilities {
         resources.iter().all(|&resource| self.enter(id, self.holders.scramble(resource)))
     }
 
-    fn enter(&self, id: CacheId, scrambled: Resource) -> bool {
+    fn enter(&self, id: CacheId, scrambled: Scrambled) -> bool {
         self.holder(id).is_some_and(|holder| self.holders.enter(holder, scrambled))
     }
 
@@ -141,7 +142,7 @@ impl Capabilities {
         holders.sort_unstable();
         let sessions = holders.into_iter().filter_map(|id| {
             let cache = self.caches.get_mut(&id)?;
-            cache.holder.lose(1);
+            cache.holder.lose_one(resource);
             Some(cache.session)
         });
         let mut sessions: SmallVec<_> = sessions.collect();

@@ -12,7 +12,7 @@ use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Ino, Instant, Resource, mark};
 use smallvec::SmallVec;
 
-use super::{Coherence, caches::SessionCache, holders::CacheId, undurable::Grant};
+use super::{Coherence, caches::SessionCache, holders::CacheId, readers::RowsRead, undurable::Grant};
 use crate::{
     context::Context,
     ledger::{Edit, Ledger, SessionRecord},
@@ -59,6 +59,16 @@ pub struct Lessor {
     /// It durably roams, and is sure to get the grants that it lacks.
     roams: bool,
     leased: usize,
+    pub rows: RowsRead,
+}
+
+impl Lessor {
+    /// How many more read grants would count before they are durable.
+    pub(super) fn grants_at_once(&self, ledger: &Ledger) -> usize {
+        let record = ledger.sessions.get(&self.session).filter(|_| self.roams);
+        record
+            .map_or(0, |record| MAX_READ_GRANTS.saturating_sub(record.read_grants.len() + GRANTS_PER_ANSWER))
+    }
 }
 
 impl Coherence {
@@ -123,6 +133,7 @@ impl Coherence {
             lacking: SmallVec::new(),
             granted: None,
             leased: 0,
+            rows: RowsRead::default(),
         }
     }
 
@@ -134,13 +145,18 @@ impl Coherence {
             if !roams && (cx.db.throttled() || !self.has_room_for_read_grant(cx, session)) {
                 return;
             }
-            let seq = cx.db.commit_unhurried([], [Edit::ReadGrant { session, dir }]);
+            let seq = self.journal_read_grant(cx, session, dir);
             if !roams {
                 cx.db.hurry(seq);
             }
-            self.undurable.granted(Grant::Read(session, dir), seq);
-            self.count_grant(cx, session);
         }
+    }
+
+    pub(super) fn journal_read_grant(&mut self, cx: &mut Context, session: SessionNo, dir: Ino) -> Seq {
+        let seq = cx.db.commit_unhurried([], [Edit::ReadGrant { session, dir }]);
+        self.undurable.granted(Grant::Read(session, dir), seq);
+        self.count_grant(cx, session);
+        seq
     }
 
     fn count_grant(&mut self, cx: &mut Context, session: SessionNo) {
@@ -163,10 +179,14 @@ impl Coherence {
     /// cache, and stops roaming when it has.
     pub fn stop_roaming(&mut self, cx: &mut Context, slice: &[SessionNo]) {
         let roamers = cx.db.ledger().among(slice).filter(|(_, record)| record.roams).map(|(no, _)| no);
-        let has_stopped =
-            |cache: &SessionCache| cache.roaming.until <= cx.now.instant && !cache.revokes.is_emptying();
-        let stopped = roamers.filter(|no| self.sessions.get(no).is_some_and(has_stopped));
+        let now = cx.now.instant;
+        let has_stopped = |cache: &SessionCache| cache.roaming.until <= now && !cache.revokes.is_emptying();
+        let stopped: Vec<_> = roamers.filter(|no| self.sessions.get(no).is_some_and(has_stopped)).collect();
+        stopped.iter().flat_map(|no| &self.sessions[no].reader).for_each(|reader| reader.end_pass());
+        self.journal_owed_grants(cx);
         let edits: Vec<_> = stopped
+            .into_iter()
+            .filter(|no| has_stopped(&self.sessions[no]))
             .take(cx.budget.limits().step)
             .map(|session| Edit::Roams { session, roams: false })
             .collect();

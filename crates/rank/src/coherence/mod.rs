@@ -19,6 +19,8 @@ mod pages;
 mod readers;
 mod reclaimed;
 mod revokes;
+mod table;
+pub mod tokens;
 mod unclaimed;
 mod undurable;
 mod vacating;

@@ -3,9 +3,7 @@
 //! Entering millions of them in order of arrival is one cache miss after another, and every client in the
 //! queue would wait for that. So they are only dealt into buckets, which are short enough to search.
 
-use rankfs_proto::Resource;
-
-use super::holders::CacheId;
+use super::{holders::CacheId, table::Scrambled};
 
 /// Few enough that the end of each stays in the processor's cache.
 const BUCKETS: usize = 8 << 10;
@@ -15,18 +13,18 @@ pub(super) const MAX_BUCKET: usize = 16 << 10;
 #[derive(Default)]
 pub struct Reclaimed {
     /// Either none, or all.
-    buckets: Vec<Vec<(Resource, CacheId)>>,
+    buckets: Vec<Vec<(Scrambled, CacheId)>>,
     /// Those from here on are empty.
     end: usize,
 }
 
-fn bucket_of(resource: Resource) -> usize {
-    (resource.0 >> 32) as usize % BUCKETS
+fn bucket_of(resource: Scrambled) -> usize {
+    (resource.get() >> 32) as usize % BUCKETS
 }
 
 impl Reclaimed {
     /// Returns those whose bucket is full.
-    pub fn add(&mut self, cache: CacheId, resources: impl Iterator<Item = Resource>) -> Vec<Resource> {
+    pub fn add(&mut self, cache: CacheId, resources: impl Iterator<Item = Scrambled>) -> Vec<Scrambled> {
         self.buckets.resize_with(BUCKETS, Vec::new);
         self.end = BUCKETS;
         let mut left_over = Vec::new();
@@ -42,7 +40,7 @@ impl Reclaimed {
     /// Takes out the resource, for those of its holders that are `wanted`.
     pub fn extract(
         &mut self,
-        resource: Resource,
+        resource: Scrambled,
         wanted: impl Fn(CacheId) -> bool,
     ) -> impl Iterator<Item = CacheId> {
         let bucket = self.buckets.get_mut(bucket_of(resource));
@@ -50,7 +48,7 @@ impl Reclaimed {
         found.into_iter().flatten().map(|(_, cache)| cache)
     }
 
-    pub fn pop_bucket(&mut self) -> Option<Vec<(Resource, CacheId)>> {
+    pub fn pop_bucket(&mut self) -> Option<Vec<(Scrambled, CacheId)>> {
         let Some(last) = self.end.checked_sub(1) else {
             self.buckets = Vec::new();
             return None;

@@ -42,6 +42,10 @@ impl Vacating {
         self.occupied.contains(&dir) || self.vacant.contains_key(&dir)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.occupied.is_empty() && self.vacant.is_empty()
+    }
+
     pub fn has_left(&mut self, dir: Ino) {
         self.vacant.remove(&dir);
     }
@@ -60,6 +64,7 @@ impl Coherence {
         } else if now < self.vacating.next_look {
             return self.vacating.next_look;
         }
+        self.journal_owed_grants(cx);
         let (readers, still_read, compared) = self.readers_in(cx, &self.vacating.occupied);
         for &reader in &readers {
             mark!("rank: a migration waits for a cache to empty");

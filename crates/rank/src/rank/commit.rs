@@ -12,11 +12,10 @@ use rankfs_proto::{
 
 use super::Rank;
 use crate::{
-    coherence::Late,
+    coherence::{Late, tokens},
     context::Proposal,
     ledger::{Edit, Edits},
     outbox::Held,
-    sessions::tokens,
     tasks::{ChangeTask, Goal, Task, Wait, Work},
 };
 

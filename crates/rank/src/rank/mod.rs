@@ -10,6 +10,7 @@ mod manage;
 mod messages;
 mod outcomes;
 mod overtaken;
+mod prefetch;
 mod queries;
 mod quotas;
 mod rate_limits;
@@ -30,7 +31,7 @@ use rankfs_proto::{
     access::Node,
     control::{Phase, RankCounters, RankMap},
     hash::{HashMap, HashSet},
-    machine::{Effect, Event, Machine},
+    machine::{Conn, Effect, Event, Machine},
     probe::Breach,
     session::ToClient,
     time::EVICT_REGARDLESS_AFTER,
@@ -121,7 +122,7 @@ pub struct Rank {
     sessions: Sessions,
     takeover: Takeover,
     background: Background,
-    ready_pages: ReadyPages,
+    ready_pages: Arc<ReadyPages>,
     overtaken: overtaken::Overtaken,
     lock_holders: LockHolders,
     lock_waiters: LockWaiters,
@@ -212,7 +213,7 @@ impl Rank {
             quota_leader: (cx.id == 0).then(|| Leader::new(now.instant, epoch, &cx.db)),
             loads: Loads::new(now.instant),
             lock_waiters: LockWaiters::default(),
-            ready_pages: ReadyPages::default(),
+            ready_pages: coherence.ready_pages(),
             may_be_out_of_reach: false,
             overtaken: <_>::default(),
             upkeep: <_>::default(),
@@ -401,6 +402,7 @@ impl Rank {
         }
         self.takeover.advance(&mut self.cx, &self.sessions, &mut self.coherence);
         self.evict_for_snapshot();
+        self.coherence.journal_grants_if_plenty(&mut self.cx);
         self.run_tasks();
         self.coherence.flush_revokes(&mut self.cx);
         let Context { deposits, outbox, db, now, .. } = &mut self.cx;
@@ -470,6 +472,10 @@ impl Machine for Rank {
             }
         }
         self.cx.outbox.flush(out);
+    }
+
+    fn prefetch(&self, messages: &[(Conn, &Message)]) {
+        messages.chunks(prefetch::BATCH).for_each(|batch| self.prefetch_for(batch));
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<RankDone>>) -> Instant {

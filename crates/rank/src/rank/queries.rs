@@ -24,10 +24,9 @@ use rankfs_proto::{
 
 use super::Rank;
 use crate::{
-    coherence::Lessor,
+    coherence::{Lessor, tokens},
     host::{Actor, operate},
     ledger::Edit,
-    sessions::tokens,
     snapshot_host::read_snapshot,
     tasks::{Progress, QueryTask, Work},
 };
@@ -47,6 +46,9 @@ impl Rank {
             self.coherence.await_turn_for_pages(task.session, file)?;
         }
         let mut lessor = self.coherence.lessor(&self.cx, task.session);
+        if task.snapshot.is_none() {
+            self.coherence.note_rows_for(&self.cx, &task.query, &mut lessor);
+        }
         let (result, plan) = match authority::check_query(&task.identity, &task.query) {
             Ok(()) => self.run_query(task, &mut lessor, remote),
             Err(stop) => (Err(stop), Plan::default()),
@@ -112,10 +114,13 @@ impl Rank {
             (&task.identity, task.snapshot),
             tokens::shown_by_answer(&task.query, &answer).filter(|_| !plan.earns_no_tokens),
         );
-        // A limited credential's queries need tokens, and count against its share.
-        if task.snapshot.is_none() && !task.identity.is_limited() {
-            self.coherence.share_with_readers(cx, self.txns.locks(), &lessor, &task.query, &answer);
-        }
+        self.coherence.share_with_readers(
+            cx,
+            self.txns.locks(),
+            (&lessor, &task.identity),
+            &task.query,
+            &answer,
+        );
         cx.send_after(depends_on, task.conn, ToClient::Answer { id: task.id, answer });
         self.coherence.grant_reads(cx, lessor);
         self.sessions.query_answered(task.session);
@@ -210,9 +215,7 @@ impl Rank {
             confine::check_query(view, identity, caller, query)?;
             match writers {
                 Some((seal, search, open)) => queries::find_writer(view, seal, search, open?.as_deref()),
-                None => {
-                    queries::run(view, &mut self.ready_pages, &Reader { identity, caller, client }, query)
-                }
+                None => queries::run(view, &self.ready_pages, &Reader { identity, caller, client }, query),
             }
         })
     }
@@ -313,7 +316,7 @@ fn run_in_snapshot(view: &mut View, task: &QueryTask) -> Step<Answer> {
         | Query::TestOtherClients { .. }
         | Query::AwaitLock { .. }
         | Query::QueueForLock { .. } => Ok(Answer::Lock(None)),
-        _ => queries::run(view, &mut ReadyPages::default(), &Reader { identity, caller, client: 0 }, query),
+        _ => queries::run(view, &ReadyPages::default(), &Reader { identity, caller, client: 0 }, query),
     }
 }
 

@@ -456,6 +456,10 @@ impl Machine for Server {
         }
     }
 
+    fn prefetch(&self, messages: &[(Conn, &Message)]) {
+        self.rank().into_iter().for_each(|rank| rank.prefetch(messages));
+    }
+
     fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
         self.now.advance(now.instant);
         self.wind_down(now.instant, out);

@@ -10,7 +10,6 @@ mod requests;
 mod rests;
 mod silence;
 mod stragglers;
-pub mod tokens;
 mod waiters;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -21,6 +20,7 @@ use rankfs_proto::{
     Identity, Instant, RankId, Role, Timestamp,
     hash::{HashMap, HashSet},
     machine::Conn,
+    prefetch::{prefetch, prefetch_shared},
     session::{Acked, Request, RequestId, ToClient},
     time::outwait,
 };
@@ -174,6 +174,15 @@ impl Sessions {
 
     pub fn numbers(&self) -> impl ExactSizeIterator<Item = SessionNo> {
         self.sessions.keys().copied()
+    }
+
+    pub fn prefetch(&self, numbers: impl Iterator<Item = SessionNo> + Clone) {
+        let sessions = numbers.filter_map(|no| self.sessions.get(&no));
+        sessions.clone().for_each(prefetch);
+        sessions.for_each(|session| {
+            session.account.prefetch();
+            prefetch_shared(&session.identity);
+        });
     }
 
     pub fn rows_written(&self) -> u64 {

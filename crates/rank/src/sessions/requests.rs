@@ -16,9 +16,10 @@ use rankfs_proto::{
     time::EVICT_AFTER,
 };
 
-use super::{Session, Sessions, Violation, tokens};
+use super::{Session, Sessions, Violation};
 use crate::{
     accounts::{Charge, Cost},
+    coherence::tokens,
     context::Context,
     ledger::Edit,
     tasks::{ChangeTask, Goal, QueryTask},

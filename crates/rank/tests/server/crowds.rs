@@ -66,7 +66,7 @@ fn fifty_thousand_resting_sessions_keep_their_connections_through_purges_and_cos
     conns.iter().for_each(|&conn| rig.say(conn, ToRank::Rests));
     let (rest_ms, mut turns) = (LONGEST_REST.as_millis() as usize, Vec::new());
     for rest in 0..RESTS {
-        if rest % 2 == 0 {
+        if rest == 0 || rest == 2 {
             rig.told.insert(conns[0], Vec::new());
             make_orphans(&mut rig, conns[0], 100 * rest as u64, 200);
         }

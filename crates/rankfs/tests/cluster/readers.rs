@@ -7,7 +7,10 @@ use std::sync::{
 
 use rankfs_client::{Client, Options};
 use rankfs_net::Tuning;
-use rankfs_proto::{Caller, ops::SetAttr};
+use rankfs_proto::{
+    Caller, Errno,
+    ops::{RenameMode, SetAttr},
+};
 use rankfs_testbed::Plan;
 use tokio::task::{JoinSet, yield_now};
 
@@ -49,11 +52,47 @@ async fn no_reader_shows_a_size_older_than_the_last_reply() {
             let longer = SetAttr { size: Some(sizes[file].load(SeqCst) + 1), ..SetAttr::default() };
             writer.setattr(format!("/{file}"), longer).await.unwrap();
             sizes[file].fetch_add(1, SeqCst);
-            let status = harness.status().await.unwrap().ranks.remove(0).status;
-            status.is_some_and(|it| it.counters.queries_by_readers_total >= ANSWERS_BY_EACH_HOLDERS_READERS)
+            answered_by_readers(&harness).await >= ANSWERS_BY_EACH_HOLDERS_READERS
         })
         .await;
     }
     is_over.store(true, SeqCst);
     readers.join_all().await;
+}
+
+async fn answered_by_readers(harness: &Harness) -> u64 {
+    let status = harness.status().await.unwrap().ranks.remove(0).status;
+    status.map_or(0, |it| it.counters.queries_by_readers_total)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn readers_serve_a_limited_credential_only_what_is_within_its_limits() {
+    let tuning = Tuning { readers_from: Some(0), ..small_plan().tuning };
+    let harness = Harness::start(Plan { tuning, ..small_plan() }).await;
+    let owner = harness.client().await;
+    owner.mkdir_all("/lab/above/dir", 0o755).await.unwrap();
+    owner.create("/lab/above/dir/f", 0o644).await.unwrap();
+    let (dir, root) = (owner.stat("/lab/above/dir").await.unwrap().handle, Caller::root());
+    let folder = harness.issue("lab", "--path /lab --root-squash");
+    let node = Client::connect(&folder, Options { cache_entries: 0, ..Options::default() }).await.unwrap();
+    let look = async || node.lookup(&root, dir, b"f").await.map(drop).map_err(Errno::from);
+    let look_until_readers_answer = async || {
+        let enough = answered_by_readers(&harness).await + 20;
+        eventually("readers to answer", async || {
+            look().await.unwrap();
+            answered_by_readers(&harness).await >= enough
+        })
+        .await
+    };
+    let chmod = async |mode| {
+        owner.setattr("/lab/above", SetAttr { mode: Some(mode), ..SetAttr::default() }).await.unwrap()
+    };
+
+    look_until_readers_answer().await;
+    chmod(0o700).await;
+    assert_eq!(look().await, Err(Errno::Denied));
+    chmod(0o755).await;
+    look_until_readers_answer().await;
+    owner.rename("/lab/above", "/outside", RenameMode::Replace).await.unwrap();
+    assert_eq!(look().await, Err(Errno::Denied));
 }

@@ -79,7 +79,7 @@ impl<T> Readers<T> {
         mut events: Vec<Event<T>>,
         outputs: Vec<Output>,
     ) -> Vec<Event<T>> {
-        let answer: Option<Message> = loop {
+        let answer: Vec<Message> = loop {
             match reading {
                 Reading::Next(step) if self.dice.chance(CHANCE_OF_A_DELAY) => {
                     let until = now + self.dice.any_scale(micros(200), millis(30));
@@ -87,7 +87,7 @@ impl<T> Readers<T> {
                     return Vec::new();
                 }
                 Reading::Next(step) => reading = step(),
-                Reading::Declined => break None,
+                Reading::Declined => break Vec::new(),
                 Reading::Done(answer) => {
                     events.remove(0);
                     break answer;
@@ -95,7 +95,7 @@ impl<T> Readers<T> {
             }
         };
         self.outputs
-            .extend(answer.map(|answer| Output::Send(conn, Box::new(answer))).into_iter().chain(outputs));
+            .extend(answer.into_iter().map(|answer| Output::Send(conn, Box::new(answer))).chain(outputs));
         events
     }
 }

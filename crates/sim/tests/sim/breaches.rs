@@ -110,6 +110,14 @@ fn goes_on_after_a_loss() {
 }
 
 #[test]
+fn unjournaled_grants() {
+    is_noticed_by_script(
+        Breach::UnjournaledGrants,
+        readers::outlast_the_roaming_that_a_readers_grant_rested_on,
+    );
+}
+
+#[test]
 fn unconfirmed_read() {
     is_noticed_among(Jobs::Readers, Breach::UnconfirmedRead, readers::race_a_grant_with_its_revoke);
 }

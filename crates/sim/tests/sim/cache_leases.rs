@@ -14,7 +14,7 @@ use rankfs_sim::{
 use crate::{absent_clients::cache_absence, scene::*};
 
 /// `A` tries its cache all along, and for a while after the change has been answered. Returns how long that took.
-fn read_throughout(scene: &mut Scene, read: &Read, change: CallId) -> Duration {
+pub fn read_throughout(scene: &mut Scene, read: &Read, change: CallId) -> Duration {
     let (began, mut after) = (scene.history.records[change].began.time, 0);
     while after < 10 && scene.now() - began < seconds(60) {
         scene.peek(A, &Caller::root(), read);
@@ -24,7 +24,7 @@ fn read_throughout(scene: &mut Scene, read: &Read, change: CallId) -> Duration {
     scene.history.records[change].reply.as_ref().expect("the change still waits").0.time - began
 }
 
-fn is_cached(scene: &mut Scene, read: &Read) -> bool {
+pub fn is_cached(scene: &mut Scene, read: &Read) -> bool {
     scene.peek(A, &Caller::root(), read).is_some()
 }
 

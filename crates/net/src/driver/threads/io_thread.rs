@@ -17,9 +17,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rankfs_proto::{Instant, machine::Conn};
+use rankfs_proto::{Instant, machine::Conn, prefetch::prefetch_shared};
 use smallvec::{SmallVec, smallvec};
-use tokio::{runtime::Handle, sync::Notify, task::yield_now};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, Semaphore},
+    task::yield_now,
+};
 
 use super::load::{Meter, Percent, WINDOW};
 use crate::{
@@ -29,6 +33,8 @@ use crate::{
 };
 
 const LONGEST_SPIN: Duration = Duration::from_micros(60);
+/// How many connections may have bulk work done between two looks at all the sockets.
+const BULK_PER_ROUND: usize = 4;
 
 pub struct IoThread {
     pub runtime: Handle,
@@ -38,6 +44,7 @@ pub struct IoThread {
     /// It will look at `to_flush` before it sleeps.
     awake: AtomicBool,
     wakeup: Notify,
+    bulk: Semaphore,
     load: AtomicU32,
     measured_at: AtomicU64,
 }
@@ -79,6 +86,16 @@ impl FlushBatch {
     }
 }
 
+/// While one is written to, the next is prefetched.
+pub fn flush_all(links: &[Arc<Link>]) {
+    let mut ahead = links.iter().map(prefetch_shared);
+    ahead.next();
+    for link in links {
+        ahead.next();
+        link.flush();
+    }
+}
+
 pub struct MoveOffer {
     pub thread: &'static IoThread,
     /// The thread serves other connections too.
@@ -99,6 +116,14 @@ pub fn note_work() {
         }
         own.thread.flush_queued();
     });
+}
+
+/// Thousands of connections may want bulk work at once. They wait here, and not in the runtime's queue ahead of all others.
+pub async fn await_turn_for_bulk() {
+    if let Some(thread) = IoThread::current() {
+        let _turn = thread.bulk.acquire().await;
+        yield_now().await;
+    }
 }
 
 impl Local {
@@ -138,6 +163,7 @@ impl IoThread {
             has_flushes: AtomicBool::new(false),
             awake: AtomicBool::new(false),
             wakeup: Notify::new(),
+            bulk: Semaphore::new(BULK_PER_ROUND),
             load: AtomicU32::new(0),
             measured_at: AtomicU64::new(0),
         }))
@@ -189,7 +215,7 @@ impl IoThread {
     fn flush_queued(&self) {
         if self.has_flushes.load(Relaxed) && self.has_flushes.swap(false, SeqCst) {
             let links = mem::take(&mut *self.to_flush.lock());
-            links.iter().for_each(|link| link.flush());
+            flush_all(&links);
         }
     }
 

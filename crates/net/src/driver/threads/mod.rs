@@ -16,7 +16,9 @@ use rustix::{
 };
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub use self::io_thread::{FlushBatch, IoThread, note_work, spin_before_sleeping};
+pub use self::io_thread::{
+    FlushBatch, IoThread, await_turn_for_bulk, flush_all, note_work, spin_before_sleeping,
+};
 use crate::PerProcess;
 
 /// A third of a normal thread's share: heavy jobs give way to requests, but a checkpoint still finishes

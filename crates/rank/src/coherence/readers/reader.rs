@@ -5,27 +5,43 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rankfs_database::{Key as RawKey, Miss, Seq, Value, Wanted};
 use rankfs_namespace::{
-    Area, Budget, Holders, Host, RemoteRows, Step, TaskName, Use, View, Visitor, WorkLimits, queries,
-    rows::Key,
+    Area, Budget, Holders, Host, RemoteRows, Step, TaskName, Use, View, Visitor, WorkLimits,
+    access::{authority, confine},
+    queries,
+    rows::{Key, SessionNo},
 };
 use rankfs_proto::{
-    BlockId, Caller, Ino, Instant, Message, Now, RankId, Resource,
+    BlockId, Caller, Identity, Ino, Instant, Message, Now, RankId, Resource,
     control::RankMap,
     hash::HashSet,
     machine::{Reader, Reading},
     mark,
-    ops::{Answer, Query},
+    ops::{Query, WholeDirectory},
     probe::Breach,
     session::{ToClient, ToRank},
+    token::ClusterKey,
 };
 use smallvec::SmallVec;
 
-use super::board::{Board, Sighting};
-use crate::coherence::holders::{CacheId, Holder};
+use super::{
+    MAX_ROWS,
+    board::{Board, Sighting},
+    grants::OwedGrant,
+};
+use crate::{
+    accounts::Account,
+    coherence::{
+        holders::{CacheId, Holder},
+        tokens,
+    },
+};
 
 pub struct SessionReader {
     pub board: Arc<Board>,
     pub rank: RankId,
+    pub session: SessionNo,
+    pub identity: Identity,
+    pub key: ClusterKey,
     pub pass: Mutex<Option<Pass>>,
 }
 
@@ -34,17 +50,28 @@ pub struct Pass {
     pub until: Instant,
     pub holder: Holder,
     pub map: Arc<RankMap>,
+    /// Only of a limited credential. Any other's capabilities are counted in the next round of upkeep, which spares the
+    /// threads a shared counter.
+    pub account: Option<Account>,
     /// Some of the directories in which the session may hold capabilities.
     pub read_grants: HashSet<Ino>,
+    /// How many more the reader may [give](super::grants).
+    pub grants_left: usize,
 }
 
 /// An answer that may not be sent yet.
 struct Draft {
-    id: u64,
-    answer: Answer,
+    messages: Vec<Message>,
     cache: CacheId,
+    grounds: Grounds,
+}
+
+/// What an answer rests on, and what it gives.
+#[derive(Default)]
+struct Grounds {
     sightings: SmallVec<[Sighting; 4]>,
     leased: SmallVec<[Resource; 4]>,
+    new_grants: SmallVec<[Ino; 2]>,
 }
 
 impl Reader for SessionReader {
@@ -52,9 +79,9 @@ impl Reader for SessionReader {
         let Message::ToRank(message) = message else { return Reading::Declined };
         let reading = match message {
             ToRank::Query { id, caller, query, snapshot: None }
-                if queries::is_about_one_name(query) && message.check().is_ok() =>
+                if queries::is_plain(query) && message.check().is_ok() =>
             {
-                self.draft(now, *id, caller, query).map(|draft| Reading::next(|| self.grant(draft)))
+                self.draft(now, *id, caller.clone(), query).map(|draft| Reading::next(|| self.grant(draft)))
             }
             ToRank::Release(resources) if message.check().is_ok() => self.release(now.instant, resources),
             _ => None,
@@ -64,41 +91,57 @@ impl Reader for SessionReader {
 }
 
 impl SessionReader {
-    fn draft(&self, now: Now, id: u64, caller: &Caller, query: &Query) -> Option<Box<Draft>> {
-        let pass = self.pass.lock();
-        let pass =
-            pass.as_ref().filter(|pass| now.instant < pass.until && self.board.is_open_at(now.instant))?;
-        let (sightings, leased, row) = Default::default();
-        let mut host = BoardHost {
-            board: &self.board,
-            now: now.instant,
-            pass,
-            sightings,
-            leased,
-            row,
-            needs_the_rank: false,
-        };
+    fn draft(&self, now: Now, id: u64, mut caller: Caller, query: &Query) -> Option<Box<Draft>> {
+        let (pass, board, identity) = (self.pass.lock(), &*self.board, &self.identity);
+        let pass = pass.as_ref().filter(|pass| now.instant < pass.until && board.is_open_at(now.instant))?;
+        if pass.account.as_ref().is_some_and(|account| !account.may_cache()) {
+            return None;
+        }
+        pass.holder.prefetch();
+        authority::vet(identity, &self.key, &mut caller);
+        let (grounds, row) = Default::default();
+        let mut host = BoardHost { board, now: now.instant, pass, grounds, row, needs_the_rank: false };
         let (budget, remote) = (&mut Budget::new(WorkLimits::default()), &mut RemoteRows::default());
-        let answer = queries::about_one_name(
-            &mut View::new((self.rank, &pass.map), now.wall, &mut host, budget, remote),
-            caller,
-            query,
-        );
-        let BoardHost { sightings, leased, needs_the_rank: false, .. } = host else { return None };
-        Some(Box::new(Draft { id, answer: answer.ok()?, cache: pass.holder.id, sightings, leased }))
+        let (answer, earns_tokens) = {
+            let view = &mut View::new((self.rank, &pass.map), now.wall, &mut host, budget, remote);
+            confine::check_query(view, identity, &caller, query).ok()?;
+            let asker = queries::Reader { identity, caller: &caller, client: 0 };
+            (queries::run(view, &board.pages, &asker, query).ok()?, !view.plan.earns_no_tokens)
+        };
+        let BoardHost { grounds, needs_the_rank: false, .. } = host else { return None };
+        let shown = tokens::shown_by_answer(query, &answer).filter(|_| earns_tokens);
+        let tokens = tokens::signed(&self.key, (identity, None), shown);
+        let mut messages = Vec::with_capacity(1 + usize::from(tokens.is_some()));
+        messages.extend(tokens.map(Message::from));
+        messages.push(ToClient::AnswerWithoutLease { id, answer }.into());
+        Some(Box::new(Draft { messages, cache: pass.holder.id, grounds }))
     }
 
     fn grant(self: Arc<Self>, draft: Box<Draft>) -> Reading {
-        let holders = &self.board.holders;
-        let is_granted = self.pass.lock().as_ref().is_some_and(|pass| {
-            draft.leased.iter().all(|&resource| holders.enter(&pass.holder, holders.scramble(resource)))
+        let (holders, Grounds { leased, new_grants, .. }) = (&self.board.holders, &draft.grounds);
+        let is_granted = self.pass.lock().as_mut().is_some_and(|pass| {
+            pass.account.iter().for_each(|it| it.count_capabilities(leased.len() + new_grants.len()));
+            new_grants.iter().all(|&dir| self.grant_reads(pass, dir))
+                && leased.iter().all(|&resource| holders.enter(&pass.holder, holders.scramble(resource)))
         });
         if is_granted { Reading::next(move || self.confirm(*draft)) } else { Reading::Declined }
     }
 
+    fn grant_reads(&self, pass: &mut Pass, dir: Ino) -> bool {
+        let grant = OwedGrant { session: self.session, cache: pass.holder.id, dir };
+        let is_given = pass.grants_left > 0 && self.board.owed.0.add(grant);
+        if is_given {
+            pass.grants_left -= 1;
+            pass.read_grants.insert(dir);
+        }
+        is_given
+    }
+
     /// A draft that fails leaves its capabilities behind. At worst those are revoked needlessly.
-    fn confirm(&self, Draft { id, answer, cache, sightings, .. }: Draft) -> Reading {
-        if !sightings.into_iter().all(|it| self.board.still_holds(it)) && !Breach::UnconfirmedRead.planted() {
+    fn confirm(&self, Draft { messages, cache, grounds }: Draft) -> Reading {
+        if !grounds.sightings.iter().all(|&it| self.board.still_holds(it))
+            && !Breach::UnconfirmedRead.planted()
+        {
             mark!("reader: a change overtakes its answer");
             return Reading::Declined;
         }
@@ -107,13 +150,17 @@ impl SessionReader {
         }
         mark!("reader: answers a query");
         self.board.count_answer(cache);
-        Reading::Done(Some(ToClient::AnswerWithoutLease { id, answer }.into()))
+        Reading::Done(messages)
     }
 
     fn release(&self, now: Instant, resources: &[Resource]) -> Option<Reading> {
+        // A long list is work, which a limited credential must pay for from its share of the rank's time.
+        if self.identity.is_limited() && resources.len() > MAX_ROWS {
+            return None;
+        }
         let pass = self.pass.lock();
         self.board.holders.release(&pass.as_ref().filter(|pass| now < pass.until)?.holder, resources);
-        Some(Reading::Done(None))
+        Some(Reading::Done(Vec::new()))
     }
 }
 
@@ -122,8 +169,7 @@ struct BoardHost<'a> {
     board: &'a Board,
     now: Instant,
     pass: &'a Pass,
-    sightings: SmallVec<[Sighting; 4]>,
-    leased: SmallVec<[Resource; 4]>,
+    grounds: Grounds,
     /// The last that was read.
     row: Option<Value>,
     /// Whatever the operation returns is then thrown away.
@@ -135,14 +181,29 @@ impl BoardHost<'_> {
         self.needs_the_rank = true;
         Err(Miss::Damaged)
     }
+
+    fn has_read_grant(&mut self, dir: Ino, wants_one: bool) -> bool {
+        let new = &mut self.grounds.new_grants;
+        if self.pass.read_grants.contains(&dir) || new.contains(&dir) {
+            return true;
+        }
+        new.extend(wants_one.then_some(dir));
+        self.needs_the_rank |= new.len() > self.pass.grants_left;
+        wants_one
+    }
 }
 
 impl Host for BoardHost<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
-        let Some((row, sighting)) = Key::decode(key).and_then(|key| self.board.row(&key)) else {
-            return self.give_up();
-        };
-        self.sightings.push(sighting);
+        let goes_on = !self.needs_the_rank && self.grounds.sightings.len() < MAX_ROWS;
+        let Some(key) = Key::decode(key).filter(|_| goes_on) else { return self.give_up() };
+        let resource = key.resource();
+        self.board.prefetch(resource);
+        if let Key::Inode(ino) = key {
+            self.board.prefetch(Resource::counts(ino));
+        }
+        let Some((row, sighting)) = self.board.row(&key, resource) else { return self.give_up() };
+        self.grounds.sightings.push(sighting);
         self.row = row;
         Ok(self.row.as_deref())
     }
@@ -175,17 +236,23 @@ impl Host for BoardHost<'_> {
         Ok(())
     }
 
-    fn lease(&mut self, resource: Resource, scope: Ino, _: Seq, _: bool) -> bool {
-        if self.sightings.iter().any(|sighting| sighting.bars_lease(resource, self.now)) {
-            return false;
-        }
-        self.needs_the_rank |= !self.pass.read_grants.contains(&scope);
-        self.leased.push(resource);
-        true
+    fn lease(&mut self, resource: Resource, scope: Ino, _: Seq, worth_a_grant: bool) -> bool {
+        let is_leased =
+            !self.grounds.sightings.iter().any(|sighting| sighting.bars_lease(resource, self.now))
+                && self.has_read_grant(scope, worth_a_grant);
+        self.grounds.leased.extend(is_leased.then_some(resource));
+        is_leased
     }
 
-    fn would_lease(&mut self, _: Resource, _: Ino) -> bool {
-        false
+    fn would_lease(&mut self, _: Resource, scope: Ino) -> bool {
+        self.has_read_grant(scope, true) && !self.needs_the_rank
+    }
+
+    fn ready_directory(&mut self, dir: Ino) -> Option<WholeDirectory> {
+        let (whole, sighting) = self.board.whole(dir)?;
+        mark!("reader: finds a whole directory ready");
+        self.grounds.sightings.push(sighting);
+        Some(Arc::unwrap_or_clone(whole))
     }
 
     fn vacate(&mut self, _: Ino) -> bool {

@@ -9,7 +9,7 @@ use rankfs_proto::{
     ops::{Answer, Node, Outcome, Query},
     session::ToClient,
     snapshot::SnapshotId,
-    token::Access,
+    token::{Access, ClusterKey},
 };
 
 use crate::context::Context;
@@ -50,14 +50,23 @@ pub fn send<'a>(
     (identity, snapshot): (&Identity, Option<SnapshotId>),
     shown: impl IntoIterator<Item = Shown<'a>>,
 ) {
+    if let Some(tokens) = signed(&cx.key, (identity, snapshot), shown) {
+        cx.send_after(seq, conn, tokens);
+    }
+}
+
+/// None if none is needed.
+pub fn signed<'a>(
+    key: &ClusterKey,
+    (identity, snapshot): (&Identity, Option<SnapshotId>),
+    shown: impl IntoIterator<Item = Shown<'a>>,
+) -> Option<ToClient> {
     if !identity.needs_tokens() {
-        return;
+        return None;
     }
     let files = shown.into_iter().filter(|(_, kind, _)| *kind != Kind::Directory);
-    let key = cx.key.within(snapshot);
+    let key = key.within(snapshot);
     let sign = |(file, _, core)| key.open_token(&identity.name, file, Access::to(core, identity.root_squash));
     let tokens: Vec<_> = files.map(sign).collect();
-    if !tokens.is_empty() {
-        cx.send_after(seq, conn, ToClient::Tokens(tokens));
-    }
+    (!tokens.is_empty()).then_some(ToClient::Tokens(tokens))
 }
