@@ -302,13 +302,15 @@ pub enum ToRank {
         parts: PartsMask,
     },
     Load(crate::load::LoadReport),
+    /// A `Change` that a sync is expected to follow, so that an early reply would be wasted.
+    ChangeBeforeSync(Request),
 }
 
 impl ToRank {
     /// The new change that it asks for.
     pub fn request(&self) -> Option<&Request> {
         match self {
-            ToRank::Change(request) => Some(request),
+            ToRank::Change(request) | ToRank::ChangeBeforeSync(request) => Some(request),
             ToRank::Carrying { request, .. } => Some(request),
             _ => None,
         }

@@ -59,7 +59,9 @@ impl ToRank {
     pub fn check(&self) -> Checked {
         match self {
             ToRank::Hello(hello) => at_most(hello.label.as_bytes(), MAX_LABEL_BYTES, Errno::TooBig),
-            ToRank::Change(request) | ToRank::Replay { request, .. } => request.check(),
+            ToRank::Change(request) | ToRank::ChangeBeforeSync(request) | ToRank::Replay { request, .. } => {
+                request.check()
+            }
             ToRank::Deposit(deposit) => {
                 let own = at_most(&deposit.replies, WINDOW as usize, Errno::TooBig)?;
                 Ok(own + deposit.replies.iter().map(|(request, ..)| request.check()).sum::<Checked>()?)

@@ -43,6 +43,7 @@ pub(super) struct Env {
     /// The same in all of this client's sessions.
     pub secret: u64,
     pub seen: super::seen::Seen,
+    pub sync_habit: super::sync_habit::SyncHabit,
     pub now: Instant,
     /// When timers next fire.
     pub wake: Instant,
@@ -70,6 +71,7 @@ impl Env {
             config,
             secret: rng.random(),
             seen: <_>::default(),
+            sync_habit: <_>::default(),
             now: Instant(0),
             wake: Instant(0),
             rng,

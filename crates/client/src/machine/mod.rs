@@ -14,7 +14,7 @@
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `scans` | fetches directories ahead of a program that goes through many |
-//! | `changes`, `syncs` | changes, from routing to safety |
+//! | `changes`, `syncs`, `sync_habit` | changes, from routing to safety |
 //! | `stop` | fails every call, once an eviction has robbed the client of something |
 //! | `sequences`, `deposits` | keep the client's steps in their order across ranks, even past a dead one |
 //! | `versions` | keeps a change from naming a version of a file that an eviction may yet take back |
@@ -58,6 +58,7 @@ mod shadows;
 mod shares;
 mod spares;
 mod stop;
+mod sync_habit;
 mod syncs;
 mod tokens;
 mod unmapped;
@@ -221,6 +222,7 @@ impl ClientMachine {
             Call::Close { .. } => unreachable!("it goes to no rank"),
             Call::Read { caller, read } => self.start_read(ticket, caller, read),
             Call::Change { caller, change, session } => {
+                self.env.sync_habit.note_change();
                 let (named, serial) = (self.named_by(&change), self.env.next_serial());
                 self.place(Order {
                     ticket,

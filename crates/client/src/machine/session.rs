@@ -306,7 +306,7 @@ impl Session {
             let is_lock = message.request().is_some_and(|it| matches!(it.change, Change::Lock { .. }));
             self.link.on_change(is_lock, env);
             message.request().inspect(|request| self.meter.count_change(&request.caller, env));
-            self.link.send(message, env);
+            self.link.send(env.sync_habit.mark(message), env);
             env.stats.requests_sent += 1;
         }
     }

@@ -59,6 +59,7 @@ impl Sync {
 
 impl ClientMachine {
     pub(super) fn start_sync(&mut self, ticket: Ticket, caller: &Caller, of: Option<Handle>) {
+        self.env.sync_habit.note_sync();
         let (target, serial) = (self.target(of), self.env.next_serial());
         let mut sync = Sync { ticket, is_ordered: caller.is_ordered(), target, serial, awaited: Vec::new() };
         sync.awaited = self.awaited_by(&sync);

@@ -89,6 +89,7 @@ impl Rank {
         let has_its_range = self.sessions.range_journaled(no, id) <= self.cx.db.durable();
         let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
         let late = late.or((!has_its_range).then_some(Late::NoIntent));
+        let late = late.or_else(|| self.sessions.expects_sync_after(no, id).then_some(Late::ByKind));
         let early = conn.is_some() && late.is_none();
         if let Some(late) = late {
             self.count_late(late);

@@ -154,6 +154,10 @@ impl Rank {
                     sessions.accept_query(cx, (no, conn), id, caller, (query, snapshot), charge)?;
                 }
             }
+            ToRank::ChangeBeforeSync(request) => {
+                sessions.expect_sync_after(no, request.id);
+                self.client_message(no, conn, ToRank::Change(request), bytes)?;
+            }
             ToRank::Change(request) => {
                 if let Some(charge) = sessions.charge_or_defer(
                     cx,

@@ -221,6 +221,14 @@ impl Sessions {
         issued.filter(|(first, _)| *first <= id).map(|&(_, seq)| seq).max().unwrap_or(0)
     }
 
+    pub fn expect_sync_after(&mut self, no: SessionNo, id: RequestId) {
+        self.sessions.entry(no).and_modify(|session| session.before_sync = Some(id));
+    }
+
+    pub fn expects_sync_after(&self, no: SessionNo, id: RequestId) -> bool {
+        self.sessions.get(&no).is_some_and(|session| session.before_sync == Some(id))
+    }
+
     pub fn replied_early(&mut self, no: SessionNo, seq: Seq) {
         self.sessions.entry(no).and_modify(|session| session.last_early = seq);
     }

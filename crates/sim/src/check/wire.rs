@@ -157,7 +157,9 @@ impl Watcher for Wiretap {
     fn arrived(&mut self, time: Instant, route: Route, message: &Message) {
         self.note_signs_of_life(time, route, message);
         match message {
-            Message::ToRank(ToRank::Change(_)) => self.cue(CueKind::ChangeArrives, route),
+            Message::ToRank(ToRank::Change(_) | ToRank::ChangeBeforeSync(_)) => {
+                self.cue(CueKind::ChangeArrives, route)
+            }
             Message::ToRank(ToRank::Replay { .. }) => self.cue(CueKind::ReplayArrives, route),
             Message::ToWitness(ToWitness::Keep { records: Some(_), .. }) => {
                 self.cue(CueKind::RecordsArrive, route)

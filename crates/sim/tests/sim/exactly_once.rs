@@ -1,7 +1,8 @@
 //! Retries, early replies and replays.
 
+use rankfs_client::machine::Call;
 use rankfs_proto::{
-    Errno, Kind,
+    Caller, Errno, Kind,
     ops::{Change, Outcome},
 };
 use rankfs_sim::{
@@ -231,5 +232,29 @@ fn a_full_window_of_early_replies_is_replayed_across_the_end_of_an_inode_range()
     scene.run_for(millis(100));
     assert!(scene.history.records[calls[500]].was_early());
     scene.fail_over(0);
+    scene.end();
+}
+
+#[test]
+fn a_client_that_syncs_after_every_change_gets_early_replies_again_once_it_stops() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.own_dir(A, 0);
+    let early_replies = |scene: &mut Scene| {
+        scene.run_for(millis(400));
+        scene.status().ranks[0].status.as_ref().expect("it serves").counters.early_replies_total
+    };
+    let change_and_sync = |scene: &mut Scene, numbers: std::ops::Range<u32>| {
+        for number in numbers {
+            scene.by(A).change(create(dir, &number.to_string()));
+            let sync = scene.submit(A, Call::Sync { caller: Caller::root(), of: None });
+            scene.answer(sync).unwrap();
+        }
+    };
+    change_and_sync(&mut scene, 0..16);
+    let before = early_replies(&mut scene);
+    change_and_sync(&mut scene, 16..32);
+    assert_eq!(early_replies(&mut scene), before);
+    scene.by(A).change(create(dir, "the wrong guess"));
+    scene.early(A, create(dir, "the next"));
     scene.end();
 }
