@@ -203,6 +203,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 267 [Storms at full size, and a bound on the ledger](267-storms-and-the-ledgers-bound.md)
 - 268 [Serving names before every hello is in](268-serving-names-before-the-hellos.md)
 - 255 [Where a tree's time goes](255-where-a-trees-time-goes.md)
+- 260 [Readers for every credential, new directories and environments](260-readers-for-everybody.md)
+- 261 [The roofline of a request, and prefetching](261-the-roofline-of-a-request.md)
+- 262 [No early reply before a sync](262-no-early-reply-before-a-sync.md)
 - 290 [Containers](290-containers.md)
 
 ## Bugs

@@ -1,0 +1,50 @@
+# 260. Readers for every credential, new directories and environments
+
+**The problem.** [Readers](226-readers.md) served a benchmark, and little else. Real nodes have limited credentials. A start of an environment asks for directories, sealed pages and layouts.
+And a sample of `kestrel`'s messages showed that half its requests are a visit to a directory that is new to the client, which needs a read grant and so went to the rank.
+
+| For each 100 requests of `kestrel`, on RADOS, at 8 a second from each client | |
+|---|---|
+| Look-ups on the way to an input, or of one | 53 |
+| Other queries | 32 |
+| Renewals, each with an answer | 6.4 |
+| Revokes, and their answers | 5.7, 4.7 |
+| Between ranks, and with witnesses | 3.7, 2.1 |
+
+## What was chosen
+| Need | Chosen | Not built |
+|---|---|---|
+| The rows of a path, for confinement | The rank notes each key that a query reads, and posts those. So any plain query works with no list of its own | A verdict for each directory in the pass, which every rename above would have to find |
+| A whole directory | The last answer is posted under the resource that leases it, so it is withdrawn just when clients lose it | Scans over the board: two rows and two confirmations for each file |
+| Sealed pages | Readers share the rank's ready pages, which never change | |
+| A grant in a new directory | A reader gives it to a roaming session, and the rank journals it later | Answering with no capability. Each `stat` walks its path again, so a visit would take nine requests and not five |
+| A limited credential's share | Its reader sees four messages of a packet, reads 256 rows at most, and counts its capabilities | |
+| A popular directory's lock | A session remembers five capabilities that it is known to hold | |
+
+Pages of a large or changing directory, errors, snapshots and rows over 32 KiB stay with the rank. Readers now begin at 5,000 queries a second, since they cost no more than the rank does.
+
+## Bulk queries take turns
+The rank gave sealed pages only one share of its time. But the threads for connections serve sockets in order, so a bystander waited there behind thousands of others.
+A connection that asks only for sealed pages or layouts now waits in a line of its thread's, of which four are served between two looks at all sockets. Another job on the same node waits with it.
+
+## Figures
+One run each, on the local store and three cores of a machine with a load of 100 to 140. [Journal 261](261-the-roofline-of-a-request.md) has the method of the first table.
+
+| `kestrel --ranks 2 --clients 1500`, µs a request | Holders | Of that, in the rank's turns |
+|---|---|---|
+| Readers answer nothing | 88 | 45 |
+| They give no grants | 92 | 41 |
+| All of this | 84 | 39 |
+
+Those clients got half of Kestrel's rate, at which fewer of them roam.
+
+| Reads of 16 clients of `pipeline`, beside `imports --seal --clients 3000`, with the servers on one core | p50, ms | p99 | p99 alone |
+|---|---|---|---|
+| Before | 2,228 | 2,966 | 8 |
+| With readers and turns for bulk | 5.8 | 261 | 13 |
+
+So the goal, that the p99 at most doubles, **is missed.** Probably the rest is the crowd's handshakes and its first look-ups, which do not take turns.
+
+## Checks
+A debug build compares each posted directory with the database too. `UnjournaledGrants` is noticed by a script.
+The simulator's hostile seeds found one mistake: a reader outlives its session in the driver, and kept the credential's account charged. The account is now in the pass.
