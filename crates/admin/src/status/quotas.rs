@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use indicatif::{HumanBytes, HumanCount};
 use rankfs_proto::{
     control::ClusterStatus,
-    quota::{CountStage, Quota, QuotaStatus, TreeId},
+    quota::{CountStage, Owner, Quota, QuotaStatus, TreeId},
 };
 
 use crate::output::{or_dash, table};
@@ -22,14 +22,14 @@ pub(super) fn nearly_full(status: &ClusterStatus) -> String {
             format!(
                 "quotas: {full} full and {} nearly full\n{}",
                 count - full,
-                as_table(fullest, &BTreeSet::new())
+                as_table(fullest, &BTreeSet::new(), |owner| owner.to_string())
             )
         }
         _ => String::new(),
     }
 }
 
-pub fn as_table(quotas: &[Quota], deleted: &BTreeSet<TreeId>) -> String {
+pub fn as_table(quotas: &[Quota], deleted: &BTreeSet<TreeId>, name_of: fn(Owner) -> String) -> String {
     let rows = quotas.iter().map(|quota @ Quota { account, tree, used, limits }| {
         let note = match tree.stage {
             _ if deleted.contains(&account.tree) => "its directory is deleted",
@@ -39,7 +39,7 @@ pub fn as_table(quotas: &[Quota], deleted: &BTreeSet<TreeId>) -> String {
         };
         [
             tree.path.escape_debug().to_string(),
-            account.owner.to_string(),
+            name_of(account.owner),
             HumanBytes(used.bytes).to_string(),
             or_dash(limits.and_then(|it| it.bytes).map(HumanBytes)),
             HumanCount(used.files).to_string(),

@@ -58,7 +58,10 @@ impl View<'_> {
         } else {
             mark!("quota: charges a file that has several names");
             let state = |tree| self.host.tree_state(tree);
-            let stays = |&tree: &TreeId| to.contains(tree) || !from.contains(tree);
+            // A count may have passed its other names, and this one may be gone before the count comes to it again.
+            let stays = |&tree: &TreeId| {
+                to.contains(tree) || !from.contains(tree) || state(tree) == TreeState::Counting
+            };
             let enters = |&tree: &TreeId| !from.contains(tree) || state(tree) == TreeState::Counting;
             let all = old.ids().filter(stays).chain(to.ids().filter(enters));
             Trees::new(all.filter(|&tree| state(tree) != TreeState::Ended), None)

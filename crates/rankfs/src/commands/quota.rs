@@ -227,6 +227,10 @@ fn print(
     } else if all.is_empty() {
         say("no quotas")
     } else {
-        say(as_table(&all, deleted))
+        say(as_table(&all, deleted, |owner| match owner {
+            Owner::Anyone => owner.to_string(),
+            Owner::User(uid) => format!("user {}", values::user_name(uid)),
+            Owner::Group(gid) => format!("group {}", values::group_name(gid)),
+        }))
     }
 }

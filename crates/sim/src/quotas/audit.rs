@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rankfs_client::machine::Call;
+use rankfs_client::machine::{Call, Read, Value};
 use rankfs_proto::{
     Core, Handle, Ino, Kind,
     ops::Change,
@@ -20,6 +20,7 @@ use crate::{
         history::ClientId,
     },
     cluster::Cluster,
+    dice::seconds,
     promise,
     sealing::audit::list,
 };
@@ -32,6 +33,14 @@ pub fn conclude(cluster: &mut Cluster, kill_all: bool) {
         _ => None,
     });
     let linked = linked.collect();
+    // Nobody waits for the count that follows a removal, and it may yet charge a file that has several names.
+    eventually(cluster, |cluster| match cluster.by(auditor).read(Read::Usage) {
+        Ok(Value::Usage(usage)) if !usage.exporting && usage.silent_ranks == 0 => {
+            check_rows(cluster, auditor)
+        }
+        usage => Err(format!("the ranks never come to rest: {usage:?}")),
+    });
+    cluster.run_for(seconds(5));
     compare(cluster, auditor, &linked);
     for whole in reported(cluster, auditor, None).iter().filter(|it| it.account.owner == Owner::Anyone) {
         Administrator::new(whole.tree.top, Owner::Anyone, QuotaLimits::default()).set(cluster, auditor);
@@ -85,7 +94,6 @@ fn walk(
     auditor: ClientId,
     tops: &BTreeMap<Ino, TreeId>,
 ) -> BTreeMap<Ino, (Core, BTreeSet<TreeId>)> {
-    use rankfs_client::machine::{Read, Value};
     let root = cluster.by(auditor).read(Read::GetAttr { node: Handle::ROOT });
     let Ok(Value::Attr(root)) = root else { panic!("broken promise: the root is {root:?}") };
     let (mut found, mut unread) = (BTreeMap::new(), vec![(root, BTreeSet::new())]);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     Handle, Instant, Kind, Name,
     content::{Data, Extent},
-    ops::{Change, Outcome, RenameMode, SetAttr, Write},
+    ops::{Change, NewNode, Outcome, RenameMode, SetAttr, Write},
     quota::{Owner, QuotaLimits},
 };
 
@@ -121,11 +121,19 @@ impl Users {
             (dice.pick(&self.files), if dice.chance(0.3) { dir } else { dice.one_of(&self.dirs) });
         let [name, to_name] = [(); 2].map(|()| Name::new(dice.one_of(&NAMES)));
         Some(match dice.below(20) {
+            0 if dice.chance(0.3) => {
+                Change::Make { dir, name: Name::default(), node: NewNode::unnamed(0o600) }
+            }
             0..4 => make(dir, &*name, dice.one_of(&[Kind::File, Kind::File, Kind::Directory])),
             4..6 => Change::unlink(dir, name),
             6 => Change::rmdir(dir, name),
             7..12 => {
-                let mode = dice.one_of(&[RenameMode::Replace, RenameMode::Replace, RenameMode::Exchange]);
+                let mode = dice.one_of(&[
+                    RenameMode::Replace,
+                    RenameMode::Replace,
+                    RenameMode::Exchange,
+                    RenameMode::Whiteout,
+                ]);
                 Change::rename((dir, name), (to_dir, to_name), mode)
             }
             // The audit is strictest about files that have never had a second name, so a third of them never get one.

@@ -154,6 +154,33 @@ fn a_tree_is_called_counted_only_when_all_ranks_are_done() {
 }
 
 #[test]
+fn a_file_stays_charged_when_a_second_name_is_moved_ahead_of_the_count_and_removed() {
+    let mut scene = Scene::new(1, 0);
+    let top = scene.dirs[0];
+    let middle = scene.by(C).make(top, "middle", Kind::Directory);
+    let late = scene.by(C).make(middle, "late", Kind::Directory);
+    let file = scene.by(C).make(top, "file", Kind::File);
+    scene.by(C).change(link(file, top, "second"));
+    // The count must outwait this client's cache before it can enter that directory.
+    for _ in 0..3 {
+        scene.run_for(millis(200));
+        scene.by(B).lookup(late, "absent");
+    }
+    scene.cut_off(B);
+    let mut administrator = Administrator::new(top, Owner::Anyone, files(100));
+    administrator.begin_setting();
+    while scene.by(C).lookup(top, "file").unwrap().core.trees.is_empty() {
+        administrator.poll(&mut scene, |_| Some(C));
+    }
+    scene.by(C).change(rename((top, "second"), (late, "second")));
+    scene.by(C).change(unlink(late, "second"));
+    assert!(scene.by(C).lookup(middle, "late").unwrap().core.trees.is_empty(), "the count was too quick");
+    let tree = administrator.set(&mut scene, C);
+    assert_eq!(audit::reported(&mut scene, C, Some(tree))[0].used.files, 4);
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
 fn nothing_escapes_a_count_by_moving_behind_it() {
     for moment in 0..60 {
         let mut scene = Scene::with(Shape { limits: Limits::tiny(), ..Shape::new(2, 0) }, moment);
