@@ -207,6 +207,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 261 [The roofline of a request, and prefetching](261-the-roofline-of-a-request.md)
 - 262 [No early reply before a sync](262-no-early-reply-before-a-sync.md)
 - 275 [Quotas](275-quotas.md)
+- 280 [Scanning the tables for `du`, `find` and `check`](280-scanning-the-tables.md)
+- 281 [Removing what a scan has found](281-removing-what-a-scan-has-found.md)
+- 282 [Whose the load is, and limits on it](282-whose-load-and-limits.md)
 - 290 [Containers](290-containers.md)
 
 ## Bugs
