@@ -8,7 +8,7 @@ use rankfs_store::{SharedStore, StoreError};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// No client's Ceph key may write to this name.
-const OBJECT: &str = "revoked-credentials";
+pub(crate) const OBJECT: &str = "revoked-credentials";
 const TRIES: u32 = 32;
 
 /// Adds these to the list, and returns all of it.
@@ -34,6 +34,16 @@ pub async fn remember(data: &SharedStore, names: impl Iterator<Item = String>) -
         last_error = written.await.err().unwrap_or(last_error);
     }
     Err(last_error).context(format!("cannot write `{OBJECT}` in the data pool"))
+}
+
+/// In words. It fails if the pool does.
+pub(crate) async fn find_damage(data: &SharedStore) -> Result<Option<String>> {
+    let is_damaged = match data.load(OBJECT).await {
+        Err(StoreError::Missing) => false,
+        Err(StoreError::Damaged(_)) => true,
+        loaded => decode(&loaded.context("cannot read the data pool")?.0).is_err(),
+    };
+    Ok(is_damaged.then(|| format!("the object `{OBJECT}` in the data pool is damaged")))
 }
 
 fn decode(bytes: &[u8]) -> Result<BTreeSet<String>> {

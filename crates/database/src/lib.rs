@@ -25,6 +25,7 @@ mod memory;
 mod objects;
 mod pack;
 mod rows;
+pub mod salvage;
 mod snapshot;
 mod table;
 mod tuning;

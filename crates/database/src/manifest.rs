@@ -1,5 +1,7 @@
 //! The one mutable object, from which all others of a rank are found. Only its holder's epoch can change it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::future::join;
 use rankfs_proto::{Epoch, mark};
@@ -43,12 +45,23 @@ pub struct Checkpoint {
     pub ledger: StoredLedger,
 }
 
+/// The bytes of the manifest, or of a spare, with these contents.
+pub fn wrap(objects: &Objects, object: Object, contents: &impl Serialize) -> Bytes {
+    let (mut body, mut bytes) = (Vec::new(), Vec::new());
+    format::put(&mut body, contents);
+    Place { object: &objects.name(object), offset: 0 }.wrap(&[&body], &mut bytes);
+    bytes.into()
+}
+
 impl Manifest {
     pub fn encode(&self, objects: &Objects) -> Bytes {
-        let (mut body, mut bytes) = (Vec::new(), Vec::new());
-        format::put(&mut body, self);
-        Place { object: &objects.name(Object::Manifest), offset: 0 }.wrap(&[&body], &mut bytes);
-        bytes.into()
+        wrap(objects, Object::Manifest, self)
+    }
+
+    /// The present's and the snapshots'. A compaction may have trimmed one since, so the oldest snapshot's entry counts.
+    pub fn all_tables(&self) -> BTreeMap<TableId, &StoredTable> {
+        let of_snapshots = self.snapshots.all.values().rev().flat_map(|snapshot| &snapshot.tables);
+        self.tables.iter().chain(of_snapshots).map(|table| (table.id, table)).collect()
     }
 
     /// Checks a journal that was read after this manifest, and has `volume` at its end in the segment `last`.
@@ -95,7 +108,14 @@ impl Manifest {
             other => other?,
         };
         let place = Place { object: &objects.name(Object::Manifest), offset: 0 };
-        let manifest: Manifest = place.decode(&bytes, |mut body| format::take(&mut body))?;
+        let (manifest, is_held): (Manifest, _) =
+            place.decode(&bytes, |mut body| Ok((format::take(&mut body)?, !body.is_empty())))?;
+        if is_held {
+            return Err(Failure::Damaged(format!(
+                "rank {} is being repaired. If that was interrupted, run `rankfs repair --yes` again",
+                objects.rank
+            )));
+        }
         // A copy that is put over the object leaves its position as it was. One that is put in the place of a deleted
         // object has its length for a position, which shows nothing.
         if guard.position != bytes.len() as u64 {

@@ -37,6 +37,8 @@ impl Id {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Object {
     Manifest,
+    /// A copy of the manifest, by its writer's epoch and its version. Only a repair reads it.
+    SpareManifest(Id),
     /// Exists once the rank has been formatted, so that a lost manifest is not taken for a new rank.
     Formatted,
     /// Empty. Only its epoch matters.
@@ -49,6 +51,8 @@ pub enum Object {
     Table(Id, u32),
     /// The keys in that object of a table. It comes and goes with that, and no manifest names it.
     Keys(Id, u32),
+    /// Empty. The table that begins with this object is damaged, and an administrator has left it so in snapshots.
+    GivenUp(Id, u32),
     Ledger(Id, u32),
     /// The only kind that lies in the data pool.
     Pack(PackId),
@@ -67,6 +71,8 @@ impl Object {
         let prefix = prefix(rank);
         match self {
             Object::Manifest => format!("{prefix}manifest"),
+            Object::SpareManifest(id) => format!("{prefix}spare.{:08}.{:08}", id.epoch, id.number),
+            Object::GivenUp(id, part) => format!("{prefix}given-up.{:08}.{:08}.{part}", id.epoch, id.number),
             Object::Formatted => format!("{prefix}formatted"),
             Object::Fence(number) => format!("{prefix}fence.{number}"),
             Object::Bookmark(generation) => format!("{prefix}bookmark.{generation}"),
@@ -108,6 +114,8 @@ impl Objects {
         let id = Id { epoch: fields.get(1)?.parse().ok()?, number: fields.get(2)?.parse().ok()? };
         match (fields[0], &fields[3..]) {
             ("journal", []) => Some(Object::Segment(id)),
+            ("spare", []) => Some(Object::SpareManifest(id)),
+            ("given-up", [part]) => Some(Object::GivenUp(id, part.parse().ok()?)),
             ("table", [part]) => Some(Object::Table(id, part.parse().ok()?)),
             ("keys", [part]) => Some(Object::Keys(id, part.parse().ok()?)),
             ("ledger", [part]) => Some(Object::Ledger(id, part.parse().ok()?)),

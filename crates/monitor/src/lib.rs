@@ -17,6 +17,7 @@ mod placement;
 mod plan;
 mod quorum;
 mod record;
+pub mod repair;
 mod requests;
 mod second_copy;
 mod status;

@@ -14,7 +14,7 @@ use rankfs_store::{Guard, SharedStore, StoreError};
 use crate::{map_store::FIRST_EPOCH, record::Record};
 
 pub const OBJECT: &str = "map-copy";
-const SEQUELS: &str = "map-after.";
+pub const SEQUELS: &str = "map-after.";
 
 /// None if it is missing or damaged, since the first copy then makes it anew.
 pub async fn load(store: &SharedStore) -> Result<Option<Record>, StoreError> {

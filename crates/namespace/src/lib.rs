@@ -15,6 +15,7 @@
 //! | [`changes`], [`queries`], [`atime`] | the operations that clients ask for |
 //! | [`maintenance`], [`import`] | the steps of migration, purging, draining and bulk loading |
 //! | [`audit`] | the rules that stored rows must keep |
+//! | [`mend`] | making them keep those again after a loss |
 
 pub mod access;
 pub mod atime;
@@ -23,6 +24,7 @@ mod budget;
 pub mod changes;
 pub mod import;
 pub mod maintenance;
+pub mod mend;
 pub mod queries;
 pub mod rows;
 mod stop;

@@ -11,6 +11,8 @@ pub enum Manage {
     Blocked,
     /// Takes up again the background tasks that were set aside. `status` shows when that is done.
     Resume,
+    /// Has the holder try damaged tables again, and write a checkpoint, which replaces its journal and ledger.
+    Refresh,
     /// The first step of an eviction, for every rank: once this is answered, the client can change nothing here until it
     /// has heard of its eviction. It keeps its locks for now. The answer lists its sessions, and is never empty.
     CutOff {

@@ -62,7 +62,7 @@ pub use deposits::{
     Deposits,
     document::{
         Deposited, Document as DepositsDocument, discard as discard_deposits,
-        find_damage as find_damaged_deposits,
+        find_damage as find_damaged_deposits, object_of as deposits_object, replace as replace_deposits,
     },
 };
 pub use ledger::{Edit, Ledger, QuotaEdit, number_base};

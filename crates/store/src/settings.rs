@@ -9,19 +9,19 @@ use std::{
 
 /// Whole or not at all, even through a loss of power.
 pub fn replace_file(path: &Path, text: &str) -> io::Result<()> {
-    replace(path, text, 0o666)
+    replace(path, text.as_bytes(), 0o666)
 }
 
 /// The same for a key. Its folder may be closed too, but a copy of the file leaves that behind.
-pub fn replace_secret(path: &Path, text: &str) -> io::Result<()> {
-    replace(path, text, 0o600)
+pub fn replace_secret(path: &Path, bytes: &(impl AsRef<[u8]> + ?Sized)) -> io::Result<()> {
+    replace(path, bytes.as_ref(), 0o600)
 }
 
-fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     let mut draft = path.as_os_str().to_owned();
     draft.push(".draft");
     let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(bytes)?;
     file.sync_all()?;
     fs::rename(draft, path)
 }

@@ -4,6 +4,7 @@
 //! pool. Neither a backup nor a restore gives anything up before it has read and verified all that is to replace it.
 
 mod claims;
+mod copies;
 mod folder;
 mod index;
 mod restore;
@@ -32,6 +33,7 @@ use rankfs_rank::Ledger;
 use rankfs_store::Pools;
 use tokio::task::spawn_blocking;
 
+pub(crate) use self::copies::Copies;
 pub use self::{
     claims::without_abandoned_restores,
     index::Index as BackupIndex,
@@ -183,7 +185,7 @@ fn copy_out(
 }
 
 /// Gives each thread an equal share of the items, and returns the results in their order.
-fn in_parallel<T: Sync, R: Send>(
+pub(crate) fn in_parallel<T: Sync, R: Send>(
     doing: &'static str,
     items: &[T],
     work: impl Fn(&T) -> Result<R> + Sync,

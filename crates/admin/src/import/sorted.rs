@@ -3,23 +3,15 @@
 //! Sorted by path, a directory comes just before all that is in it, so one stack finds every parent. Sorted by
 //! source inode, the names of a hard link come together. Sorted by key, the rows are ready to be stored.
 
-use std::{borrow::Cow, convert::Infallible};
-
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rankfs_proto::{Kind, Name, content::MAX_FILE_BYTES, ops::MAX_SYMLINK_BYTES};
-use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     listing::Found,
     rows::{Attributes, Member, Row, Sink, Site, Tree},
 };
-use crate::output::progress;
-
-/// For each of the three sorts.
-const SORT_MEMORY: usize = 128 << 20;
-const NO_ROOM: &str =
-    "cannot write temporary files: point TMPDIR at a folder with 500 bytes free for each entry";
+use crate::{external_sort::ExternalSort, output::progress};
 
 pub struct Sorted {
     by_path: ExternalSort,
@@ -167,45 +159,5 @@ impl Numbering<'_> {
         self.close_down_to(0)?;
         std::mem::replace(&mut self.links, ExternalSort::new()).drain(|_, names| self.file(names))?;
         Ok((self.rows, self.next))
-    }
-}
-
-/// Takes records in any order, and gives them back by key.
-struct ExternalSort(grenad::Sorter<Together>);
-
-impl ExternalSort {
-    fn new() -> ExternalSort {
-        let mut builder = grenad::Sorter::builder(Together);
-        builder.dump_threshold(SORT_MEMORY).max_nb_chunks(500);
-        ExternalSort(builder.build())
-    }
-
-    fn put(&mut self, key: &[u8], record: &impl Serialize) -> Result<()> {
-        self.0.insert(key, postcard::to_stdvec(record)?).context(NO_ROOM)
-    }
-
-    /// Visits each key once, with all its records.
-    fn drain<T: DeserializeOwned>(self, mut visit: impl FnMut(&[u8], Vec<T>) -> Result<()>) -> Result<()> {
-        let mut groups = self.0.into_stream_merger_iter().context(NO_ROOM)?;
-        while let Some((key, mut rest)) = groups.next()? {
-            let mut records = Vec::new();
-            while !rest.is_empty() {
-                let record;
-                (record, rest) = postcard::take_from_bytes(rest)?;
-                records.push(record);
-            }
-            visit(key, records)?;
-        }
-        Ok(())
-    }
-}
-
-struct Together;
-
-impl grenad::MergeFunction for Together {
-    type Error = Infallible;
-
-    fn merge<'a>(&self, _: &[u8], records: &[Cow<'a, [u8]>]) -> Result<Cow<'a, [u8]>, Infallible> {
-        Ok(records.concat().into())
     }
 }

@@ -86,7 +86,10 @@ impl<L: Ledger> Database<L> {
     }
 
     fn needs(&self, object: Object) -> bool {
-        let object = if let Object::Keys(id, part) = object { Object::Table(id, part) } else { object };
+        let object = match object {
+            Object::Keys(id, part) | Object::GivenUp(id, part) => Object::Table(id, part),
+            other => other,
+        };
         self.is_in_use(object) || self.publisher.may_still_name(object)
     }
 
@@ -106,7 +109,8 @@ impl<L: Ledger> Database<L> {
             | Object::Pack(_) => true,
             Object::Marker(pack) => is_unfinished(pack.writer),
             Object::Segment(id) => self.journal.needs(id),
-            Object::Table(id, part) | Object::Keys(id, part) => {
+            Object::SpareManifest(id) => id >= self.publisher.spare,
+            Object::Table(id, part) | Object::Keys(id, part) | Object::GivenUp(id, part) => {
                 is_unfinished(id) || self.rows.tables.use_object(id, part)
             }
             Object::Ledger(id, _) => is_unfinished(id) || self.checkpoints.latest.ledger.id == id,

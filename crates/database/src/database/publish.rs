@@ -1,18 +1,29 @@
 //! Writes the manifest after the layers have changed. What it drops becomes garbage only once it is stored.
+//!
+//! Nothing else says which tables count, or in which order. So each manifest that names other objects than the last is
+//! followed by a **spare**, before anything is deleted.
 
 use bytes::Bytes;
 use rankfs_proto::{Instant, machine::Job, snapshot::SnapshotId};
-use rankfs_store::Guard;
+use rankfs_store::{Guard, StoreError};
 
 use super::{Database, Finished};
 use crate::{
-    Ledger, Seq, failure::Fallible, journal::Position, manifest::Manifest, objects::Object, work::Jobs,
+    Failure, Ledger, Seq,
+    failure::Fallible,
+    format::envelope::{HEADER_BYTES, Place},
+    journal::Position,
+    manifest::Manifest,
+    objects::{Id, Object, Objects},
+    work::Jobs,
 };
 
 pub struct Publisher {
     guard: Guard,
     /// Of the stored manifest.
     pub version: u64,
+    /// The last that this holder has written.
+    pub spare: Id,
     changed: bool,
     /// No longer in use, though the stored manifest may name them.
     dropped: Vec<Object>,
@@ -30,6 +41,7 @@ struct Swap {
     version: u64,
     /// It names other layers, or another checkpoint, than the stored one.
     has_changes: bool,
+    spare: Option<Id>,
     volume: u64,
     newest_snapshot: SnapshotId,
     dropped: Vec<Object>,
@@ -41,6 +53,7 @@ impl Publisher {
         Publisher {
             guard,
             version,
+            spare: Id::default(),
             changed: false,
             dropped: Vec::new(),
             cache_changed: false,
@@ -100,7 +113,11 @@ impl<L: Ledger> Database<L> {
             }
             .encode(&self.objects);
             let dropped = std::mem::take(&mut publisher.dropped);
+            // A predecessor may have left none. A handover does not wait for that.
+            let needs_spare =
+                publisher.changed || (publisher.spare == Id::default() && self.handover.is_none());
             publisher.swap = Some(Swap {
+                spare: needs_spare.then_some(Id { epoch: publisher.guard.epoch, number: version }),
                 bytes,
                 version,
                 has_changes: publisher.changed,
@@ -115,10 +132,7 @@ impl<L: Ledger> Database<L> {
         if let Some(swap) = publisher.swap.as_mut().filter(|swap| !swap.running) {
             swap.running = true;
             let (objects, guard, bytes) = (self.objects.clone(), publisher.guard, swap.bytes.clone());
-            jobs.run(
-                Job::light(async move { objects.swap(Object::Manifest, guard, bytes).await }),
-                Finished::Manifest,
-            );
+            jobs.run(Job::light(store(objects, guard, bytes, swap.spare)), Finished::Manifest);
         }
     }
 
@@ -135,8 +149,22 @@ impl<L: Ledger> Database<L> {
                 other => self.garbage.doom(std::iter::once(other)),
             }
         }
+        let replaced = swap.spare.map(|spare| std::mem::replace(&mut self.publisher.spare, spare));
+        self.garbage.doom(replaced.filter(|id| *id != Id::default()).map(Object::SpareManifest).into_iter());
         self.publisher.guard.position += 1;
         self.publisher.swap = None;
         Ok(())
+    }
+}
+
+async fn store(objects: Objects, guard: Guard, manifest: Bytes, spare: Option<Id>) -> Fallible<()> {
+    objects.swap(Object::Manifest, guard, manifest.clone()).await?;
+    let Some(spare) = spare.map(Object::SpareManifest) else { return Ok(()) };
+    let mut bytes = Vec::new();
+    Place { object: &objects.name(spare), offset: 0 }.wrap(&[&manifest[HEADER_BYTES..]], &mut bytes);
+    match objects.ensure(spare, guard.epoch, bytes.into()).await {
+        // Only the deletions that wait for this can make room.
+        Err(Failure::Store(StoreError::Full)) => Ok(()),
+        other => other,
     }
 }

@@ -46,6 +46,14 @@ impl Scrub {
 }
 
 impl<L: Ledger> Database<L> {
+    /// For when objects have been put back, or the stored journal or ledger is damaged. It tries the tables again, and
+    /// writes all that it has in memory to a checkpoint.
+    pub fn refresh(&mut self) {
+        self.rows.fetcher.damage.retain(|_| false);
+        self.snapshots.forget_damage_now();
+        self.checkpoints.due_at = Instant(0);
+    }
+
     pub(super) fn scrub(&mut self, now: Instant, jobs: &mut Jobs<L>) {
         let (tables, damage) = (&self.rows.tables, &mut self.rows.fetcher.damage);
         damage.retain(|table| tables.find(table).is_some());

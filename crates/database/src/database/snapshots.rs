@@ -135,8 +135,12 @@ impl SnapshotKeeper {
     pub fn forget_damage(&mut self, now: Instant, every: Duration) {
         if now >= self.forget_damage_at {
             self.forget_damage_at = now + every;
-            self.open.values_mut().for_each(|rows| rows.fetcher.damage.retain(|_| false));
+            self.forget_damage_now();
         }
+    }
+
+    pub fn forget_damage_now(&mut self) {
+        self.open.values_mut().for_each(|rows| rows.fetcher.damage.retain(|_| false));
     }
 
     pub fn fetched(&mut self, id: SnapshotId, fetched: Fetched) -> Fallible<()> {

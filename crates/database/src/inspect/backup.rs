@@ -12,7 +12,7 @@ use super::Inspector;
 use crate::{
     Failure, Ledger,
     journal::Position,
-    manifest::Manifest,
+    manifest::{Manifest, wrap},
     objects::{Id, Object, Objects, PREFIX},
 };
 
@@ -85,9 +85,11 @@ impl RankImage {
         let start = Position { segment, offset: 0, ..self.manifest.checkpoint.position };
         (self.manifest.checkpoint.position, self.manifest.reached) = (start, start);
         let manifest = self.manifest.encode(&objects);
+        let spare = Object::SpareManifest(Id { epoch, number: self.manifest.version });
         for (object, bytes) in [
             (Object::Segment(segment), Bytes::new()),
             (Object::Manifest, manifest),
+            (spare, wrap(&objects, spare, &self.manifest)),
             (Object::Formatted, Bytes::new()),
         ] {
             create_exactly(&objects.store, &objects.name(object), epoch, bytes)

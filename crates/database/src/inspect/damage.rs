@@ -3,8 +3,6 @@
 //! A running holder deletes objects all the time, but only after it has stored a manifest without them. So a finding
 //! counts only if a manifest that is read afterwards still needs the object.
 
-use std::collections::BTreeMap;
-
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::SharedStore;
 
@@ -13,7 +11,8 @@ use crate::{
     Failure, Ledger,
     failure::Fallible,
     manifest::Manifest,
-    table::{Findings, StoredTable, TableId},
+    salvage::is_given_up,
+    table::{Findings, TableId},
 };
 
 /// A holder that overtakes the reading of its journal this often has no more need of what was being read.
@@ -35,10 +34,10 @@ impl Inspector {
                     found.push(damage);
                 }
             }
-            for (id, table) in tables(&inspector.manifest) {
+            for (id, table) in inspector.manifest.all_tables() {
                 let findings = Findings::of(table.clone(), inspector.objects.clone(), Epoch::MAX).await?;
                 if let Some(damage) = findings.into_reason()
-                    && tables(&inspector.reopen().await?.manifest).contains_key(&id)
+                    && inspector.reopen().await?.relies_on(id).await?
                 {
                     found.push(damage);
                 }
@@ -52,7 +51,14 @@ impl Inspector {
         Ok(found)
     }
 
-    async fn damage_since_the_checkpoint<L: Ledger>(&self) -> Fallible<Option<String>> {
+    async fn relies_on(&self, table: TableId) -> Fallible<bool> {
+        Ok(self.manifest.tables.iter().any(|present| present.id == table)
+            || (self.manifest.all_tables().contains_key(&table)
+                && !is_given_up(&self.objects, table).await?))
+    }
+
+    /// In the ledger or the journal.
+    pub async fn damage_since_the_checkpoint<L: Ledger>(&self) -> Result<Option<String>, Failure> {
         for _ in 0..TRIES {
             let latest = self.reopen().await?;
             let read = async {
@@ -70,12 +76,6 @@ impl Inspector {
         }
         Ok(None)
     }
-}
-
-/// The present's and the snapshots'. A compaction may have trimmed one since, so the oldest snapshot's entry counts.
-fn tables(manifest: &Manifest) -> BTreeMap<TableId, &StoredTable> {
-    let of_snapshots = manifest.snapshots.all.values().rev().flat_map(|snapshot| &snapshot.tables);
-    manifest.tables.iter().chain(of_snapshots).map(|table| (table.id, table)).collect()
 }
 
 fn in_words<T>(result: Fallible<T>) -> Fallible<Option<String>> {

@@ -134,7 +134,52 @@ pub struct Frames<'a> {
     pub cuts_earlier: bool,
 }
 
+pub enum Piece<'a> {
+    Frame(Frame<'a>),
+    /// Damaged bytes, as far as the next frame.
+    Rubble {
+        offset: u64,
+        bytes: &'a [u8],
+    },
+}
+
+/// Whatever looks like a row in damaged bytes. Most of those are still as they were written, but nothing says which.
+pub fn apparent_rows(rubble: &[u8]) -> impl Iterator<Item = Row<'_>> {
+    let starts = (0..rubble.len()).filter(|&at| rubble[at] == ROW);
+    starts.filter_map(|at| {
+        let mut rest = &rubble[at + 1..];
+        Row::take(&mut rest).ok().filter(|row| !row.is_packed)
+    })
+}
+
 impl<'a> Span<'a> {
+    /// Like [`frames`](Self::frames), but it goes on past damage. A torn tail is none, nor is what a frame has cut off.
+    pub fn pieces(self) -> Fallible<Vec<Piece<'a>>> {
+        let (mut pieces, mut offset) = (Vec::new(), self.offset);
+        while offset < self.position {
+            let frame = match Frame::open(self.place(offset), self.from(offset)) {
+                Ok(frame) => Some(frame),
+                Err(Flaw::Checksum | Flaw::Truncated) => self.frame_after(offset),
+                Err(flaw) => return Err(flaw.at(self.object, offset)),
+            };
+            let Some(frame) = frame else {
+                pieces
+                    .extend(self.rot_at(offset).map(|_| Piece::Rubble { offset, bytes: self.from(offset) }));
+                break;
+            };
+            let bytes = &self.from(offset)[..(frame.offset - offset) as usize];
+            pieces.extend((!bytes.is_empty()).then_some(Piece::Rubble { offset, bytes }));
+            if let Some(cut) = frame.label.cut {
+                pieces.retain(|(Piece::Frame(Frame { offset, .. }) | Piece::Rubble { offset, .. })| {
+                    *offset < cut
+                });
+            }
+            offset = frame.end;
+            pieces.push(Piece::Frame(frame));
+        }
+        Ok(pieces)
+    }
+
     pub fn frames(self) -> Fallible<Frames<'a>> {
         let mut frames = Frames { sound: Vec::new(), end: self.offset, rot: None, cuts_earlier: false };
         while frames.end < self.position {
@@ -159,14 +204,17 @@ impl<'a> Span<'a> {
             Err(flaw @ (Flaw::Checksum | Flaw::Truncated)) => flaw,
             Err(flaw) => return Err(flaw.at(self.object, offset)),
         };
-        let later = (offset + 1..self.offset + self.bytes.len() as u64)
-            .filter(|start| READABLE.contains(&self.from(*start)[0]))
-            .find_map(|start| Frame::open(self.place(start), self.from(start)).ok());
-        match later {
+        match self.frame_after(offset) {
             Some(frame) if frame.label.cut.is_some_and(|cut| cut <= offset) => Ok(Some(frame)),
             Some(_) => Err(flaw.at(self.object, offset)),
             None => Ok(None),
         }
+    }
+
+    fn frame_after(self, offset: u64) -> Option<Frame<'a>> {
+        (offset + 1..self.offset + self.bytes.len() as u64)
+            .filter(|start| READABLE.contains(&self.from(*start)[0]))
+            .find_map(|start| Frame::open(self.place(start), self.from(start)).ok())
     }
 
     /// `None` for a torn append: the store has all that it ever committed, and that is less than a frame.

@@ -15,6 +15,11 @@ use crate::{Key, Tuning};
 pub struct Holes(Vec<(Key, Key)>);
 
 impl Holes {
+    /// Of the rows on either side of each.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.0.iter().flat_map(|(low, high)| [low, high])
+    }
+
     /// The first key from `key` on that the table may have.
     pub fn skip<'a>(&'a self, key: &'a [u8]) -> &'a [u8] {
         let earlier = self.0.partition_point(|(low, _)| **low < *key);

@@ -22,6 +22,7 @@ pub use build::{Budget, Built, TableBuilder, Warmth};
 pub use cache::{HotBlocks, MAX_OVERSHOOT, PROTECTED_TICKS, Tables};
 pub use damage::Findings;
 pub use fetch::{ColdPiece, Fetched, Fetcher};
+pub use keys::Keys;
 pub use layers::Layer;
 pub use policy::{FAN_IN, MAX_LAYERS, pick_span, table_bytes};
 pub use sample::Sample;

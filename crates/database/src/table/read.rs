@@ -25,6 +25,8 @@ pub struct Input {
     cached: Vec<Option<(Mask, Mask)>>,
     /// Once it is open: the root, and the partition to read next.
     progress: Option<(Block, usize)>,
+    /// They are read in place of the stored ones.
+    substitutes: Option<Vec<Block>>,
 }
 
 impl Input {
@@ -33,11 +35,19 @@ impl Input {
             .partitions
             .iter()
             .map(|partition| partition.as_ref().map(|partition| (partition.cached, partition.read.get())));
-        Input { stored: table.stored.clone(), cached: masks.collect(), progress: None }
+        Input { stored: table.stored.clone(), cached: masks.collect(), progress: None, substitutes: None }
+    }
+
+    /// For what is left of a damaged table.
+    pub fn with_blocks(self, blocks: Vec<Block>) -> Input {
+        Input { substitutes: Some(blocks), ..self }
     }
 
     /// The blocks of the next partition, or `None` after the last.
     async fn read_on(&mut self, objects: &Objects) -> Fallible<Option<Vec<(Block, Warmth)>>> {
+        if let Some(blocks) = &mut self.substitutes {
+            return Ok((!blocks.is_empty()).then(|| blocks.drain(..).map(|it| (it, Warmth::Cold)).collect()));
+        }
         let StoredTable { id, root, first, .. } = &self.stored;
         let (root, partition) = match &mut self.progress {
             Some(progress) => progress,

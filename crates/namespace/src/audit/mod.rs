@@ -146,4 +146,4 @@ pub fn check<'a>(rows: impl IntoIterator<Item = (RankId, &'a [u8], &'a [u8])>, m
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

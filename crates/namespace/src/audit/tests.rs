@@ -11,15 +11,15 @@ use serde::Serialize;
 use super::{Damage, Passes};
 use crate::rows::{Directory, Inode, Key, Place, Shadow, StoredCounts, encode};
 
-const A: Handle = Handle { ino: Ino(10), rank: 0 };
-const B: Handle = Handle { ino: Ino(11), rank: 1 };
-const FILE: Handle = Handle { ino: Ino(12), rank: 1 };
+pub const A: Handle = Handle { ino: Ino(10), rank: 0 };
+pub const B: Handle = Handle { ino: Ino(11), rank: 1 };
+pub const FILE: Handle = Handle { ino: Ino(12), rank: 1 };
 
-struct Rows(BTreeMap<(RankId, Key), Value>);
+pub struct Rows(pub BTreeMap<(RankId, Key), Value>);
 
 impl Rows {
     /// `/a/b/file`, with `b` on rank 1 and a second name `/link`.
-    fn sound() -> Rows {
+    pub fn sound() -> Rows {
         let mut rows = Rows(BTreeMap::new());
         rows.directory(Handle::ROOT, Ino::ROOT, "", 3, 2);
         rows.directory(A, Ino::ROOT, "a", 3, 1);
@@ -37,7 +37,7 @@ impl Rows {
         self.0.insert((rank, key), encode(row));
     }
 
-    fn directory(&mut self, dir: Handle, parent: Ino, name: &str, links: u32, entries: u64) {
+    pub fn directory(&mut self, dir: Handle, parent: Ino, name: &str, links: u32, entries: u64) {
         let directory = Directory { name: Name::new(name), ..Directory::default() };
         self.put(
             dir.rank,
@@ -55,11 +55,11 @@ impl Rows {
         );
     }
 
-    fn name(&mut self, dir: Handle, name: &str, handle: Handle, kind: Kind) {
+    pub fn name(&mut self, dir: Handle, name: &str, handle: Handle, kind: Kind) {
         self.put(dir.rank, Key::Entry(dir.ino, Name::new(name)), &Entry { handle, kind });
     }
 
-    fn unname(&mut self, dir: Handle, name: &str) {
+    pub fn unname(&mut self, dir: Handle, name: &str) {
         self.0.remove(&(dir.rank, Key::Entry(dir.ino, Name::new(name))));
     }
 

@@ -181,6 +181,18 @@ pub async fn discard(store: SharedStore, rank: RankId, epoch: Epoch) -> Result<(
     .await
 }
 
+/// For one that is damaged. It may have been closed to any epoch before the present one.
+pub async fn replace(store: &SharedStore, rank: RankId, epoch: Epoch) -> Result<(), StoreError> {
+    let (name, empty) = (object_of(rank), Document { closed_below: epoch, entries: Vec::new() }.encode());
+    match store.load(&name).await {
+        Ok((_, guard)) => store.swap(&name, guard, empty).await,
+        Err(_) => {
+            store.delete(&name).await?;
+            store.create(&name, 0, empty).await
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rankfs_proto::Role;

@@ -45,6 +45,10 @@ impl Rank {
                 self.cx.quarantine.resume();
                 Report::Done
             }
+            Manage::Refresh => {
+                self.cx.db.refresh();
+                Report::Done
+            }
             Manage::Blocked => {
                 let blocked = self.blocked();
                 self.cx.budget.count(blocked.len());

@@ -23,6 +23,7 @@ mod pin;
 mod prepare_ceph;
 mod quota;
 mod rank;
+mod repair;
 mod restore;
 mod seal;
 mod server;
@@ -106,6 +107,8 @@ enum Command {
     Import(import::Args),
     /// Verify the stored metadata, the namespace and the contents; the exit status is not 0 on any damage
     Check(check::Args),
+    /// Say what is damaged and what mending it would lose; with --yes, mend it
+    Repair(repair::Args),
     /// Add, drain, hand over or fail a rank
     #[command(subcommand)]
     Rank(rank::Args),
@@ -169,6 +172,7 @@ impl Cli {
             Command::Restore(args) => block_on(restore::run(dir, args)),
             Command::Import(args) => block_on(import::run(dir, args)),
             Command::Check(args) => block_on(check::run(dir, args)),
+            Command::Repair(args) => block_on(repair::run(dir, args)),
             Command::Rank(args) => block_on(rank::run(dir, args)),
             Command::Top(args) => block_on(top::run(dir, args)),
             Command::Limit(args) => block_on(limit::run(dir, args)),

@@ -14,6 +14,7 @@ use rankfs_proto::{
 };
 use rankfs_store::Store;
 
+use super::repairs::try_repairs;
 use super::{history::ClientId, linearize, packs::check_packs};
 use crate::{
     cluster::{Cluster, Fault},
@@ -148,6 +149,9 @@ pub fn check_rows(cluster: &mut Cluster, auditor: ClientId) -> Result<(), String
             .iter()
             .map(|(rank, ino)| format!("rank {rank} has shadows below inode {ino}, but none of it")),
     );
+    if found.is_empty() {
+        found.extend(try_repairs(all.clone(), cluster.map()).err());
+    }
     found.extend(leaked_stubs(all).iter().map(|ino| format!("inode {ino} is gone, and has a stub left")));
     let busy = ranks.into_iter().filter(|&rank| cluster.open_transactions(rank) != Some(0));
     found.extend(busy.map(|rank| format!("rank {rank} has transactions left")));

@@ -4,6 +4,7 @@ pub mod audit;
 pub mod history;
 mod order;
 mod packs;
+mod repairs;
 mod search;
 mod steps;
 mod stops;

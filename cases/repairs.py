@@ -1,0 +1,243 @@
+"""`rankfs repair`: each kind of stored object, damaged in each way, and repairs that are killed."""
+import json
+import os
+import random
+import shutil
+import stat
+import subprocess
+import time
+
+from rig import MIB, as_user, case, fails, sync
+
+WAYS = ["flipped", "cut short", "missing", "unreadable"]
+HEADER_BYTES = 48
+# In the journal, this is the target of one symlink and the name of none.
+BULLSEYE = "x" * 40
+USER = 1234
+
+
+def run(cluster, *words):
+    done = cluster.run(*words)
+    assert done.returncode == 0, f"{words}: {done.stdout[-1500:]}{done.stderr[-1500:]}"
+    return done.stdout
+
+
+def repair(cluster, *words):
+    return json.loads(run(cluster, "repair", "--json", *words))
+
+
+def fill(top, age, count):
+    """A tree on each rank, with files in rows, in packs and in blocks, and a link between the two."""
+    dice = random.Random(age)
+    for rank in "01":
+        folder = top / rank / age
+        (folder / "inner").mkdir(parents=True)
+        for number in range(count):
+            (folder / f"file{number}").write_bytes(dice.randbytes([20, 3000][number % 2]))
+        (folder / "inner/large").write_bytes(dice.randbytes(5 * MIB if age == "old" else 100_000))
+        (folder / "inner/symlink").symlink_to("large")
+        os.setxattr(folder / "file0", "user.age", age.encode())
+        os.chown(folder / "inner", USER, USER)
+        sync(folder)
+    os.link(top / "0" / age / "file2", top / "1" / age / "link")
+    os.rename(top / "0" / age / "file3", top / "1" / age / "moved")
+
+
+def populate(cluster, top):
+    """`old` is in a backup, `middle` in a later table, and `new` only in the journals."""
+    run(cluster, "balancer", "off")
+    for rank in "01":
+        (top / rank).mkdir()
+        run(cluster, "pin", f"/{rank}", rank)
+    fill(top, "old", 200)
+    run(cluster, "backup", cluster.folder / "backup")
+    fill(top, "middle", 200)
+    run(cluster, "snapshot", "create", "noon")
+    fill(top, "new", 6)
+    for name, target in ("before", "a"), ("victim", BULLSEYE), ("after", "b"):
+        (top / "1/new" / name).symlink_to(target)
+        sync(top / "1/new")
+    return tree(top)
+
+
+def tree(top):
+    def state(path):
+        info = path.lstat()
+        kind = stat.S_IFMT(info.st_mode)
+        holds = {stat.S_IFREG: path.read_bytes, stat.S_IFLNK: path.readlink}.get(kind, str)()
+        return info.st_mode, info.st_uid, holds, os.listxattr(path, follow_symlinks=False)
+
+    return {f"/{path.relative_to(top)}": state(path) for path in top.rglob("*")}
+
+
+def stored(cluster, pattern):
+    """Each object that matches, as the files and the folder that the local store has for it."""
+    found = [path for path in (cluster.folder / "cluster/store").glob(f"*/*/{pattern}") if "~" not in path.name]
+    return [[path, *path.parent.glob(f"{path.name}~*")] for path in sorted(found, key=lambda path: path.name)]
+
+
+def files_of(parts):
+    return [file for part in parts for file in [part, *part.glob("extent.*")] if file.is_file()]
+
+
+def damage(parts, way):
+    if way == "missing":
+        subprocess.run(["rm", "-r", *parts], check=True)
+        return
+    files = files_of(parts)
+    for file in [file for file in files if BULLSEYE.encode() in file.read_bytes()] or files:
+        data = file.read_bytes()
+        at = data.find(BULLSEYE.encode()) if BULLSEYE.encode() in data else (HEADER_BYTES + len(data) - 1) // 2
+        at = 0 if way == "unreadable" else at
+        with open(file, "r+b") as opened:
+            opened.seek(at)
+            opened.truncate() if way == "cut short" else opened.write(bytes(byte ^ 0xFF for byte in data[at:at + 16]))
+
+
+def fingerprint(cluster):
+    files = (cluster.folder / "cluster/store").rglob("*")
+    return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in files if path.is_file()}
+
+
+def judge(cluster, before, report, name):
+    """The cluster is sound and of use again, and the report names just what differs. Returns those paths."""
+    run(cluster, "check")
+    top = cluster.mount(name)
+    after, told = tree(top), {}
+    for loss in report["lost"]:
+        told.setdefault(loss["path"], set()).add(loss["lost"])
+        assert loss["found_at"] is None or loss["found_at"] in after, loss
+    differing = {path for path in before if before[path] != after.get(path)}
+    # Without its directory's name, the report can give only the end of a path.
+    ends = tuple(path.rpartition("?")[2] for path in told if "?" in path and not path.endswith("?"))
+    untold = {path for path in differing if path not in told and not path.endswith(ends)}
+    assert not untold or report["gaps"], f"lost without a word: {sorted(untold)[:5]}"
+    whole = {path for path, losses in told.items() if path in before and losses - {"times", "links", "entries"}}
+    assert whole <= differing, f"said to be lost, and whole: {[(path, told[path]) for path in whole - differing][:5]}"
+    assert all(path.startswith("/lost+found") for path in after.keys() - before.keys())
+    assert after.get("/lost+found", (0o40700, 0))[:2] == (0o40700, 0)
+
+    for rank in "01":
+        (top / rank).mkdir(exist_ok=True)
+        (top / rank / name).write_bytes(bytes(100_000))
+    run(cluster, "backup", cluster.folder / f"backup after {name}")
+    assert repair(cluster)["clean"]
+    return differing
+
+
+def matrix(cluster, top, pattern, index, is_expected, *options):
+    """Damages one object of a stopped cluster in each way."""
+    before, store, seen = populate(cluster, top), cluster.folder / "cluster/store", {}
+    run(cluster, "credential", "issue", "doomed", "--out", cluster.folder / "doomed")
+    run(cluster, "credential", "revoke", "doomed")
+    for number, way in enumerate(WAYS):
+        for path in cluster.mounts:
+            subprocess.run(["umount", path], check=True)
+            cluster.mounts[path].wait()
+        cluster.mounts = {}
+        run(cluster, "down")
+        if number == 0:
+            store.rename(cluster.folder / "sound")
+        shutil.rmtree(store, ignore_errors=True)
+        shutil.copytree(cluster.folder / "sound", store)
+        found = stored(cluster, pattern)
+        aimed = [it for it in found if any(BULLSEYE.encode() in file.read_bytes() for file in files_of(it))]
+        damage((aimed or found)[index], way)
+
+        untouched, foretold = fingerprint(cluster), repair(cluster, *options)
+        assert fingerprint(cluster) == untouched, "it changed something without --yes"
+        report = repair(cluster, "--yes", *options)
+        assert (foretold["lost"], foretold["gaps"]) == (report["lost"], report["gaps"]), (foretold, report)
+        if way in WAYS[:2] and report["damaged"]:
+            assert len(os.listdir(report["kept_in"])) > 1, "the damaged bytes were not kept"
+        run(cluster, "up")
+        lost = judge(cluster, before, report, way)
+        assert is_expected(way, lost), f"{way}: {sorted(lost)[:20]} {report['damaged']}"
+        seen[way] = len(lost)
+    return True, f"paths lost: {seen}"
+
+
+def nothing(_, lost):
+    return not lost
+
+
+def within(prefix, most):
+    """The hard link has a name on each rank."""
+    return lambda way, lost: 0 < len(lost) <= most[way != "flipped"] and all(
+        path.startswith(prefix) or path.endswith("/file2") for path in lost)
+
+
+def of_the_journal(way, lost):
+    exactly = {"flipped": {"/1/new/victim"}, "cut short": {"/1/new/victim", "/1/new/after"}}
+    return lost == exactly[way] if way in exactly else within("/1/new", [0, 20])(way, lost)
+
+
+def add_matrix(name, pattern, index, is_expected, has_backup=False):
+    def attempt(cluster, a, _):
+        return matrix(cluster, a, pattern, index, is_expected, *["--backup", cluster.folder / "backup"] * has_backup)
+
+    attempt.__name__ = f"repair_of_{name}"
+    case("E570")(attempt)
+
+
+add_matrix("a_journal", "rank.1.journal.*", -1, of_the_journal)
+add_matrix("a_table", "rank.1.table.*", -1, within("/1/middle", [150, 210]))
+add_matrix("a_table_from_a_backup", "rank.1.table.*", 0, nothing, has_backup=True)
+add_matrix("a_manifest", "rank.0.manifest", 0, nothing)
+add_matrix("a_ledger", "rank.0.ledger.*", -1, nothing)
+add_matrix("a_fence", "rank.1.fence.*", 0, nothing)
+add_matrix("a_bookmark", "rank.1.bookmark.*", 0, nothing)
+add_matrix("the_map", "rank-map", 0, nothing)
+add_matrix("the_revocations", "revoked-credentials", 0, nothing)
+add_matrix("a_pack", "rank.1.pack.*", -1, within("/1/middle", [2, 101]))
+add_matrix("a_block", "block.*", 0, lambda _, lost: lost == {"/0/old/inner/large"})
+
+
+@case("E570")
+def repair_from_memory_and_a_backup_pauses_nothing(cluster, a, _):
+    before = populate(cluster, a)
+    for pattern, index in ("rank.1.journal.*", None), ("rank.0.table.*", 0), ("rank-map", 0):
+        found = stored(cluster, pattern)
+        aimed = [it for it in found if any(BULLSEYE.encode() in file.read_bytes() for file in files_of(it))]
+        damage(aimed[0] if index is None else found[index], "flipped")
+    report = repair(cluster, "--yes", "--backup", cluster.folder / "backup")
+    lost, remedies = judge(cluster, before, report, "c"), {it["remedy"] for it in report["damaged"]}
+    well = not lost and not report["ranks_to_pause"] and remedies >= {"memory", "backup"}
+    return well and (a / "1/new/victim").is_symlink(), f"{remedies}, lost {lost}, paused {report['ranks_to_pause']}"
+
+
+@case("E570")
+def repair_leaves_sound_ranks_and_mounts_serving(cluster, a, b):
+    before = populate(cluster, a)
+    tree(b)
+    damage(stored(cluster, "block.*")[0], "flipped")
+    report = repair(cluster, "--yes")
+    (loss,) = report["lost"]
+    reader = as_user(lambda: os._exit(fails(open, b / loss["found_at"][1:])))
+    reader.join()
+    is_gone = [not (top / "0/old/inner/large").exists() for top in (a, b)]
+    judge(cluster, before, report, "c")
+    shutil.rmtree(a / "lost+found")
+    run(cluster, "check")
+    well = all(is_gone) and reader.exitcode == 1 and report["ranks_to_pause"] == [0] and not report["ranks_that_evict"]
+    return well, f"{loss}; gone from mounts: {is_gone}; paused {report['ranks_to_pause']}"
+
+
+@case("E570")
+def repair_can_be_killed_at_any_step(cluster, a, _):
+    """Each try is killed a little later than the last, until one ends. Servers meet whatever each has left."""
+    before = populate(cluster, a)
+    damage(stored(cluster, "rank.1.table.*")[-1], "flipped")
+    damage(stored(cluster, "block.*")[0], "missing")
+    kills = 0
+    while True:
+        attempt = subprocess.Popen([*cluster.command, "repair", "--yes"], stdout=subprocess.DEVNULL)
+        time.sleep(0.02 * 1.15**kills)
+        if attempt.poll() is not None:
+            break
+        attempt.kill()
+        attempt.wait()
+        kills += 1
+    reports = [json.loads(path.read_text()) for path in sorted(cluster.folder.glob("cluster/repairs/*/report.json"))]
+    lost = judge(cluster, before, [report for report in reports if report["lost"]][-1], "c")
+    return attempt.returncode == 0 and "/0/old/inner/large" in lost, f"killed {kills} times, {len(lost)} paths lost"

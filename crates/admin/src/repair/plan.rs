@@ -1,0 +1,182 @@
+//! One reading of the whole store, with all that must change for it to be sound.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use futures::executor::block_on;
+use indicatif::{ProgressBar, ProgressStyle};
+use itertools::Itertools;
+use rankfs_database::{
+    Ledger as _, Value,
+    salvage::{Found, Hold, Salvage, Sources},
+};
+use rankfs_monitor::backup::Record;
+use rankfs_namespace::{
+    mend::{Changes, Clue, Health, Mended, Mender, Survey},
+    rows::{Key, SessionNo},
+};
+use rankfs_proto::{Ino, RankId};
+use rankfs_rank::{Edit, Ledger};
+
+use super::{
+    Repair,
+    contents::{Scope, Verifier},
+    shares::Shares,
+};
+use crate::{backup::in_parallel, external_sort::ExternalSort};
+
+pub struct Plan {
+    pub record: Record,
+    /// Without their ledgers.
+    pub ranks: BTreeMap<RankId, Salvage<Ledger>>,
+    pub ledgers: BTreeMap<RankId, Ledger>,
+    shares: BTreeMap<RankId, Shares>,
+    session_rows: BTreeSet<(RankId, SessionNo)>,
+    pub mended: Mended,
+    /// Packs and blocks.
+    pub lost_contents: BTreeSet<String>,
+}
+
+fn health_of(salvage: &Salvage<Ledger>) -> Health {
+    if salvage.has_lost_keys {
+        Health::Unknown
+    } else if !salvage.gaps.is_empty() || salvage.has_lost_ledger {
+        Health::Gaps
+    } else if salvage.has_lost_rows {
+        Health::KnownLosses
+    } else {
+        Health::Sound
+    }
+}
+
+impl Plan {
+    pub fn make(repair: &Repair, scope: Scope) -> Result<Plan> {
+        let (record, backup) = (repair.record()?, &|object: &str| repair.copy_of(object));
+        let sources =
+            |rank| Sources { store: &repair.store, backup, reached: record.reached.get(&rank).copied() };
+        let read = in_parallel("reading", &record.map.living().collect_vec(), |&rank| {
+            let read = block_on(Salvage::<Ledger>::read(sources(rank), rank));
+            Ok(read.with_context(|| format!("cannot read rank {rank}"))?.map(|salvage| (rank, salvage)))
+        })?;
+        let mut ranks = BTreeMap::from_iter(read.into_iter().flatten());
+        let mut ledgers =
+            ranks.iter_mut().map(|(&rank, it)| (rank, std::mem::take(&mut it.ledger))).collect();
+        let mut shares = BTreeMap::<_, Shares>::new();
+        for (rank, part) in Ledger::finish_committed(&mut ledgers) {
+            shares.entry(rank).or_default().add(part);
+        }
+
+        let mut survey = Survey::new(ranks.iter().map(|(&rank, it)| (rank, health_of(it))).collect());
+        let (mut clues, mut lost_contents) = (ExternalSort::new(), BTreeSet::new());
+        let progress =
+            ProgressBar::no_length().with_style(ProgressStyle::with_template("reading  {human_pos} rows")?);
+        for (&rank, salvage) in &mut ranks {
+            let mut verifier = Verifier::new(repair, rank, salvage.packs(repair.data.clone()), scope);
+            let shares = shares.entry(rank).or_default();
+            let mut keep = |clue: Option<(Ino, Clue)>| {
+                clue.map_or(Ok(()), |(ino, it)| clues.put(&ino.0.to_be_bytes(), &it))
+            };
+            let mut see = |raw: &[u8], found: Found| {
+                progress.inc(1);
+                match (Key::decode(raw).filter(|key| !shares.replaces(key)), found) {
+                    (None, _) => Ok(()),
+                    (Some(key), Found::Lost(trace)) => keep(survey.see_lost(rank, key, trace)),
+                    (Some(key), Found::Row(value, tail)) => {
+                        verifier.see(&key, value, tail)?;
+                        let adjusted = shares.adjust(&key, value);
+                        keep(survey.see(rank, key, adjusted.as_deref().unwrap_or(value)))
+                    }
+                }
+            };
+            let mut seen = Ok(());
+            let visit = |raw: &[u8], found: Found| {
+                if seen.is_ok() {
+                    seen = see(raw, found);
+                }
+            };
+            block_on(salvage.rows(sources(rank), visit))
+                .with_context(|| format!("cannot read rank {rank}"))?;
+            seen?;
+            shares.new_rows().try_for_each(|(key, value)| keep(survey.see(rank, key, &value)))?;
+            for key in &salvage.written_after_a_gap {
+                if let Some(Key::Inode(ino)) = Key::decode(key) {
+                    keep(Some((ino, Clue::FollowsGap)))?;
+                }
+            }
+            for (object, ino, clue) in verifier.finish()? {
+                lost_contents.insert(object);
+                keep(Some((ino, clue)))?;
+            }
+        }
+
+        for (&rank, salvage) in ranks.iter().filter(|(rank, _)| survey.health(**rank) <= Health::Gaps) {
+            let [inode, block] =
+                [&survey.last_inodes, &survey.last_blocks].map(|it| *it.get(&rank).unwrap_or(&0));
+            let generation = record.map.generation().unwrap_or_default();
+            ledgers.entry(rank).or_default().recover(rank, generation, inode, block);
+            Ledger::recover_snapshots(&mut ledgers, rank, &salvage.snapshots().collect_vec(), repair.now);
+        }
+        let spare = ledgers
+            .get(&0)
+            .context("rank 0 has stored nothing, so there is nothing to repair")?
+            .spare_inode();
+        let session_rows = std::mem::take(&mut survey.sessions);
+        let mut mender = Mender::new(survey, &record.map, repair.now, spare);
+        clues.drain(|ino, clues| Ok(mender.mend(Ino(u64::from_be_bytes(ino.try_into()?)), clues)))?;
+        let mended = mender.finish();
+        progress.finish_and_clear();
+        Ok(Plan { record, ranks, ledgers, shares, session_rows, mended, lost_contents })
+    }
+
+    pub fn changed_ranks(&self) -> BTreeSet<RankId> {
+        self.mended.changes.keys().copied().collect()
+    }
+
+    /// The later plan, without its findings and its ranks' changes where this one has nothing like them.
+    pub fn confirmed_by(&self, mut later: Plan) -> Plan {
+        let Mended { changes, findings, .. } = &self.mended;
+        later.mended.findings.retain(|finding| findings.binary_search(finding).is_ok());
+        later.mended.changes.retain(|rank, later| {
+            changes.get(rank).is_some_and(|earlier| {
+                earlier == later || later.rows.keys().any(|key| earlier.rows.contains_key(key))
+            })
+        });
+        later
+    }
+
+    /// It must have been made under these holds.
+    pub fn carry_out(mut self, mut holds: BTreeMap<RankId, Hold>) -> Result<()> {
+        for (&rank, hold) in &mut holds {
+            let mut salvage =
+                self.ranks.remove(&rank).context("a rank has retired meanwhile: repair again")?;
+            let mut ledger = self.ledgers.remove(&rank).unwrap_or_default();
+            let Changes { rows: mended, purges, inodes_added, has_lost_locks } =
+                self.mended.changes.remove(&rank).unwrap_or_default();
+            let (mut rows, shared_purges) = self.shares.remove(&rank).unwrap_or_default().into_changes();
+            rows.extend(mended);
+
+            ledger.note_repair(!rows.is_empty() || health_of(&salvage) != Health::Sound);
+            ledger.apply(Edit::Inodes { added: inodes_added });
+            if health_of(&salvage) != Health::Sound {
+                ledger.set_inodes(self.mended.inodes.get(&rank).copied().unwrap_or(0));
+                let stored = self.session_rows.iter().filter(|(its, _)| *its == rank);
+                rows.extend(stored.map(|&(_, no)| (Key::Session(rank, no), None)));
+                rows.extend(ledger.session_numbers().map(|no| (Key::Session(rank, no), Some(Value::new()))));
+            }
+            if rank == 0 && self.mended.has_lost_and_found {
+                ledger.apply(Edit::ReserveInodes { count: 1 });
+            }
+            if has_lost_locks {
+                ledger.apply(Edit::Lost { bytes: 0 });
+            }
+
+            let seq = salvage.next_record();
+            let purges =
+                (0..).zip(shared_purges.into_iter().chain(purges)).map(|(at, purge)| purge.row(seq, at));
+            let rows = rows.into_iter().map(|(key, value)| (key.encode(), value)).chain(purges);
+            salvage.ledger = ledger;
+            block_on(salvage.rewrite(hold, rows)).with_context(|| format!("cannot write rank {rank}"))?;
+        }
+        Ok(block_on(Hold::commit(holds.into_values().collect()))?)
+    }
+}

@@ -1,0 +1,81 @@
+//! Takes rows out of a small, sound namespace. The simulator does the same to those that its runs end with.
+
+use itertools::Itertools;
+use rankfs_proto::{
+    Ino, Kind, Name,
+    control::{RankMap, RankSlot, Service},
+};
+
+use super::{Harm, trial};
+use crate::{
+    audit::tests::{A, B, FILE, Rows},
+    rows::{Inode, Key, Place, decode},
+};
+
+fn mend(rows: &mut Rows) -> Vec<(String, Harm)> {
+    let ranks = vec![RankSlot { epoch: 1, holder: None, service: Service::Serving }; 2];
+    let mended = trial::mend(&mut rows.0, &[0, 1], &RankMap { ranks, ..RankMap::default() }).unwrap();
+    mended.findings.into_iter().map(|it| (String::from_utf8(it.path).unwrap(), it.harm)).collect()
+}
+
+fn inode(rows: &Rows, ino: Ino) -> Option<Inode> {
+    (0..2).find_map(|rank| match decode(rows.0.get(&(rank, Key::Inode(ino)))?)? {
+        Place::Here(inode) => Some(inode),
+        Place::Moved { .. } => None,
+    })
+}
+
+#[test]
+fn whichever_rows_are_lost_the_rest_is_kept_and_no_door_opens() {
+    for lost in Rows::sound().0.into_keys().powerset() {
+        let mut rows = Rows::sound();
+        rows.0.retain(|key, _| !lost.contains(key));
+        let left = [Ino::ROOT, A.ino, B.ino, FILE.ino].map(|ino| (ino, inode(&rows, ino)));
+        mend(&mut rows);
+        for (ino, before) in left {
+            match (before, inode(&rows, ino)) {
+                (Some(before), Some(after)) => {
+                    let parent = inode(&rows, after.parent).map(|it| (it.core.uid, it.core.mode));
+                    assert_eq!(before.core, after.core, "without {lost:?}");
+                    assert!(before.parent == after.parent || parent == Some((0, 0o700)), "without {lost:?}");
+                }
+                (None, Some(new)) => {
+                    assert_eq!((new.core.uid, new.core.mode), (0, 0o700), "without {lost:?}")
+                }
+                (before, None) => assert_eq!(before, None, "without {lost:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_directory_gets_its_name_back_and_a_file_cannot() {
+    let mut rows = Rows::sound();
+    rows.unname(A, "b");
+    assert_eq!(mend(&mut rows), []);
+    assert_eq!(rows.0, Rows::sound().0);
+
+    rows.unname(B, "file");
+    assert_eq!(mend(&mut rows), [("/a/b".into(), Harm::Entries(1)), ("/link".into(), Harm::Links)]);
+}
+
+#[test]
+fn a_cycle_is_cut_and_a_users_lost_and_found_is_not_used() {
+    let (mut rows, root) = (Rows::sound(), rankfs_proto::Handle::ROOT);
+    rows.unname(root, "a");
+    rows.directory(A, B.ino, "a", 3, 1);
+    rows.name(B, "a", A, Kind::Directory);
+    rows.name(root, "lost+found", FILE, Kind::File);
+    mend(&mut rows);
+    let found_in = inode(&rows, inode(&rows, A.ino).unwrap().parent).unwrap();
+    assert_eq!(found_in.directory.unwrap().name, Name::new("lost+found.2"));
+}
+
+#[test]
+fn a_file_that_two_ranks_have_stays_on_one() {
+    let mut rows = Rows::sound();
+    for key in [Key::Inode(FILE.ino), Key::Counts(FILE.ino)] {
+        rows.0.insert((0, key.clone()), rows.0[&(1, key)].clone());
+    }
+    assert_eq!(mend(&mut rows), []);
+}

@@ -1,0 +1,119 @@
+//! What `rankfs repair` does to the ledgers of ranks that have no holder.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rankfs_database::Ledger as _;
+use rankfs_namespace::{Part, rows::SessionNo};
+use rankfs_proto::{
+    BlockId, Ino, RankId, Timestamp,
+    ids::{Generation, MAX_RANKS},
+    snapshot::{Snapshot, SnapshotId},
+};
+
+use super::{Catalog, Edit, Ledger, RANGE_BITS, Taken, number_base};
+
+/// Counters move past the highest number that any row has, and then by what so many bytes of journal could issue.
+const LOST_BYTES: u64 = 1 << 20;
+
+impl Ledger {
+    /// Ends the transactions that their coordinators have committed, and returns each rank's shares in them.
+    pub fn finish_committed(all: &mut BTreeMap<RankId, Ledger>) -> Vec<(RankId, Part)> {
+        let mut committed = Vec::new();
+        for coordinator in all.values() {
+            for (&txn, decision) in &coordinator.decisions {
+                let share = |&rank| (coordinator.early_votes.get(&(txn, rank)).cloned(), txn, rank);
+                committed.extend(decision.participants.iter().map(share));
+            }
+        }
+        committed.sort_by_key(|(vote, ..)| vote.as_ref().map(|vote| vote.number));
+        let mut parts = Vec::new();
+        for (vote, txn, rank) in committed {
+            let Some(ledger) = all.get_mut(&rank) else { continue };
+            let last_vote = ledger.coordinators.get(&txn.coordinator).map(|it| it.last_vote);
+            if let Some(lost) = vote.filter(|vote| Some(vote.number) > last_vote) {
+                ledger.apply(Edit::Voted { rank: txn.coordinator, number: lost.number });
+                ledger.apply(Edit::Prepare { txn, prepared: lost.prepared });
+            }
+            if let Some(prepared) = ledger.prepared.get(&txn).cloned() {
+                prepared.share.tombstones.iter().for_each(|it| ledger.apply(Edit::Tombstone(it.clone())));
+                ledger.apply(Edit::Inodes { added: prepared.share.part.inodes_added });
+                ledger.apply(Edit::Finish { txn });
+                parts.push((rank, prepared.share.part.clone()));
+            }
+        }
+        parts
+    }
+
+    /// Those that may yet commit something here.
+    pub fn undecided_coordinators(&self) -> impl Iterator<Item = RankId> {
+        self.prepared.keys().map(|txn| txn.coordinator)
+    }
+
+    /// For a ledger that has lost edits, or is new in the place of a lost one. Sessions are numbered by the order of their
+    /// edits, so the edits after a gap may have gone to the wrong ones. All end, and leave no tombstone.
+    pub fn recover(&mut self, rank: RankId, generation: Generation, last_inode: u64, last_block: u64) {
+        let (snapshots, unused_blocks) = (self.snapshots.clone(), self.unused_blocks.clone());
+        let (early_votes, carried) = (self.early_votes.clone(), self.carried.clone());
+        let mut coordinators = self.coordinators.clone();
+        coordinators.values_mut().for_each(|coordinator| coordinator.intents.clear());
+        self.begin_generation(generation, Timestamp::default());
+        (self.snapshots, self.unused_blocks, self.coordinators) = (snapshots, unused_blocks, coordinators);
+        (self.early_votes, self.carried) = (early_votes, carried);
+        self.last_range = self.last_range.max(last_inode.saturating_sub(number_base(rank)) >> RANGE_BITS);
+        self.blocks_issued = self.blocks_issued.max(last_block.saturating_sub(number_base(rank)));
+        self.step_over_loss(LOST_BYTES);
+    }
+
+    /// Gives a recovered ledger the newest list of snapshots that any has. `stored` are those in the rank's manifest.
+    pub fn recover_snapshots(
+        all: &mut BTreeMap<RankId, Ledger>,
+        rank: RankId,
+        stored: &[SnapshotId],
+        time: Timestamp,
+    ) {
+        let newest = all.values().map(|it| &it.snapshots).max_by_key(|catalog| catalog.version);
+        let mut catalog = newest.map(|it| Catalog::clone(it)).unwrap_or_default();
+        let heard_of = all.values().map(|it| it.newest_snapshots).fold(catalog.version, u64::max);
+        if rank == 0 && (heard_of > 0 || !stored.is_empty()) {
+            // Only their names are lost, and a backup may need one of them.
+            let is_listed =
+                |id| catalog.has_dropped(id) || catalog.taken.iter().any(|it| it.snapshot.id == id);
+            let unlisted = Vec::from_iter(stored.iter().filter(|&&id| !is_listed(id)).map(|&id| Taken {
+                snapshot: Snapshot { id, name: format!("recovered-{id}"), nonce: 0, time },
+                next_blocks: vec![BlockId(u64::MAX); MAX_RANKS.into()],
+            }));
+            catalog.taken.retain(|taken| stored.contains(&taken.snapshot.id));
+            catalog.taken.extend(unlisted);
+            (catalog.version, catalog.attempt) = (stored.iter().copied().fold(heard_of, u64::max) + 1, None);
+        }
+        all.entry(rank).and_modify(|ledger| {
+            ledger.apply(Edit::NewerSnapshots(heard_of));
+            ledger.apply(Edit::Snapshots(Arc::new(catalog)));
+        });
+    }
+
+    /// For every rank that a repair has held. A witness's records would undo the repair, so clients replay theirs.
+    pub fn note_repair(&mut self, has_changed_rows: bool) {
+        self.apply(Edit::TailAbandoned);
+        if has_changed_rows {
+            self.sessions.values_mut().for_each(|record| Arc::make_mut(record).is_behind = true);
+        }
+    }
+
+    /// The number that [`Edit::ReserveInodes`] would reserve on rank 0.
+    pub fn spare_inode(&self) -> Ino {
+        self.next_imported(0)
+    }
+
+    pub fn set_inodes(&mut self, inodes: u64) {
+        self.inodes = inodes;
+    }
+
+    pub fn session_numbers(&self) -> impl Iterator<Item = SessionNo> {
+        self.sessions.keys().copied()
+    }
+
+    pub fn snapshot_name(&self, id: SnapshotId) -> Option<&str> {
+        self.snapshots.taken.iter().find(|it| it.snapshot.id == id).map(|it| &*it.snapshot.name)
+    }
+}

@@ -1,0 +1,177 @@
+//! `rankfs repair`: says what is damaged and what mending it would lose, and with `--yes` mends it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use rankfs_admin::{
+    Admin,
+    check::Look,
+    output::say,
+    repair::{Damaged, Loss, Options, Repair, Report},
+};
+use rankfs_proto::{Epoch, RankId, control::Phase, manage::Manage};
+use rankfs_testbed::{Launch, LocalCluster};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use super::{Format, session, survey};
+
+/// For a checkpoint, or a takeover.
+const PATIENCE: Duration = Duration::from_secs(90);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+#[command(after_help = "The cluster may be running or stopped. If a repair is interrupted, run it again.")]
+pub struct Args {
+    /// Do it, and give up what cannot be saved. Without this, nothing is changed
+    #[arg(long)]
+    yes: bool,
+    /// A folder that `rankfs backup` has filled, from which damaged objects are put back. It may be given again
+    #[arg(long, value_name = "FOLDER")]
+    backup: Vec<PathBuf>,
+    /// Where the damaged objects and the report are kept [default: repairs, in the cluster's folder]
+    #[arg(long, value_name = "FOLDER")]
+    aside: Option<PathBuf>,
+    // Off by default, like that of `rankfs check`, which has the reasons. Turn it on when a check has found no damaged
+    // block, so that the contents are not all read again. See journal 285.
+    /// Only look whether the blocks of large files are there and long enough, without reading them
+    #[arg(long)]
+    skim: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub async fn run(dir: &Path, Args { yes, backup, aside, skim, format }: Args) -> Result<()> {
+    let admin = Admin::open(dir)?;
+    let serving = serving(&admin).await;
+    // `rankfs down` stops the Ceph that `rankfs up` made, too.
+    if let (None, Ok(local)) = (&serving, LocalCluster::open(dir, Launch::lasting()?)) {
+        local.start_store().await?;
+    }
+    let has_backup = !backup.is_empty();
+    let look = if skim { Look::AtTheEnd } else { Look::Throughout };
+    let options = Options { backups: backup, aside: aside.unwrap_or_else(|| dir.join("repairs")), look };
+    let folder = dir.to_owned();
+    let repair = Arc::new(spawn_blocking(move || Repair::open(&folder, options)).await??);
+
+    let was_interrupted = yes && step(&repair, Repair::finish_an_earlier_one).await?;
+    let mut diagnosis = step(&repair, move |it| it.examine(&serving.unwrap_or_default())).await?;
+    if was_interrupted {
+        eprintln!(
+            "rankfs: finished a repair that had been interrupted; the report that it kept says what was lost"
+        );
+    }
+    if !yes || diagnosis.report.is_clean() {
+        return show(&diagnosis.report, false, has_backup, &format);
+    }
+    let diagnosis = step(&repair, |it| it.put_back(&mut diagnosis).map(|()| diagnosis)).await?;
+    for &rank in &diagnosis.to_refresh {
+        let refreshed = timeout(PATIENCE, refresh(dir, &admin, &repair, rank)).await;
+        refreshed.unwrap_or_else(|late| Err(late.into())).with_context(|| {
+            format!(
+                "rank {rank} has written no checkpoint, and nothing was given up: run `rankfs repair` again"
+            )
+        })?;
+    }
+    let (report, ranks) = step(&repair, |it| it.salvage(diagnosis)).await?;
+    let reopened = timeout(PATIENCE, reopen(&admin, &repair, ranks)).await;
+    show(&report, true, has_backup, &format)?;
+    reopened.context("the store is repaired, but not every rank serves yet: `rankfs status` says why")?
+}
+
+async fn step<T: Send + 'static>(
+    repair: &Arc<Repair>,
+    work: impl FnOnce(&Repair) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let repair = repair.clone();
+    spawn_blocking(move || work(&repair)).await?
+}
+
+/// None if no monitor answers.
+async fn serving(admin: &Admin) -> Option<BTreeSet<RankId>> {
+    let ranks = admin.status().await.ok()?.ranks.into_iter();
+    Some(ranks.filter(|it| it.phase == Some(Phase::Active)).map(|it| it.rank).collect())
+}
+
+async fn refresh(dir: &Path, admin: &Admin, repair: &Arc<Repair>, rank: RankId) -> Result<()> {
+    session::as_admin(dir, async |paths| survey::ask(paths.client(), rank, Manage::Refresh).await.map(drop))
+        .await?;
+    while !step(repair, move |it| it.has_a_sound_journal(rank)).await? {
+        ensure!(serving(admin).await.is_some_and(|ranks| ranks.contains(&rank)), "its server has stopped");
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(())
+}
+
+/// Waits for the ranks only if the cluster is running, and has servers to spare.
+async fn reopen(admin: &Admin, repair: &Arc<Repair>, ranks: BTreeMap<RankId, Epoch>) -> Result<()> {
+    loop {
+        // The word of a server that met the repair may reach the monitors only now, and stop the rank again.
+        let all = ranks.clone();
+        step(repair, move |it| it.reopen(&all)).await?;
+        let Ok(status) = admin.status().await else { return Ok(()) };
+        let is_awaited = |it: &&rankfs_proto::control::RankInfo| {
+            ranks.get(&it.rank).is_some_and(|&least| it.epoch < least || it.phase != Some(Phase::Active))
+        };
+        let mut awaited = status.ranks.iter().filter(is_awaited);
+        if awaited.all(|it| it.server.is_none() && it.damage.is_none() && status.standbys.is_empty()) {
+            return Ok(());
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+fn show(report: &Report, is_done: bool, has_backup: bool, format: &Format) -> Result<()> {
+    if format.json {
+        let mut json = serde_json::to_value(report)?;
+        (json["clean"], json["repaired"]) = (report.is_clean().into(), is_done.into());
+        return say(json);
+    } else if report.is_clean() {
+        return say("Nothing needs repair.");
+    }
+    for Damaged { problem, remedy_in_words, .. } in &report.damaged {
+        say(format_args!("{problem}\n    remedy: {remedy_in_words}"))?;
+    }
+    for Loss { path, detail, found_at, .. } in &report.lost {
+        let place = found_at.as_ref().map(|it| format!("; it goes to {it}")).unwrap_or_default();
+        say(format_args!("{path:?} {detail}{place}"))?;
+    }
+    report
+        .gaps
+        .iter()
+        .try_for_each(|gap| say(format_args!("{gap}: other paths may have lost changes too")))?;
+    for name in &report.damaged_snapshots {
+        say(format_args!("the snapshot {name} gives errors for what lay in a damaged table"))?;
+    }
+    for (ranks, effect) in [
+        (&report.ranks_to_pause, "Ranks that do not serve during the repair"),
+        (&report.ranks_that_evict, "Ranks that evict their clients, which should mount again"),
+        (&report.stopped_ranks, "Ranks that had stopped, and start again"),
+    ] {
+        if !ranks.is_empty() {
+            say(format_args!(
+                "{effect}: {}",
+                Vec::from_iter(ranks.iter().map(ToString::to_string)).join(", ")
+            ))?;
+        }
+    }
+    let paths = report.lost.len();
+    match &report.kept_in {
+        Some(folder) if is_done => say(format_args!(
+            "Repaired, with {paths} losses. The damaged objects and this report are in {folder}. Run `rankfs check`, \
+             and take a backup."
+        )),
+        _ => {
+            let may_help = !has_backup && report.damaged.iter().any(|it| it.object.contains(".table."));
+            let hint = if may_help { " With --backup FOLDER it may lose less." } else { "" };
+            say(format_args!("Nothing was changed. Add --yes to repair this, with {paths} losses.{hint}"))
+        }
+    }
+}
