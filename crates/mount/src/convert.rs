@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, FileType, INodeNo, LockType, TimeOrNow};
+use fuser::{FileAttr, FileType, INodeNo, LockType, TimeOrNow, Whence};
+use rankfs_client::file::Region;
 use rankfs_proto::{
     Core, Counts, Errno, Ino, Kind, Timestamp,
     lock::{FileLock, LockFamily, LockMode},
@@ -30,6 +31,13 @@ pub fn file_type(kind: Kind) -> FileType {
 
 pub fn kind(file_type: FileType) -> Kind {
     KINDS.iter().find(|pair| pair.1 == file_type).expect("every type is listed").0
+}
+
+pub fn region(whence: Whence) -> Region {
+    match whence {
+        Whence::Data => Region::Data,
+        Whence::Hole => Region::Hole,
+    }
 }
 
 pub fn errno(errno: Errno) -> fuser::Errno {

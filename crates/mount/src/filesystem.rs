@@ -12,7 +12,7 @@ use fuser::{
 };
 use futures::TryFutureExt;
 use rankfs_client::file::CAPABILITIES as FILE_CAPABILITIES;
-use rankfs_proto::{Kind, Name, acl::Which, lock::LockFamily, ops::NewNode};
+use rankfs_proto::{Attr, Errno, Kind, Name, acl::Which, lock::LockFamily, ops::NewNode};
 
 use crate::{
     answer::{Answer, Answered, Fail},
@@ -21,6 +21,7 @@ use crate::{
     groups::Groups::{self, IfNeededIn, OnceRefused},
     kernel::{HELPER_DIRECTORY, HelperLookup},
     ops::{MaybeAcl, Source, Xattr},
+    past::is_past,
     sealed::NO_OPENING,
     serve::{Call, IfKilled, Shared},
     stop::STATE,
@@ -75,6 +76,16 @@ impl Filesystem {
         self.0.pause(req.pid());
     }
 
+    /// For a request that takes no work. Under `.snap` nothing can be written, so there is nothing to save or to lock.
+    fn settle<T: Send + 'static>(&self, req: &Request, reply: impl Answer<T>, result: Result<T, Errno>) {
+        self.0.serve(req, reply, |_| std::future::ready(result));
+    }
+
+    fn release_past(&self, req: &Request, opening: FileHandle, reply: ReplyEmpty) {
+        reply.ok();
+        self.0.serve(req, Answered, |call| async move { call.mount.past.release(opening) });
+    }
+
     fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, umask: Mode, reply: ReplyEntry) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, node.mode));
         self.0.serve_checked(req, reply, groups, move |call| {
@@ -123,11 +134,13 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn forget(&self, req: &Request, id: INodeNo, lookups: u64) {
+        self.0.past.forget(id, lookups);
         self.0.kernel.forget(id, lookups);
         self.0.pause(req.pid());
     }
 
     fn batch_forget(&self, req: &Request, nodes: &[Forget]) {
+        nodes.iter().for_each(|node| self.0.past.forget(node.ino(), node.nlookup()));
         nodes.iter().for_each(|node| self.0.kernel.forget(node.ino(), node.nlookup()));
         self.0.pause(req.pid());
     }
@@ -145,6 +158,9 @@ impl fuser::Filesystem for Filesystem {
             return Canary::answer_lookup(id, reply);
         }
         let (name, pid) = (name_of(name), req.pid());
+        if self.0.past.may_have(dir, &name) {
+            return self.0.serve_checked(req, reply, OnceRefused, move |call| call.find_in_past(dir, name.clone()));
+        }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()).map_ok(move |it| (pid, it)));
     }
 
@@ -186,11 +202,13 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
+        if is_past(id) { return self.0.serve(req, reply, |call| call.past_readlink(id)) }
         self.0.kernel.note_no_rename(req.pid());
         self.0.serve(req, reply, |call| call.readlink(id));
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
+        if is_past(id) { return self.0.serve(req, reply, |call| call.past_attributes(id)) }
         let is_within_a_walk = self.0.kernel.has_just_found(req.pid(), id);
         self.0.kernel.note_no_rename(req.pid());
         let repeat = |call: &Call| call.repeat_attributes(id, file, is_within_a_walk);
@@ -203,6 +221,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn setattr(&self, req: &Request, id: INodeNo, set: fuser::SetAttr, file: Option<FileHandle>, _: bool,
                reply: ReplyAttr) {
+        if is_past(id) { return self.settle::<Attr>(req, reply, Err(Errno::ReadOnly)) }
         self.0.kernel.note_no_rename(req.pid());
         let set = convert::set_attr(set, file.is_some());
         let (kernel, pid) = (&self.0.kernel, req.pid());
@@ -214,6 +233,9 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn access(&self, req: &Request, id: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        if is_past(id) {
+            return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_access(id, mask.bits() as u16));
+        }
         self.0.kernel.note_no_rename(req.pid());
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.access(id, mask.bits() as u16));
     }
@@ -224,6 +246,10 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if is_past(id) {
+            let name = name_of(name);
+            return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_getxattr(id, name.clone(), room));
+        }
         if let Some(which) = Which::named(name.as_bytes()) {
             let repeat = |call: &Call| call.repeat_no_acl(id).then_some(MaybeAcl(None));
             let Some(reply) = self.0.serve_at_once(req, reply, repeat) else { return };
@@ -239,6 +265,9 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn listxattr(&self, req: &Request, id: INodeNo, room: u32, reply: ReplyXattr) {
+        if is_past(id) {
+            return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_listxattrs(id, room));
+        }
         self.0.kernel.note_no_rename(req.pid());
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.listxattrs(id, room));
     }
@@ -269,6 +298,9 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if is_past(id) {
+            return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_open(id, flags.0));
+        }
         self.0.kernel.note_no_rename(req.pid());
         if self.0.kernel.is_helpers_opening(req.pid(), flags.0) {
             return reply.opened(NO_OPENING, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
@@ -278,6 +310,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn read(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, length: u32, _: OpenFlags,
             owner: Option<LockOwner>, reply: ReplyData) {
+        if is_past(id) { return self.0.serve(req, reply, |call| call.past_read(file, offset, length)) }
         if id == CANARY { return reply.data(&canary::CONTENTS) }
         // Only a read that goes round the cache names its owner.
         let fills_cache = owner.is_none();
@@ -298,23 +331,27 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve(req, reply, |call| call.fallocate(file, offset..offset.saturating_add(length), flags));
     }
 
-    fn lseek(&self, req: &Request, _: INodeNo, file: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
+    fn lseek(&self, req: &Request, id: INodeNo, file: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
+        if is_past(id) { return self.0.serve(req, reply, |call| call.past_seek(file, offset, whence)) }
         self.0.serve(req, reply, |call| call.seek(file, offset, whence));
     }
 
     fn flush(&self, req: &Request, id: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        if is_past(id) { return self.settle(req, reply, Ok(())) }
         self.0.kernel.note_close(id, req.pid());
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         self.0.serve(req, reply, |call| call.flush(file, owner.0));
     }
 
-    fn fsync(&self, req: &Request, _: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, req: &Request, id: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {
+        if is_past(id) { return self.settle(req, reply, Ok(())) }
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         self.0.serve(req, reply, |call| call.fsync(file));
     }
 
-    fn release(&self, req: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+    fn release(&self, req: &Request, id: INodeNo, file: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
                reply: ReplyEmpty) {
+        if is_past(id) { return self.release_past(req, file, reply) }
         reply.ok();
         self.0.serve_on(self.0.runtime_for(0), IfKilled::Finish, req, Answered, |call| call.release(file));
     }
@@ -328,25 +365,31 @@ impl fuser::Filesystem for Filesystem {
         });
     }
 
-    fn getlk(&self, req: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
+    fn getlk(&self, req: &Request, id: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
              kind: LockType, reply: ReplyLock) {
+        if is_past(id) { return self.settle(req, reply, Ok(None)) }
         let lock = convert::file_lock(LockFamily::Fcntl, kind, owner.0, 0, first, last);
         self.0.serve(req, reply, |call| call.test_lock(file, lock));
     }
 
-    fn setlk(&self, req: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
+    fn setlk(&self, req: &Request, id: INodeNo, file: FileHandle, owner: LockOwner, first: u64, last: u64,
              kind: LockType, pid: u32, waits: bool, reply: ReplyEmpty) {
+        if is_past(id) { return self.settle(req, reply, Ok(())) }
         let lock = convert::file_lock(LockFamily::Fcntl, kind, owner.0, pid, first, last);
         self.0.serve(req, reply, |call| call.lock(file, lock, waits.then_some(req.request_id())));
     }
 
-    fn flock(&self, req: &Request, _: INodeNo, file: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
+    fn flock(&self, req: &Request, id: INodeNo, file: FileHandle, owner: LockOwner, kind: LockType, pid: u32,
              waits: bool, reply: ReplyEmpty) {
+        if is_past(id) { return self.settle(req, reply, Ok(())) }
         let lock = convert::file_lock(LockFamily::Flock, kind, owner.0, pid, 0, u64::MAX);
         self.0.serve(req, reply, |call| call.lock(file, lock, waits.then_some(req.request_id())));
     }
 
     fn opendir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        if is_past(id) {
+            return self.0.serve_checked(req, reply, OnceRefused, move |call| call.past_opendir(id));
+        }
         self.0.kernel.note_no_rename(req.pid());
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
         match self.0.kernel.fixed(id) {
@@ -356,6 +399,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readdir(&self, req: &Request, id: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectory) {
+        if is_past(id) { return self.0.serve(req, reply, |call| call.past_readdir(id, dir, offset, false)) }
         self.0.kernel.note_no_rename_into(id);
         match dir {
             NO_OPENING => self.0.serve_checked(req, reply, OnceRefused, move |call| call.readdir_sealed(id, offset)),
@@ -364,6 +408,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readdirplus(&self, req: &Request, id: INodeNo, dir: FileHandle, offset: u64, reply: ReplyDirectoryPlus) {
+        if is_past(id) { return self.0.serve(req, reply, |call| call.past_readdir(id, dir, offset, true)) }
         self.0.kernel.note_no_rename_into(id);
         match dir {
             NO_OPENING => self.0.serve_checked(req, reply, OnceRefused, move |call| call.readdir_sealed(id, offset)),
@@ -372,10 +417,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn fsyncdir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: bool, reply: ReplyEmpty) {
+        if is_past(id) { return self.settle(req, reply, Ok(())) }
         self.0.serve(req, reply, |call| call.fsyncdir(id, dir));
     }
 
     fn releasedir(&self, req: &Request, id: INodeNo, dir: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        if is_past(id) { return self.release_past(req, dir, reply) }
         reply.ok();
         self.0.serve(req, Answered, |call| call.releasedir(id, dir));
     }

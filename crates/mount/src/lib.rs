@@ -8,6 +8,8 @@
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
 //! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything. Elsewhere it gets busy directories as [`loans`].
 //!
+//! Snapshots show under `.snap`, as the [`past`].
+//!
 //! Once an eviction has robbed the client of something, the mount [stops](stop).
 
 mod answer;
@@ -24,6 +26,7 @@ mod loans;
 mod mount_points;
 mod ops;
 mod options;
+mod past;
 mod predecessors;
 mod process;
 mod quotas;

@@ -37,6 +37,8 @@ pub struct Options {
     lend: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,
+    /// Shows the snapshots under `.snap`.
+    pub snap: bool,
     // `nodefault_permissions` is off by default. It saves a trip for each step of a path: in a user's own tree,
     // five starts of Python took 1.54 s against 2.20, and `tar -x` 2.88 against 3.48, before the mends. It is off
     // because a stranger can then watch a closed directory, or write to a pipe that it may only read. Turn it on
@@ -66,6 +68,7 @@ impl Options {
             follow_callers: true,
             lend: true,
             snapshot: None,
+            snap: true,
             default_permissions: None,
             acl: true,
             flags: Vec::new(),
@@ -84,6 +87,7 @@ impl Options {
             ("lend" | "nolend", "") => self.lend = option == "lend",
             ("acl" | "noacl", "") => self.acl = option == "acl",
             ("diratime" | "nodiratime", "") => self.nodiratime = option == "nodiratime",
+            ("snap" | "nosnap", "") => self.snap = option == "snap",
             ("sealed", "") => self.sealed = true,
             ("snapshot", name) => self.snapshot = Some(name.to_owned()),
             ("root", root) => self.root = root.to_owned(),

@@ -27,7 +27,7 @@ use tokio::{sync::Semaphore, time::sleep};
 pub use self::{
     directories::{held_directories, may_hold_a_path, working_directories},
     family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, threads, uses_of},
-    paths::{may_be_renaming_to, names_a_directory, unmounts},
+    paths::{is_making, may_be_renaming_to, names_a_directory, unmounts},
     purposes::{Purpose, Purposes, has_left},
     transfers::{Mapping, Transfer, read_shared_mappings},
 };

@@ -35,6 +35,7 @@ use crate::{
     mount_points::MountPoints,
     ops::{Closings, DirectoryLocks, ListingShares, LockWaits, OpenDirectory, OpenFiles},
     options::Atimes,
+    past::{Past, is_past},
     process,
     readers::Readers,
     sealed::Sealed,
@@ -79,6 +80,7 @@ pub struct Shared {
     pub directory_locks: DirectoryLocks,
     pub mount_points: MountPoints,
     pub sealed: Sealed,
+    pub past: Past,
     pub loans: Option<Arc<Loans>>,
     pub atimes: Atimes,
     pub readers: OnceLock<Arc<Readers>>,
@@ -103,6 +105,10 @@ pub struct Call {
 
 impl Call {
     pub fn handle(&self, id: INodeNo) -> Result<Handle> {
+        // Only changes come here with such a node.
+        if is_past(id) {
+            return Err(Errno::ReadOnly);
+        }
         self.mount.kernel.sealed(id).inspect(|node| self.restore_token(node));
         self.mount.kernel.handle(id)
     }
@@ -133,6 +139,7 @@ impl Shared {
         Shared {
             loans: options.lends().then(|| Loans::new(client.clone(), kernel.clone())),
             is_root_squashed,
+            past: Past::new(client.clone(), options),
             page_cache: PageCache::new(kernel.clone(), client.clone(), files.clone()),
             files,
             client,
@@ -169,7 +176,7 @@ impl Shared {
     }
 
     pub async fn close(&self) -> Result<()> {
-        tokio::join!(self.files.commit_all(), self.files.send_last_reads());
+        tokio::join!(self.files.commit_all(), self.files.send_last_reads(), self.past.close());
         let synced = self.files.sync().await;
         // On a mount that has stopped, the first fails at once. This still waits for what can be saved.
         _ = self.client.sync().await;

@@ -44,6 +44,7 @@ use crate::{
 
 /// Beyond this many unanswered calls, a caller waits before its own is taken.
 const MAX_OPEN_CALLS: usize = 64 << 10;
+const SNAPSHOT_CACHE_ENTRIES: usize = 32 << 10;
 const REFUSAL_CHECK: Duration = Duration::from_millis(250);
 const CLOSE_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -138,13 +139,21 @@ impl Connector {
 
     /// Starts a new client on the current runtime, and returns once it has a rank map.
     pub async fn connect(&self) -> Result<Client, ConnectError> {
+        self.connect_to(self.0.options.snapshot, self.0.options.cache_entries).await
+    }
+
+    async fn connect_to(
+        &self,
+        snapshot: Option<SnapshotId>,
+        cache_entries: usize,
+    ) -> Result<Client, ConnectError> {
         let cluster = self.0.clone();
         let config = Config {
-            cache_entries: cluster.options.cache_entries,
+            cache_entries,
             root_squash: cluster.credential.identity().root_squash,
             confined: cluster.credential.identity().path.is_some(),
             label: label(),
-            snapshot: cluster.options.snapshot,
+            snapshot,
             reports_load: true,
             job: Tag::of_job(|name| Some(std::env::var_os(name)?.into_encoded_bytes())),
             ..Config::new(cluster.monitors.clone(), rand::random())
@@ -168,6 +177,7 @@ impl Connector {
         Ok(Client(Arc::new(Inner {
             driver,
             cluster,
+            snapshot,
             stopped,
             pacing,
             room: Arc::new(Semaphore::new(MAX_OPEN_CALLS)),
@@ -211,6 +221,7 @@ pub struct Client(Arc<Inner>);
 pub(crate) struct Inner {
     driver: Driver<Shell>,
     cluster: Arc<Cluster>,
+    snapshot: Option<SnapshotId>,
     stopped: Arc<SetOnce<()>>,
     pacing: Arc<pacing::Pacing>,
     room: Arc<Semaphore>,
@@ -357,7 +368,12 @@ impl Client {
 
     /// The one that this client sees instead of the present.
     pub fn snapshot(&self) -> Option<SnapshotId> {
-        self.0.cluster.options.snapshot
+        self.0.snapshot
+    }
+
+    /// Another client with the same credential and data store, and a small cache, which sees this snapshot.
+    pub async fn connect_to_snapshot(&self, snapshot: SnapshotId) -> Result<Client, ConnectError> {
+        Connector(self.0.cluster.clone()).connect_to(Some(snapshot), SNAPSHOT_CACHE_ENTRIES).await
     }
 
     /// Whoever has this and the same credential can [have the client evicted](Client::report_death).

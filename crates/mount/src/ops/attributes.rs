@@ -35,6 +35,12 @@ pub struct Xattr {
     pub room: u32,
 }
 
+impl Xattr {
+    pub fn list(names: &[Name], room: u32) -> Xattr {
+        Xattr { bytes: names.iter().flat_map(|name| name.iter().copied().chain([0])).collect(), room }
+    }
+}
+
 impl Call {
     /// The kernel names an opening only when it wants the size for itself. It shows those attributes to
     /// nobody, and must keep them.
@@ -212,7 +218,7 @@ impl Call {
                 names => names?,
             }
         };
-        Ok(Xattr { bytes: names.iter().flat_map(|name| name.iter().copied().chain([0])).collect(), room })
+        Ok(Xattr::list(&names, room))
     }
 
     /// Nothing keeps a working directory from being purged, and no second walk would find another. It goes by its

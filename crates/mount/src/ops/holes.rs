@@ -2,7 +2,6 @@
 //! kernel's pages.
 
 use fuser::{FileHandle, INodeNo, Whence};
-use rankfs_client::file::Region;
 use rankfs_proto::Attr;
 
 use crate::serve::{Call, Result};
@@ -10,12 +9,8 @@ use crate::serve::{Call, Result};
 impl Call {
     pub async fn seek(self, file: FileHandle, offset: u64, whence: Whence) -> Result<Option<u64>> {
         let open = self.mount.open_files.get(file)?;
-        let wanted = match whence {
-            Whence::Data => Region::Data,
-            Whence::Hole => Region::Hole,
-        };
         self.mount.kernel.write_back(open.id).await?;
-        open.file.seek(wanted, offset).await
+        open.file.seek(crate::convert::region(whence), offset).await
     }
 
     /// For a `stat`, which does not wait for a write-back.

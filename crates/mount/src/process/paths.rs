@@ -34,8 +34,31 @@ pub async fn may_be_renaming_to(pid: u32, name: &[u8]) -> bool {
         Some((libc::SYS_renameat | libc::SYS_renameat2, arguments)) => arguments[3],
         Some(_) => return false,
     };
-    let ends_there = |path: Vec<u8>| Path::new(OsStr::from_bytes(&path)).ends_with(OsStr::from_bytes(name));
-    path_at(pid, target).await.is_none_or(ends_there)
+    path_at(pid, target).await.is_none_or(|path| ends_with(&path, name))
+}
+
+/// Whether it is known to wait in a call that makes this name.
+pub async fn is_making(pid: u32, name: &[u8]) -> bool {
+    let Some((number, arguments)) = call_of(pid).await else { return false };
+    let creates = |flags: usize| arguments[flags] as i32 & libc::O_CREAT != 0;
+    let path = match number {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_mkdir | libc::SYS_mknod | libc::SYS_creat => 0,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open if creates(1) => 0,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename | libc::SYS_link | libc::SYS_symlink => 1,
+        libc::SYS_mkdirat | libc::SYS_mknodat => 1,
+        libc::SYS_openat if creates(2) => 1,
+        libc::SYS_symlinkat => 2,
+        libc::SYS_renameat | libc::SYS_renameat2 | libc::SYS_linkat => 3,
+        _ => return false,
+    };
+    path_at(pid, arguments[path]).await.is_some_and(|path| ends_with(&path, name))
+}
+
+fn ends_with(path: &[u8], name: &[u8]) -> bool {
+    Path::new(OsStr::from_bytes(path)).ends_with(OsStr::from_bytes(name))
 }
 
 /// Whether its path ends in a slash, so that the kernel refuses anything but a directory there.

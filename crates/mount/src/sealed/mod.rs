@@ -14,6 +14,7 @@ mod listings;
 mod names;
 mod trees;
 
+pub use names::Lookup;
 use std::sync::OnceLock;
 
 use fuser::FileHandle;

@@ -109,7 +109,8 @@ impl<'a> Mender<'a> {
     pub fn finish(mut self) -> Mended {
         // Nothing may be left of a directory but its entries, and not even those of the root.
         let homes = self.survey.homes.iter().filter(|(dir, _)| self.is_home(**dir));
-        for (dir, rank) in Vec::from_iter(homes.map(|(&dir, home)| (dir, home.rank)).chain([(Ino::ROOT, 0)])) {
+        for (dir, rank) in Vec::from_iter(homes.map(|(&dir, home)| (dir, home.rank)).chain([(Ino::ROOT, 0)]))
+        {
             if !self.dirs.contains_key(&dir) {
                 self.keep_directory(rank, Dossier::new(dir, Vec::new()));
             }

@@ -1,0 +1,136 @@
+//! Look-ups of `.snap`, of a snapshot in it, and of all below that.
+
+use std::sync::Arc;
+
+use fuser::{INodeNo, ReplyEntry};
+use rankfs_client::Client;
+use rankfs_proto::{
+    Attr, Caller, Core, Errno, Kind, Name,
+    access::EXECUTE,
+    ops::{self, Query},
+    snapshot::{Snapshot, SnapshotId, SnapshotRequest},
+};
+
+use super::{
+    is_past,
+    nodes::{Index, Inode, Node, Way},
+};
+use crate::{
+    answer::{Answer, FOR_GOOD, GENERATION, NO_CACHING},
+    process,
+    sealed::Lookup,
+    serve::{Call, Result, Shared},
+};
+
+/// No path that the kernel takes has more steps.
+const MAX_DEPTH: usize = 2048;
+
+pub enum Found {
+    Present(u32, Box<Lookup>),
+    Past(INodeNo, Node),
+}
+
+impl Call {
+    pub async fn find_in_past(self, dir: INodeNo, name: Name) -> Result<Found> {
+        if !is_past(dir) {
+            return self.find_index(dir, name).await;
+        }
+        let inode = match self.mount.past.node(dir)? {
+            Node::Index(index) => {
+                let named = self.snapshots().await?.into_iter().find(|it| *it.name.as_bytes() == *name);
+                let snapshot = named.ok_or(Errno::NotFound)?.id;
+                Inode { index: dir, snapshot, attr: self.top(&index, snapshot).await? }
+            }
+            Node::Inode(parent) => {
+                let reader = self.mount.past.clients.of(parent.snapshot).await?;
+                Inode {
+                    attr: reader.client.lookup(&self.caller, parent.attr.handle, &name).await?,
+                    ..*parent
+                }
+            }
+        };
+        Ok(Found::Past(dir, Node::Inode(inode.into())))
+    }
+
+    async fn find_index(mut self, dir: INodeNo, name: Name) -> Result<Found> {
+        match self.clone().find(dir, name.clone()).await {
+            Err(Errno::NotFound) | Ok(Lookup::AbsentForGood) => {}
+            real => return Ok(Found::Present(self.pid, real?.into())),
+        }
+        if process::is_making(self.pid, &name).await {
+            return Err(Errno::NotFound);
+        }
+        self.learn_groups();
+        let index = self.mount.past.nodes.lock().index_in(dir, self.path_to(dir).ok_or(Errno::NotFound)?);
+        for snapshot in self.snapshots().await?.iter().rev() {
+            if self.can_reach(&index, snapshot.id).await {
+                // A walk that begins in a snapshot can come back here, and must then make a request.
+                self.mount.kernel.note_start(dir);
+                return Ok(Found::Past(dir, Node::Index(index)));
+            }
+        }
+        Err(Errno::NotFound)
+    }
+
+    fn path_to(&self, mut dir: INodeNo) -> Option<Vec<Name>> {
+        let mut path = Vec::new();
+        while dir != INodeNo::ROOT {
+            path.push(self.mount.kernel.true_name(dir).filter(|_| path.len() < MAX_DEPTH)?);
+            dir = self.mount.kernel.position(dir)?.parent;
+        }
+        path.reverse();
+        Some(path)
+    }
+
+    /// Oldest first. It is never cached, since a name can be given to another snapshot.
+    pub(super) async fn snapshots(&self) -> Result<Vec<Snapshot>> {
+        match self.mount.client.query(0, Query::Snapshots(SnapshotRequest::List)).await? {
+            ops::Answer::Snapshots(list) => Ok(list.snapshots),
+            _ => Err(Errno::Io),
+        }
+    }
+
+    /// One that is just being removed, or is damaged there, must not hide the others.
+    pub(super) async fn can_reach(&self, index: &Index, snapshot: SnapshotId) -> bool {
+        self.top(index, snapshot).await.is_ok()
+    }
+
+    /// The directory that a snapshot has at the index's path, if the caller could have reached it then.
+    async fn top(&self, index: &Index, snapshot: SnapshotId) -> Result<Attr> {
+        let known = index.ways.lock().get(&snapshot).cloned();
+        let way = match known {
+            Some(way) => way,
+            None => {
+                let (reader, mut through) = (self.mount.past.clients.of(snapshot).await?, Vec::new());
+                let end = match self.walk(&reader.client, &index.path, &mut through).await {
+                    Err(Errno::NotFound | Errno::NotDirectory) => None,
+                    end => Some(end?).filter(|attr| attr.core.kind == Kind::Directory),
+                };
+                index.ways.lock().entry(snapshot).or_insert(Arc::new(Way { through, end })).clone()
+            }
+        };
+        way.through.iter().try_for_each(|core| self.mount.client.may(&self.caller, EXECUTE, core))?;
+        way.end.clone().ok_or(Errno::NotFound)
+    }
+
+    async fn walk(&self, client: &Client, path: &[Name], through: &mut Vec<Core>) -> Result<Attr> {
+        let mut at = client.paths(Caller::root()).stat(&self.mount.past.root).await?;
+        for name in path {
+            through.extend(Some(at.core).filter(|core| core.kind == Kind::Directory));
+            at = client.lookup(&self.caller, at.handle, name).await?;
+        }
+        Ok(at)
+    }
+}
+
+impl Answer<Found> for ReplyEntry {
+    fn answer(self, mount: &Shared, found: Found) {
+        match found {
+            Found::Present(pid, lookup) => self.answer(mount, (pid, *lookup)),
+            Found::Past(dir, node) => {
+                let id = mount.past.nodes.lock().remember(dir, node.clone());
+                self.entry_with_ttls(&FOR_GOOD, &NO_CACHING, &node.attributes(id), GENERATION)
+            }
+        }
+    }
+}
