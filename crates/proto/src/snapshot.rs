@@ -28,13 +28,16 @@ pub enum SnapshotRequest {
         nonce: u64,
     },
     Remove(SnapshotId),
-    Schedule(Option<Schedule>),
+    /// It replaces any other with the same interval.
+    Schedule(Schedule),
+    /// Ends the schedule with this interval, or all.
+    Unschedule(Option<u64>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
     pub every_seconds: u64,
-    /// How many of the scheduled ones to keep. Those taken by hand stay until they are removed.
+    /// How many of its own to keep. Those taken by hand stay until they are removed.
     pub keep: u16,
 }
 
@@ -42,6 +45,7 @@ pub struct Schedule {
 pub struct Snapshot {
     pub id: SnapshotId,
     pub name: String,
+    /// For a scheduled one, its schedule's interval. That is 0 before store 14, which had only one schedule.
     pub nonce: u64,
     /// By rank 0's clock. It holds every change that was answered before this.
     pub time: Timestamp,
@@ -51,7 +55,7 @@ pub struct Snapshot {
 pub struct SnapshotList {
     /// Oldest first.
     pub snapshots: Vec<Snapshot>,
-    pub schedule: Option<Schedule>,
+    pub schedules: Vec<Schedule>,
     /// Why one that is wanted has not been taken yet, in words.
     pub hindrance: Option<String>,
 }

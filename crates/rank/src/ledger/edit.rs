@@ -10,7 +10,7 @@ use rankfs_proto::{
     ops::Outcome,
     probe::Breach,
     session::{Acked, RequestId, SessionToken},
-    snapshot::SnapshotId,
+    snapshot::{Schedule, SnapshotId},
 };
 use rankfs_witness::Cover;
 use serde::{Deserialize, Serialize};
@@ -184,6 +184,7 @@ pub enum Edit {
     },
     Quota(QuotaEdit),
     RateLimits(Arc<rankfs_proto::load::RateLimits>),
+    Schedules(Vec<Schedule>),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -239,6 +240,7 @@ impl rankfs_database::Ledger for Ledger {
                 self.unused_blocks.retain(|&id, _| !catalog.has_dropped(id));
                 self.snapshots = catalog;
             }
+            Edit::Schedules(all) => self.schedules = Some(all),
             Edit::Cut(id) => {
                 let reserved = BlockIds::union(self.sessions.values().map(|record| &record.blocks));
                 self.unused_blocks.insert(id, Arc::new(reserved));

@@ -17,6 +17,7 @@ pub struct Catalog {
     pub taken: Vec<Taken>,
     /// The one that is being taken. Its id is the version that first had it.
     pub attempt: Option<SnapshotId>,
+    /// From before store 14. It counts until the ledger has schedules of its own.
     pub schedule: Option<Schedule>,
 }
 

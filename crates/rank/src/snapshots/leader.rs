@@ -11,15 +11,13 @@ use rankfs_proto::{
     BlockId, Epoch, Instant, RankId,
     control::Service,
     mark,
-    snapshot::{
-        self, MAX_SNAPSHOTS, SCHEDULED_PREFIX, Schedule, Snapshot, SnapshotId, SnapshotList, SnapshotRequest,
-    },
+    snapshot::{self, MAX_SNAPSHOTS, SCHEDULED_PREFIX, Snapshot, SnapshotId, SnapshotList, SnapshotRequest},
 };
 
-use super::{CatalogJournal, LEADER, member::LONGEST_PREPARATION};
+use super::{CatalogJournal, LEADER, member::LONGEST_PREPARATION, schedules::Schedules};
 use crate::{
     context::Context,
-    ledger::{Catalog, Taken},
+    ledger::{Catalog, Edit, Taken},
     txn::{Order, PeerMessage, Report, SnapshotMessage, Transactions},
 };
 
@@ -94,20 +92,18 @@ impl Leader {
             SnapshotRequest::Remove(id) if has(&|snapshot| snapshot.id == id) => {
                 journal.change(cx, |catalog| catalog.taken.retain(|taken| taken.snapshot.id != id))
             }
-            SnapshotRequest::Schedule(Some(Schedule { every_seconds, keep }))
-                if every_seconds == 0 || !(1..MAX_SNAPSHOTS).contains(&keep.into()) =>
-            {
-                return None;
-            }
-            SnapshotRequest::Schedule(schedule) if schedule != catalog.schedule => {
-                journal.change(cx, |catalog| catalog.schedule = schedule)
+            SnapshotRequest::Schedule(_) | SnapshotRequest::Unschedule(_) => {
+                let Schedules(all) = Schedules::of(cx.db.ledger()).after(request)?;
+                cx.edit_ledger(Edit::Schedules(all));
+                // The answer waits for this, and nobody looks at a catalog that has never changed.
+                journal.change(cx, |_| {})
             }
             _ => {}
         }
         let catalog = &cx.db.ledger().snapshots;
         Some(SnapshotList {
             snapshots: catalog.taken.iter().map(|taken| taken.snapshot.clone()).collect(),
-            schedule: catalog.schedule,
+            schedules: Schedules::of(cx.db.ledger()).0,
             hindrance: self.hindrance.clone().map(|(why, _)| why),
         })
     }
@@ -200,10 +196,11 @@ impl Leader {
             return journal.change(cx, |catalog| catalog.attempt = None);
         }
         let id = catalog.version + 1;
-        let (name, nonce) = match &self.wish {
-            Some(Wish { name, nonce, .. }) => (name.clone(), *nonce),
-            None if is_due(&catalog, cx.now.wall.seconds) => (format!("{SCHEDULED_PREFIX}{id}"), 0),
-            None => return (self.hindrance, self.failures, self.rest_until) = (None, 0, Instant(0)),
+        let schedules = Schedules::of(cx.db.ledger());
+        let (name, nonce) = match (&self.wish, schedules.due(&catalog, cx.now.wall.seconds)) {
+            (Some(Wish { name, nonce, .. }), _) => (name.clone(), *nonce),
+            (None, Some(every_seconds)) => (format!("{SCHEDULED_PREFIX}{id}"), every_seconds),
+            (None, None) => return (self.hindrance, self.failures, self.rest_until) = (None, 0, Instant(0)),
         };
         if cx.now.instant < self.rest_until {
             return;
@@ -214,7 +211,7 @@ impl Leader {
             next_blocks: vec![BlockId(u64::MAX); map.ranks.len()],
         };
         let mut afterwards = Catalog::clone(&catalog);
-        add(&mut afterwards, taken.clone());
+        schedules.add(&mut afterwards, taken.clone());
         let is_draining = |&rank: &RankId| matches!(map.service(rank), Some(Service::Draining { .. }));
         let silent: Vec<_> = map.living().filter(|&rank| rank != LEADER && !txns.reach(cx, rank)).collect();
         if snapshot::count_like(&taken.snapshot.name, afterwards.taken.iter().map(|it| &it.snapshot))
@@ -241,13 +238,14 @@ impl Leader {
     fn finish(&mut self, cx: &mut Context, journal: &mut CatalogJournal) {
         let Some(Attempt { taken, .. }) = self.attempt.take() else { return };
         (self.hindrance, self.failures) = (None, 0);
+        let schedules = Schedules::of(cx.db.ledger());
         // To keep it would exceed the schedule's number, or replace one that the schedule was turned off to save.
-        if taken.snapshot.is_scheduled() && cx.db.ledger().snapshots.schedule.is_none() {
+        if taken.snapshot.is_scheduled() && schedules.owner_of(&taken.snapshot).is_none() {
             return journal.change(cx, |catalog| catalog.attempt = None);
         }
         tracing::info!(name = taken.snapshot.name, "took a snapshot");
         self.wish.take_if(|wish| wish.name == taken.snapshot.name);
-        journal.change(cx, |catalog| add(catalog, taken));
+        journal.change(cx, |catalog| schedules.add(catalog, taken));
     }
 
     fn give_up(
@@ -289,25 +287,4 @@ impl Attempt {
         }
         (id, order)
     }
-}
-
-/// A clock that jumps either way costs one snapshot too many, and does not stop the schedule.
-fn is_due(catalog: &Catalog, now_seconds: i64) -> bool {
-    let last = catalog.taken.iter().map(|taken| &taken.snapshot).rfind(|snapshot| snapshot.is_scheduled());
-    let has_aged = |every| last.is_none_or(|last| last.time.seconds.abs_diff(now_seconds) >= every);
-    catalog.schedule.is_some_and(|schedule| has_aged(schedule.every_seconds))
-}
-
-/// An old scheduled snapshot goes only when a new one takes its place.
-fn add(catalog: &mut Catalog, taken: Taken) {
-    let keep =
-        catalog.schedule.filter(|_| taken.snapshot.is_scheduled()).map_or(usize::MAX, |it| it.keep.into());
-    catalog.taken.push(taken);
-    catalog.attempt = None;
-    let mut scheduled = catalog.taken.iter().filter(|taken| taken.snapshot.is_scheduled()).count();
-    catalog.taken.retain(|taken| {
-        let goes = taken.snapshot.is_scheduled() && scheduled > keep;
-        scheduled -= usize::from(goes);
-        !goes
-    });
 }

@@ -14,6 +14,7 @@
 
 mod leader;
 mod member;
+mod schedules;
 
 use std::sync::Arc;
 

@@ -2,12 +2,13 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, SpanRelativeTo};
 use rankfs_admin::{
     output::{say, table},
     snapshots,
 };
+use rankfs_client::Client;
 use rankfs_net::Credential;
 use rankfs_proto::{
     Caller,
@@ -35,7 +36,7 @@ pub enum Args {
     // snapshots keep deleted data in the store, and slow calls: with one every 2 s, the p99 of reads was 98 to 134
     // ms, against 26 to 35. Turn it on, at an interval such as an hour, if the store has room for what is deleted
     // in that time. See journals 145 and 146.
-    /// Have the cluster take one at intervals, and remove the oldest of those
+    /// Have the cluster take one at intervals, and remove the oldest of those. Each interval is a schedule of its own
     Schedule {
         /// Such as 15m, 6h or 1d
         #[arg(long, value_name = "INTERVAL", value_parser = seconds, required_unless_present = "off")]
@@ -43,9 +44,11 @@ pub enum Args {
         /// How many to keep
         #[arg(long, value_parser = clap::value_parser!(u16).range(1..MAX_SNAPSHOTS as i64), required_unless_present = "off")]
         keep: Option<u16>,
-        /// Take no more. Those that there are stay
-        #[arg(long, conflicts_with_all = ["every", "keep"])]
+        /// End the schedule that --every names, or else all. The snapshots that they have taken stay
+        #[arg(long, conflicts_with = "keep")]
         off: bool,
+        #[command(flatten)]
+        format: Format,
     },
 }
 
@@ -62,12 +65,39 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Args::List { format, .. } => {
             show(snapshots::ask(paths.client(), SnapshotRequest::List).await?, format)
         }
-        Args::Schedule { every, keep, .. } => {
-            let schedule = every.zip(*keep).map(|(every_seconds, keep)| Schedule { every_seconds, keep });
-            snapshots::ask(paths.client(), SnapshotRequest::Schedule(schedule)).await.map(drop)
-        }
+        Args::Schedule { every, keep, format, .. } => schedule(paths.client(), *every, *keep, format).await,
     })
     .await
+}
+
+async fn schedule(client: &Client, every: Option<u64>, keep: Option<u16>, format: &Format) -> Result<()> {
+    let before = snapshots::ask(client, SnapshotRequest::List).await?.schedules;
+    let (same, others): (Vec<_>, Vec<_>) = before.into_iter().partition(|it| Some(it.every_seconds) == every);
+    let request = match every.zip(keep) {
+        Some((every_seconds, keep)) => {
+            let room = MAX_SNAPSHOTS as u16 - 1 - others.iter().map(|it| it.keep).sum::<u16>();
+            ensure!(
+                keep <= room,
+                "the other schedules leave room to keep only {room}: have one of them keep fewer"
+            );
+            SnapshotRequest::Schedule(Schedule { every_seconds, keep })
+        }
+        None => {
+            ensure!(
+                every.is_none() || !same.is_empty(),
+                "no schedule has that interval: see `rankfs snapshot list`"
+            );
+            SnapshotRequest::Unschedule(every)
+        }
+    };
+    let schedules = snapshots::ask(client, request).await?.schedules;
+    if format.json {
+        return say(json!({ "schedules": schedules }));
+    }
+    if schedules.len() > 1 {
+        tell_of(&schedules);
+    }
+    Ok(())
 }
 
 fn seconds(interval: &str) -> Result<u64> {
@@ -87,21 +117,30 @@ pub fn as_table(snapshots: &[Snapshot]) -> String {
 }
 
 /// Standard output has only the snapshots, so that a script can look for a name in it.
-fn show(SnapshotList { snapshots, schedule, hindrance }: SnapshotList, format: &Format) -> Result<()> {
+fn show(SnapshotList { snapshots, schedules, hindrance }: SnapshotList, format: &Format) -> Result<()> {
     if format.json {
         let snapshots: Vec<_> =
             snapshots.iter().map(|it| json!({ "name": it.name, "taken": taken(it) })).collect();
-        return say(json!({ "snapshots": snapshots, "schedule": schedule, "hindrance": hindrance }));
+        return say(json!({
+            "snapshots": snapshots,
+            "schedule": schedules.first(),
+            "schedules": schedules,
+            "hindrance": hindrance,
+        }));
     }
     if !snapshots.is_empty() {
         say(as_table(&snapshots))?;
     }
-    if let Some(Schedule { every_seconds, keep }) = schedule {
+    tell_of(&schedules);
+    hindrance.inspect(|why| eprintln!("One is due, but {why}."));
+    Ok(())
+}
+
+fn tell_of(schedules: &[Schedule]) {
+    for &Schedule { every_seconds, keep } in schedules {
         eprintln!(
             "One is taken every {:#}, and {keep} of those are kept.",
             SignedDuration::from_secs(every_seconds as i64)
         );
     }
-    hindrance.inspect(|why| eprintln!("One is due, but {why}."));
-    Ok(())
 }

@@ -340,15 +340,37 @@ fn the_schedule_outlasts_a_takeover_and_keeps_the_newest_and_those_taken_by_hand
     let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
     let by_hand = snapshotter.take_one(&mut scene);
     let schedule = Schedule { every_seconds: 10, keep: 2 };
-    snapshotter.ask(&mut scene, SnapshotRequest::Schedule(Some(schedule)));
+    snapshotter.ask(&mut scene, SnapshotRequest::Schedule(schedule));
     scene.run_for(seconds(15));
     let earlier = snapshotter.ask(&mut scene, SnapshotRequest::List).snapshots;
     scene.fail_over(0);
     scene.run_for(seconds(30));
-    let later = snapshotter.ask(&mut scene, SnapshotRequest::Schedule(None)).snapshots;
+    let later = snapshotter.ask(&mut scene, SnapshotRequest::Unschedule(None)).snapshots;
     assert_eq!((earlier.len(), later.len(), later[0].id), (3, 3, by_hand));
     assert!(
         later[1].id > earlier[2].id && (10..=11).contains(&(later[2].time.seconds - later[1].time.seconds))
+    );
+    end(scene, snapshotter);
+}
+
+#[test]
+fn each_schedule_keeps_its_own_and_ends_by_itself() {
+    let (mut scene, snapshotter) = with_snapshotter(2, 1);
+    let [often, seldom] = [(4, 3), (25, 2)].map(|(every_seconds, keep)| Schedule { every_seconds, keep });
+    for schedule in [Schedule { keep: 1, ..often }, seldom, often] {
+        snapshotter.ask(&mut scene, SnapshotRequest::Schedule(schedule));
+    }
+    scene.fail_over(0);
+    scene.run_for(seconds(60));
+    let earlier = snapshotter.ask(&mut scene, SnapshotRequest::Unschedule(Some(25)));
+    scene.run_for(seconds(30));
+    let later = snapshotter.ask(&mut scene, SnapshotRequest::Unschedule(None));
+    let [[often_before, seldom_before], [often_after, seldom_after]] = [&earlier, &later].map(|list| {
+        [4, 25].map(|every| Vec::from_iter(list.snapshots.iter().filter(|it| it.nonce == every)))
+    });
+    assert_eq!((&earlier.schedules[..], often_before.len(), seldom_before.len()), (&[often][..], 3, 2));
+    assert!(
+        seldom_after == seldom_before && often_after.len() == 3 && often_after[0].id > often_before[2].id
     );
     end(scene, snapshotter);
 }
@@ -358,14 +380,14 @@ fn a_schedule_that_is_turned_off_while_it_takes_a_snapshot_leaves_the_list_as_it
     at_every_step(4, |step| {
         let (mut scene, snapshotter) = with_snapshotter(2, 0);
         let schedule = Schedule { every_seconds: 10, keep: 1 };
-        snapshotter.ask(&mut scene, SnapshotRequest::Schedule(Some(schedule)));
+        snapshotter.ask(&mut scene, SnapshotRequest::Schedule(schedule));
         let is_step = |cue: &Cue| matches!(cue.kind, CueKind::PeerReceives | CueKind::Stored(Verb::Swap));
         let (mut seen, limit) = (0, scene.now() + seconds(5));
         while seen < step && scene.now() < limit {
             scene.step(limit);
             seen += usize::from(scene.cues().iter().any(is_step));
         }
-        let at_the_end = snapshotter.ask(&mut scene, SnapshotRequest::Schedule(None)).snapshots;
+        let at_the_end = snapshotter.ask(&mut scene, SnapshotRequest::Unschedule(None)).snapshots;
         scene.run_for(seconds(5));
         assert_eq!(snapshotter.ask(&mut scene, SnapshotRequest::List).snapshots, at_the_end);
         end(scene, snapshotter);
