@@ -82,3 +82,24 @@ def a_real_snap_is_an_entry_like_any_other(cluster, a, b):
         [ "$(cat old/.snap/file two/.snap three/.snap .snap/s/old/.snap/file | xargs)" = "mine file moved mine" ]
         [ -z "$(ls one/.snap)" ]; rmdir one/.snap; [ "$(ls one/.snap)" = s ]; rm -r old one two three""")
     return True, "it can be made, read and removed"
+
+
+@case("F571")
+def a_drain_keeps_snapshots_and_backups_whole(cluster, a, _):
+    """Small files lie in their rank's packs, which must outlast it for as long as a snapshot has them, and no longer."""
+    (a / "far").mkdir()
+    cluster.run("pin", "/far", 1).check_returncode()
+    shell(cluster.folder, f"""
+        rankfs() {{ {cluster.binary} --cluster cluster "$@"; }}
+        mkdir -p original/inner again; head -c 5M /dev/urandom > original/inner/large
+        for n in $(seq 50); do head -c 3000 /dev/urandom > original/$n; done
+        cp -a original a/far/work; ln a/far/work/1 a/link; rankfs backup backup; rm -r a/far/work a/link
+        rankfs rank drain 1; rankfs check
+        diff -r original b/far/.snap/backup-*/work; cmp original/1 b/.snap/backup-*/link
+        umount a b; rankfs down; rankfs restore backup; rankfs up --mount again
+        diff -r original again/far/work; rankfs rank drain 1; diff -r original again/far/.snap/restored/work
+        packs() {{ find cluster/store/data -name 'rank.1.pack.*'; }}
+        [ -n "$(packs)" ]; rankfs snapshot remove restored
+        while [ -n "$(packs)" ]; do sleep 0.2; done
+        diff -r original again/far/work; rankfs check""")
+    return True, "both were whole"

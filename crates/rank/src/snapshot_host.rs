@@ -1,8 +1,15 @@
 //! A snapshot as the namespace's operations see it. Nothing in it is locked, hidden or about to change.
 
 use rankfs_database::{Key as RawKey, Miss, Seq, SnapshotReader, Wanted};
-use rankfs_namespace::{Area, Holders, Host, RemoteRows, Step, TaskName, Use, View, Visitor};
-use rankfs_proto::{BlockId, Errno, Ino, Resource, snapshot::SnapshotId};
+use rankfs_namespace::{
+    Area, Holders, Host, RemoteRows, Step, Stop, TaskName, Use, View, Visitor, require,
+    rows::{Key, Place, decode},
+};
+use rankfs_proto::{
+    BlockId, Errno, Ino, RankId, Resource,
+    control::{RankMap, Service},
+    snapshot::SnapshotId,
+};
 
 use crate::context::Context;
 
@@ -14,19 +21,58 @@ pub fn read_snapshot<T>(
     remote: &mut RemoteRows,
     operation: impl FnOnce(&mut View) -> Step<T>,
 ) -> Step<T> {
-    let mut host = SnapshotHost(cx.db.read_snapshot(id).ok_or(Errno::Io)?);
-    operation(&mut View::new((cx.id, &cx.map), cx.now.wall, &mut host, &mut cx.budget, remote))
+    let parts = cx.db.read_snapshot_parts(id).ok_or(Stop::Retry)?;
+    require(!parts.is_empty(), Errno::Io)?;
+    let mut host =
+        SnapshotHost { parts, rank: cx.id, map: &cx.map, turn: cx.now.wall.nanos.count_ones() as usize };
+    let drains_here = |rank| cx.map.service(rank) == Some(Service::Draining { heir: cx.id });
+    match operation(&mut View::new((cx.id, &cx.map), cx.now.wall, &mut host, &mut cx.budget, remote)) {
+        // The client may have heard sooner that the inode's rank has retired.
+        Err(Stop::Fail(Errno::Stale)) if cx.map.living().any(drains_here) => Err(Stop::Retry),
+        result => result,
+    }
 }
 
-struct SnapshotHost<'a>(SnapshotReader<'a>);
+/// It shows the parts of retired ranks as if they had been drained before the snapshot.
+struct SnapshotHost<'a> {
+    parts: Vec<SnapshotReader<'a>>,
+    rank: RankId,
+    map: &'a RankMap,
+    /// Differs from one try to another.
+    turn: usize,
+}
+
+impl<'a> SnapshotHost<'a> {
+    /// The one that has this row, or the rows that follow it. An inode's rows and entries count only where it is.
+    fn part_with(&mut self, key: &[u8]) -> Result<Option<&mut SnapshotReader<'a>>, Miss> {
+        if self.parts.len() == 1 {
+            return Ok(self.parts.first_mut());
+        }
+        let (inode, mut found) = (Key::inode_above(key).map(|ino| Key::Inode(ino).encode()), Vec::new());
+        for (at, part) in self.parts.iter_mut().enumerate() {
+            let Some(row) = part.get(inode.as_deref().unwrap_or(key), Wanted::Head)? else { continue };
+            match inode.as_ref().and_then(|_| decode(row)) {
+                Some(Place::Moved { to, .. }) => {
+                    found.extend((self.map.resolve(to) != self.rank).then_some(at))
+                }
+                _ => {
+                    found = vec![at];
+                    break;
+                }
+            }
+        }
+        // Of two stubs, the older may lead back here. Nothing says which that is, so they take turns.
+        Ok(self.turn.checked_rem(found.len()).map(|nth| &mut self.parts[found[nth]]))
+    }
+}
 
 impl Host for SnapshotHost<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
-        self.0.get(key, Wanted::Whole)
+        self.part_with(key)?.map_or(Ok(None), |part| part.get(key, Wanted::Whole))
     }
 
     fn get_head(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Miss> {
-        self.0.get(key, Wanted::Head)
+        self.part_with(key)?.map_or(Ok(None), |part| part.get(key, Wanted::Head))
     }
 
     fn scan(
@@ -36,7 +82,7 @@ impl Host for SnapshotHost<'_> {
         wanted: Wanted,
         visit: &mut Visitor,
     ) -> Result<Option<RawKey>, Miss> {
-        self.0.scan(wanted, from, to, visit)
+        self.part_with(from)?.map_or(Ok(None), |part| part.scan(wanted, from, to, visit))
     }
 
     fn last_record(&self) -> Seq {

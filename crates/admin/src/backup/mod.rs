@@ -22,7 +22,10 @@ use anyhow::{Context, Result};
 use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_client::Client;
-use rankfs_database::inspect::{Inspector, RankImage};
+use rankfs_database::{
+    Failure,
+    inspect::{Inspector, RankImage},
+};
 use rankfs_monitor::backup::stored_map;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{
@@ -137,6 +140,15 @@ fn copy_out(
 ) -> Result<Index> {
     let store = pools.open_metadata()?;
     let mut map = RankMap::clone(&*block_on(stored_map(&store)).map_err(anyhow::Error::msg)?);
+    for rank in map.living().flat_map(|heir| map.wards_of(heir)) {
+        let part =
+            block_on(Inspector::open(store.clone(), rank)).map(|it| it.and_then(|it| it.image(snapshot.id)));
+        match part {
+            Ok(Some(_)) => anyhow::bail!("rank {rank} has retired meanwhile: back up again"),
+            Err(outage @ Failure::Store(_)) => return Err(outage.into()),
+            _ => {}
+        }
+    }
     let images = map.living().map(|rank| {
         let inspector = block_on(Inspector::open(store.clone(), rank))
             .with_context(|| format!("cannot read the manifest of rank {rank}"))?;

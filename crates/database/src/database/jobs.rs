@@ -88,6 +88,7 @@ pub enum Finished {
     PackDeletion(PackId, Fallible<()>),
     Probe(Fallible<()>),
     Wards(Fallible<Strays>),
+    Estate(rankfs_proto::RankId, super::estates::Errand),
     Scrub(Purpose, TableId, Fallible<Findings>),
 }
 
@@ -138,6 +139,7 @@ impl<L: Ledger> Database<L> {
         {
             jobs.run(job, Finished::Pages);
         }
+        self.tend_estates(now, jobs);
         if is_open(Lane::Spare) {
             jobs.run(self.journal.create_spare(now), |(id, result)| Finished::Spare(id, result));
         }
@@ -161,7 +163,10 @@ impl<L: Ledger> Database<L> {
         jobs.run(self.rows.recent.merge(&self.tuning), Finished::Merged);
         jobs.empty(&mut self.rows.trash);
         let awaited = self.rows.fetcher.waits.oldest().into_iter().chain(self.packs.cache.oldest_awaited());
-        self.rows.tables.maintain(now, awaited.chain(self.snapshots.oldest_awaited()).min());
+        self.rows.tables.maintain(
+            now,
+            awaited.chain(self.snapshots.oldest_awaited()).chain(self.estates.oldest_awaited()).min(),
+        );
         self.snapshots.maintain(self.rows.tables.tick, self.tuning.cache_bytes);
         self.snapshots.forget_damage(now, self.tuning.tidy_after);
         self.packs.cache.maintain(now, self.rows.tables.tick);
@@ -212,6 +217,7 @@ impl<L: Ledger> Database<L> {
                 (Lane::Fetch, self.scrubbed(now, purpose, table, result))
             }
             Finished::Wards(result) => return self.wards_searched(result),
+            Finished::Estate(rank, errand) => return self.finish_errand(now, rank, errand),
             Finished::Probe(result) => return self.packs.probed(now, result, &self.tuning),
         };
         match result {
@@ -231,7 +237,7 @@ impl<L: Ledger> Database<L> {
     }
 
     fn has_warmed(&self) -> bool {
-        self.rows.fetcher.waits.has_warmed() || self.snapshots.has_warmed()
+        self.rows.fetcher.waits.has_warmed() || self.snapshots.has_warmed() || self.estates.has_warmed()
     }
 
     fn handover(&self, now: Instant) -> Option<Handover> {

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod compaction;
 mod copies;
+mod estates;
 mod garbage;
 mod ingest;
 mod jobs;
@@ -20,6 +21,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use checkpoint::Checkpoints;
 use compaction::Compactions;
 pub use copies::UnusableTail;
+use estates::Estates;
 use garbage::Garbage;
 pub use ingest::{Loaded, Loader, Reservation};
 pub use jobs::Finished;
@@ -83,6 +85,7 @@ pub struct Database<L: Ledger> {
     publisher: Publisher,
     garbage: Garbage,
     wards: Wards,
+    estates: Estates,
     /// Of the layer or ledger that was begun last.
     last_id: Id,
     sealed_at: Option<Instant>,
@@ -207,6 +210,7 @@ impl<L: Ledger> Database<L> {
             publisher: Publisher::new(guard, version, reached, end.sealed_at + tuning.tidy_after),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
             wards: Wards::default(),
+            estates: Estates::default(),
             last_id: Id { epoch: guard.epoch, number: 0 },
             quiet_since,
             sealed_at: (!no_lease).then_some(end.sealed_at.max(fenced_at)),
@@ -347,6 +351,7 @@ impl<L: Ledger> Database<L> {
     /// Evicts nothing that is in use until this piece has come. For an operation that keeps missing: a try
     /// that stops early does not touch the blocks that an earlier one went on to read.
     pub fn insist(&mut self, cold: Cold) {
+        self.estates.insist(cold, self.rows.tables.tick);
         match cold {
             Cold::Table(piece) => {
                 self.rows.fetcher.waits.insist(piece, self.rows.tables.tick);
@@ -366,7 +371,10 @@ impl<L: Ledger> Database<L> {
             .into_iter()
             .chain(self.snapshots.take_warmed())
             .map(Cold::Table);
-        pieces.chain(self.packs.cache.waits.take_warmed().into_iter().map(Cold::Pack)).collect()
+        pieces
+            .chain(self.packs.cache.waits.take_warmed().into_iter().map(Cold::Pack))
+            .chain(self.estates.take_warmed())
+            .collect()
     }
 
     pub fn halted(&self) -> Option<&Halt> {

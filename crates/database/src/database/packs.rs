@@ -181,7 +181,7 @@ impl<L: Ledger> Database<L> {
     }
 
     /// For a rank that has no tail left and is about to retire, since its heir deletes only packs that have a marker. From
-    /// now on it writes none. Call it until it says that all are gone.
+    /// now on it writes none. Call it until it says that all are gone, or are only snapshots'.
     pub fn shed_packs(&mut self) -> bool {
         if !self.compactions.is_idle() || self.checkpoints.writing.is_some() {
             return false;
@@ -191,7 +191,10 @@ impl<L: Ledger> Database<L> {
             self.garbage.suspect_leak(self.last_poll);
         }
         self.compactions.must_merge_all |= catalog.live_bytes() > 0 && !self.compactions.awaits_a_merge;
-        !self.garbage.has_suspicions && catalog.count() == 0 && doomed.is_empty() && *deleting == 0
+        // Its heir finds those of snapshots in the stored manifest.
+        let are_bequeathed =
+            catalog.all().all(|(pack, _)| self.snapshots.stored.has_pack(pack) && self.publisher.is_idle());
+        !self.garbage.has_suspicions && are_bequeathed && doomed.is_empty() && *deleting == 0
     }
 
     /// For the job with this id.

@@ -5,17 +5,17 @@ use std::{
     time::Duration,
 };
 
-use rankfs_proto::{Instant, mark, snapshot::SnapshotId};
+use rankfs_proto::{Epoch, Instant, machine::Job, mark, snapshot::SnapshotId};
 
 use super::{
     Database, Finished,
     read::{Source, Wanted},
 };
 use crate::{
-    Key, Ledger, Miss, Seq,
+    Key, Ledger, Miss, Seq, Tuning,
     failure::Fallible,
     format::filter::Hashed,
-    objects::Object,
+    objects::{Object, Objects},
     pack::PageCache,
     rows::Rows,
     snapshot::{Snapshots, StoredSnapshot},
@@ -143,6 +143,36 @@ impl SnapshotKeeper {
         self.open.values_mut().for_each(|rows| rows.fetcher.damage.retain(|_| false));
     }
 
+    pub fn read<'a>(
+        &'a mut self,
+        id: SnapshotId,
+        pages: &'a mut PageCache,
+        now: Tick,
+        tuning: &Tuning,
+    ) -> Option<SnapshotReader<'a>> {
+        let stored = self.stored.all.get(&id)?;
+        let rows = self.open.entry(id).or_insert_with(|| {
+            let mut rows = Rows::new(tuning);
+            rows.tables.adopt(&stored.tables, &mut rows.trash);
+            rows.tables.tick = now;
+            rows
+        });
+        Some(SnapshotReader { rows, pages, scan_rows: tuning.scan_rows })
+    }
+
+    /// Lets its readers go, and returns its cache.
+    pub fn close(&mut self, id: SnapshotId) -> Option<Rows> {
+        let mut rows = self.open.remove(&id)?;
+        self.abandoned.extend(rows.fetcher.waits.take_warmed());
+        self.abandoned.extend(rows.fetcher.waits.abandon());
+        Some(rows)
+    }
+
+    pub fn next_job(&mut self, objects: &Objects, holder: Epoch) -> Option<(SnapshotId, Job<Fetched>)> {
+        let mut open = self.open.iter_mut();
+        open.find_map(|(&id, rows)| Some((id, rows.fetcher.next_job(&rows.tables, objects, Some(holder))?)))
+    }
+
     pub fn fetched(&mut self, id: SnapshotId, fetched: Fetched) -> Fallible<()> {
         self.open.get_mut(&id).map_or(Ok(()), |rows| rows.fetcher.fetched(fetched, &mut rows.tables))
     }
@@ -186,11 +216,7 @@ impl<L: Ledger> Database<L> {
             return;
         }
         mark!("snapshot: a rank removes its part");
-        if let Some(mut rows) = keeper.open.remove(&id) {
-            keeper.abandoned.extend(rows.fetcher.waits.take_warmed());
-            keeper.abandoned.extend(rows.fetcher.waits.abandon());
-            self.rows.trash.put(rows);
-        }
+        keeper.close(id).into_iter().for_each(|rows| self.rows.trash.put(rows));
         let packs = keeper.stored.remove(id);
         let had = std::mem::replace(&mut keeper.objects, keeper.stored.objects());
         let needless: Vec<_> = had.into_iter().filter(|object| !self.is_in_use(*object)).collect();
@@ -199,14 +225,7 @@ impl<L: Ledger> Database<L> {
 
     /// None if there is no such snapshot.
     pub fn read_snapshot(&mut self, id: SnapshotId) -> Option<SnapshotReader<'_>> {
-        let stored = self.snapshots.stored.all.get(&id)?;
-        let rows = self.snapshots.open.entry(id).or_insert_with(|| {
-            let mut rows = Rows::new(&self.tuning);
-            rows.tables.adopt(&stored.tables, &mut self.rows.trash);
-            rows.tables.tick = self.rows.tables.tick;
-            rows
-        });
-        Some(SnapshotReader { rows, pages: &mut self.packs.cache, scan_rows: self.tuning.scan_rows })
+        self.snapshots.read(id, &mut self.packs.cache, self.rows.tables.tick, &self.tuning)
     }
 
     pub fn has_snapshots(&self) -> bool {
@@ -233,10 +252,8 @@ impl<L: Ledger> Database<L> {
     }
 
     pub(super) fn fetch_for_snapshots(&mut self, jobs: &mut Jobs<L>) {
-        for (&id, Rows { fetcher, tables, .. }) in &mut self.snapshots.open {
-            while let Some(job) = fetcher.next_job(tables, &self.objects, Some(self.last_id.epoch)) {
-                jobs.run(job, move |fetched| Finished::FetchedForSnapshot(id, fetched));
-            }
+        while let Some((id, job)) = self.snapshots.next_job(&self.objects, self.last_id.epoch) {
+            jobs.run(job, move |fetched| Finished::FetchedForSnapshot(id, fetched));
         }
     }
 }

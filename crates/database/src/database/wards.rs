@@ -1,6 +1,6 @@
 //! An heir's watch over the ranks that have retired in its favour.
 //!
-//! A rank retires with no pack. But a write that was delayed, or that a frozen holder has yet to send, can bring one
+//! A rank retires with no pack, apart from [those of snapshots](super::estates). But a write that was delayed, or that a frozen holder has yet to send, can bring one
 //! afterwards. Its marker is in the metadata pool, so the heir finds it there, and deletes it as it does its own strays.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,8 +11,9 @@ use super::{Database, Finished, garbage::ROUTINE_LISTING};
 use crate::{
     Ledger,
     failure::{Failure, Fallible},
+    manifest::Manifest,
     objects::{Object, Objects, PREFIX},
-    pack::{PackId, PackStore},
+    pack::PackId,
     work::Jobs,
 };
 
@@ -21,7 +22,7 @@ pub type Strays = BTreeMap<(RankId, PackId), Instant>;
 
 #[derive(Default)]
 pub struct Wards {
-    ranks: BTreeSet<RankId>,
+    pub ranks: BTreeSet<RankId>,
     strays: Strays,
     /// `None` before the first search.
     search_at: Option<Instant>,
@@ -49,11 +50,13 @@ impl<L: Ledger> Database<L> {
             let mut strays = Strays::new();
             for rank in ranks {
                 let objects = Objects { rank, ..objects.clone() };
-                let packs = PackStore { data: Objects { rank, ..packs.data.clone() }, ..packs.clone() };
+                let packs = packs.of(rank);
                 for name in &names {
                     let Some(marker @ Object::Marker(pack)) = objects.parse(name) else { continue };
                     let since = known.get(&(rank, pack)).copied().unwrap_or(now);
-                    let is_over = packs.delete(pack, generation).await.is_ok()
+                    let manifest = Manifest::read(&objects).await?;
+                    let is_kept = manifest.is_some_and(|(manifest, _)| manifest.snapshots.has_pack(pack));
+                    let is_over = (is_kept || packs.delete(pack, generation).await.is_ok())
                         && now - since >= watch_for
                         && objects.delete(marker, generation).await.is_ok();
                     strays.extend((!is_over).then_some(((rank, pack), since)));

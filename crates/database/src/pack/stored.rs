@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select, try_join_all};
-use rankfs_proto::ids::Generation;
+use rankfs_proto::{RankId, ids::Generation};
 use rankfs_store::{Pending, StoreError};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
@@ -99,6 +99,11 @@ pub struct PackStore {
 }
 
 impl PackStore {
+    /// Another rank's. Reading those takes that rank's secret too.
+    pub fn of(&self, rank: RankId) -> PackStore {
+        PackStore { data: Objects { rank, ..self.data.clone() }, ..self.clone() }
+    }
+
     pub fn name(&self, pack: PackId) -> String {
         self.data.name(Object::Pack(pack))
     }

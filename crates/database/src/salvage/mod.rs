@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 pub use hold::{Hold, finish_interrupted, is_held};
+pub(crate) use manifest::best as best_manifest;
 use rankfs_proto::{RankId, control::Reached, snapshot::SnapshotId};
 use rankfs_store::SharedStore;
 pub(crate) use tables::is_given_up;

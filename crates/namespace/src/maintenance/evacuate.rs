@@ -61,8 +61,8 @@ fn pass_on_stub(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
     view.write(heir, Key::Inode(ino), stub.as_ref().map(rows::encode))
 }
 
-/// A rank retires long before its watch ends, so its heir takes that over. What does not fit in this step waits for
-/// the drain's next pass.
+/// A rank retires long before its watch ends, so its heir takes that over, and the blocks that snapshots keep.
+/// What does not fit in this step waits for the drain's next pass.
 pub fn pass_on_watched(view: &mut View, keys: &[Key], heir: RankId) -> Step<()> {
     for key in keys {
         mark!("rank: passes its watch for late uploads to its heir");

@@ -167,6 +167,13 @@ impl Key {
         }
     }
 
+    /// The directory or other inode among whose entries or own rows these bytes would sort. They need not be a key.
+    pub fn inode_above(raw: &[u8]) -> Option<Ino> {
+        let (&table, rest) = raw.split_first()?;
+        let is_of_an_inode = table == Table::Entries as u8 || table == Table::Inodes as u8;
+        rest.first_chunk().filter(|_| is_of_an_inode).map(|number| Ino(u64::from_be_bytes(*number)))
+    }
+
     /// The part of a key that can be long. Most have none.
     pub fn name(&self) -> &[u8] {
         match self {

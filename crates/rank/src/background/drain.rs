@@ -130,9 +130,6 @@ impl Background {
 
     /// The clients that keep an empty rank from retiring, in words. It cannot see their locks, which have moved.
     pub fn drain_waits_for(&self, cx: &Context) -> Option<String> {
-        if cx.heir().is_some() && has_snapshots(cx) {
-            return Some("every snapshot to be removed, before the drain can begin".into());
-        }
         self.drain.closed_at.filter(|&at| cx.now.instant - at >= LINGERING)?;
         let oldest = cx.name_of(*cx.db.ledger().sessions.keys().min()?);
         let others = match cx.db.ledger().sessions.len() - 1 {
@@ -167,7 +164,8 @@ impl Background {
     }
 
     pub(super) fn drain(&mut self, cx: &mut Context, sessions: &Sessions, txns: &Transactions) {
-        if cx.heir().is_none() || self.is_drained() || has_snapshots(cx) {
+        // Its part of a snapshot that is being taken must be in its manifest first.
+        if cx.heir().is_none() || self.is_drained() || cx.db.ledger().snapshots.attempt.is_some() {
             return;
         }
         if self.try_to_retire(cx, sessions, txns) {
@@ -177,8 +175,10 @@ impl Background {
         let (now, drain) = (cx.now.instant, &mut self.drain);
         let Some(rows) = drain.scan.next(&mut cx.db, now, ROWS_PER_STEP) else { return };
         let inodes: Vec<_> = rows.iter().filter_map(|(key, value)| drain.inspect(key, value)).collect();
-        let watched: Vec<_> =
-            rows.into_iter().map(|(key, _)| key).filter(|key| matches!(key, Key::Watched { .. })).collect();
+        let may_be_held = !cx.db.ledger().snapshots.is_empty();
+        let lasts =
+            |key: &Key| matches!(key, Key::Watched { .. }) || (may_be_held && matches!(key, Key::Freed(..)));
+        let watched: Vec<_> = rows.into_iter().map(|(key, _)| key).filter(lasts).collect();
         if !watched.is_empty() {
             drain.scan.start(cx, Work::PassOnWatched(watched));
         }
@@ -257,11 +257,6 @@ fn is_settled(cx: &Context, txns: &Transactions) -> bool {
 /// Apart from those of sessions that come and go.
 fn rows_written(cx: &Context, sessions: &Sessions) -> u64 {
     cx.db.rows_written() - sessions.rows_written()
-}
-
-/// No other rank could serve this one's part of them.
-fn has_snapshots(cx: &Context) -> bool {
-    !cx.db.ledger().snapshots.is_empty() || cx.db.snapshots().next().is_some()
 }
 
 /// An evicted client may come back long after its rank has retired, and must still learn what it lost.

@@ -82,6 +82,7 @@ impl Member {
     /// Deletes what the catalog, which must be durable, has dropped.
     pub fn follow_catalog(&mut self, cx: &mut Context) {
         let catalog = cx.db.ledger().snapshots.clone();
+        cx.db.remove_inherited_snapshots(|id| catalog.has_dropped(id));
         if std::mem::replace(&mut self.followed, catalog.version) == catalog.version {
             return;
         }

@@ -6,13 +6,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use rankfs_admin::{Admin, output::say, snapshots};
-use rankfs_client::Client;
+use rankfs_admin::{Admin, output::say};
 use rankfs_proto::{
     Epoch, RankId,
     control::{Action, ClusterStatus, Phase, RankInfo, Service},
     manage::Manage,
-    snapshot::SnapshotRequest,
 };
 
 use super::{session, survey};
@@ -48,10 +46,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let status = admin.status().await?;
     match args {
         Args::Add { count } => add(&admin, &status, count).await,
-        Args::Drain { rank, to } => {
-            session::as_admin(dir, async |paths| ensure_no_snapshots(paths.client()).await).await?;
-            drain(&admin, rank, to).await
-        }
+        Args::Drain { rank, to } => drain(&admin, rank, to).await,
         Args::Resume { rank } => resume(dir, &admin, find(&status, rank)?).await,
         Args::Handover { rank } => {
             let epoch = find(&status, rank)?.epoch;
@@ -80,21 +75,6 @@ async fn add(admin: &Admin, status: &ClusterStatus, count: u16) -> Result<()> {
         .wait_for(TAKEOVER_PATIENCE, |now| Ok((now.ranks.len() >= ranks && now.is_serving()).then_some(())))
         .await?;
     (status.ranks.len()..ranks).try_for_each(|rank| say(format_args!("rank {rank} is active")))
-}
-
-/// The drain would wait for their removal, and no new one could be taken meanwhile.
-async fn ensure_no_snapshots(client: &Client) -> Result<()> {
-    let list = snapshots::ask(client, SnapshotRequest::List).await?;
-    if let Some(needed) = list.snapshots.iter().find(|it| it.is_needed_by_backups()) {
-        anyhow::bail!(
-            "a rank cannot retire while there are snapshots, and a backup needs {}. Without it, that backup loses the \
-             contents of each file that is deleted or changed. If you accept that, remove every snapshot, drain, and \
-             back up again at once",
-            needed.name
-        );
-    }
-    ensure!(list.snapshots.is_empty(), "a rank cannot retire while there are snapshots: remove them first");
-    Ok(())
 }
 
 async fn drain(admin: &Admin, rank: RankId, heir: RankId) -> Result<()> {

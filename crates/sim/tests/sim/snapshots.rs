@@ -324,15 +324,19 @@ fn a_rank_goes_on_freeing_blocks_though_rank_0_loses_a_change_of_the_catalog() {
 }
 
 #[test]
-fn a_drain_waits_for_its_removal() {
-    let (mut scene, mut snapshotter) = with_snapshotter(2, 1);
-    snapshotter.take_one(&mut scene);
-    scene.order(Action::Drain { rank: 1, heir: 0 });
-    assert!(!scene.run_until(seconds(30), |cluster| has_retired(cluster, 1)));
-    assert!(scene.situation().contains("every snapshot to be removed"));
-    snapshotter.conclude(&mut scene);
-    scene.expect("the rank retires", seconds(60), |cluster| has_retired(cluster, 1));
-    scene.end();
+fn it_outlasts_the_drain_of_a_rank_and_of_that_ones_heir() {
+    let (mut scene, mut snapshotter) = with_snapshotter(3, 1);
+    let dirs = scene.dirs.clone();
+    for (rank, heir) in [(2, 1), (1, 0)] {
+        make_file(&mut scene, dirs[usize::from(rank)], "kept", 2);
+        snapshotter.take_one(&mut scene);
+        scene.promptly(A, unlink(dirs[usize::from(rank)], "kept"), seconds(5));
+        scene.run_for(seconds(20));
+        scene.order(Action::Drain { rank, heir });
+        scene.expect("the rank retires", seconds(60), |cluster| has_retired(cluster, rank));
+    }
+    scene.fail_over(0);
+    end(scene, snapshotter);
 }
 
 #[test]

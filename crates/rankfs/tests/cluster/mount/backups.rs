@@ -345,7 +345,6 @@ fn a_backup_leaves_a_folder_alone_that_another_is_using_and_spares_the_snapshot_
         cp -a copy other; $RANKFS backup other --keep 1; $RANKFS backup other
         test "$($RANKFS snapshot list | grep -c backup-)" = 2
     "#);
-    mounts.cluster.refuses("rank drain 1", "a backup needs backup-");
 }
 
 #[test]

@@ -29,7 +29,9 @@ fn a_snapshot_outlasts_rm_and_takeovers_and_its_removal_frees_its_blocks() {
         flock past/one/work/large true; df past >/dev/null
         if touch past/new || rm past/one/work/large; then exit 1; fi
         $RANKFS check
-        if $RANKFS rank drain 1; then exit 1; fi
+        $RANKFS rank drain 1
+        fusermount3 -u past; $RANKFS mount --snapshot before past
+        diff -r original/tree past/tree; cmp original/large past/one/work/link
     "#);
     assert!(!mounts.blocks_stored().is_empty());
     mounts.sh("$RANKFS snapshot remove before");
