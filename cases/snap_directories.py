@@ -26,7 +26,7 @@ def a_user_restores_a_tree_from_snap(cluster, a, b):
     shell(a / "home", """
         head -c 9M /dev/urandom > work/far/large; echo small > work/small; ln work/small work/far/link
         truncate -s 20M work/sparse; ln -s far/large work/symlink; cp /bin/true work/program
-        mkdir work/many; (cd work/many; touch $(seq 1500))
+        mkdir many; (cd many; touch $(seq 1500))
         setfattr -n user.colour -v red work/small; cp -a work expected
         refused 'No such file' ls .snap""", ALICE)
     snapshot(cluster, "create", "monday")
@@ -34,6 +34,7 @@ def a_user_restores_a_tree_from_snap(cluster, a, b):
     snapshot(cluster, "create", "tuesday")
     shell(b / "home", """
         [ "$(ls .snap | xargs)" = "monday tuesday" ]; [ "$(ls young/.snap)" = tuesday ]
+        [ "$(ls many/.snap/monday)" = "$(ls many)" ]
         [ "$(cat work/.snap/*/small | xargs)" = "small changed" ]
         cp work/.snap/monday/small work/small; rm -r work
         [[ $(ls -a) != *snap* ]]; [ -z "$(find . -path '*.snap*')" ]

@@ -38,8 +38,11 @@ impl Call {
         let inode = match self.mount.past.node(dir)? {
             Node::Index(index) => {
                 let named = self.snapshots().await?.into_iter().find(|it| *it.name.as_bytes() == *name);
-                let snapshot = named.ok_or(Errno::NotFound)?.id;
-                Inode { index: dir, snapshot, attr: self.top(&index, snapshot).await? }
+                let Snapshot { id: snapshot, time, .. } = named.ok_or(Errno::NotFound)?;
+                let mut attr = self.top(&index, snapshot).await?;
+                // So users can tell when it was taken, and no copy gets a wrong time.
+                attr.counts.ctime = time;
+                Inode { index: dir, snapshot, attr }
             }
             Node::Inode(parent) => {
                 let reader = self.mount.past.clients.of(parent.snapshot).await?;

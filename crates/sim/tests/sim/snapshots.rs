@@ -308,7 +308,7 @@ fn a_rank_goes_on_freeing_blocks_though_rank_0_loses_a_change_of_the_catalog() {
     scene.by(C).make(here, "second", Kind::File);
     scene.run_for(seconds(1));
     scene.stall_journal(0);
-    let schedule = SnapshotRequest::Schedule(Some(Schedule { every_seconds: 1 << 30, keep: 1 }));
+    let schedule = SnapshotRequest::Schedule(Schedule { every_seconds: 1 << 30, keep: 1 });
     scene.begin_read(C, Read::Raw { rank: 0, query: Query::Snapshots(schedule) });
     scene.run_for(millis(20));
     // If it could ask again, the catalog would come to that version after all.
