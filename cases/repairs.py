@@ -49,6 +49,7 @@ def populate(cluster, top):
     for rank in "01":
         (top / rank).mkdir()
         run(cluster, "pin", f"/{rank}", rank)
+        run(cluster, "quota", "set", f"/{rank}", "--files", 10_000)
     fill(top, "old", 200)
     run(cluster, "backup", cluster.folder / "backup")
     fill(top, "middle", 200)
@@ -119,6 +120,7 @@ def judge(cluster, before, report, name):
 
     for rank in "01":
         (top / rank).mkdir(exist_ok=True)
+        run(cluster, "quota", "set", f"/{rank}", "--files", 20_000)
         (top / rank / name).write_bytes(bytes(100_000))
     run(cluster, "backup", cluster.folder / f"backup after {name}")
     assert repair(cluster)["clean"]
@@ -207,6 +209,15 @@ def repair_from_memory_and_a_backup_pauses_nothing(cluster, a, _):
 
 
 @case("E570")
+def repair_saves_the_rows_that_a_server_has_cached(cluster, a, _):
+    before = populate(cluster, a)
+    damage(stored(cluster, "rank.1.table.*")[-1], "missing")
+    foretold, report = repair(cluster), repair(cluster, "--yes")
+    lost = judge(cluster, before, report, "c")
+    return foretold["may_lose_less"] and not lost, f"{len(foretold['lost'])} losses foretold, {len(lost)} paths lost"
+
+
+@case("E570")
 def repair_leaves_sound_ranks_and_mounts_serving(cluster, a, b):
     before = populate(cluster, a)
     tree(b)
@@ -228,6 +239,7 @@ def repair_can_be_killed_at_any_step(cluster, a, _):
     """Each try is killed a little later than the last, until one ends. Servers meet whatever each has left."""
     before = populate(cluster, a)
     damage(stored(cluster, "rank.1.table.*")[-1], "flipped")
+    damage(stored(cluster, "rank.1.pack.*")[0], "flipped")
     damage(stored(cluster, "block.*")[0], "missing")
     kills = 0
     while True:

@@ -1,8 +1,9 @@
 //! What an administrator can ask of one rank. Anybody may report a death.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manage {
     /// A page of the sessions numbered above `after`, in order. It is empty after the last.
     Clients {
@@ -11,8 +12,6 @@ pub enum Manage {
     Blocked,
     /// Takes up again the background tasks that were set aside. `status` shows when that is done.
     Resume,
-    /// Has the holder try damaged tables again, and write a checkpoint, which replaces its journal and ledger.
-    Refresh,
     /// The first step of an eviction, for every rank: once this is answered, the client can change nothing here until it
     /// has heard of its eviction. It keeps its locks for now. The answer lists its sessions, and is never empty.
     CutOff {
@@ -33,6 +32,10 @@ pub enum Manage {
     },
     /// It is answered once that record is durable.
     LastRecord,
+    /// Has the holder try damaged tables again, and write a checkpoint, which replaces its journal and ledger.
+    Refresh,
+    /// Has it journal those of these rows anew that it has in memory, because their table is damaged.
+    Rescue(Vec<Bytes>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +49,8 @@ pub enum Report {
     RateLimits(crate::load::RateLimits),
 }
 
+/// So many of the largest rows fit in one record.
+pub const MAX_RESCUED: usize = 32;
 pub const MAX_BLOCKED: usize = 1000;
 pub const MAX_LABEL_BYTES: usize = 128;
 

@@ -39,7 +39,7 @@ impl LocalCluster {
             if let Some((rank, damage)) =
                 status.ranks.iter().find_map(|rank| Some((rank.rank, rank.damage.as_ref()?)))
             {
-                bail!("rank {rank} is damaged: {damage}");
+                bail!("rank {rank} is damaged: {damage}. See `rankfs repair`");
             }
             Ok((status.is_serving() && self.are_all_known(status)).then(|| status.clone()))
         });

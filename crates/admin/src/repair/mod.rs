@@ -19,6 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_database::{
@@ -58,7 +59,9 @@ pub struct Diagnosis {
     harm: Vec<Harm>,
     /// The ranks whose holders are to write a checkpoint, and to read again what has been put back.
     pub to_refresh: BTreeSet<RankId>,
-    /// Those that must be rewritten even then.
+    /// The keys of lost rows that their holders may still have in memory.
+    pub to_rescue: BTreeMap<RankId, Vec<Bytes>>,
+    /// The ranks that must be rewritten even then.
     to_hold: BTreeSet<RankId>,
     /// Packs and blocks.
     lost_contents: BTreeSet<String>,
@@ -106,15 +109,26 @@ impl Repair {
         }
         let mut report = Report::of(&plan, &harm, &in_memory);
         if in_memory.is_empty() || !to_hold.is_empty() || !plan.lost_contents.is_empty() {
-            // Transactions that are just ending change rows too, and need no repair.
-            to_hold.extend(plan.mended.changes.keys());
+            report.ranks_to_pause = Vec::from_iter(&to_hold | &plan.changed_ranks());
         } else {
             report.lost.clear();
         }
-        report.ranks_to_pause = to_hold.iter().copied().collect();
+        // Whether others must change too is known only once the damaged ones have had the first remedies.
+        if to_hold.is_empty() {
+            to_hold.extend(&report.ranks_to_pause);
+        }
         report.stopped_ranks = stopped_ranks(&plan.record).collect();
         harm.extend(plan.ranks.values().flat_map(|salvage| salvage.harm.clone()));
-        Ok(Diagnosis { report, harm, to_refresh, to_hold, lost_contents: plan.lost_contents })
+        plan.lost_rows.retain(|rank, _| serving.contains(rank));
+        report.may_lose_less = !plan.lost_rows.is_empty() || !in_memory.is_empty();
+        Ok(Diagnosis {
+            report,
+            harm,
+            to_refresh,
+            to_rescue: plan.lost_rows,
+            to_hold,
+            lost_contents: plan.lost_contents,
+        })
     }
 
     /// Keeps all damaged bytes aside, and mends what needs no rank to stop.
@@ -222,7 +236,7 @@ impl Repair {
             .context("no copy of the rank map can be read, so nothing says which ranks there are: use `rankfs restore`")
     }
 
-    fn copy_of(&self, object: &str) -> Option<bytes::Bytes> {
+    fn copy_of(&self, object: &str) -> Option<Bytes> {
         self.backups.iter().find_map(|backup| backup.get(object))
     }
 

@@ -3,19 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures::executor::block_on;
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
 use rankfs_database::{
     Ledger as _, Value,
-    salvage::{Found, Hold, Salvage, Sources},
+    salvage::{Found, Hold, Salvage, Sources, Trace},
 };
 use rankfs_monitor::backup::Record;
 use rankfs_namespace::{
     mend::{Changes, Clue, Health, Mended, Mender, Survey},
     rows::{Key, SessionNo},
 };
-use rankfs_proto::{Ino, RankId};
+use rankfs_proto::{Ino, RankId, quota::TreeId};
 use rankfs_rank::{Edit, Ledger};
 
 use super::{
@@ -32,6 +33,9 @@ pub struct Plan {
     pub ledgers: BTreeMap<RankId, Ledger>,
     shares: BTreeMap<RankId, Shares>,
     session_rows: BTreeSet<(RankId, SessionNo)>,
+    last_quota_tree: Option<TreeId>,
+    /// Those that damaged tables had.
+    pub lost_rows: BTreeMap<RankId, Vec<Bytes>>,
     pub mended: Mended,
     /// Packs and blocks.
     pub lost_contents: BTreeSet<String>,
@@ -68,6 +72,7 @@ impl Plan {
 
         let mut survey = Survey::new(ranks.iter().map(|(&rank, it)| (rank, health_of(it))).collect());
         let (mut clues, mut lost_contents) = (ExternalSort::new(), BTreeSet::new());
+        let mut lost_rows = BTreeMap::<_, Vec<_>>::new();
         let progress =
             ProgressBar::no_length().with_style(ProgressStyle::with_template("reading  {human_pos} rows")?);
         for (&rank, salvage) in &mut ranks {
@@ -80,7 +85,12 @@ impl Plan {
                 progress.inc(1);
                 match (Key::decode(raw).filter(|key| !shares.replaces(key)), found) {
                     (None, _) => Ok(()),
-                    (Some(key), Found::Lost(trace)) => keep(survey.see_lost(rank, key, trace)),
+                    (Some(key), Found::Lost(trace)) => {
+                        if *trace == Trace::Unknown {
+                            lost_rows.entry(rank).or_default().push(Bytes::copy_from_slice(raw));
+                        }
+                        keep(survey.see_lost(rank, key, trace))
+                    }
                     (Some(key), Found::Row(value, tail)) => {
                         verifier.see(&key, value, tail)?;
                         let adjusted = shares.adjust(&key, value);
@@ -120,12 +130,22 @@ impl Plan {
             .get(&0)
             .context("rank 0 has stored nothing, so there is nothing to repair")?
             .spare_inode();
-        let session_rows = std::mem::take(&mut survey.sessions);
+        let (session_rows, last_quota_tree) = (std::mem::take(&mut survey.sessions), survey.last_quota_tree);
         let mut mender = Mender::new(survey, &record.map, repair.now, spare);
         clues.drain(|ino, clues| Ok(mender.mend(Ino(u64::from_be_bytes(ino.try_into()?)), clues)))?;
         let mended = mender.finish();
         progress.finish_and_clear();
-        Ok(Plan { record, ranks, ledgers, shares, session_rows, mended, lost_contents })
+        Ok(Plan {
+            record,
+            ranks,
+            ledgers,
+            shares,
+            session_rows,
+            last_quota_tree,
+            lost_rows,
+            mended,
+            lost_contents,
+        })
     }
 
     pub fn changed_ranks(&self) -> BTreeSet<RankId> {
@@ -155,7 +175,11 @@ impl Plan {
             let (mut rows, shared_purges) = self.shares.remove(&rank).unwrap_or_default().into_changes();
             rows.extend(mended);
 
-            ledger.note_repair(!rows.is_empty() || health_of(&salvage) != Health::Sound);
+            let has_changed = !rows.is_empty() || health_of(&salvage) != Health::Sound;
+            ledger.note_repair(has_changed);
+            if has_changed {
+                ledger.doubt_quotas(self.last_quota_tree);
+            }
             ledger.apply(Edit::Inodes { added: inodes_added });
             if health_of(&salvage) != Health::Sound {
                 ledger.set_inodes(self.mended.inodes.get(&rank).copied().unwrap_or(0));

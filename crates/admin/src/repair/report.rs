@@ -13,6 +13,8 @@ use super::plan::Plan;
 pub struct Report {
     pub damaged: Vec<Damaged>,
     pub lost: Vec<Loss>,
+    /// A running server may still have some of that in memory.
+    pub may_lose_less: bool,
     /// Changes that are lost, and whose paths may not all be among those.
     pub gaps: Vec<String>,
     /// They give errors for what lay in a damaged table.

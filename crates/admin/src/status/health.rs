@@ -60,7 +60,8 @@ fn of_rank(cluster: &ClusterStatus, info: &RankInfo) -> Vec<Warning> {
     let rank = info.rank;
     if let Some(damage) = &info.damage {
         let remedy = format!(
-            "Restore that object, check with `rankfs journal verify {rank}`, then run `rankfs rank fail {rank}`."
+            "Restore that object, check with `rankfs journal verify {rank}`, then run `rankfs rank fail {rank}`. \
+             If there is no good copy, run `rankfs repair`."
         );
         return vec![warning("rank_damaged", format!("rank {rank} is damaged: {damage}"), remedy)];
     }

@@ -54,6 +54,13 @@ impl<L: Ledger> Database<L> {
         self.checkpoints.due_at = Instant(0);
     }
 
+    /// Commits those of these rows again that it can read at once, each as it is.
+    pub fn rescue<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) {
+        let rows = keys.filter_map(|key| Some((key.into(), self.get(key).ok()?.map(Into::into))));
+        let rows = Vec::from_iter(rows);
+        self.commit(rows, []);
+    }
+
     pub(super) fn scrub(&mut self, now: Instant, jobs: &mut Jobs<L>) {
         let (tables, damage) = (&self.rows.tables, &mut self.rows.fetcher.damage);
         damage.retain(|table| tables.find(table).is_some());

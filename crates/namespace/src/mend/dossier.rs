@@ -230,7 +230,7 @@ impl Mender<'_> {
         if stored.map(Counts::from) != Some(counts.into()) {
             self.put(rank, Key::Counts(dossier.ino), &counts);
         }
-        if links == 0 {
+        if links == 0 && !dossier.purges.contains(&(rank, Purge::Unnamed(dossier.ino))) {
             self.ensure_purge(dossier, rank, Purge::Orphan(dossier.ino));
         }
         counts.into()

@@ -51,7 +51,12 @@ impl Mender<'_> {
 
         let stored = dossier.counts(rank);
         let is_orphan = dossier.purges.contains(&(rank, Purge::Orphan(ino)));
-        let was_deleted = stored.map_or(is_orphan, |counts| counts.links == 0);
+        let was_deleted = stored.map_or(is_orphan, |counts| counts.links == 0)
+            && (dossier.names.is_empty() || !inode.core.is_unnamed());
+        if inode.core.is_unnamed() && !(was_deleted && dossier.purges.contains(&(rank, Purge::Unnamed(ino))))
+        {
+            inode.core.rdev = 0;
+        }
         let mut harm = self.lesser_harm(&dossier, rank, &mut inode);
         let remains = self.cut_out_lost_bytes(&dossier, rank, &mut inode);
         let fault = match (has_inode, remains) {

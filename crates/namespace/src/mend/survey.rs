@@ -7,7 +7,7 @@ use std::{
 
 use rankfs_database::{Value, salvage::Trace};
 use rankfs_proto::{
-    BlockId, Entry, Ino, Name, RankId, content::Data, inode_numbers::RANK_SHIFT, seal::SealId,
+    BlockId, Entry, Ino, Name, RankId, content::Data, inode_numbers::RANK_SHIFT, quota::TreeId, seal::SealId,
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,7 @@ pub struct Survey {
     pub(super) lost_names: BTreeMap<(Ino, Name), (RankId, Trace)>,
     pub(super) exports: BTreeMap<(RankId, Ino), Export>,
     pub(super) sweeps: BTreeSet<(RankId, Ino)>,
+    pub(super) recounts: BTreeSet<Ino>,
     pub(super) arrivals: BTreeMap<Ino, (RankId, u64)>,
     /// The latest of each top.
     pub(super) seals: BTreeMap<Ino, SealId>,
@@ -71,6 +72,7 @@ pub struct Survey {
     /// The highest that any row has, by the rank that issued it.
     pub last_inodes: BTreeMap<RankId, u64>,
     pub last_blocks: BTreeMap<RankId, u64>,
+    pub last_quota_tree: Option<TreeId>,
 }
 
 fn raise(highest: &mut BTreeMap<RankId, u64>, number: u64) {
@@ -114,9 +116,8 @@ impl Survey {
             Key::Shadow(ino) => ino,
             Key::ShadowName(..) => decode(value)?,
             Key::Purge(..) => match decode(value)? {
-                Purge::Orphan(ino) | Purge::Remains(ino, _) | Purge::Cut(ino) | Purge::Stub(ino, _) => ino,
-                Purge::Tree(top) => top.ino,
-                Purge::Blocks(_) => return None,
+                Purge::Remains(ino, _) | Purge::Cut(ino) => ino,
+                other => other.candidate()?,
             },
             _ => match part_of(&key) {
                 Some(ino) => ino,
@@ -148,6 +149,7 @@ impl Survey {
 
     fn see_inode(&mut self, rank: RankId, ino: Ino, place: Place) {
         let Place::Here(inode) = place else { return };
+        self.last_quota_tree = self.last_quota_tree.max(inode.core.trees.ids().max());
         let claim = Some(self.claim(rank, &inode));
         if let Some(directory) = inode.directory
             && self.homes.get(&ino).is_none_or(|known| known.claim < claim)
@@ -162,6 +164,7 @@ impl Survey {
             Key::Export(ino) => _ = self.exports.insert((rank, ino), decode(value)?),
             Key::Sweep(ino) => _ = self.sweeps.insert((rank, ino)),
             Key::Arrival(ino) => _ = self.arrivals.insert(ino, (rank, decode::<Arrival>(value)?.inodes)),
+            Key::Recount(dir) => _ = self.recounts.insert(dir),
             Key::Session(_, session) => _ = self.sessions.insert((rank, session)),
             Key::Freed(..) | Key::Watched { .. } => {
                 let Purge::Blocks(garbage) = decode(value)? else { return None };

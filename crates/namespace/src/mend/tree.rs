@@ -9,7 +9,7 @@ use rankfs_proto::{
 };
 
 use super::{Harm, Mender, dossier::Dossier, files::Unmarked, found_name, report::Spot};
-use crate::rows::{Directory, Inode, Key, Mark, Place, Purge, Shadow, Stage, is_hidden};
+use crate::rows::{Directory, Inode, Key, Mark, Place, Purge, Recount, Shadow, Stage, is_hidden};
 
 pub struct Dir {
     rank: RankId,
@@ -150,6 +150,12 @@ impl Mender<'_> {
             // Any step of its removal may have been lost.
             dir.inode.core.seal = Seal::Removed;
             self.ensure_purge(&dir.dossier, dir.rank, Purge::Tree(entry.handle));
+        }
+        let trees = &dir.inode.core.trees;
+        if *trees != self.dirs[&parent].inode.core.trees.for_child(trees.own())
+            && self.survey.recounts.insert(parent)
+        {
+            self.put(parent_rank, Key::Recount(parent), &Recount::default());
         }
         dir.own_mut().name = name;
         self.dirs.insert(ino, dir);

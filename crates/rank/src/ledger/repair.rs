@@ -7,10 +7,11 @@ use rankfs_namespace::{Part, rows::SessionNo};
 use rankfs_proto::{
     BlockId, Ino, RankId, Timestamp,
     ids::{Generation, MAX_RANKS},
+    quota::TreeId,
     snapshot::{Snapshot, SnapshotId},
 };
 
-use super::{Catalog, Edit, Ledger, RANGE_BITS, Taken, number_base};
+use super::{Catalog, Edit, Ledger, QuotaEdit, RANGE_BITS, Taken, number_base};
 
 /// Counters move past the highest number that any row has, and then by what so many bytes of journal could issue.
 const LOST_BYTES: u64 = 1 << 20;
@@ -97,6 +98,14 @@ impl Ledger {
         self.apply(Edit::TailAbandoned);
         if has_changed_rows {
             self.sessions.values_mut().for_each(|record| Arc::make_mut(record).is_behind = true);
+        }
+    }
+
+    /// Has the next holder add its rows up afresh. No new quota gets the id of a tree that they name.
+    pub fn doubt_quotas(&mut self, last_tree: Option<TreeId>) {
+        if self.quotas.is_some() || last_tree.is_some() {
+            self.apply(Edit::Quota(QuotaEdit::Doubt));
+            self.quotas.iter_mut().for_each(|it| it.last_tree = it.last_tree.max(last_tree.unwrap_or(0)));
         }
     }
 

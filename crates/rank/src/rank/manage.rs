@@ -49,6 +49,10 @@ impl Rank {
                 self.cx.db.refresh();
                 Report::Done
             }
+            Manage::Rescue(keys) => {
+                self.cx.db.rescue(keys.iter().map(|key| &key[..]));
+                Report::Done
+            }
             Manage::Blocked => {
                 let blocked = self.blocked();
                 self.cx.budget.count(blocked.len());

@@ -14,7 +14,11 @@ use rankfs_admin::{
     output::say,
     repair::{Damaged, Loss, Options, Repair, Report},
 };
-use rankfs_proto::{Epoch, RankId, control::Phase, manage::Manage};
+use rankfs_proto::{
+    Epoch, RankId,
+    control::Phase,
+    manage::{MAX_RESCUED, Manage},
+};
 use rankfs_testbed::{Launch, LocalCluster};
 use tokio::{
     task::spawn_blocking,
@@ -72,6 +76,12 @@ pub async fn run(dir: &Path, Args { yes, backup, aside, skim, format }: Args) ->
         return show(&diagnosis.report, false, has_backup, &format);
     }
     let diagnosis = step(&repair, |it| it.put_back(&mut diagnosis).map(|()| diagnosis)).await?;
+    for (&rank, keys) in &diagnosis.to_rescue {
+        let requests = keys.chunks(MAX_RESCUED).map(|keys| Manage::Rescue(keys.to_vec()));
+        if !matches!(timeout(PATIENCE, ask(dir, rank, requests)).await, Ok(Ok(()))) {
+            eprintln!("rankfs: the server of rank {rank} has not saved all the rows that it may have had");
+        }
+    }
     for &rank in &diagnosis.to_refresh {
         let refreshed = timeout(PATIENCE, refresh(dir, &admin, &repair, rank)).await;
         refreshed.unwrap_or_else(|late| Err(late.into())).with_context(|| {
@@ -100,9 +110,18 @@ async fn serving(admin: &Admin) -> Option<BTreeSet<RankId>> {
     Some(ranks.filter(|it| it.phase == Some(Phase::Active)).map(|it| it.rank).collect())
 }
 
+async fn ask(dir: &Path, rank: RankId, requests: impl Iterator<Item = Manage>) -> Result<()> {
+    session::as_admin(dir, async |paths| {
+        for request in requests {
+            survey::ask(paths.client(), rank, request).await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
 async fn refresh(dir: &Path, admin: &Admin, repair: &Arc<Repair>, rank: RankId) -> Result<()> {
-    session::as_admin(dir, async |paths| survey::ask(paths.client(), rank, Manage::Refresh).await.map(drop))
-        .await?;
+    ask(dir, rank, [Manage::Refresh].into_iter()).await?;
     while !step(repair, move |it| it.has_a_sound_journal(rank)).await? {
         ensure!(serving(admin).await.is_some_and(|ranks| ranks.contains(&rank)), "its server has stopped");
         sleep(LOOK_EVERY).await;
@@ -163,6 +182,9 @@ fn show(report: &Report, is_done: bool, has_backup: bool, format: &Format) -> Re
         }
     }
     let paths = report.lost.len();
+    if report.may_lose_less && paths > 0 && !is_done {
+        say("What a running server still has in memory is saved first, so less may be lost.")?;
+    }
     match &report.kept_in {
         Some(folder) if is_done => say(format_args!(
             "Repaired, with {paths} losses. The damaged objects and this report are in {folder}. Run `rankfs check`, \

@@ -58,7 +58,7 @@ pub async fn ask_all<T>(
     let map = client.map();
     let ranks = map.living();
     let answers =
-        ranks.map(async |rank| (rank, timeout(PATIENCE, ask_in_full(client, rank, question)).await));
+        ranks.map(async |rank| (rank, timeout(PATIENCE, ask_in_full(client, rank, question.clone())).await));
     let mut survey = Survey { found: Vec::new(), silent_ranks: Vec::new() };
     for (rank, answer) in join_all(answers).await {
         let Ok(report) = answer else {
