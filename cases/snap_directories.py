@@ -43,7 +43,7 @@ def a_user_restores_a_tree_from_snap(cluster, a, b):
         cd .snap/monday/work; ./program; flock -s small cat small; [ -r small ]
         for change in 'touch new' 'touch small' 'rm -f small' 'mkdir d' 'mv small other' 'chmod 777 small' \\
             'truncate -s 0 small' 'ln small ../../../link' 'mv small ../../..' 'setfattr -n user.a small' \\
-            'rmdir many' 'ln -s a b' 'mv ../../../young .'; do
+            'rmdir far' 'ln -s a b' 'mv ../../../young .'; do
             refused Read-only $change
         done
         cmp small ../../../work/small""", ALICE)

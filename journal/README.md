@@ -211,6 +211,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 281 [Removing what a scan has found](281-removing-what-a-scan-has-found.md)
 - 282 [Whose the load is, and limits on it](282-whose-load-and-limits.md)
 - 290 [Containers](290-containers.md)
+- 285 [Repair: salvage what can be read, then mend the namespace](285-repair-by-salvage-and-mending.md)
+- 286 [Snapshots under `.snap`, and several schedules](286-snapshots-under-snap.md)
+- 287 [Draining a rank that has parts of snapshots](287-a-retired-ranks-estate.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -600,6 +603,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E350 | [If `abandon-tail` fails once, the rank's deposits run without the records that they build on](bug-E350-abandoned-tail-keeps-its-deposits.md) | mended |
 | E352 | [`rankfs check` misses damaged deposits](bug-E352-check-misses-damaged-deposits.md) | mended |
 | E480 | [A new field spoils the deposits that store 12 has kept](bug-E480-a-new-field-spoils-stored-deposits.md) | mended |
+| E570 | [Sixteen bad bytes cost every rank all since the last backup](bug-E570-small-damage-costs-a-restore.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -630,6 +634,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F24 | [A backup that does not fit leaves its disk full](bug-F24-a-failed-backup-leaves-its-disk-full.md) | mended |
 | F25 | [A restore brings an import that the backup's snapshot did not show](bug-F25-a-restore-brings-an-import-that-the-snapshot-lacked.md) | mended |
 | F267 | [The next backup spoils yesterday's copy of the folder](bug-F267-the-next-backup-spoils-a-copy.md) | mended |
+| F570 | [Users cannot reach snapshots, and a second schedule ends the first](bug-F570-users-cannot-reach-snapshots.md) | mended |
+| F571 | [A snapshot blocks a drain](bug-F571-a-snapshot-blocks-a-drain.md) | mended |
 
 ### G. Takeovers and daemons
 | | Bug | State |

@@ -27,6 +27,7 @@ use rankfs_database::{
     salvage::{Harm, Hold, Remedy, finish_interrupted, is_held},
 };
 use rankfs_monitor::{backup::Record, repair as map};
+use rankfs_namespace::mend::Changes;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{Epoch, RankId, Timestamp, control::MAP_OBJECT};
 use rankfs_rank::{Ledger, deposits_object, find_damaged_deposits, replace_deposits};
@@ -63,6 +64,7 @@ pub struct Diagnosis {
     pub to_rescue: BTreeMap<RankId, Vec<Bytes>>,
     /// The ranks that must be rewritten even then.
     to_hold: BTreeSet<RankId>,
+    changes: BTreeMap<RankId, Changes>,
     /// Packs and blocks.
     lost_contents: BTreeSet<String>,
 }
@@ -127,6 +129,7 @@ impl Repair {
             to_refresh,
             to_rescue: plan.lost_rows,
             to_hold,
+            changes: plan.mended.changes,
             lost_contents: plan.lost_contents,
         })
     }
@@ -168,13 +171,13 @@ impl Repair {
 
     /// Does all the rest. Returns the report, and the first epoch that each rank may have which is to be [reopened](Self::reopen).
     pub fn salvage(&self, diagnosis: Diagnosis) -> Result<(Report, BTreeMap<RankId, Epoch>)> {
-        let Diagnosis { mut report, to_hold, lost_contents, harm, .. } = diagnosis;
+        let Diagnosis { mut report, to_hold, lost_contents, harm, changes, .. } = diagnosis;
         let mut reopened = BTreeMap::from_iter(report.stopped_ranks.iter().map(|&rank| (rank, 0)));
         if to_hold.is_empty() && harm.iter().all(|harm| harm.remedy != Remedy::GiveUp) {
             return Ok((report, reopened));
         }
         let mut holds = BTreeMap::new();
-        let plan = self.hold_and_plan(to_hold, &mut holds, &lost_contents)?;
+        let plan = self.hold_and_plan(to_hold, &mut holds, &lost_contents, &changes)?;
         for harm in plan.ranks.values().flat_map(|salvage| &salvage.harm) {
             ensure!(harm.remedy != Remedy::PutBack, "{} was damaged meanwhile: repair again", harm.object);
             self.aside.keep(&self.store, &harm.object)?;
@@ -193,12 +196,13 @@ impl Repair {
     /// Holds more ranks until it has a plan that changes no others.
     ///
     /// Those that serve are read at different moments, so what changes meanwhile can look damaged. A plan counts only if
-    /// the next one agrees with it. If they keep differing, all ranks are held.
+    /// another agrees with it. If they keep differing, all ranks are held.
     fn hold_and_plan(
         &self,
         mut wanted: BTreeSet<RankId>,
         holds: &mut BTreeMap<RankId, Hold>,
         lost_contents: &BTreeSet<String>,
+        foreseen: &BTreeMap<RankId, Changes>,
     ) -> Result<Plan> {
         let (run, scope) = (rand::random(), Scope::Only(lost_contents));
         loop {
@@ -212,10 +216,13 @@ impl Repair {
             if wanted.is_empty() || holds.is_empty() {
                 return Ok(first);
             }
-            let second = Plan::make(self, scope)?;
-            let agree =
-                holds.keys().all(|rank| first.mended.changes.get(rank) == second.mended.changes.get(rank));
-            let plan = first.confirmed_by(second);
+            let (agree, plan) = if first.mended.changes.is_empty() || first.mended.changes == *foreseen {
+                (true, first)
+            } else {
+                let second = Plan::make(self, scope)?;
+                let agrees = |rank| first.mended.changes.get(rank) == second.mended.changes.get(rank);
+                (holds.keys().all(agrees), first.confirmed_by(second))
+            };
             let deciders = holds.keys().flat_map(|rank| plan.ledgers[rank].undecided_coordinators());
             let needed = &wanted & &deciders.chain(plan.mended.changes.keys().copied()).collect();
             match needed.is_empty() {
