@@ -11,7 +11,7 @@ def shell(folder, script, user=0):
     """Stops at the first line that fails. `refused WORDS COMMAND...` must fail with those words."""
     prelude = 'refused() { w=$1; shift; if said=$("$@" 2>&1); then false; else [[ $said == *"$w"* ]]; fi; }\n'
     done = subprocess.run(["bash", "-exc", prelude + script], cwd=folder, capture_output=True, text=True, timeout=300,
-                          env={**os.environ, "LC_ALL": "C"}, preexec_fn=lambda: become(user))
+                          check=False, env={**os.environ, "LC_ALL": "C"}, preexec_fn=lambda: become(user))
     assert done.returncode == 0, done.stderr[-1500:]
 
 

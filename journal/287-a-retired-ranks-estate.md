@@ -20,5 +20,7 @@ Two stubs that lead outside take turns, since the older may lead back and nothin
 The rank hands its heir the rows of blocks that snapshots keep, and retires once its packs are only snapshots' and its manifest says so. When a snapshot goes, the heir deletes
 what only that had, and then changes the retired rank's manifest. A backup whose snapshot has a part on a rank that retires before it is copied fails, since it would lack that part.
 
+At first the heir took those blocks for freed just then, so later snapshots kept them too. The test of a removal found that. Their rows now name the first snapshot that lacks them.
+
 ## What is left
 No snapshot can be taken during a drain. `check` and `repair` do not read an estate.

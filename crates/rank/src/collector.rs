@@ -50,8 +50,8 @@ const WATCH_EVICTED_SECONDS: u32 = 365 * 24 * 3600;
 /// A takeover sets the sweep back by this much at most.
 const JOURNAL_UPTIME_EVERY_SECONDS: u64 = 60;
 
-/// Each with the ids that it is to be left with, for the sake of snapshots.
-type Rows = Vec<(Key, Garbage, BlockIds)>;
+/// Each with what it is to be left with, for the sake of snapshots.
+type Rows = Vec<(Key, Garbage, Option<Purge>)>;
 
 /// Rows whose blocks were not in the pool, or are no longer.
 pub enum Collected {
@@ -89,15 +89,17 @@ struct Holds {
     has_shrunk: bool,
 }
 
+/// The snapshots that need no block which was freed by this record.
+pub fn cuts(db: &Database<Ledger>) -> impl Iterator<Item = (SnapshotId, Seq)> {
+    db.snapshots().filter(|&(id, _)| id != db.ledger().generation.first_version())
+}
+
 impl Holds {
     /// False while it is not sure which snapshots there are, or what they have.
     fn follow(&mut self, db: &Database<Ledger>) -> bool {
-        let Ledger { snapshots: catalog, newest_snapshots, generation, unused_blocks, .. } = db.ledger();
+        let Ledger { snapshots: catalog, newest_snapshots, unused_blocks, .. } = db.ledger();
         if catalog.version != self.catalog.version {
-            let cut = |id| {
-                let stored = db.snapshots().find(|(stored, _)| *stored == id);
-                stored.filter(|_| id != generation.first_version()).map_or(0, |(_, seq)| seq)
-            };
+            let cut = |id| cuts(db).find(|(stored, _)| *stored == id).map_or(0, |(_, seq)| seq);
             self.has_shrunk |= self.catalog.taken.iter().any(|taken| catalog.has_dropped(taken.snapshot.id));
             self.cuts = catalog.taken.iter().map(|taken| cut(taken.snapshot.id)).collect();
             self.unused.retain(|&(_, id), _| !catalog.has_dropped(id));
@@ -109,13 +111,18 @@ impl Holds {
     }
 
     /// Takes the ids that must stay out of a row, and returns them.
-    fn take_from(&mut self, key: &Key, garbage: &mut Garbage) -> BlockIds {
+    fn take_from(&mut self, key: &Key, garbage: &mut Garbage, before: Option<SnapshotId>) -> BlockIds {
         // An evicted session's ids were never used.
         let (&Key::Freed(freed, _), false) = (key, garbage.late == LateUpload::Evicted) else {
             return BlockIds::default();
         };
         // Of those that it was freed after, the newest has the most ids.
-        let newest = self.catalog.taken.iter().zip(&self.cuts).rfind(|(_, cut)| **cut < freed);
+        let newest = self
+            .catalog
+            .taken
+            .iter()
+            .zip(&self.cuts)
+            .rfind(|(taken, cut)| **cut < freed && before.is_none_or(|id| taken.snapshot.id < id));
         let Some((taken, _)) = newest else { return BlockIds::default() };
         let mut was_unused = |id| {
             let cut = (issuer_of(id), taken.snapshot.id);
@@ -148,11 +155,14 @@ impl Queue {
         }
         let (mut rows, mut blocks) = (Rows::new(), 0);
         let scanned = db.scan(&self.due.start, &self.due.end, |key, value| {
-            if let (Some(key), Some(Purge::Blocks(mut garbage))) = (Key::decode(key), rows::decode(value)) {
+            if let Some((key, (mut garbage, before))) =
+                Key::decode(key).zip(rows::decode(value).and_then(Purge::into_blocks))
+            {
                 blocks += garbage.ids.len();
-                let held = holds.take_from(&key, &mut garbage);
+                let held = holds.take_from(&key, &mut garbage, before);
                 if held.is_empty() || !garbage.ids.is_empty() {
-                    rows.push((key, garbage, held));
+                    let left = (!held.is_empty()).then(|| Garbage::new(garbage.place, held, garbage.late));
+                    rows.push((key, garbage, left.map(|left| Purge::of_blocks(left, before))));
                 }
             }
             blocks < BLOCKS_PER_JOB
@@ -252,9 +262,8 @@ impl Collector {
         };
         queue.idle_jobs += 1;
         let (uptime, seq, mut writes) = (self.uptime_seconds(now), db.submitted() + 1, Vec::new());
-        for (at, (key, mut garbage, held)) in (0..).zip(rows) {
-            let left = (!held.is_empty()).then(|| Garbage::new(garbage.place, held, garbage.late));
-            writes.push((key.encode(), left.map(|left| rows::encode(&Purge::Blocks(left)))));
+        for (at, (key, mut garbage, left)) in (0..).zip(rows) {
+            writes.push((key.encode(), left.as_ref().map(rows::encode)));
             if let Some(rest) = rest(&garbage) {
                 garbage.watched_for += rest;
                 let key = Key::Watched { due: uptime + u64::from(rest), seq, at };
@@ -302,7 +311,7 @@ async fn sweep(store: SharedStore, generation: Generation, rows: Rows) -> Collec
     Collected::Swept(rows)
 }
 
-fn objects<'a>(rows: impl Iterator<Item = &'a (Key, Garbage, BlockIds)>) -> Vec<String> {
+fn objects<'a>(rows: impl Iterator<Item = &'a (Key, Garbage, Option<Purge>)>) -> Vec<String> {
     rows.flat_map(|(_, garbage, _)| garbage.names()).map(|name| name.object()).collect()
 }
 

@@ -265,7 +265,8 @@ impl Repair {
             let problem = block_on(find_damaged_deposits(self.store.clone(), rank))?;
             found.push((deposits_object(rank), problem, Remedy::Salvage));
         }
-        let harm = |(object, problem, remedy)| Some(Harm { object, problem: Option::from(problem)?, remedy });
+        let harm =
+            |(object, problem, remedy): (_, Option<_>, _)| Some(Harm { object, problem: problem?, remedy });
         Ok(found.into_iter().filter_map(harm).collect())
     }
 }

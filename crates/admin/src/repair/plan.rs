@@ -132,7 +132,10 @@ impl Plan {
             .spare_inode();
         let (session_rows, last_quota_tree) = (std::mem::take(&mut survey.sessions), survey.last_quota_tree);
         let mut mender = Mender::new(survey, &record.map, repair.now, spare);
-        clues.drain(|ino, clues| Ok(mender.mend(Ino(u64::from_be_bytes(ino.try_into()?)), clues)))?;
+        clues.drain(|ino, clues| {
+            mender.mend(Ino(u64::from_be_bytes(ino.try_into()?)), clues);
+            Ok(())
+        })?;
         let mended = mender.finish();
         progress.finish_and_clear();
         Ok(Plan {

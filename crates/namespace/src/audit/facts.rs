@@ -118,7 +118,9 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         Key::Purge(..) | Key::Freed(..) | Key::Watched { .. } => match decode(value)? {
             Purge::Orphan(ino) | Purge::Unnamed(ino) => (ino, Says::Orphaned),
             Purge::Remains(ino, _) => (ino, Says::Purged),
-            Purge::Stub(..) | Purge::Cut(_) | Purge::Tree(_) | Purge::Blocks(_) => return Some(Facts::new()),
+            Purge::Stub(..) | Purge::Cut(_) | Purge::Tree(_) | Purge::Blocks(_) | Purge::BlocksBefore(..) => {
+                return Some(Facts::new());
+            }
         },
         Key::Session(..) => return Some(Facts::new()),
         Key::Transaction(txn) => (Ino(0), Says::Transaction(txn)),

@@ -1,6 +1,7 @@
 //! The steps that empty a rank which is to retire.
 
-use rankfs_proto::{Handle, Ino, RankId, mark};
+use rankfs_database::Seq;
+use rankfs_proto::{Handle, Ino, RankId, mark, snapshot::SnapshotId};
 
 use crate::{
     rows::{self, Export, Key, Place, Purge},
@@ -62,12 +63,15 @@ fn pass_on_stub(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
 }
 
 /// A rank retires long before its watch ends, so its heir takes that over, and the blocks that snapshots keep.
-/// What does not fit in this step waits for the drain's next pass.
-pub fn pass_on_watched(view: &mut View, keys: &[Key], heir: RankId) -> Step<()> {
+/// What does not fit in this step waits for the drain's next pass. `cuts` are the snapshots, each with its last record.
+pub fn pass_on_watched(view: &mut View, keys: &[Key], heir: RankId, cuts: &[(SnapshotId, Seq)]) -> Step<()> {
     for key in keys {
         mark!("rank: passes its watch for late uploads to its heir");
         let garbage: Option<Purge> = view.get(view.rank, key.clone())?;
-        view.part(heir).purges.extend(garbage);
+        let later = cuts.iter().find(|(_, cut)| matches!(key, Key::Freed(freed, _) if freed <= cut));
+        if let Some((garbage, before)) = garbage.and_then(Purge::into_blocks) {
+            view.part(heir).purges.push(Purge::of_blocks(garbage, before.or(later.map(|&(id, _)| id))));
+        }
         view.delete(view.rank, key.clone())?;
         if !view.has_room() {
             break;

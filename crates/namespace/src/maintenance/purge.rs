@@ -94,7 +94,7 @@ impl Purging {
                 Purge::Tree(top) => {
                     view.put(view.rank, Key::Dismantle(top.ino), &Dismantle::at(top.rank)).map(|()| None)?
                 }
-                Purge::Blocks(_) => None,
+                Purge::Blocks(_) | Purge::BlocksBefore(..) => None,
             };
             view.write(view.rank, key.clone(), rest.as_ref().map(rows::encode))?;
             self.progress = (done + usize::from(rest.is_none()), rest);

@@ -167,7 +167,7 @@ impl Survey {
             Key::Recount(dir) => _ = self.recounts.insert(dir),
             Key::Session(_, session) => _ = self.sessions.insert((rank, session)),
             Key::Freed(..) | Key::Watched { .. } => {
-                let Purge::Blocks(garbage) = decode(value)? else { return None };
+                let (garbage, _) = decode::<Purge>(value)?.into_blocks()?;
                 raise(&mut self.last_blocks, garbage.ids.iter().last()?.0);
                 self.freed.push(garbage.ids);
             }

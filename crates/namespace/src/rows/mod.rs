@@ -6,7 +6,9 @@ mod key;
 mod seals;
 
 use rankfs_database::{Key as RawKey, Seq, Value};
-use rankfs_proto::{Core, Counts, Handle, Ino, Name, RankId, Timestamp, lock::FileLock};
+use rankfs_proto::{
+    Core, Counts, Handle, Ino, Name, RankId, Timestamp, lock::FileLock, snapshot::SnapshotId,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
@@ -257,6 +259,8 @@ pub enum Purge {
     /// A file that was made without a name. It is no orphan yet, since it may get a name, be opened and lose that name, all
     /// after this item's census.
     Unnamed(Ino),
+    /// Blocks that a rank had freed before this snapshot, and has left to its heir. The row's own key says a later time.
+    BlocksBefore(Garbage, SnapshotId),
 }
 
 impl Purge {
@@ -267,13 +271,32 @@ impl Purge {
             | Purge::Unnamed(ino)
             | Purge::Stub(ino, _)
             | Purge::Tree(Handle { ino, .. }) => Some(ino),
-            Purge::Cut(_) | Purge::Remains(..) | Purge::Blocks(_) => None,
+            Purge::Cut(_) | Purge::Remains(..) | Purge::Blocks(_) | Purge::BlocksBefore(..) => None,
+        }
+    }
+
+    pub fn of_blocks(garbage: Garbage, freed_before: Option<SnapshotId>) -> Purge {
+        match freed_before {
+            Some(snapshot) => Purge::BlocksBefore(garbage, snapshot),
+            None => Purge::Blocks(garbage),
+        }
+    }
+
+    pub fn into_blocks(self) -> Option<(Garbage, Option<SnapshotId>)> {
+        match self {
+            Purge::BlocksBefore(garbage, snapshot) => Some((garbage, Some(snapshot))),
+            Purge::Blocks(garbage) => Some((garbage, None)),
+            _ => None,
         }
     }
 
     /// The row that queues it, at this position of this record.
     pub fn row(&self, seq: Seq, at: u64) -> (RawKey, Option<Value>) {
-        let key = if let Purge::Blocks(_) = self { Key::Freed(seq, at) } else { Key::Purge(seq, at) };
+        let key = if let Purge::Blocks(_) | Purge::BlocksBefore(..) = self {
+            Key::Freed(seq, at)
+        } else {
+            Key::Purge(seq, at)
+        };
         (key.encode(), Some(encode(self)))
     }
 }

@@ -11,6 +11,7 @@ use rankfs_proto::{
 
 use super::{Background, STUCK_AFTER, row_scan::RowScan};
 use crate::{
+    collector,
     context::Context,
     ledger::{Ledger, Tombstone},
     sessions::Sessions,
@@ -180,7 +181,7 @@ impl Background {
             |key: &Key| matches!(key, Key::Watched { .. }) || (may_be_held && matches!(key, Key::Freed(..)));
         let watched: Vec<_> = rows.into_iter().map(|(key, _)| key).filter(lasts).collect();
         if !watched.is_empty() {
-            drain.scan.start(cx, Work::PassOnWatched(watched));
+            drain.scan.start(cx, Work::PassOnWatched(watched, collector::cuts(&cx.db).collect()));
         }
         let drain = &mut self.drain;
         if !inodes.is_empty() {

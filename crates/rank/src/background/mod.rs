@@ -411,8 +411,8 @@ impl Background {
                     view.plan.remote.extend(heir.map(|heir| (heir, Part::default())));
                     view.budget.count(tombstones.iter().map(|it| cost_of_row(rows::encode(it).len())).sum());
                 }
-                Work::PassOnWatched(keys) => {
-                    heir.map_or(Ok(()), |heir| maintenance::pass_on_watched(view, keys, heir))?
+                Work::PassOnWatched(keys, cuts) => {
+                    heir.map_or(Ok(()), |heir| maintenance::pass_on_watched(view, keys, heir, cuts))?
                 }
                 Work::Purge(purging) => purging.run(view, heir.is_some())?,
                 Work::Expire(expiring) => expiring.run(view, &idle)?,

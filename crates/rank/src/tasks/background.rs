@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use rankfs_database::Seq;
 use rankfs_namespace::{
     TaskName,
     maintenance::{Cast, Expiring, Purging, Survey},
     rows::{Key, SessionNo},
 };
-use rankfs_proto::{Ino, mark};
+use rankfs_proto::{Ino, mark, snapshot::SnapshotId};
 
 pub const DRAIN: TaskName = TaskName("the drain", None);
 
@@ -64,8 +65,8 @@ pub enum Work {
     SweepLocks(Ino),
     /// Copies these sessions' tombstones to the heir.
     Bequeath(Vec<SessionNo>),
-    /// Moves these rows of the sweep to the heir.
-    PassOnWatched(Vec<Key>),
+    /// Moves these rows of the collector to the heir, given where the snapshots were cut.
+    PassOnWatched(Vec<Key>, Vec<(SnapshotId, Seq)>),
     Purge(Purging),
     Expire(Box<Expiring>),
 }
@@ -99,7 +100,7 @@ impl Work {
             &Work::Unshadow { dir, .. } => TaskName("the dropping of the shadow of", Some(dir)),
             &Work::SweepLocks(file) => TaskName("the sweep of the file locks of", Some(file)),
             Work::Cast(cast) => TaskName("the casting of shadows above", Some(cast.dir())),
-            Work::Evacuate { .. } | Work::Bequeath(_) | Work::PassOnWatched(_) => DRAIN,
+            Work::Evacuate { .. } | Work::Bequeath(_) | Work::PassOnWatched(..) => DRAIN,
             Work::Survey(_) => TaskName("the balancer's survey", None),
             Work::Purge(_) => PURGE,
             Work::Expire(_) => TaskName("the removals of `rankfs find`", None),
