@@ -134,13 +134,13 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn forget(&self, req: &Request, id: INodeNo, lookups: u64) {
-        self.0.past.forget(id, lookups);
+        self.0.past.forget(id, lookups, &self.0.kernel);
         self.0.kernel.forget(id, lookups);
         self.0.pause(req.pid());
     }
 
     fn batch_forget(&self, req: &Request, nodes: &[Forget]) {
-        nodes.iter().for_each(|node| self.0.past.forget(node.ino(), node.nlookup()));
+        nodes.iter().for_each(|node| self.0.past.forget(node.ino(), node.nlookup(), &self.0.kernel));
         nodes.iter().for_each(|node| self.0.kernel.forget(node.ino(), node.nlookup()));
         self.0.pause(req.pid());
     }

@@ -87,6 +87,13 @@ impl Kernel {
         self.note_held(parent);
     }
 
+    /// A `.snap` in it that the kernel knows counts as an opening, since `..` leads back from there.
+    pub fn count_ways_back(&self, id: INodeNo, change: i32) {
+        self.inodes
+            .with(id, |known| known.start.openings = known.start.openings.saturating_add_signed(change));
+        self.take_attributes_back(id);
+    }
+
     /// A container's runtime mounts on a descriptor with no request, though not on that of an `opendir`.
     pub fn begin_open_start(&self, id: INodeNo, flags: i32) {
         self.inodes.with(id, |known| known.start.openings += 1);

@@ -67,8 +67,6 @@ impl Call {
         let index = self.mount.past.nodes.lock().index_in(dir, self.path_to(dir).ok_or(Errno::NotFound)?);
         for snapshot in self.snapshots().await?.iter().rev() {
             if self.can_reach(&index, snapshot.id).await {
-                // A walk that begins in a snapshot can come back here, and must then make a request.
-                self.mount.kernel.note_start(dir);
                 return Ok(Found::Past(dir, Node::Index(index)));
             }
         }
@@ -131,7 +129,7 @@ impl Answer<Found> for ReplyEntry {
         match found {
             Found::Present(pid, lookup) => self.answer(mount, (pid, *lookup)),
             Found::Past(dir, node) => {
-                let id = mount.past.nodes.lock().remember(dir, node.clone());
+                let id = mount.past.nodes.lock().remember(dir, node.clone(), &mount.kernel);
                 self.entry_with_ttls(&FOR_GOOD, &NO_CACHING, &node.attributes(id), GENERATION)
             }
         }

@@ -90,7 +90,11 @@ impl Rank {
         }
         let depends_on = match task.query {
             Query::Manage(
-                Manage::CutOff { .. } | Manage::Evict { .. } | Manage::Dead { .. } | Manage::LastRecord | Manage::Rescue(_),
+                Manage::CutOff { .. }
+                | Manage::Evict { .. }
+                | Manage::Dead { .. }
+                | Manage::LastRecord
+                | Manage::Rescue(_),
             ) => cx.db.submitted(),
             _ => plan.depends_on,
         };
@@ -165,7 +169,9 @@ impl Rank {
                 let answer = self.change_limit(change);
                 return after(self.cx.db.submitted(), answer);
             }
-            Query::Manage(ref request) => return after(0, Ok(self.answer_administrator(session, request.clone()))),
+            Query::Manage(ref request) => {
+                return after(0, Ok(self.answer_administrator(session, request.clone())));
+            }
             Query::NoteReads(ref notes) => return after(0, self.note_reads(task, notes, remote)),
             Query::Usage => return after(self.cx.db.submitted(), self.usage()),
             Query::Snapshots(ref request) => {
