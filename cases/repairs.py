@@ -1,4 +1,5 @@
 """`rankfs repair`: each kind of stored object, damaged in each way, and repairs that are killed."""
+
 import json
 import os
 import random
@@ -92,7 +93,7 @@ def damage(parts, way):
         at = 0 if way == "unreadable" else at
         with open(file, "r+b") as opened:
             opened.seek(at)
-            opened.truncate() if way == "cut short" else opened.write(bytes(byte ^ 0xFF for byte in data[at:at + 16]))
+            opened.truncate() if way == "cut short" else opened.write(bytes(byte ^ 0xFF for byte in data[at : at + 16]))
 
 
 def fingerprint(cluster):
@@ -165,8 +166,10 @@ def nothing(_, lost):
 
 def within(prefix, most):
     """The hard link has a name on each rank."""
-    return lambda way, lost: 0 < len(lost) <= most[way != "flipped"] and all(
-        path.startswith(prefix) or path.endswith("/file2") for path in lost)
+    return lambda way, lost: (
+        0 < len(lost) <= most[way != "flipped"]
+        and all(path.startswith(prefix) or path.endswith("/file2") for path in lost)
+    )
 
 
 def of_the_journal(way, lost):

@@ -1,4 +1,5 @@
 """`.snap`: users read snapshots from an ordinary mount."""
+
 import os
 import subprocess
 
@@ -10,8 +11,16 @@ ALICE, BOB = 1234, 1235
 def shell(folder, script, user=0):
     """Stops at the first line that fails. `refused WORDS COMMAND...` must fail with those words."""
     prelude = 'refused() { w=$1; shift; if said=$("$@" 2>&1); then false; else [[ $said == *"$w"* ]]; fi; }\n'
-    done = subprocess.run(["bash", "-exc", prelude + script], cwd=folder, capture_output=True, text=True, timeout=300,
-                          check=False, env={**os.environ, "LC_ALL": "C"}, preexec_fn=lambda: become(user))
+    done = subprocess.run(
+        ["bash", "-exc", prelude + script],
+        cwd=folder,
+        capture_output=True,
+        text=True,
+        timeout=300,
+        check=False,
+        env={**os.environ, "LC_ALL": "C"},
+        preexec_fn=lambda: become(user),
+    )
     assert done.returncode == 0, done.stderr[-1500:]
 
 
@@ -23,16 +32,22 @@ def snapshot(cluster, *words):
 def a_user_restores_a_tree_from_snap(cluster, a, b):
     shell(a, "mkdir -p home/work/far", ALICE)
     cluster.run("pin", "/home/work/far", 1).check_returncode()
-    shell(a / "home", """
+    shell(
+        a / "home",
+        """
         head -c 9M /dev/urandom > work/far/large; echo small > work/small; ln work/small work/far/link
         truncate -s 20M work/sparse; ln -s far/large work/symlink; cp /bin/true work/program
         mkdir many; (cd many; touch $(seq 1500))
         setfattr -n user.colour -v red work/small; cp -a work expected
-        refused 'No such file' ls .snap""", ALICE)
+        refused 'No such file' ls .snap""",
+        ALICE,
+    )
     snapshot(cluster, "create", "monday")
     shell(a / "home", "echo changed > work/small; mkdir young", ALICE)
     snapshot(cluster, "create", "tuesday")
-    shell(b / "home", """
+    shell(
+        b / "home",
+        """
         [ "$(ls .snap | xargs)" = "monday tuesday" ]; [ "$(ls young/.snap)" = tuesday ]
         [ "$(ls many/.snap/monday)" = "$(ls many)" ]
         [ "$(cat work/.snap/*/small | xargs)" = "small changed" ]
@@ -46,7 +61,9 @@ def a_user_restores_a_tree_from_snap(cluster, a, b):
             'rmdir far' 'ln -s a b' 'mv ../../../young .'; do
             refused Read-only $change
         done
-        cmp small ../../../work/small""", ALICE)
+        cmp small ../../../work/small""",
+        ALICE,
+    )
     snapshot(cluster, "remove", "monday")
     shell(b / "home", """[ "$(ls .snap)" = tuesday ]; refused 'No such file' ls .snap/monday""", ALICE)
     return cluster.run("check").returncode == 0, "restored"
@@ -54,20 +71,32 @@ def a_user_restores_a_tree_from_snap(cluster, a, b):
 
 @case("F570")
 def snap_opens_no_door_that_was_or_is_shut(cluster, a, b):
-    shell(a, """
+    shell(
+        a,
+        """
         mkdir -p opened/inner closed; echo secret > opened/inner/file; echo plain > closed/file; chmod 700 opened
         echo secret > private; chmod 600 private; echo listed > listed; chmod 600 listed; setfacl -m u:1235:r listed
-        cp /usr/bin/id set-id; chmod 4755 set-id""", ALICE)
+        cp /usr/bin/id set-id; chmod 4755 set-id""",
+        ALICE,
+    )
     snapshot(cluster, "create", "s")
-    shell(b, """
+    shell(
+        b,
+        """
         chmod 755 opened private; chmod 700 closed
-        cat opened/inner/.snap/s/file .snap/s/opened/inner/file .snap/s/private""", ALICE)
-    shell(b, """
+        cat opened/inner/.snap/s/file .snap/s/opened/inner/file .snap/s/private""",
+        ALICE,
+    )
+    shell(
+        b,
+        """
         cat opened/inner/file .snap/s/listed; [ ! -u .snap/s/set-id ]
         refused 'No such file' cat opened/inner/.snap/s/file
         for path in .snap/s/opened/inner/file .snap/s/private closed/.snap/s/file; do
             refused 'Permission denied' cat $path
-        done""", BOB)
+        done""",
+        BOB,
+    )
     return True, "all were shut"
 
 
@@ -75,13 +104,19 @@ def snap_opens_no_door_that_was_or_is_shut(cluster, a, b):
 def a_real_snap_is_an_entry_like_any_other(cluster, a, b):
     shell(a, "mkdir -p old/.snap one two three; echo mine > old/.snap/file")
     snapshot(cluster, "create", "s")
-    shell(a, """
+    shell(
+        a,
+        """
         ls one/.snap/s two/.snap/s three/.snap/s
-        mkdir one/.snap; echo file > two/.snap; echo moved > three/x""")
+        mkdir one/.snap; echo file > two/.snap; echo moved > three/x""",
+    )
     os.rename(a / "three/x", a / "three/.snap")
-    shell(b, """
+    shell(
+        b,
+        """
         [ "$(cat old/.snap/file two/.snap three/.snap .snap/s/old/.snap/file | xargs)" = "mine file moved mine" ]
-        [ -z "$(ls one/.snap)" ]; rmdir one/.snap; [ "$(ls one/.snap)" = s ]; rm -r old one two three""")
+        [ -z "$(ls one/.snap)" ]; rmdir one/.snap; [ "$(ls one/.snap)" = s ]; rm -r old one two three""",
+    )
     return True, "it can be made, read and removed"
 
 
@@ -90,7 +125,9 @@ def a_drain_keeps_snapshots_and_backups_whole(cluster, a, _):
     """Small files lie in their rank's packs, which must outlast it for as long as a snapshot has them, and no longer."""
     (a / "far").mkdir()
     cluster.run("pin", "/far", 1).check_returncode()
-    shell(cluster.folder, f"""
+    shell(
+        cluster.folder,
+        f"""
         rankfs() {{ {cluster.binary} --cluster cluster "$@"; }}
         mkdir -p original/inner again; head -c 5M /dev/urandom > original/inner/large
         for n in $(seq 50); do head -c 3000 /dev/urandom > original/$n; done
@@ -102,5 +139,6 @@ def a_drain_keeps_snapshots_and_backups_whole(cluster, a, _):
         packs() {{ find cluster/store/data -name 'rank.1.pack.*'; }}
         [ -n "$(packs)" ]; rankfs snapshot remove restored
         while [ -n "$(packs)" ]; do sleep 0.2; done
-        diff -r original again/far/work; rankfs check""")
+        diff -r original again/far/work; rankfs check""",
+    )
     return True, "both were whole"
