@@ -9,7 +9,7 @@ State: partly mended
 **Mend.** A holder also shows which request it is in: its session, whether it is a query or a change, and its inode. Once two holders have reported that, such requests fail with EIO until `rankfs rank resume`, and a replay costs its client the session. Other clients are served, even for that inode.
 The wait for the watchdog has moved from the panic's hook to a handler of SIGABRT, so it covers all three kinds of crash.
 
-The watchdog speaks at its second look, and not its tenth, if the process has grown by 128 MiB in the task. So a task that uses up the memory is named before the kernel kills its holder.
+The watchdog speaks at its second look, and not its tenth, if the process has grown by 64 MiB in the task. So a task that uses up the memory is named before the kernel kills its holder.
 
 An observer in another process could name the task of any death. It was not built, since two kills from outside could then set an innocent request aside.
 

@@ -14,4 +14,9 @@ State: open
 In the simulator that freed a change which was made a second after a `kill -9`, and broke no other script. A change that was made at once, or a second after a power cut, still waited, since it had gone out on the old connection.
 It was taken out again. It left reads and commits waiting too, and in any longer outage every waiting client would have opened a session with every rank, which the search for shadows takes care to avoid.
 
+**Thought through, and not built.**
+- To send a change again, to a rank which proves that it has had the inode since before the first sending, is unsafe. The old holder may only be paused, and the inode may move back before it reads the first.
+- To tell clients as a directory leaves needs a list of who has it open. There is none, and read grants are cleared as the first directory of a tree goes. To tell all is a message to 12,000 nodes for each batch, which would push out their useful notes of moves.
+- To have each client look up its open files after a migration misses working directories, which only the kernel knows of, and loads the rank that is being relieved.
+
 **Test.** `handles::a_handle_does_without_the_dead_rank_that_its_directory_has_left` in the simulator, which is expected to fail.

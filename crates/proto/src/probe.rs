@@ -39,7 +39,7 @@ pub static FLUSH_LOG: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
 // exact branch, which has no gain to measure. Turn one on to test what follows such a crash. See journals 11 and
 // 61.
 /// `RANKFS_DIE_AT` names a mark at which a real process crashes. `RANKFS_PANIC_AT`, `RANKFS_HANG_AT` and
-/// `RANKFS_OVERFLOW_AT`, which overflows the stack, are alike. At `RANKFS_BLOAT_AT` it takes 640 MiB in under a second, and ends.
+/// `RANKFS_OVERFLOW_AT`, which overflows the stack, are alike. At `RANKFS_BLOAT_AT` it takes up to 640 MiB, and ends after 0.8 s.
 #[cfg(debug_assertions)]
 #[doc(hidden)]
 pub fn die_if_asked(mark: &str) {
@@ -55,9 +55,12 @@ pub fn die_if_asked(mark: &str) {
         std::process::abort();
     }
     if bloats {
+        let killer = std::thread::spawn(|| {
+            std::thread::sleep(std::time::Duration::from_millis(800));
+            std::process::exit(137)
+        });
         let _taken = std::hint::black_box(vec![1u8; 640 << 20]);
-        std::thread::sleep(std::time::Duration::from_millis(300));
-        std::process::exit(137);
+        _ = killer.join();
     }
     assert!(!panics, "panicking, as asked, at: {mark}");
     fn descend(depth: u64) -> u64 {

@@ -12,7 +12,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// No sound task takes a tenth as long, and the monitors are about to replace the holder.
 const LOOKS_BEFORE_REPORT: u32 = 10;
 /// A task is reported sooner if the process grows by this much in it, since the kernel may be about to kill that.
-const GROWTH_BEFORE_REPORT: u64 = 128 << 20;
+const GROWTH_BEFORE_REPORT: u64 = 64 << 20;
 /// After a crash, this leaves the store three seconds to take the report.
 const LOOKS_BEFORE_ABORT: u32 = 40;
 /// A server that hangs is no use as a standby either, so it makes way for a fresh one.
