@@ -44,8 +44,8 @@ fn interrupt_a_snapshot(mut strike: impl FnMut(&mut Scene, usize)) {
         let (mut renames, mut seen) = ([(0, None), (1, None), (2, None)], 0);
         let is_step = |cue: &Cue| matches!(cue.kind, CueKind::PeerReceives | CueKind::Stored(Verb::Swap));
         snapshotter.burst(scene.now());
-        // Renames make many steps of their own, so it takes every fourth.
-        while seen <= step * 4 && snapshotter.taken.is_empty() {
+        // Renames make many steps of their own, so it takes every second.
+        while seen <= step * 2 && snapshotter.taken.is_empty() {
             for (file, (place, call)) in renames.iter_mut().enumerate() {
                 if call.is_none_or(|call| scene.is_answered(call)) {
                     let (name, from) = (format!("f{file}"), std::mem::replace(place, (*place + 1) % 3));
