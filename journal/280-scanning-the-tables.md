@@ -35,11 +35,12 @@ A holder may delete a table under the scan. The piece is then read again from a 
 
 | Command | Seconds | Processor, s | Memory, GiB |
 |---|---|---|---|
-| `du /`, three runs | 10.8, 9.9, 9.9 | 67 to 70 | 2.2 |
+| `du /`, four runs | 10.8, 9.9, 9.9, 11.2 | 67 to 72 | 2.2 |
 | `du` of 4,096 of those files | 0.13 | 0.3 | 0.2 |
 | `find / --user U --unused-for 30d` | 12.0 | 80 | 2.3 |
 | `find /`, printing every path | 18.5 | 128 | 2.3 |
+| `check`, of files without contents | 61 | 445 | 2.7 |
 
-So `du` only just meets its goal on 8 cores. Its profile is flat, and the entries are read twice. Looking up each name's piece took 8% of it, so the last piece is now tried first. The gain was lost in the noise: 68 s of processor time before, on other cores.
+So on 8 cores `du` missed its goal in two runs of four. More cores were not tried. Its profile is flat, and the entries are read twice. Looking up each name's piece took 8% of it, so the last piece is now tried first. The gain was lost in the noise: 68 s of processor time before, on other cores.
 A fifth of the time is the kernel's, mostly for fresh pages. A longer purge delay in the allocator made no clear difference, and was left out.
 On RADOS, with the OSDs on the same three cores, `du` of 2 million files took 1.1 s and `check` 5.3 s.

@@ -30,9 +30,11 @@ A step removes 16 names, and the rank paces the steps. At first it made up for 4
 The holder then used 1.1 to 1.3 cores, a third of that for appends. Now there is one step in a turn, its record may linger, and beside an expiry the purge goes 16 at a time, over 60% of the time in which its round built up.
 These changes were measured only together, by `scripts/bench-usage purge`, on 8 cores of a machine with a load of over 140:
 
-| | Files a second | A bystander's p99 of reads, calm | During the removal |
-|---|---|---|---|
-| At first | 18,400 | 11 ms | 3,490 ms |
-| Now | 23,500 | 6 ms | 573 ms |
+| | The bystander's requests a second | Files removed a second | Its p99 of reads, calm | During the removal |
+|---|---|---|---|---|
+| At first | 4,000 | 18,400 | 11 ms | 3,490 ms |
+| Now, two runs | 4,000 | 23,500 and 22,700 | 6.4 and 6.7 ms | 573 and 1,073 ms |
+| Now | 2,000 | 25,100 | 3.5 ms | 13.9 ms |
 
-**That is far from twice.** The bystander is an open loop, so its figure is that of a backlog. The same rank then did only 24,000 requests a second when flooded, so the removal alone nearly filled it.
+**So the goal of twice the p99 is missed.** The bystander is an open loop of eight clients, and at 4,000 its figure is that of a backlog. On that machine a flooded rank did only 25,000 requests a second, so the removal alone took much of it.
+An idle machine was not tried. Next to try: count a directory's entries once for each step, and let the rank slow the steps while requests wait.

@@ -27,4 +27,7 @@ The first held the mutex and was never polled again. A waiting call now holds no
 ## Figures
 `top` named a flood from 1,000 clients within 2 s of its start. Under a limit of 2,000 it then made 2,001 requests a second. A job that starts `touch` for each file was held to 10 under a limit of 10, while another job of the same user on that mount was not held.
 
+A bystander's p99 of reads, by `scripts/bench-usage flood`, was 4.5 ms when calm, 6,130 ms in the flood, 524 ms in the first seconds under the limit, and 60 ms in the next. So it was not all back within ten seconds.
+The flood's 1,000 clients shared the bystander's 8 cores, on a machine with a load of 170, and the rank still had the flood's deleted files to purge. Which of those kept it up was not found out.
+
 The cost when nothing is limited was measured by profile, since the machine was too busy for wall times. Counting, naming, pacing and the memory of closed files had at most 0.14% of all samples in `bench workflow`, and 0.3% in `bench saturation`. What was inlined elsewhere is not in that.
