@@ -60,6 +60,9 @@ impl Conductor<'_> {
         let window = self.turn_window(name, Some(end))?;
         self.note(&format!("{name}_s"), window.seconds);
         self.note(&format!("{name}_requests"), window.usage.requests as f64);
+        if let Some(mounts) = window.usage.costs.get("mount") {
+            self.note(&format!("{name}_cpu_s_of_mounts"), mounts.cpu_s);
+        }
         for (kind, &count) in window.usage.replies.iter().filter(|(_, count)| **count > 0) {
             self.note(&format!("{name}_replies_{kind}"), count as f64);
         }
