@@ -172,11 +172,12 @@ impl Table {
         let listing = self.listing(dir, false).filter(|listing| !listing.is_intact())?;
         let place = listing.place_of(name).filter(|&place| place + FEWEST_AHEAD < listing.entries.len())?;
         listing.find(name).flatten().filter(|entry| entry.kind != Kind::Directory)?;
+        let after = listing.entries[place.saturating_sub(1)].0.clone();
         let misses = self.directories.misses_in(dir);
         (place >= misses.ask_ahead_from).then(|| {
             // An answer that cannot be cached is not asked for again at once.
             misses.ask_ahead_from = place + MOST_AHEAD / 4;
-            Query::List { dir, after: Name::new(name), limit: MOST_AHEAD as u32, attrs: true }
+            Query::List { dir, after, limit: MOST_AHEAD as u32, attrs: true }
         })
     }
 
