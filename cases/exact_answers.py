@@ -54,6 +54,44 @@ def io_uring_overwrites_at_an_old_end_after_a_lock_or_an_open(cluster, a, b):
     return not wrong, f"wrong: {wrong}"
 
 
+@case("B510")
+def an_append_by_flag_after_anothers_truncation_covers_nothing(cluster, a, b):
+    ways = {
+        "lock": lambda file: fcntl.flock(file, fcntl.LOCK_EX),
+        "other lock": lambda file: fcntl.flock(create(a / "lock file"), fcntl.LOCK_EX),
+        "write": lambda file: (os.fsync(file), os.pwrite(file, b"1", 0), os.fsync(file)),
+    }
+    found = {}
+    for name, way in ways.items():
+        os.write(file := os.open(a / name, os.O_WRONLY | os.O_CREAT | os.O_DSYNC), b"1" * 1000)
+        os.truncate(b / name, 2)
+        os.fstat(file)
+        with open(b / name, "ab") as other:
+            other.write(b"22")
+        way(file)
+        os.pwritev(file, [b"33"], 0, os.RWF_APPEND)
+        os.close(file)
+        found[name] = (b / name).read_bytes()
+    return set(found.values()) == {b"112233"}, found
+
+
+@case("B510")
+def io_uring_appends_to_a_truncated_file_after_a_lock_or_an_open(cluster, a, b):
+    found = {}
+    for way in ("lock", "open"):
+        os.write(file := os.open(a / way, os.O_WRONLY | os.O_CREAT | os.O_DSYNC), b"1" * 1000)
+        os.truncate(b / way, 2)
+        if way == "lock":
+            fcntl.flock(create(a / "lock file"), fcntl.LOCK_EX)
+        else:
+            # Another descriptor's path takes no look-up.
+            file = os.open(f"/proc/self/fd/{file}", os.O_WRONLY)
+        by_io_uring(WRITE, file, bytearray(b"22"), 0, os.RWF_APPEND)
+        os.close(file)
+        found[way] = (b / way).read_bytes()[:9]
+    return set(found.values()) == {b"1122"}, found
+
+
 @case("B252")
 def a_program_made_since_a_takeover_waits_for_no_absent_node(cluster, a, b):
     (b / "touched").touch(), sync(b)

@@ -27,6 +27,7 @@ Times are from the log, inside the mount, on three cores of a machine at a load 
 | | Capabilities revoked for 10,000 | 10,800 | 2,290 |
 | **A remover of whole branches gets each next one as a subtree** | Changes in that `rm` of 1,000 that waited for the store | 197 | 69 |
 | | The same for Python's library and its links | 48 | 40 |
+| **A remover's page of attributes begins with the name that it wants** | Look-ups in removing those | 211 | 161 |
 
 **Claims.** Every `open` of a cached file sent a packet and woke the rank, and another five seconds later. No counter showed those, since they get no answer. A claim needs only to precede the answer to a revoke, so it now leaves before the next message of any kind.
 To the rank that is a slow network, which the protocol already allows for. If another node writes within those 20 ms, its recall follows its revoke, where the two ran side by side.

@@ -432,6 +432,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B422 | [An overwrite by io_uring at a file's old end gives EAGAIN for ever](bug-B422-io-uring-is-refused-for-ever.md) | mended |
 | B423 | [A direct append by io_uring covers another node's, if its thread wakes for a moment](bug-B423-a-waking-thread-hides-io-uring.md) | mended |
 | B480 | [A new file's last byte reads as zero](bug-B480-a-new-files-last-byte-reads-as-zero.md) | mended |
+| B510 | [An append by flag is misplaced after another node's truncation](bug-B510-an-append-by-flag-after-a-truncation-overwrites.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |

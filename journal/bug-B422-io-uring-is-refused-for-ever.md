@@ -12,6 +12,7 @@ State: mended
 
 **Second mend.** The first EAGAIN also came after a lock, and even after a new `open`, where a program has done all that it can. Both now have the helper make a request under the file's lock, if the file may be longer than the kernel believes and is open for writing without `O_APPEND` (`rule_out_ends_before`).
 That proves that no append is on its way with an old offset. A grant does so for the job's other files too. Six of the nine ways in `io_uring_overwrites_at_an_old_end_after_a_lock_or_an_open` gave EAGAIN before.
+It costs a look at the size of each such file at every grant, which waits for that file's rank as it does for one that the job reads. It also brought out [B510](bug-B510-an-append-by-flag-after-a-truncation-overwrites.md).
 
 **Why it stays for a writer with no lock and no new `open`.** Its request is, byte for byte, that of an append by flag ([B5](bug-B5-append-by-flag-overwrites.md)). Writing it at its offset loses another node's synced bytes if it was an append, and appending it misplaces it if it was not.
 Nor can the kernel be made to try again with the new size: io_uring's worker hands both EAGAIN and a short count to the program. So an error before any harm is the only answer that is right for both.

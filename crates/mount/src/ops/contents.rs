@@ -172,7 +172,8 @@ impl Call {
         }
         open.pages = self.pages(id).open(flags, self.pid, open.program.is_some() || pages_hide_reads).await?;
         if !access.read {
-            self.pages(id).rule_out_ends_before(core.size).await;
+            let size = self.mount.files.core_with_own_writes(open.file.handle().ino, core).size;
+            self.pages(id).rule_out_ends_before(size).await;
         }
         if moves_atime {
             self.count_unseen_reads(&open);

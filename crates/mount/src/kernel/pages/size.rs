@@ -75,7 +75,8 @@ struct Unfinished {
 }
 
 enum Effect {
-    Reaches(u64),
+    /// A write's end, and before it the least size that the kernel has been offered since. It may take the two in either order.
+    Reaches(RangeInclusive<u64>),
     /// With the other sizes that the kernel has been offered since.
     Sets(RangeInclusive<u64>),
 }
@@ -171,7 +172,10 @@ impl Pages {
     /// A notice would not do: an append may have picked its offset just before. Only a request under the file's lock shows that
     /// none is on its way, so the helper makes one.
     pub async fn rule_out_ends_before(&self, size: u64) {
-        if self.with(|state| state.placing_writers > 0 && state.size.least_at_lock < size) {
+        // Or an append by io_uring would leave a hole. A reader's renewal has seen to this.
+        if self.with(|state| state.placing_writers > 0 && state.readers == 0 && state.size.most > size) {
+            _ = timeout(PATIENCE_UNDER_A_LOCK, self.touch()).await;
+        } else if self.with(|state| state.placing_writers > 0 && state.size.least_at_lock < size) {
             _ = timeout(PATIENCE_UNDER_A_LOCK, self.kernel().helper.outwait(self.id)).await;
         }
     }
@@ -607,7 +611,10 @@ impl Size {
         // An append's later parts follow on from this one, whatever size the kernel has been given meanwhile.
         self.least_at_lock = self.least_at_lock.max(end).max(if is_append { 0 } else { self.least });
         (self.most, self.since_look) = (self.most.max(end), widened(&self.since_look, end.max(self.least)));
-        let effect = Effect::Reaches(end.max(self.reaching()));
+        let effect = Effect::Reaches(match self.unfinished.as_ref().map(|it| &it.effect) {
+            Some(Effect::Reaches(earlier)) => end.max(*earlier.start())..=end.max(*earlier.end()),
+            _ => end..=end,
+        });
         self.unfinished = Some(Unfinished { thread, answered_at: Instant::now(), effect });
     }
 
@@ -637,8 +644,8 @@ impl Size {
     }
 
     fn reaching(&self) -> u64 {
-        match self.unfinished {
-            Some(Unfinished { effect: Effect::Reaches(end), .. }) => end,
+        match &self.unfinished {
+            Some(Unfinished { effect: Effect::Reaches(ends), .. }) => *ends.end(),
             _ => 0,
         }
     }
@@ -650,7 +657,7 @@ impl Size {
 
     fn finish_if(&mut self, has_ended: impl FnOnce(&Unfinished) -> bool) {
         match self.unfinished.take_if(|it| has_ended(it)).map(|it| it.effect) {
-            Some(Effect::Reaches(end)) => self.least = self.least.max(end),
+            Some(Effect::Reaches(ends)) => self.least = self.least.max(*ends.start()),
             Some(Effect::Sets(sizes)) => (self.least, self.most) = sizes.into_inner(),
             None => {}
         }
@@ -660,8 +667,10 @@ impl Size {
         (self.least, self.most) = (self.least.min(size), self.most.max(size));
         self.least_at_lock = self.least_at_lock.min(size);
         self.since_look = widened(&self.since_look, size);
-        if let Some(Unfinished { effect: Effect::Sets(sizes), .. }) = &mut self.unfinished {
-            *sizes = widened(sizes, size);
+        match self.unfinished.as_mut().map(|it| &mut it.effect) {
+            Some(Effect::Sets(sizes)) => *sizes = widened(sizes, size),
+            Some(Effect::Reaches(ends)) => *ends = size.min(*ends.start())..=*ends.end(),
+            None => {}
         }
     }
 }
