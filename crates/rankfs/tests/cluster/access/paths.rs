@@ -130,8 +130,12 @@ impl Scene {
                 raw.caller
             );
         }
-        let shadow = Query::Shadow { dir: Handle::ROOT.ino, name: Name::new("expelled") };
-        assert_eq!(raw.query(shadow).await, Answer::Error(DENIED));
+        let shadow = |name| Query::Shadow { dir: Handle::ROOT.ino, name: Name::new(name) };
+        match raw.query(shadow("expelled")).await {
+            // The root's own rank needs no shadow of it, and drops that after a while. It then says this for every name.
+            Answer::NoShadow if rank == 0 => assert_eq!(raw.query(shadow("")).await, Answer::NoShadow),
+            answer => assert_eq!(answer, Answer::Error(DENIED)),
+        }
         for (id, change) in
             (0..).zip(self.forbidden_changes().into_iter().filter(|change| change.home().rank == rank))
         {
