@@ -209,7 +209,7 @@ impl Probe {
         let end = clock::now();
         let mut tally = self.board.tally.lock();
         tally.safe.record(end - intended);
-        tally.note_wait(dir.needs.and(self.last_change_needs), end - actual);
+        tally.note_wait(dir.needs.and(self.last_change_needs), actual, end);
         if actual >= self.board.fault_at.load(Relaxed) {
             tally.first_safe.entry(rank).or_insert(end);
         }
@@ -243,7 +243,7 @@ impl Probe {
                 (false, false) => tally.changes.record(end - start.intended),
             }
             tally.inside_dead_grants += u64::from(needs.any_of(Needs::DEAD_CLIENT));
-            tally.note_wait(needs, end - start.actual);
+            tally.note_wait(needs, start.actual, end);
             *tally.timeline.entry(end / TICK).or_default() += 1;
         }
         self.board.calling_since[self.slot].store(NEVER, Relaxed);

@@ -10,6 +10,7 @@ use super::{clock::Micros, layout::Needs};
 
 /// The width of a step of the timeline.
 pub const TICK: Micros = 100_000;
+const SECOND: Micros = 1_000_000;
 const MAX_EXAMPLES: usize = 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -27,6 +28,9 @@ pub struct Tally {
     pub inside_dead_grants: u64,
     /// The longest wait, from the actual start of a call.
     pub longest: BTreeMap<Needs, Micros>,
+    /// The longest wait of the calls that began in each second since 1970. It tells faults apart that come from outside.
+    #[serde(default)]
+    pub longest_by_second: BTreeMap<u64, (Micros, Needs)>,
     /// When each rank first made safe a change that began after the latest fault.
     pub first_safe: BTreeMap<RankId, Micros>,
     /// Operations that ended in each tick since 1970.
@@ -45,9 +49,9 @@ impl Tally {
         self.cache_hits + self.reads.count() + self.changes.count() + self.small_files.count()
     }
 
-    pub fn note_wait(&mut self, needs: Needs, wait: Micros) {
-        let longest = self.longest.entry(needs).or_default();
-        *longest = wait.max(*longest);
+    pub fn note_wait(&mut self, needs: Needs, began: Micros, ended: Micros) {
+        raise(&mut self.longest, needs, ended - began);
+        raise(&mut self.longest_by_second, began / SECOND, (ended - began, needs));
     }
 
     pub fn longest_where(&self, wanted: impl Fn(Needs) -> bool) -> Option<Micros> {
@@ -62,7 +66,10 @@ impl Tally {
         self.small_files.add(&other.small_files);
         self.inside_dead_grants += other.inside_dead_grants;
         for (&needs, &wait) in &other.longest {
-            self.note_wait(needs, wait);
+            raise(&mut self.longest, needs, wait);
+        }
+        for (&second, &longest) in &other.longest_by_second {
+            raise(&mut self.longest_by_second, second, longest);
         }
         for (&rank, &at) in &other.first_safe {
             self.first_safe.entry(rank).and_modify(|first| *first = at.min(*first)).or_insert(at);
@@ -75,6 +82,11 @@ impl Tally {
         self.requests += other.requests;
         self.problems.add(&other.problems);
     }
+}
+
+fn raise<K: Ord, V: Ord + Copy + Default>(maxima: &mut BTreeMap<K, V>, key: K, value: V) {
+    let maximum = maxima.entry(key).or_default();
+    *maximum = value.max(*maximum);
 }
 
 /// What must be zero for any other figure to count.
@@ -154,8 +166,8 @@ mod tests {
         let (mut fast, mut slow) = (Tally::default(), Tally::default());
         (0..980).for_each(|_| fast.reads.record(100));
         (0..20).for_each(|_| slow.reads.record(2_000_000));
-        fast.note_wait(Needs::rank(1), 100);
-        slow.note_wait(Needs::rank(1), 2_000_000);
+        fast.note_wait(Needs::rank(1), 7 * SECOND, 7 * SECOND + 100);
+        slow.note_wait(Needs::rank(1), 7 * SECOND, 9 * SECOND);
 
         fast.add(&serde_json::from_str(&serde_json::to_string(&slow).unwrap()).unwrap());
 
@@ -164,5 +176,6 @@ mod tests {
         assert!((2000.0..2020.0).contains(&fast.reads.quantile_ms(0.99).unwrap()));
         assert_eq!(fast.longest_where(|needs| needs.any_of(Needs::rank(1))), Some(2_000_000));
         assert_eq!(fast.longest_where(|needs| needs.any_of(Needs::rank(0))), None);
+        assert_eq!(fast.longest_by_second, [(7, (2 * SECOND, Needs::rank(1)))].into());
     }
 }
