@@ -214,6 +214,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 285 [Repair: salvage what can be read, then mend the namespace](285-repair-by-salvage-and-mending.md)
 - 286 [Snapshots under `.snap`, and several schedules](286-snapshots-under-snap.md)
 - 287 [Draining a rank that has parts of snapshots](287-a-retired-ranks-estate.md)
+- 270 [Kestrel's load, and deaths under it, on separate machines](270-kestrel-on-separate-machines.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -784,3 +785,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I430 | [The simulator's judge takes old news for a second eviction](bug-I430-the-judge-hears-of-one-eviction-twice.md) | mended |
 | I301 | [Other tests' programs commit a part of a test's write](bug-I301-a-test-forbids-a-part-that-fits.md) | mended |
 | I480 | [A test races its own pause](bug-I480-a-test-races-its-own-pause.md) | mended |
+| I540 | [A step that a rank refused to carry counted as carried](bug-I540-a-refused-step-counts-as-carried.md) | mended |

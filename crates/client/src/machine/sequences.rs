@@ -34,10 +34,11 @@ pub(super) struct Cargo {
 }
 
 impl Cargo {
-    /// None unless this is the change's first answer, and a success.
+    /// None unless this is the change's first answer, and a success. One that has waited in the end has brought nothing.
     pub fn of(sent: &Sent, outcome: &Outcome) -> Option<Cargo> {
-        let Order { carried, serial, .. } = &sent.order;
+        let Order { carried, serial, has_waited, .. } = &sent.order;
         let has_arrived = !carried.is_empty()
+            && !has_waited
             && sent.early.is_none()
             && !matches!(outcome, Outcome::Error(_) | Outcome::Moved(_));
         let steps =
@@ -133,7 +134,8 @@ impl ClientMachine {
         let session = self.sessions.get(&at.rank).filter(|session| session.id == at);
         let Some(Sent { order, early: None, .. }) = session.and_then(|it| it.window.get(id)) else { return };
         let ranks = self.ranks_of_steps_before(order, at.rank, 0);
-        if !(ranks.is_empty() || order.is_abandoned || order.is_withdrawn) {
+        let has_waited = ranks.is_empty();
+        if !(has_waited || order.is_abandoned || order.is_withdrawn) {
             self.hasten(ranks, at.rank, order.ticket);
             self.env.wake_by(self.env.now + LOOK_EVERY);
             return self.uncarried.push((at, id));
@@ -141,7 +143,7 @@ impl ClientMachine {
         let (session, env) = self.session(at.rank);
         let acked = session.window.acked();
         let sent = session.window.get_mut(id).expect("it was just there");
-        sent.order.has_waited = true;
+        sent.order.has_waited = has_waited;
         if session.link.is_welcomed() {
             session.link.send(sent.message(id, acked), env);
         }

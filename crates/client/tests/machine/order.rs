@@ -167,3 +167,20 @@ fn a_change_waits_for_more_steps_than_it_can_carry() {
     stage.tell(1, ToClient::Safe { through: 97 });
     assert_eq!(stage.carrying(0).0, [98, 99]);
 }
+
+#[test]
+fn what_a_rank_has_refused_to_carry_is_brought_again_so_that_its_steps_have_no_gap() {
+    let (mut stage, caller) = (Stage::new(2).joined(&[0, 1]), job(1, 1));
+    stage.answered_early(1, &caller, output("out"));
+    // Nothing waits for this one, since it alters no file.
+    stage.call(Call::Change { caller: caller.clone(), change: output("out"), session: None });
+    stage.reply_early(1, 1, Outcome::Error(Errno::Exists));
+    stage.begin_as(&caller, unlink("in"));
+    stage.tell(1, ToClient::Safe { through: 0 });
+    assert_eq!(stage.request(0).id, 0);
+    stage.reply(0, 0, Outcome::Done);
+
+    stage.answered_early(1, &caller, output("next"));
+    stage.call(Call::Change { caller, change: unlink("later"), session: None });
+    assert_eq!(stage.carrying(0).0, [1, 2]);
+}
