@@ -117,6 +117,9 @@ pub trait Machine {
 
     /// These messages will be handled next, so it may [prefetch](crate::prefetch) what they need. A driver need not call it.
     fn prefetch(&self, _messages: &[(Conn, &Message)]) {}
+
+    /// How long the last batch of events and its poll took, which a machine cannot see for itself.
+    fn note_turn(&mut self, _took: std::time::Duration) {}
 }
 
 /// A second machine, which deals with some of one connection's messages while the first runs on another thread.

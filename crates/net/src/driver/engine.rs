@@ -65,8 +65,7 @@ pub struct Gauge {
 
 impl Gauge {
     /// Notes a turn that has just ended, and says whether the machine is busy.
-    pub fn is_busy_after(&mut self, began: Instant) -> bool {
-        let now = clock::instant();
+    pub fn is_busy_after(&mut self, began: Instant, now: Instant) -> bool {
         self.busy += now - began;
         let window = now - self.since;
         window >= WINDOW

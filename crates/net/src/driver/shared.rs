@@ -226,7 +226,11 @@ impl<M: Machine + Send + 'static> Shared<M> {
         let deadline = machine.poll(now, effects);
         let alarm_moved = deadline.0 < self.alarm.fetch_min(deadline.0, SeqCst);
         let deferred = self.queue_effects(&mut core);
-        let busy = self.engine.as_ref().filter(|_| core.gauge.is_busy_after(now.instant));
+        let busy = self.engine.as_ref().filter(|_| {
+            let ended = clock::instant();
+            core.machine.note_turn(ended - now.instant);
+            core.gauge.is_busy_after(now.instant, ended)
+        });
         drop((abort_on_panic, core));
 
         busy.inspect(|engine| engine.wake());

@@ -1,7 +1,7 @@
 //! Finding hot subtrees, and moving some to cooler ranks.
 //!
 //! Each rank decides for itself from the loads that its peers report. Changes across a cut are slow, so a rank gives work away only
-//! if it is *short* of time: requests have been left in its queue at the end of its turns. It is damped too. It acts only after two such
+//! if it is *short* of time: its turns, which follow one another, have taken most of a period. It is damped too. It acts only after two such
 //! periods well above the mean, gives no more than its excess, and none to a peer that is short itself. All rest while anything moves.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -33,8 +33,8 @@ pub struct Balancer {
     requests: u64,
     period_began: Instant,
     loads: BTreeMap<RankId, (Load, Instant)>,
-    /// For how long in this period requests have been left waiting.
-    pub(super) backlogged: Duration,
+    /// For how long in this period the rank has been in a turn.
+    pub(super) busy: Duration,
     short_from_percent: u32,
     no_returns_until: BTreeMap<RankId, Instant>,
     hot_periods: u32,
@@ -84,8 +84,9 @@ impl Background {
         let requests_per_s = (std::mem::take(&mut balancer.requests) as f64 / elapsed.as_secs_f64()) as u64;
         let samples = std::mem::take(&mut balancer.samples);
         balancer.thinning = 0;
-        let is_short =
-            std::mem::take(&mut balancer.backlogged) * 100 >= elapsed * balancer.short_from_percent;
+        let busy = std::mem::take(&mut balancer.busy);
+        let is_short = busy * 100 >= elapsed * balancer.short_from_percent;
+        tracing::debug!(rank = cx.id, requests_per_s, ?busy, ?elapsed, "a period has ended");
         let own = Load {
             requests_per_s,
             is_short: is_short && requests_per_s >= BUSY_REQUESTS_PER_S,

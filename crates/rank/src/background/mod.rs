@@ -165,8 +165,8 @@ impl Background {
         self.balancer.peer_load(rank, load, now);
     }
 
-    pub fn count_backlog(&mut self, time: std::time::Duration) {
-        self.balancer.backlogged += time;
+    pub fn count_turn(&mut self, time: std::time::Duration) {
+        self.balancer.busy += time;
     }
 
     pub fn hottest(&self) -> &[HotSubtree] {

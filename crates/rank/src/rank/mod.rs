@@ -73,7 +73,7 @@ pub struct Limits {
     pub memory: MemoryLimits,
     /// How long a client that nobody waits for may be silent. It counts only from `EVICT_AFTER` up.
     pub silence: Duration,
-    /// The balancer acts for a rank that has requests left waiting for this much of the time.
+    /// The balancer acts for a rank whose turns take this much of the time.
     pub short_from_percent: u32,
     /// With twice this many sessions, a rank lets them rest, and purges less often and with outlines.
     pub crowd: usize,
@@ -85,7 +85,7 @@ impl Default for Limits {
             work: <_>::default(),
             memory: <_>::default(),
             silence: EVICT_REGARDLESS_AFTER,
-            short_from_percent: 30,
+            short_from_percent: 70,
             crowd: 1000,
         }
     }
@@ -141,8 +141,6 @@ pub struct Rank {
     next_tick: Instant,
     ticks: u64,
     handover: Handover,
-    /// When the last turn began, if it has left tasks waiting.
-    backlogged_at: Option<Instant>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -204,7 +202,6 @@ impl Rank {
                 cx.db.ledger(),
                 limits.short_from_percent,
             ),
-            backlogged_at: None,
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),
@@ -375,10 +372,6 @@ impl Rank {
     /// Returns when there is more to do.
     fn work(&mut self) -> Instant {
         self.cx.budget.begin_turn();
-        if let Some(since) = self.backlogged_at.take() {
-            // A pause of the whole process is no shortage.
-            self.background.count_backlog(TICK.min(self.cx.now.instant - since));
-        }
         if std::mem::take(&mut self.map_changed) {
             self.cx.db.look_after(self.cx.map.wards_of(self.cx.id).collect());
             self.txns.follow_map(&mut self.cx);
@@ -422,7 +415,6 @@ impl Rank {
             self.cx.db.hand_over();
         }
         if self.cx.tasks.has_work(self.is_serving()) && !Breach::StallWithPeer.planted() {
-            self.backlogged_at = Some(self.cx.now.instant);
             return self.cx.now.instant;
         }
         self.next_tick
@@ -476,6 +468,11 @@ impl Machine for Rank {
 
     fn prefetch(&self, messages: &[(Conn, &Message)]) {
         messages.chunks(prefetch::BATCH).for_each(|batch| self.prefetch_for(batch));
+    }
+
+    fn note_turn(&mut self, took: Duration) {
+        // A pause of the whole process is no shortage.
+        self.background.count_turn(took.min(TICK));
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<RankDone>>) -> Instant {

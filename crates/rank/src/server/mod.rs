@@ -460,6 +460,12 @@ impl Machine for Server {
         self.rank().into_iter().for_each(|rank| rank.prefetch(messages));
     }
 
+    fn note_turn(&mut self, took: Duration) {
+        if let Some(rank) = self.post.rank_mut() {
+            rank.note_turn(took);
+        }
+    }
+
     fn poll(&mut self, now: Now, out: &mut Out) -> Instant {
         self.now.advance(now.instant);
         self.wind_down(now.instant, out);
