@@ -46,3 +46,7 @@ Renames should have gained more. This test moves one file to and fro, so each pr
 
 ## Tests
 `models/src/early_votes.rs` came first, with ten flaws that it catches. `sim/early_votes.rs` has the scripts, which notice `ForgottenShares` and `UnguardedShares`. Nothing that was stored has changed its layout: the ledger has three more fields at its end.
+
+## Review
+[Journal 216](216-carrying-earlier-steps.md#review) has the attack, in which about half of the rounds linked and renamed past a stalled participant. All that had been answered was there afterwards, and `rankfs check` found nothing.
+`cases/lost_shares.py` keeps two such cases. Both fail with `ForgottenShares` planted.
