@@ -705,6 +705,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G491 | [A standby's slight pauses delay takeovers](bug-G491-a-standbys-slight-pauses-delay-takeovers.md) | mended |
 | G530 | [A lease, and the wait for one, rested on reads of a fence](bug-G530-a-lease-rests-on-reads-of-a-fence.md) | mended |
 | G531 | [A silent rack costs up to 28 s if one of Ceph's monitors is in it](bug-G531-a-rack-with-a-monitor-of-cephs-costs-28-s.md) | mended |
+| G540 | [A server whose clients have taken all its descriptors aborts](bug-G540-a-server-out-of-descriptors-aborts.md) | mended |
 
 ### H. Access
 | | Bug | State |

@@ -29,6 +29,7 @@ use crate::{
     Refusal, raise_descriptor_limit,
     transport::{
         handshake::{self, HANDSHAKE_TIMEOUT, Secured},
+        socket,
         wire::Wire,
     },
 };
@@ -66,7 +67,7 @@ pub async fn run<M: Machine + Send + 'static>(shared: Arc<Shared<M>>, listener: 
         warnings: Mutex::default(),
     });
     for arrival in 1.. {
-        match listener.accept().await {
+        match socket::accept(&listener).await {
             Ok((socket, from)) => {
                 let (keep, dropped) = oneshot::channel();
                 let mut handshakes = acceptor.handshakes.lock();

@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{SocketAddr, TcpListener, ToSocketAddrs},
+    os::fd::{AsFd, AsRawFd},
     time::Duration,
 };
 
@@ -15,6 +16,7 @@ use tokio::{net::TcpStream, time::timeout};
 
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
+const MAX_SPARE_DESCRIPTORS: u64 = 1024;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const HEAD_START: Duration = Duration::from_millis(250);
 const LINGER: Duration = Duration::from_secs(2);
@@ -44,6 +46,19 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())
+}
+
+/// Fails as if descriptors had run out while some are still left. A crowd must not take those that a daemon needs to reach
+/// its peers and the store: librados may abort the process if it cannot get one.
+pub async fn accept(listener: &tokio::net::TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let spare = (limit.saturating_sub(128) / 4).min(MAX_SPARE_DESCRIPTORS);
+    // The kernel gives the lowest number that is free.
+    let in_use = listener.as_fd().try_clone_to_owned()?.as_raw_fd() as u64;
+    if in_use >= limit - spare {
+        return Err(rustix::io::Errno::MFILE.into());
+    }
+    listener.accept().await
 }
 
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
