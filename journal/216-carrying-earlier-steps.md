@@ -50,10 +50,10 @@ Seed 9000615 of `--jobs order` then said that a step had gone ahead of one at ri
 `sim/carrying.rs` has the scripts. The judge excuses a step only at a rank that has carried the one before, and still judges all by their fates. `UncollectedSteps` is noticed by a script and by chance, and `LateCarrying` by a script.
 
 ## Review
-Somebody who wrote none of it attacked this, [early votes](217-early-votes.md) and [the balancer](218-balancing-only-when-short.md) together, for about 25 minutes on real processes. Nothing was lost or wrong.
+Somebody who wrote none of it attacked this, [early votes](217-early-votes.md) and [the balancer](218-balancing-only-when-short.md) together, on real processes, for 20 minutes and later for 5 more. Nothing was lost or wrong.
 
-In each of 180 rounds a mount took up to 70 random steps over three ranks, one to three of whose journals stalled. Those holders were then killed with every witness, often with other holders and the mount, and often again during the recovery.
-Another mount had to see a prefix of the steps, with all that was synced. 36 rounds had a credential with root squash, and 24 left the eviction to the ranks. With `UncollectedSteps` planted, two of eleven rounds failed.
+In each of 288 rounds a mount took up to 70 random steps over three ranks, one to three of whose journals stalled. Those holders were then killed with every witness, often with other holders and the mount, and often again during the recovery.
+Another mount had to see a prefix of the steps, with all that was synced. 36 rounds had a credential with root squash, and 24 left the eviction to the ranks. In 108, a directory was moved and a snapshot taken during the recovery, and that too had to show a prefix. With `UncollectedSteps` planted, two of eleven rounds failed.
 The outside check passed four runs, one of them on RADOS, and so did `rankfs chaos --starved` with three and four ranks.
 
 The changed tests are as strict as the new rule allows. The judge's excuse was too wide ([I540](bug-I540-a-refused-step-counts-as-carried.md)). It still takes the client's word, so only a loss shows a carrier that drops a step.

@@ -34,3 +34,7 @@ In `rankfs bench balance` with 1,024 clients in a closed loop, on a starved mach
 
 ## Tests
 A simulated turn takes no time. So the two older tests in `sim/balancer.rs` set the bound to zero, and are otherwise unchanged. `a_busy_rank_that_keeps_up_gives_nothing_away` runs their load under the default.
+
+## Review
+Somebody who wrote none of it let it move 1,952 directories under 700 checked clients, while two mounts copied, linked, compared and removed trees in them. Three times a holder was killed with every witness.
+No answer was wrong, and `rankfs check` found nothing. The two changed tests are as strict, but no test has a rank that is really short. [Journal 271](271-short-of-time-by-its-turns.md) has since replaced the sign.

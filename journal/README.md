@@ -215,6 +215,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 286 [Snapshots under `.snap`, and several schedules](286-snapshots-under-snap.md)
 - 287 [Draining a rank that has parts of snapshots](287-a-retired-ranks-estate.md)
 - 270 [Kestrel's load, and deaths under it, on separate machines](270-kestrel-on-separate-machines.md)
+- 271 [A rank is short of time when its turns fill the clock](271-short-of-time-by-its-turns.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
