@@ -37,6 +37,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(30);
 const READ_MAP_EVERY: Duration = Duration::from_secs(2);
 /// While some OSD has stopped answering.
 const READ_MAP_OFTEN: Duration = Duration::from_millis(200);
+/// While one is down. If it returned and fell silent again between two reads, it would never have been heard.
+const READ_MAP_FOR_RETURNS: Duration = Duration::from_millis(500);
 /// The order to mark down names no epoch, and cannot be recalled. Sent while Ceph's monitors stall, it could land after
 /// the OSD has come back. So it is sent only if they have answered within this time.
 const MAP_IS_FRESH_FOR: Duration = Duration::from_secs(1);
@@ -101,8 +103,8 @@ impl OsdWatch {
             return calls;
         }
         calls.extend(self.pings.poll(now).into_iter().map(Call::Ping));
-        if self.map_reads.start(now, if self.pings.misses_any(now) { READ_MAP_OFTEN } else { READ_MAP_EVERY })
-        {
+        let usual = if self.pings.expects_any() { READ_MAP_FOR_RETURNS } else { READ_MAP_EVERY };
+        if self.map_reads.start(now, if self.pings.misses_any(now) { READ_MAP_OFTEN } else { usual }) {
             calls.push(Call::Map { known: self.map.epoch });
         }
         let have_settled = !self.groups.is_empty() && now - self.map_changed > GROUPS_SETTLE;

@@ -50,6 +50,8 @@ struct Pinged {
     up_from: u64,
     /// When this process came back after being marked down, by anybody.
     returns: Vec<Instant>,
+    /// It is then pinged as soon as it is back, which the placement groups show only seconds later.
+    was_wanted: bool,
     open: Option<Ping>,
     /// When the last ping that it answered was sent.
     answered: Option<Instant>,
@@ -86,6 +88,10 @@ impl Pings {
                 continue;
             }
             (pinged.up_from, pinged.answered) = (osd.up_from, None);
+        }
+        for (id, pinged) in &mut self.osds {
+            pinged.was_wanted |= wanted.contains(id);
+            wanted.extend(pinged.was_wanted.then_some(*id));
         }
         wanted.retain(|id| map.up.contains_key(id));
         self.wanted = wanted;
@@ -134,6 +140,11 @@ impl Pings {
 
     fn is_overdue(&self, now: Instant, pinged: &Pinged) -> bool {
         pinged.answered.is_some_and(|at| now - at > self.interval() + DOUBT)
+    }
+
+    /// Whether some OSD that used to be pinged is down.
+    pub fn expects_any(&self) -> bool {
+        self.osds.iter().any(|(id, pinged)| pinged.was_wanted && !self.wanted.contains(id))
     }
 
     /// Whether some OSD has stopped answering.

@@ -336,3 +336,21 @@ fn monitors_on_one_host_judge_only_its_own_osds() {
     world.silence(1..2, 3000);
     assert_eq!(world.run(1000), [1]);
 }
+
+#[test]
+fn an_osd_that_falls_silent_a_second_after_its_restart_is_marked_down() {
+    for offset in (0..2000).step_by(100) {
+        let mut world = World::new();
+        let groups = world.groups.clone();
+        world.silence(0..1, 6000 + offset);
+        assert_eq!(world.run(2000), [0]);
+        world.groups.values_mut().for_each(|group| group.acting.retain(|&osd| osd != 0));
+        world.run(3900 + offset);
+        world.bring_up(0);
+        world.map.up.get_mut(&0).unwrap().address = "rack0:0/2".into();
+        world.run(1000);
+        world.groups = groups;
+        world.silence(0..1, 9000);
+        assert_eq!(world.run(2500), [0]);
+    }
+}

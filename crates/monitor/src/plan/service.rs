@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rankfs_proto::{
     RankId,
-    control::{Beacon, Cause, Phase},
+    control::{Beacon, Cause, Phase, Reach},
 };
 
 use super::{Draft, has_the_store, is_warm};
@@ -80,6 +80,15 @@ impl Draft<'_> {
             && !is_warm(standby, rank)
             && self.survey.pace(&standby.server) >= Pace::Stuttering
             && self.survey.silence(&holder.server) < SILENT_REPLAY_PATIENCE
+    }
+
+    /// After an outage of the store, servers get their first answers a moment apart. A cold standby that was a little
+    /// quicker must not take the warm one's place. The wait is over once either has the store steadily, or has lost it.
+    pub(super) fn has_only_recovered_first(&self, rank: RankId, standby: &Beacon) -> bool {
+        let is_about_to = |it: &Beacon| is_warm(it, rank) && it.standing.store == Reach::Faltering;
+        !is_warm(standby, rank)
+            && standby.standing.store == Reach::Recovering
+            && self.spares().any(is_about_to)
     }
 
     /// Nothing says that the store, the clients or the other holders would miss it.

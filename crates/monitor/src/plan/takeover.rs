@@ -107,7 +107,9 @@ impl<'a> Draft<'a> {
             Cause::Unreachable | Cause::CutFromPeers => self.does_better(rank, cause, beacon),
             Cause::Limping => self.would_not_limp(rank, beacon),
             Cause::SlowReplay => self.has_overtaken(rank, beacon),
-            Cause::Silent => !self.is_worse_than_waiting(rank, beacon),
+            Cause::Silent => {
+                !self.is_worse_than_waiting(rank, beacon) && !self.has_only_recovered_first(rank, beacon)
+            }
             _ => stranded.is_none_or(|it| beacon.standing.reaches_all_that_strands(&it.standing)),
         };
         let best = self.standbys().filter(credible).min_by_key(|beacon| {

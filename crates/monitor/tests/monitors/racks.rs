@@ -1,6 +1,7 @@
 //! Standbys and witnesses are placed where they outlive their holder.
 
 use itertools::Itertools;
+use rankfs_proto::control::Reach;
 
 use crate::world::{Node::Server, World};
 
@@ -58,5 +59,20 @@ fn a_rank_with_far_more_clients_gets_the_standby_of_the_one_with_fewest() {
         }
         world.run(2000);
         assert_eq!(bare(&world), Some(left_bare), "{sessions:?}");
+    }
+}
+
+#[test]
+fn after_an_outage_of_the_store_the_warm_standby_gets_a_moment_to_recover_too() {
+    for outcome in [Reach::Recovering, Reach::Lost] {
+        let mut world = World::new(2, 4);
+        let (warm, cold) = (world.followers(0)[0], world.followers(1)[0]);
+        world.server(warm).standing.store = Reach::Faltering;
+        world.server(cold).standing.store = Reach::Recovering;
+        world.paused.insert(Server(0));
+        world.run(1500);
+        world.server(warm).standing.store = outcome;
+        assert!(world.await_holder(0, 2) < 200);
+        assert_eq!(world.holder(0), if outcome == Reach::Lost { cold } else { warm });
     }
 }
