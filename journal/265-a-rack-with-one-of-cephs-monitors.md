@@ -38,3 +38,11 @@ And the wait for dead nodes' caches must not come on top.
 | | Active after, s | Waits, s |
 |---|---|---|
 | An election timeout of 1 s; our processes leave a monitor after 2 to 3 s | 3.6 to 3.9 | 5.02, 4.09, 4.14, 4.77, 3.95, 5.14 |
+| 0.5 s, and 1.2 to 2.4 s | 3.1 to 3.5 | 3.58, 3.51, 3.43, 3.63, 4.87, 4.59 |
+| That, with [268](268-serving-names-before-the-hellos.md), and ten faults | 2.7 to 3.6 | 3.09, 3.18, 4.59, 3.40, 4.88, 3.14, 3.08, 3.11, 4.67, 3.15 |
+
+The second of those runs also silenced an OSD six times, for 1.53 to 1.82 s. The third did so ten times, for 1.13 to 2.18 s and once 27.1 ([G532](bug-G532-an-osd-that-fails-just-after-its-start-costs-27-s.md)). A time limit ended it before its audit.
+Its load had fallen behind, so it is likely that the two over 2 s were arrears.
+
+**The three slow racks had a cold successor,** though each rank had a warm standby elsewhere. The monitors decide within 0.1 s of the store's return, and by the code a standby is unfit until it has had its own first answer.
+Standbys' states are not logged, so that is not proved. A cold one that has only just recovered now waits for a warm one that still falters, which is 2.5 s at most (`monitor/src/plan/service.rs`).

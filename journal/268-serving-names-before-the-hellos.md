@@ -11,6 +11,15 @@ That time is for live clients to say which pages and sizes they have leased, and
 
 The test of a plan is the one that recalls already use, so the two cannot drift apart. Another rank's transaction says nothing of what it does to a file, so it waits too. So does a change of what a dead node had cached, until 1.6 s.
 
+`rankfs bench machines --store rados --silence holder-and-nodes`, as in [265](265-a-rack-with-one-of-cephs-monitors.md), once each. The builds also differ by unrelated changes.
+
+| | Faults | Median, s | Worst, s |
+|---|---|---|---|
+| Before | 6 | 1.91 | 2.14 |
+| After | 20 | 1.72 | 1.80 |
+
+**What went wrong.** The planted breach `NoFence` went unnoticed. Its script had counted on a woken holder's append beating its write of the manifest. It now holds the manifest back.
+
 ## Scarce standbys
 On 76 machines with 15 standbys for 16 ranks, the busiest rank was the one without. Its takeover was cold, with no spare connections, and took 10 s. Such a rank now takes the standby of the rank with the fewest
 sessions, if it has 500 and twice as many (`monitor/src/plan/follow.rs`). Sessions are steadier than rates, and a holder that nobody can reach keeps them. Its gain was not measured on machines.
