@@ -9,6 +9,7 @@ import subprocess
 import time
 import urllib.request
 
+from repairs import damage, stored
 from rig import MIB, case, create, on
 from upgrades import FIXTURES, SHAPE, must, unpack
 
@@ -179,3 +180,14 @@ def bad_arguments_to_quota_get_clear_errors_and_change_nothing(cluster, a, b):
     wrong += ["a deleted top"] * ("deleted" not in must(cluster, "quota", "list"))
     must(cluster, "quota", "remove", "/p", "--all")
     return not wrong and json.loads(must(cluster, "quota", "list", "--json"))["quotas"] == [], wrong
+
+
+@case("275")
+def a_tree_whose_quota_a_repair_has_lost_can_be_freed(cluster, a, b):
+    (a / "p/inner").mkdir(parents=True)
+    must(cluster, "quota", "set", "/p", "--files", 5), must(cluster, "snapshot", "create", "checkpoint")
+    cluster.unmount(), must(cluster, "down")
+    damage(stored(cluster, "rank.0.ledger.*")[-1], "missing")
+    must(cluster, "repair", "--yes"), must(cluster, "up")
+    must(cluster, "quota", "remove", "/p"), must(cluster, "fs", "mv", "/p/inner", "/inner")
+    return cluster.run("check").returncode == 0, "the directory has left the tree"

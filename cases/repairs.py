@@ -1,6 +1,7 @@
 """`rankfs repair`: each kind of stored object, damaged in each way, and repairs that are killed."""
 
 import json
+import multiprocessing
 import os
 import random
 import shutil
@@ -8,7 +9,7 @@ import stat
 import subprocess
 import time
 
-from rig import MIB, as_user, case, fails, sync
+from rig import MIB, as_user, by_hand, case, fails, sync
 
 WAYS = ["flipped", "cut short", "missing", "unreadable"]
 HEADER_BYTES = 48
@@ -235,6 +236,29 @@ def repair_leaves_sound_ranks_and_mounts_serving(cluster, a, b):
     run(cluster, "check")
     well = all(is_gone) and reader.exitcode == 1 and report["ranks_to_pause"] == [0] and not report["ranks_that_evict"]
     return well, f"{loss}; gone from mounts: {is_gone}; paused {report['ranks_to_pause']}"
+
+
+@case("E550")
+@by_hand
+def repair_pauses_no_rank_of_a_sound_cluster_that_is_busy(cluster, a, b):
+    def shuttle(top, name):
+        (top / "0" / f"d{name}").mkdir()
+        while True:
+            (top / "0" / f"f{name}").write_bytes(os.urandom(100_000))
+            for moved in f"f{name}", f"d{name}":
+                os.rename(top / "0" / moved, top / "1" / moved), os.rename(top / "1" / moved, top / "0" / moved)
+
+    for rank in "01":
+        (a / rank).mkdir()
+        run(cluster, "pin", f"/{rank}", rank)
+    jobs = [multiprocessing.Process(target=shuttle, args=(top, name)) for name, top in enumerate([a, b] * 3)]
+    for job in jobs:
+        job.start()
+    unclean = sum(not repair(cluster, "--yes")["clean"] for _ in range(200))
+    are_alive = all(job.is_alive() for job in jobs)
+    for job in jobs:
+        job.kill()
+    return not unclean and are_alive, f"{unclean} of 200 runs found something to do"
 
 
 @case("E570")

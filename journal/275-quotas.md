@@ -30,7 +30,7 @@ The rule is local: a directory's children have its trees, or it has such a row. 
 - **A hard link** made behind the count, whose other name is then removed ahead of it, would escape. So a link charges the file to the trees that are still being counted.
 - **The mirror of that** was missed at first. A file's second name was renamed from a counted directory into one that was not, which took the file out of the tree, and was then removed.
   The first 200 seeds passed, and 5 of the next 2,500 failed; the three of those that were traced had this cause. A file with several names now leaves no tree that is being counted.
-  Two more seeds failed because the audit walked while the count after a removal was still running, so it now waits for that.
+  Two more seeds failed because the audit walked while the count after a removal was still running, so it now waits for that. Then 3,000 seeds passed, with 11,338 takeovers.
 
 A count is over when all ranks have been idle at one moment. Each says for how long it has been, and rank 0 intersects those times.
 
@@ -51,8 +51,24 @@ The price is that a file which is linked out and then deleted inside stays charg
 A script showed that this lag has no bound in bytes for renames, since each large file fits by itself. So a rank remembers for a second what its transactions have added elsewhere, and a change that fits only without that waits.
 
 Full accounts are told to every client of a rank. Telling only those that had written to one would give each new process a free buffer, without end.
-A writer at 10 MiB a second put 44.75 MiB into a quota of 8, because an open file was committed only after 5 s. A file under a quota is now committed after 1 s once it is a block ahead.
+A writer at 10 MiB a second put 44.75 MiB into a quota of 8, because an open file was committed only after 5 s. A file under a quota is now committed after 1 s once it is a block ahead, which made that 12.25 MiB.
 `dd` at 308 MB a second was stopped at 199 MiB of 100, after 0.68 s, and there was room again 5 s after its `rm`.
 
 Freeing a file's charge at its last unlink would be quicker, but an open file with no name could then grow for ever. So it counts until it is purged.
 A dead client holds purges up for ten minutes, so a deletion in a full account now counts as waiting for that client, which cuts it to 45 s.
+
+## What it costs
+Each run had a new cluster of one rank on the local store. "Three quotas" are on `/`, its user and its group.
+
+On 32 otherwise idle cores, with release builds of 16 codegen units, `20146565` (before) and `574da7c6` (after) ran in turn.
+The host held the first "after" run up a little, and the last badly: its processors waited for 34 and 155 s, against 3 to 7.
+
+| | Before, eight runs | After, no quota | After, three quotas |
+|---|---|---|---|
+| `saturation`, thousands of safe changes a second | 36.6 to 44.2 | 38.9, 35.3, 34.8, 27.1 | 36.8, 36.2, 33.8, 32.1 |
+| `saturation`, thousands of reads a second | 305 to 397 | 368, 359, 307, 224 | 341, 327, 333, 256 |
+| `workflow`, seconds | 19.3 to 20.6 | 22.6, 19.5, 20.5, 27.3 | 21.0, 20.1, 19.8, 25.6 |
+
+Identical runs differ by a tenth, so these cannot show 3% either way. Changes do look slower after, even with no quota, and two finer measures did not bear that out:
+- In a profile of the holder under `saturation`, the functions for quotas had 0.12% of the samples with no quota. With three they had 0.33%, and encoding cores and allocating had 0.64% more: 0.85% in all.
+- In six pairs of short runs on 8 cores of a busy machine, the holder's median was 10,700 requests for each second of processor time with no quota, and 10,670 with three. For reads it was 26,600 and 27,700.

@@ -60,3 +60,12 @@ With 6,000 files and a job that linked and renamed across both ranks, repairs of
 ## What is left
 The pause grows with the whole file system, and one thread does the reading. Reading only the damaged rank, and looking up the rest, would end that.
 A segment that is missing under a running holder stops it, and its standby then starts afresh, so neither's memory helps.
+
+## Review
+Tried for about 25 minutes on real processes, and not by its author.
+- 64 repairs after 16 bytes were flipped at one or two random places in journals and tables, of trees with a random history, a seal and a quota. Each ended with a clean `check`.
+  Every path that differed was in the report, or lay in a directory that had gone to lost+found, or the report named a gap.
+- 77 repairs of a missing block on three busy ranks, during renames and migrations. Each lost just that file, and no job saw an error. Ten paused more than one rank.
+- Two repairs at once, under links and renames across ranks. Either both ended well, or both gave up and a third did.
+
+Two things did not hold. A sound, busy cluster had a rank paused ([E550](bug-E550-repair-pauses-a-sound-rank.md)). And after the loss of rank 0's ledger, a tree that had had a quota still refused renames, which `quota remove` now ends.

@@ -26,3 +26,7 @@ With 60 snapshots, the first `ls .snap` took 0.69 s and the second 0.03 s, in a 
 ## Schedules
 A schedule is known by its interval, so the command needs no new word. Each snapshot's nonce says whose it is. The stored catalog cannot get a field, so
 the schedules are at the ledger's end, and the old one counts until they are first changed. Names stay `auto-N`, as documented, and the ctime of each under `.snap` says when it was taken.
+
+## Review
+An ordinary user ran 25 commands in and on `.snap`, among them `ln`, `mv`, `chmod`, `flock`, `tar`, `df` and a program, each just after root had listed it all. Nothing was changed, and no closed directory opened.
+`mkdir -p .snap/x` makes a real `.snap`, which hides the snapshots until it is removed.

@@ -24,3 +24,7 @@ At first the heir took those blocks for freed just then, so later snapshots kept
 
 ## What is left
 No snapshot can be taken during a drain. `check` and `repair` do not read an estate.
+
+## Review
+A snapshot and a backup from before a drain were both whole after their files had been deleted, an older snapshot had been removed, and the heir's ledger and manifest had been damaged and repaired.
+The three tests that expected a drain to be refused have successors that read the snapshot or restore the backup afterwards, which is what the refusal protected. They are as strict.

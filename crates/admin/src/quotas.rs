@@ -158,7 +158,16 @@ pub async fn is_deleted(paths: &Paths, top: Handle) -> Result<bool> {
 
 /// Removes one of a tree's quotas, or all. With the last, the tree is no longer counted.
 pub async fn remove(paths: &Paths, path: &[u8], owner: Option<Owner>) -> Result<TreeId> {
-    let all = find(paths, path).await?;
+    let all = match find(paths, path).await {
+        Ok(all) => all,
+        // A repair that has lost rank 0's ledger leaves tops with no quota, which would still refuse renames across them.
+        Err(error) => {
+            let Ok(Some(tree)) = trees_at(paths, path).await.map(|trees| trees.own()) else {
+                return Err(error);
+            };
+            return mark(paths, directory(paths, path).await?, None).await.map(|()| tree);
+        }
+    };
     let (tree, top) = (all[0].account.tree, all[0].tree.top);
     let owners: Vec<_> = all.iter().filter(|it| it.limits.is_some()).map(|it| it.account.owner).collect();
     match owner {

@@ -37,6 +37,10 @@ pub use self::report::{Damaged, Loss, Report};
 use self::{aside::Aside, contents::Scope, plan::Plan};
 use crate::{backup::Copies, contents::Look, revocations};
 
+/// Ranks are read at different moments, so rows that keep moving between them can look wrong in two readings by chance.
+/// Where no object is damaged that is by far the likeliest cause, and no rank should be paused for it.
+const CONFIRMATIONS_WITHOUT_DAMAGE: usize = 12;
+
 pub struct Options {
     pub backups: Vec<PathBuf>,
     /// A new folder in this one gets the damaged objects and the report.
@@ -89,7 +93,11 @@ impl Repair {
     /// Changes nothing. `serving` are the ranks that have an active holder.
     pub fn examine(&self, serving: &BTreeSet<RankId>) -> Result<Diagnosis> {
         let mut plan = Plan::make(self, Scope::All)?;
-        if !serving.is_empty() && !plan.changed_ranks().is_empty() {
+        let is_whole = plan.lost_contents.is_empty() && plan.ranks.values().all(|it| it.harm.is_empty());
+        for _ in 0..if is_whole { CONFIRMATIONS_WITHOUT_DAMAGE } else { 1 } {
+            if serving.is_empty() || plan.changed_ranks().is_empty() {
+                break;
+            }
             plan = plan.confirmed_by(Plan::make(self, Scope::Only(&plan.lost_contents))?);
         }
         let mut harm = self.harm_outside_ranks(&plan.record)?;
