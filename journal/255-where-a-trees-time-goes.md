@@ -48,3 +48,29 @@ If it then dies with the holder and its witness, it locks that one branch, from 
 | Listing a task's directory, so that no create needs a look-up | About 6 of a task's 85 requests, and a hundredth of its time |
 | Namesakes across groups of tasks | 0.08 s of a scan's 2.8 |
 | Dropping only the oldest read grants | A scan of 10,000 directories by hash makes 9,000 queries to refill its cache, which is under a tenth of its time |
+
+## Against the peers
+**The aim of twice the best peer is missed at every stage.** These are seconds on eight cores of a virtual machine that ran nothing else. But its other 24 were at loads of 140 to 420, and that slowed these cores too:
+the old build with its log, at a load of 67, took 4.9, 3.1, 4.9, 2.6, 2.8, 1.9 and 6.1 s for the first seven rows. So differences of under a factor of two between builds show nothing.
+rankfs had one rank on RADOS, and no link-time optimisation. The stages are those of `rankfs bench trees`, driven by a script. "After" also has [251](251-starts-that-end.md) and [252](252-a-short-way-for-repeated-requests.md). The peers keep their shipped caches, which may be stale.
+
+| All stores in memory | Before | After | MooseFS | JuiceFS | ceph-fuse |
+|---|---|---|---|---|---|
+| Unpack | 5.7 | 4.1, 5.9 | 5.0, 5.2 | 6.5, 4.9 | 7.0 |
+| Read | 3.0 | 1.2, 1.9 | 2.1, 1.9 | 2.4, 1.9 | 7.0 |
+| Link | 6.3 | 4.1, 5.3 | 2.0, 1.7 | 2.1, 1.5 | 13.0 |
+| Remove both | 4.3 | 3.3, 4.6 | 1.2, 0.8 | 3.0, 2.8 | 8.7 |
+| Scan 1,000 task directories | 3.9 | 2.8, 3.0 | 2.7, 2.4 | 2.8, 2.1 | 19.4 |
+| The same by hash | 3.4 | 2.7, 2.6 | 2.4, 2.1 | 2.7, 2.3 | 9.5 |
+| Remove them | 12.1 | 9.2, 12.3 | 3.6, 2.7 | 8.8, 9.3 | 29.0 |
+| `micromamba create` | 27.4 | 17.0, 19.5 | 12.0, 12.7 | 12.6 | 42.5 |
+| The same from its cache | 6.8 | 5.8, 6.6 | 3.4, 1.6 | 3.8 | 26.4 |
+
+| All stores on a disk | After | MooseFS | JuiceFS |
+|---|---|---|---|
+| Unpack; read; link; remove | 6.7; 2.4; 5.5; 5.7 | 14.6; 4.2; 2.0; 3.1 | 9.0; 1.4; 2.4; 5.5 |
+
+A warm start of Python from the hard-linked environment made no request. Writing a GiB in pieces of 1 MiB cost the mount 1.82 and 1.88 processor seconds at the load of 67, and 1.9 to 2.2 at the others. Its first GiB cost 2.1 to 2.8. The aim was 1.8, and nothing here changes that path.
+`workflow`, and the scan of 10,000, were not timed against the peers.
+
+**What is left** is two costs of strictness. A change crosses the network four times, since it waits for its witness, where MooseFS's crosses it twice. And each step through a directory that is open is a trip.
