@@ -5,8 +5,8 @@ import subprocess
 import time
 
 from loans import DEEP, lend, trips_of_a_stat
-from loans_attacked import reopen_a_listing
-from rig import case
+from loans_attacked import climb_by_two_mounts, reopen_a_listing
+from rig import case, fails
 
 PATIENCE = 600
 
@@ -56,3 +56,14 @@ def a_start_that_is_in_use_outlasts_the_searches(cluster, a, b):
         return min(trips_of_a_stat(a, path) for _ in range(5)) < 20
 
     return not (lent := [name for name in ways if is_lent(name)]) and is_lent("unused"), f"lent in spite of {lent}"
+
+
+@case("C500")
+def a_lent_directory_can_be_renamed_from_a_start_that_the_mount_has_missed(cluster, a, b):
+    for name in ("old", "inner"):
+        (b / DEEP / name).mkdir(parents=True)
+    here = climb_by_two_mounts(a / DEEP)
+    lend(a, f"{DEEP}/old")
+    has_failed = fails(os.rename, f"{here}/old", f"{here}/new")
+    names = [name for name in ("old", "new") if os.path.exists(f"{here}/{name}")]
+    return not has_failed and names == ["new"], f"it failed: {has_failed}; its names are {names}"

@@ -25,7 +25,9 @@ use rustix::thread::{CapabilitySet, capabilities};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    directories::{held_directories, may_hold_a_path, working_directories},
+    directories::{
+        all_threads, held_directories, kept_mount_namespaces, may_hold_a_path, working_directories,
+    },
     family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, threads, uses_of},
     paths::{is_making, may_be_renaming_to, names_a_directory, unmounts},
     purposes::{Purpose, Purposes, has_left},
@@ -73,9 +75,8 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
 /// Whether the kernel may let the thread through a directory whatever its mode.
 pub fn may_override_modes(pid: u32) -> bool {
     let sets = rustix::thread::Pid::from_raw(pid as i32).and_then(|pid| capabilities(Some(pid)).ok());
-    // `access` can go by those that are only permitted.
     sets.is_none_or(|sets| {
-        sets.permitted.intersects(CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH)
+        sets.effective.intersects(CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH)
     })
 }
 

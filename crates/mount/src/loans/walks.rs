@@ -97,14 +97,16 @@ impl Loans {
         }
     }
 
-    /// The kernel would move a lent name to where nobody knows of it. Only a program that has hidden its call gets so far.
+    /// The kernel would move a lent name to where nobody knows of it. A rename gets so far only from a start that the
+    /// mount has missed. It is made to walk again, and that walk has to ask.
     pub fn check_not_lent(&self, place: &(INodeNo, Name)) -> Result<(), Errno> {
         let mut book = self.book.lock();
         if !book.has_name(place) {
             return Ok(());
         }
         book.doubt_name(&place.1);
-        Err(Errno::Busy)
+        self.kernel.note_entered(place.0);
+        Err(Errno::Stale)
     }
 
     fn note_end(&self, walk: &Walk) {

@@ -16,19 +16,32 @@ const MAX_DESCRIPTORS_AT_A_GLANCE: usize = 64;
 
 /// The inode numbers of all threads' working and root directories on this device. It may take long.
 pub fn working_directories(device: &str) -> FxHashSet<u64> {
-    let threads = processes().flat_map(|process| entries(&process.join("task")));
-    directories_on(device, threads.flat_map(|thread| ["cwd", "root"].map(|link| thread.join(link))))
+    directories_on(device, all_threads().flat_map(|thread| ["cwd", "root"].map(|link| thread.join(link))))
 }
 
 /// The same for all processes' descriptors that have `O_PATH`.
 pub fn held_directories(device: &str) -> FxHashSet<u64> {
-    let descriptors = processes().flat_map(|process| {
+    directories_on(device, all_descriptors().filter(|link| link.symlink_metadata().is_ok_and(has_o_path)))
+}
+
+/// Those to which a descriptor leads, as `/proc` names them.
+pub fn kept_mount_namespaces() -> impl Iterator<Item = PathBuf> {
+    let targets = all_descriptors().filter_map(|link| link.read_link().ok());
+    targets.filter(|target| target.as_os_str().as_encoded_bytes().starts_with(b"mnt:["))
+}
+
+/// Their directories in `/proc`.
+pub fn all_threads() -> impl Iterator<Item = PathBuf> {
+    processes().flat_map(|process| entries(&process.join("task")))
+}
+
+fn all_descriptors() -> impl Iterator<Item = PathBuf> {
+    processes().flat_map(|process| {
         // A first thread that has ended shows none.
         let mut tables =
             entries(&process.join("task")).map(|thread| Vec::from_iter(entries(&thread.join("fd"))));
         tables.find(|table| !table.is_empty()).unwrap_or_default()
-    });
-    directories_on(device, descriptors.filter(|link| link.symlink_metadata().is_ok_and(has_o_path)))
+    })
 }
 
 /// False if neither the thread's process has a descriptor with `O_PATH`, nor the thread a child that might. It never blocks.
