@@ -435,6 +435,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B423 | [A direct append by io_uring covers another node's, if its thread wakes for a moment](bug-B423-a-waking-thread-hides-io-uring.md) | mended |
 | B480 | [A new file's last byte reads as zero](bug-B480-a-new-files-last-byte-reads-as-zero.md) | mended |
 | B510 | [An append by flag is misplaced after another node's truncation](bug-B510-an-append-by-flag-after-a-truncation-overwrites.md) | mended |
+| B503 | [A lock waits for the rank of a file that its job only writes](bug-B503-a-lock-waits-for-a-logs-rank.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |

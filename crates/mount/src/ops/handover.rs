@@ -35,6 +35,7 @@ use crate::{
 
 /// How long a grant waits for all files, before it finds out which of them its job uses.
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(50);
+const PATIENCE_FOR_A_WRITER: Duration = Duration::from_millis(1500);
 /// Grants that renew more take turns. Hundreds of them at once would keep the mount's one thread from all other calls.
 const MANY_FILES: usize = 64;
 /// For where a guess costs only a short wait.
@@ -266,6 +267,11 @@ impl Call {
     /// But a mapping ends at the size that the kernel has, and asks nothing beyond that.
     async fn finish_renewal(&self, mut renewal: Renewal, holders: &[Process]) {
         let (mount, open) = (&self.mount, renewal.open.clone());
+        // For a file that is only written, it merely spares io_uring an EAGAIN. A silent rank may still count as connected.
+        if !mount.kernel.has_readers(open.id) {
+            _ = timeout(PATIENCE_FOR_A_WRITER, &mut renewal.work).await;
+            return;
+        }
         while mount.client.is_connected_for(open.file.handle()) {
             if timeout(RENEWAL_PATIENCE, &mut renewal.work).await.is_ok() {
                 return;
