@@ -230,3 +230,21 @@ def a_rename_and_its_whiteout_outlast_a_takeover_together(cluster, a, b):
     ]
     wrong = sum((old.st_mode, old.st_rdev, is_moved) != (stat.S_IFCHR, 0, True) for old, is_moved in pairs)
     return not wrong and cluster.run("check").returncode == 0, f"{wrong} are wrong"
+
+
+@case("C540")
+def a_file_that_gets_its_name_in_an_overlay_stays_readable(cluster, a, b):
+    """A clear refusal will do, since programs then make the file with a name."""
+
+    def work():
+        os.chdir(a)
+        for layer in ("lower", "upper", "work", "merged"):
+            os.mkdir(layer)
+        checked(LIBC.mount(b"none", b"merged", b"overlay", 0, b"lowerdir=lower,upperdir=upper,workdir=work"))
+        if (file := outcome(os.open, "merged", os.O_TMPFILE | os.O_RDWR)) == "ENOTSUP":
+            return file
+        os.write(file, b"kept"), give_name(file, a / "merged/f"), os.close(file)
+        return [outcome((a / "merged/f").read_bytes) for _ in range(2)]
+
+    seen = apart(work)
+    return seen in ("ENOTSUP", [b"kept", b"kept"]), seen

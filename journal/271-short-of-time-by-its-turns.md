@@ -11,7 +11,7 @@ But the driver gives a turn 32 messages, and 512 only once that many wait. A ran
 | Clients report how long they wait | That would notice a full link and cold reads too. But a slow store or a slow client looks the same, and clients are not trusted. Not built |
 | **The driver says how long each turn took** | Built. It reads the clock there already. The bound is 70% of two periods in a row |
 
-In these runs a holder that fell behind was in its turns for 80 to 90% of the time, and for 55 to 70% once it had given half away. Turns get cheaper as batches grow, so 70% is nearer to two thirds of the most that it can serve.
+In these runs a holder that fell behind was in its turns for 80 to 90% of the time, and for 55 to 70% once it had given half away. So a rank that has just given work away may still be near the bound.
 
 ## What it gains
 `rankfs bench hot-spots --ranks 2 --clients 800 --rate N`, on the local store, optimised without LTO. Each holder had two cores, so that one rank serves about 21,000 requests a second, and all else had four.

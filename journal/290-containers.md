@@ -39,3 +39,10 @@ The first 800 random steps agreed with tmpfs, and three of the next four seeds d
 | **Refuse a second name under an overlay** | Chosen. It is a clear error before any harm |
 
 For the same reason an overlay is given no stand-ins. A walk that loses two races with a rename still gives ESTALE; three jobs that replaced and read one name met that within 90 rounds.
+
+## Review
+A non-author attacked it for about 25 minutes on real processes, against tmpfs, and mended [C540](bug-C540-a-file-named-in-an-overlay-cannot-be-read.md). Nothing was lost or stale.
+- **Held:** seven runs of 700 random writes, appends, mappings, truncations and renames in an overlay, with sparse copies, `metacopy`, root squash, moves and killed holders. `fsync`, `syncfs` and `umount` of the overlay, each before a loss of power.
+  Pauses, an eviction and killed jobs. Files without a name beside quotas, a seal, a backup, a removed directory and a confined credential.
+- **Capabilities,** in 1,176 combinations on each kind of mount: Linux asks `CAP_FOWNER` to map only the owner, where we want the group too. `CAP_CHOWN` alone may give away a set-user-id file here, which loses the bit. Nothing else was allowed that tmpfs refuses.
+- **Still refused:** a name whose hard link was in the layer beforehand, once that is removed; and `RENAME_WHITEOUT` with `RENAME_NOREPLACE`.

@@ -42,6 +42,13 @@ impl Call {
         process::stack(self.pid).await.is_some_and(|stack| stack.is_under_an_overlay())
     }
 
+    /// An overlay would keep the entry that has no name, and fail on it once the file had one. Programs then use a named file.
+    pub async fn allow_unnamed(&self) -> Result<()> {
+        let is_in_an_overlay = self.mount.has_made_a_whiteout.load(Relaxed)
+            && process::stack(self.pid).await.is_some_and(|stack| stack.makes_an_overlays_unnamed_file());
+        if is_in_an_overlay { Err(Errno::Unsupported) } else { Ok(()) }
+    }
+
     /// A writable overlay tries one as it is mounted. It is refused if its later calls could not be told from others.
     pub fn allow_whiteout(&self) -> Result<()> {
         if self.pid == process::UNSEEN || !process::can_see_stacks() {

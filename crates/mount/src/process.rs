@@ -419,6 +419,11 @@ impl Stack {
         self.0.contains(" ovl_")
     }
 
+    /// An overlay's caller has asked for `O_TMPFILE`, and not the overlay itself for a copy.
+    pub fn makes_an_overlays_unnamed_file(&self) -> bool {
+        self.0.contains(" ovl_tmpfile")
+    }
+
     /// Its look-up is of a name for which the kernel has an entry.
     pub fn revalidates(&self) -> bool {
         self.0.contains("fuse_dentry_revalidate")
