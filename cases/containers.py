@@ -243,7 +243,7 @@ def a_file_that_gets_its_name_in_an_overlay_stays_readable(cluster, a, b):
         checked(LIBC.mount(b"none", b"merged", b"overlay", 0, b"lowerdir=lower,upperdir=upper,workdir=work"))
         if (file := outcome(os.open, "merged", os.O_TMPFILE | os.O_RDWR)) == "ENOTSUP":
             return file
-        os.write(file, b"kept"), give_name(file, a / "merged/f"), os.close(file)
+        os.write(file, b"kept"), give_name(file, a / "merged/f")
         return [outcome((a / "merged/f").read_bytes) for _ in range(2)]
 
     seen = apart(work)

@@ -2,7 +2,7 @@
 
 State: mended
 
-**How it showed.** In a writable overlay on a mount, a program made a file with `O_TMPFILE`, wrote it and linked it. It could be opened once. After that, opening or renaming it gave EINVAL.
+**How it showed.** In a writable overlay on a mount, a program made a file with `O_TMPFILE`, wrote it and linked it. While it was still open, it could be opened once by its name. After that, opening or renaming it gave EINVAL.
 
 **Cause.** As with [hard links](290-containers.md#overlays), the overlay goes on checking the entry that its inode first had. That one has no name.
 
