@@ -72,7 +72,7 @@ With 64 reads the longest waits were 2.1 and 2.4 s, and with 512 they were 2.3 a
 - **Waits with no fault follow the host.** Rank 12 had waits of 2 s for a minute, with little to do, while its host stole 4.8 cores. That need not have been journal 63's cause.
 - **20,000 sessions could not be tried.** Rank 0 has every client, and these machines allow a process 20,000 descriptors. I had restarted all daemons before I saw why that run stood still.
   Rank 0 then changed hands several times, and one successor aborted ([G540](bug-G540-a-server-out-of-descriptors-aborts.md)).
-- **32 busy jobs on one mount waited 3 to 5 s for each turn,** on every rank. With four to a mount it was 0.4 to 0.6 s. Linux lets a mount make one rename between directories at a time, which would explain it, but that was not traced.
+- **32 busy jobs on one mount waited 3 to 5 s for each turn,** on every rank. With four to a mount it was 0.4 to 0.6 s. Linux lets a mount make one rename between directories at a time, and each of these jobs' steps has one. With the same jobs on one machine afterwards, 409 of 640 samples found a job waiting for that lock.
 
 ## For the next run
 Try the machines first: their steal, and the time of a small write to Ceph. Prepare Ceph's monitors. Give the hot subtree no pin, so that the balancer may split it, or its one rank decides everything. Stay below 19,000 clients.
