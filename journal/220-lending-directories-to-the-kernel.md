@@ -56,6 +56,6 @@ Somebody who wrote none of it attacked it on real processes for 40 minutes, and 
 
 These held: fifteen kinds of change to a lent directory, from its own node and from another; 1,561 changes of names beside busy readers; a directory bound on itself; `umount` just after a recall; and pjdfstest, with its directories kept busy.
 After the mends, with mounts stopped at random for up to 1.3 s, the differential test agreed on 21,791 calls in three seeds, through 90 stops, and five shapes of the race tester passed. One more run differed in a time of access, since the script that kept directories busy had listed the local model.
-On Linux 6.1, emulated, the cases of loans pass. Two of them first ran out of their 900 s side by side on two crowded cores, and then passed one at a time on three.
+The outside check found nothing in 54,836 calls through 30 faults. On Linux 6.1, emulated, the cases of loans pass. Two of them first ran out of their 900 s side by side on two crowded cores, and then passed one at a time on three.
 
 The two changed tests are as strict as they were: they demand the old counts of a mount with no loans.

@@ -21,3 +21,5 @@ A search is set off by 1,024 checks of starts, so an idle mount makes none. Afte
 | A job of the pipeline, after `mkdir -p` | 87,500 | about 31,000 |
 
 **Still for good:** an overlay on the mount, or a caller that it cannot see, ends all lending.
+
+**A missed start made a rename fail with EBUSY,** since no check had shown that call. Such a rename now marks its directory and walks again (`a_lent_directory_can_be_renamed_from_a_start_that_the_mount_has_missed`). The search also sees a thread's own mount namespace, and one that a descriptor keeps.

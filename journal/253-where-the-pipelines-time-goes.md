@@ -43,6 +43,9 @@ Seconds for a quarter of the pipeline, with switches in one build that had half 
 One start by itself took 2.1 to 2.8 s with followers, 4.3 with a sleeping reader, and 0.9 from the disk. **So the followers stay.**
 `trial-patient-followers` keeps one for 20 ms while its caller computes, and gives the supervisor a high priority so that followers weigh little against a caller in another group. A start then has 20 stints in place of 150. It is not taken, since the pipeline's 2% is within the noise.
 
+With three quarters of the pipeline and the local store, patient followers took 91 s from cold caches, and no followers 96 s from warm ones (`trial-readers-knobs-3`). Those followers looked for their caller's core 142,000 times, and half of their 27,000 stints ended starved.
+So the next thing to try is not to chase a caller that sleeps between its calls, and to leave it a reader that spins.
+
 ## Not built
 - **Lending files' names and attributes** would save a fifth of a job's trips, and the cached listings a twentieth. Neither helps Snakemake's own thread much.
 - **One trip at the top in place of two.** The kernel drops the access list whenever it asks for the mode. It would not ask again if the mode had no bits for the group, but `stat` could then show that.

@@ -74,3 +74,11 @@ A warm start of Python from the hard-linked environment made no request. Writing
 `workflow`, and the scan of 10,000, were not timed against the peers.
 
 **What is left** is two costs of strictness. A change crosses the network four times, since it waits for its witness, where MooseFS's crosses it twice. And each step through a directory that is open is a trip.
+
+## Review
+Somebody who wrote none of it attacked these changes, and the mends of B422 and C360, on real processes for 30 minutes, on the local store.
+
+These held: a mount stopped just after an `open`, while another node overwrote, cut or lengthened the file, also across a takeover and a migration; `execve` beside first writes; `rm -r` of 160 task directories beside a working job, with the holder killed; stores to pages that had just been written and dropped; and the race tester's cases.
+
+Two things did not, both from B422's second mend. Writers on two nodes that took turns under a lock lost an append by flag within 30 files. That was [B510](bug-B510-an-append-by-flag-after-a-truncation-overwrites.md), and with its mend 360 files agreed with the model. And [B503](bug-B503-a-lock-waits-for-a-logs-rank.md).
+The one changed test is stricter than it was.
