@@ -238,6 +238,16 @@ def repair_leaves_sound_ranks_and_mounts_serving(cluster, a, b):
     return well, f"{loss}; gone from mounts: {is_gone}; paused {report['ranks_to_pause']}"
 
 
+@case("E551")
+def repair_from_memory_mends_a_ledger_that_a_snapshot_shares(cluster, a, _):
+    before = populate(cluster, a)
+    damage(stored(cluster, "rank.0.ledger.*")[-1], "missing")
+    report = repair(cluster, "--yes")
+    lost, quotas = judge(cluster, before, report, "c"), json.loads(run(cluster, "quota", "list", "--json"))["quotas"]
+    has_its_ledger = [quota["tree"] for quota in quotas] == [1, 2] and not report["ranks_that_evict"]
+    return not lost and has_its_ledger and (a / "1/new/victim").is_symlink(), f"{lost}, {report['damaged']}"
+
+
 @case("E550")
 @by_hand
 def repair_pauses_no_rank_of_a_sound_cluster_that_is_busy(cluster, a, b):

@@ -69,3 +69,4 @@ Tried for about 25 minutes on real processes, and not by its author.
 - Two repairs at once, under links and renames across ranks. Either both ended well, or both gave up and a third did.
 
 Two things did not hold. A sound, busy cluster had a rank paused ([E550](bug-E550-repair-pauses-a-sound-rank.md)). And after the loss of rank 0's ledger, a tree that had had a quota still refused renames, which `quota remove` now ends.
+On RADOS, a manifest, a pack, a table and a ledger were then removed in turn. That, and a run of the cases on a busy machine, found two ways for `check` to fail after a repair ([E551](bug-E551-check-fails-after-a-repair.md)).

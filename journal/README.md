@@ -608,6 +608,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E352 | [`rankfs check` misses damaged deposits](bug-E352-check-misses-damaged-deposits.md) | mended |
 | E480 | [A new field spoils the deposits that store 12 has kept](bug-E480-a-new-field-spoils-stored-deposits.md) | mended |
 | E550 | [Repair pauses a rank of a sound cluster](bug-E550-repair-pauses-a-sound-rank.md) | mended |
+| E551 | [A repair ends well, and `check` still fails](bug-E551-check-fails-after-a-repair.md) | mended |
 | E570 | [Sixteen bad bytes cost every rank all since the last backup](bug-E570-small-damage-costs-a-restore.md) | mended |
 
 ### F. Snapshots, backups and restores

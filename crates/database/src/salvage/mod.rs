@@ -168,6 +168,11 @@ impl<L: Ledger> Salvage<L> {
                     Ok(_) => self.harm.extend(put_back),
                     Err(_) if stored == present => {
                         self.has_lost_ledger = true;
+                        // A new checkpoint would leave the snapshot with the damaged one.
+                        if self.manifest.snapshots.all.values().any(|it| it.checkpoint.ledger == stored) {
+                            let (object, problem) = (object.clone(), format!("a snapshot has {object} too"));
+                            self.harm.push(Harm { object, problem, remedy: Remedy::Rebuild });
+                        }
                         self.harm.push(Harm { object, problem, remedy: Remedy::MemoryOrSalvage });
                     }
                     Err(_) => self.harm.push(Harm { object, problem, remedy: Remedy::Rebuild }),

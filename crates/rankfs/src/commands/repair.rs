@@ -65,12 +65,19 @@ pub async fn run(dir: &Path, Args { yes, backup, aside, skim, format }: Args) ->
     let folder = dir.to_owned();
     let repair = Arc::new(spawn_blocking(move || Repair::open(&folder, options)).await??);
 
+    let is_running = serving.is_some();
     let was_interrupted = yes && step(&repair, Repair::finish_an_earlier_one).await?;
     let mut diagnosis = step(&repair, move |it| it.examine(&serving.unwrap_or_default())).await?;
     if was_interrupted {
         eprintln!(
             "rankfs: finished a repair that had been interrupted; the report that it kept says what was lost"
         );
+    }
+    if yes && is_running && diagnosis.report.is_clean() {
+        // A repair may have been killed at its very end, before the monitors had put its ranks back to work.
+        let all = admin.status().await?.living_ranks().map(|it| (it.rank, 0)).collect();
+        let reopened = timeout(PATIENCE, reopen(&admin, &repair, all)).await;
+        reopened.context("nothing is damaged, but not every rank serves: `rankfs status` says why")??;
     }
     if !yes || diagnosis.report.is_clean() {
         return show(&diagnosis.report, false, has_backup, &format);
