@@ -606,6 +606,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E263 | [An erasure-coded metadata pool is accepted](bug-E263-an-erasure-coded-metadata-pool.md) | mended |
 | E350 | [If `abandon-tail` fails once, the rank's deposits run without the records that they build on](bug-E350-abandoned-tail-keeps-its-deposits.md) | mended |
 | E352 | [`rankfs check` misses damaged deposits](bug-E352-check-misses-damaged-deposits.md) | mended |
+| E560 | [`check` calls a large tree with a quota damaged](bug-E560-check-calls-a-large-quota-tree-damaged.md) | mended |
 | E480 | [A new field spoils the deposits that store 12 has kept](bug-E480-a-new-field-spoils-stored-deposits.md) | mended |
 | E550 | [Repair pauses a rank of a sound cluster](bug-E550-repair-pauses-a-sound-rank.md) | mended |
 | E551 | [A repair ends well, and `check` still fails](bug-E551-check-fails-after-a-repair.md) | mended |

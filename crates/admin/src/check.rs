@@ -252,7 +252,7 @@ async fn pass(client: &Client, scope: Scope, only: Option<BTreeSet<Ino>>) -> Res
     with_scan(client, Unapplied::Leave, move |scan| audit(scan, scope, only.as_ref())).await
 }
 
-/// The facts of every other table, names above all, are joined to those of the inodes' own rows.
+/// What other pieces say of an inode, by its names above all, is joined to what its own piece says.
 fn audit(scan: &Scan, scope: Scope, only: Option<&BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
     let is_wanted = |(ino, _): &(Ino, Fact)| only.is_none_or(|only| only.contains(ino));
     let each_fact = |piece: Piece, visit: &mut dyn FnMut((Ino, Fact))| {
@@ -260,14 +260,25 @@ fn audit(scan: &Scan, scope: Scope, only: Option<&BTreeSet<Ino>>) -> Result<(Tot
             rows.visit(|rank, key, value| facts_of(rank, key, value).filter(is_wanted).for_each(&mut *visit))
         })
     };
-    let others = scan.other_pieces().collect_vec();
-    scan.announce("names", others.len());
-    let measure = |piece| {
-        scan.reach(|count| {
-            each_fact(piece, &mut |fact| count(fact.0, serialized_size(&fact).unwrap_or_default()))
+    let is_home = |piece: Piece, (ino, _): &(Ino, Fact)| {
+        scan.inode_pieces().contains(&piece) && scan.piece_of(*ino) == piece
+    };
+    // Pieces of inodes have such facts too: a directory's row speaks of its parent.
+    let each_to_join = |piece: Piece, visit: &mut dyn FnMut((Ino, Fact))| {
+        each_fact(piece, &mut |fact| {
+            if !is_home(piece, &fact) {
+                visit(fact);
+            }
         })
     };
-    let sources: Vec<_> = others
+    let pieces = scan.other_pieces().chain(scan.inode_pieces()).collect_vec();
+    scan.announce("names", pieces.len());
+    let measure = |piece| {
+        scan.reach(|count| {
+            each_to_join(piece, &mut |fact| count(fact.0, serialized_size(&fact).unwrap_or_default()))
+        })
+    };
+    let sources: Vec<_> = pieces
         .into_par_iter()
         .with_max_len(1)
         .map(|piece| Ok((piece, measure(piece)?)))
@@ -285,16 +296,15 @@ fn audit(scan: &Scan, scope: Scope, only: Option<&BTreeSet<Ino>>) -> Result<(Tot
         &sources,
         &targets,
         |piece, buckets| {
-            each_fact(piece, &mut |fact| {
+            each_to_join(piece, &mut |fact| {
                 if let Some(bytes) = buckets.of(fact.0) {
                     postcard::to_io(&fact, bytes).expect("every fact can be encoded");
                 }
             })
         },
         |piece, gathered| {
-            let mut facts =
-                transactions.iter().filter(|fact| scan.piece_of(fact.0) == piece).cloned().collect_vec();
-            each_fact(piece, &mut |fact| facts.push(fact))?;
+            let mut facts = transactions.iter().filter(|fact| is_home(piece, fact)).cloned().collect_vec();
+            each_fact(piece, &mut |fact| facts.extend(is_home(piece, &fact).then_some(fact)))?;
             let joined = || gathered.iter().flat_map(|bytes| decode_facts(bytes));
             let in_scope: Option<FxHashSet<_>> = scope.0.map(|rank| {
                 let own = facts.iter().cloned().chain(joined()).filter(|(_, fact)| fact.rank == rank);

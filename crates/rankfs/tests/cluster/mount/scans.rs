@@ -73,3 +73,14 @@ fn du_is_exact_while_a_tree_moves_between_ranks() {
     assert_eq!(json(&mounts, "find /t --older-than 30d --delete")["removed"], 20_000);
     assert_eq!(json(&mounts, "du /t")["files"], 0);
 }
+
+#[test]
+fn check_passes_a_quota_tree_that_spans_many_pieces() {
+    let mounts = Mounts::start();
+    // The first import's files are numbered between the second's top and its parent.
+    mounts.sh("$RANKFS import /t --generate 5000; $RANKFS import /t/far --generate 10");
+    mounts.sh("$RANKFS quota set /t --files 1M");
+    for words in ["check", "check --rank 0"] {
+        assert!(json(&mounts, words)["inodes"].as_u64().unwrap() > 5_000);
+    }
+}
