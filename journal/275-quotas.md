@@ -72,3 +72,13 @@ The host held the first "after" run up a little, and the last badly: its process
 Identical runs differ by a tenth, so these cannot show 3% either way. Changes do look slower after, even with no quota, and two finer measures did not bear that out:
 - In a profile of the holder under `saturation`, the functions for quotas had 0.12% of the samples with no quota. With three they had 0.33%, and encoding cores and allocating had 0.64% more: 0.85% in all.
 - In six pairs of short runs on 8 cores of a busy machine, the holder's median was 10,700 requests for each second of processor time with no quota, and 10,670 with three. For reads it was 26,600 and 27,700.
+
+## Review
+Somebody who did not write this attacked it for 30 minutes, on three ranks, two mounts and the local store. RADOS was not tried.
+
+**What held.** Writers got EDQUOT, and kept every accepted byte, when a quota, a `chown`, a rename or a migration came after their `open`. So did appenders on two nodes, mappings, SQLite, `O_TMPFILE`, `copy_file_range` and `import --tree`.
+Usage equalled `rankfs du` after `find --delete`, after a drain and a handover during a count, and after 100 s of links, renames and `chown`s beside 98 quota commands, with servers and commands killed and paused. That last needed the killed commands' sessions evicted first.
+With rank 0 and every standby stopped, another rank still refused, and `df` answered in 1 s. The cases passed ten times of ten. No older test was changed.
+
+**What did not.** `check` called any large quota tree damaged ([E560](bug-E560-check-calls-a-large-quota-tree-damaged.md), mended).
+A confined mount learns the path and totals of another tree from a file that is linked in from there, and a deleted file that another node had cached counted for 15 s, not 10. The guide now says both.

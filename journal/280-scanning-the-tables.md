@@ -44,3 +44,5 @@ A holder may delete a table under the scan. The piece is then read again from a 
 So on 8 cores `du` missed its goal in two runs of four. More cores were not tried. Its profile is flat, and the entries are read twice. Looking up each name's piece took 8% of it, so the last piece is now tried first. The gain was lost in the noise: 68 s of processor time before, on other cores.
 A fifth of the time is the kernel's, mostly for fresh pages. A longer purge delay in the allocator made no clear difference, and was left out.
 On RADOS, with the OSDs on the same three cores, `du` of 2 million files took 1.1 s and `check` 5.3 s.
+
+The figure for `check` is from before [E560](bug-E560-check-calls-a-large-quota-tree-damaged.md), whose mend reads the inodes once more.

@@ -32,7 +32,10 @@ pub async fn run(dir: &Path, Args { skim, rank, format: Format { json } }: Args)
         report(json, Totals::default(), &damage, 0)?;
     }
     // The rest could wait for ever for a rank that has stopped.
-    ensure!(damage.is_empty(), "the store is damaged: put that right, and check again");
+    ensure!(
+        damage.is_empty(),
+        "the store is damaged: put that right, and check again, or see `rankfs repair`"
+    );
     session::as_admin(dir, async |paths| {
         let Verdict { totals, damage, unverified } = check_namespace(paths.client(), scope).await?;
         let mut damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
@@ -43,7 +46,7 @@ pub async fn run(dir: &Path, Args { skim, rank, format: Format { json } }: Args)
         );
         damage.extend(rankfs_admin::quotas::verify(paths.client()).await?);
         report(json, totals, &damage, unverified)?;
-        ensure!(damage.is_empty(), "the namespace is damaged");
+        ensure!(damage.is_empty(), "the namespace is damaged: see `rankfs repair`");
         Ok(())
     })
     .await
