@@ -118,7 +118,7 @@ def a_node_that_is_a_moment_late_keeps_its_mapping_its_program_and_its_lock(clus
                     (errno.EAGAIN, fcntl.flock, wanted, fcntl.LOCK_EX | fcntl.LOCK_NB),
                 ]
                 threads = [threading.Thread(target=expect_error, args=it) for it in tries]
-                write = lambda byte: (os.pwrite(written, byte, 0), os.fsync(written))  # noqa: E731
+                write = lambda byte: (os.pwrite(written, byte, 0), os.fsync(written))
                 threads.append(threading.Thread(target=write, args=[bytes([number])]))
                 for thread in threads:
                     thread.start()

@@ -36,4 +36,15 @@ These are one run each, optimised without link-time optimisation, on the local s
 **The guess was wrong.** Prefetching gains about 5%, and perhaps a tenth of the rank's time for changes. The instruction itself became 6 to 8% of the profile, probably because each new page needs a nested walk of the page tables.
 For queries the stages cost what they saved, so they now cover only changes. With huge pages the holder's share of the time fell by 0 to 18% in five pairs of runs, and they stay [a setting](227-a-leaner-path.md).
 
+## All of journals 260 to 262 together
+One run each on RADOS and eight cores of their own, while the rest of the machine had a load of 260 to 540. So the rates mean little.
+
+| Before; after | Requests a second | Holders' µs each | Generator's |
+|---|---|---|---|
+| `kestrel --ranks 4 --clients 3000`, far behind its rate | 7,800; 14,000 | 147; 114 | 106; 102 |
+| `saturation --clients 1000`: safe changes | 9,600; 10,400 | 86; 78 | 84; 72 |
+| Reads | 19,900; 21,000 | 48; 45 | 56; 53 |
+
+A stage lasted 4 s, and a client needed 1.6 of those to show its habit of syncing. A comparison on 32 idle cores measured nothing, because I had not installed Ceph there.
+
 What is left is to do less for each request, as [journal 262](262-no-early-reply-before-a-sync.md) does, or to share packets, which needs a relay in each rack.
