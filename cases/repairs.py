@@ -271,6 +271,18 @@ def repair_pauses_no_rank_of_a_sound_cluster_that_is_busy(cluster, a, b):
     return not unclean and are_alive, f"{unclean} of 200 runs found something to do"
 
 
+@case("E571")
+def repair_looks_at_thousands_of_files(cluster, a, _):
+    """That is many batches of looks at the data pool."""
+    populate(cluster, a)
+    fill(a, "many", 1200)
+    run(cluster, "snapshot", "create", "evening")
+    before = tree(a)
+    damage(stored(cluster, "rank.1.pack.*")[-1], "flipped")
+    lost = judge(cluster, before, repair(cluster, "--yes"), "c")
+    return len(lost) in (1, 2), f"lost {lost}"
+
+
 @case("E570")
 def repair_can_be_killed_at_any_step(cluster, a, _):
     """Each try is killed a little later than the last, until one ends. Servers meet whatever each has left."""

@@ -611,6 +611,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E550 | [Repair pauses a rank of a sound cluster](bug-E550-repair-pauses-a-sound-rank.md) | mended |
 | E551 | [A repair ends well, and `check` still fails](bug-E551-check-fails-after-a-repair.md) | mended |
 | E570 | [Sixteen bad bytes cost every rank all since the last backup](bug-E570-small-damage-costs-a-restore.md) | mended |
+| E571 | [`repair` panics on a rank with 256 files in packs or blocks](bug-E571-repair-panics-on-many-files.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |

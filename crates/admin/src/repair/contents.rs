@@ -1,6 +1,6 @@
 //! Looks in the data pool for the bytes of each chunk that it is shown.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, thread};
 
 use anyhow::Result;
 use futures::executor::block_on;
@@ -48,7 +48,11 @@ impl<'a> Verifier<'a> {
                 self.blocks.push((ino, block));
             }
         }
-        if self.blocks.len() + self.tails.len() >= LOOKS_AT_ONCE { self.look() } else { Ok(()) }
+        if self.blocks.len() + self.tails.len() < LOOKS_AT_ONCE {
+            return Ok(());
+        }
+        // Rows are shown from inside a future, and a thread that polls one cannot block on another.
+        thread::scope(|scope| scope.spawn(|| self.look()).join().expect("it does not panic"))
     }
 
     /// Each lost pack or block, with a file that needs it.
