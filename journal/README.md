@@ -340,6 +340,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A422 | [An exit or an unlock does not wait for a mapping's held stores](bug-A422-an-exit-does-not-wait-for-held-stores.md) | mended |
 | A423 | [A write by io_uring waits for room, so `program; rm output` hangs](bug-A423-io-uring-waits-for-room.md) | mended |
 | A520 | [A file that only a reader has shown to a client is purged while that uses it](bug-A520-a-file-shown-by-a-reader-is-purged.md) | mended |
+| A570 | [`find --delete` removes an open FIFO and a listening socket](bug-A570-an-open-fifo-is-expired.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |

@@ -71,4 +71,6 @@ pub enum Fate {
     Moved,
     /// It is in a sealed tree, or its rows are damaged.
     Refused(Errno),
+    /// A FIFO, socket or device. Kernels serve those by themselves, so no client knows whether it is in use.
+    Special,
 }

@@ -3,7 +3,7 @@
 //! It runs at the file's rank, which alone knows whether the file is open. The directory may be on another.
 
 use rankfs_proto::{
-    Counts, Errno, Handle, Ino, Name, Resource,
+    Counts, Errno, Handle, Ino, Kind, Name, Resource,
     expiry::{Doomed, Fate},
     probe::Breach,
 };
@@ -135,6 +135,8 @@ fn expire(view: &mut View, doomed: &Doomed, is_idle: bool, last_dir: &mut Option
     let state = (counts.links, digest(&file.inode, counts, doomed.is_further_name));
     if file.is_directory() {
         return Ok(Fate::Refused(Errno::IsDirectory));
+    } else if !matches!(file.inode.core.kind, Kind::File | Kind::Symlink) {
+        return Ok(Fate::Special);
     } else if !is_idle {
         return Ok(Fate::InUse);
     } else if state != (doomed.links, doomed.state) && !Breach::ExpiryOfChangedFiles.planted() {

@@ -187,6 +187,7 @@ impl Printer {
                 }
                 Fate::InUse | Fate::Idle => "it is in use",
                 Fate::Changed => "it has been used, changed or replaced since the scan",
+                Fate::Special => "a FIFO, socket or device may be in use unseen",
                 Fate::Moved => "it has moved since the scan",
                 Fate::Refused(rankfs_proto::Errno::NotPermitted) => "it is sealed",
                 Fate::Refused(errno) => {

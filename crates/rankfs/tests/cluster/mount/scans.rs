@@ -59,6 +59,13 @@ fn find_removes_only_what_is_unused() {
 }
 
 #[test]
+fn find_spares_a_fifo_that_only_a_kernel_knows_to_be_open() {
+    Mounts::start().sh("mkfifo a/pipe; touch -d '60 days ago' a/pipe; exec 3<> b/pipe; echo work >&3
+        $RANKFS find / --unused-for 30d --delete 2> errors
+        test -p a/pipe; grep -q 'spared /pipe' errors");
+}
+
+#[test]
 fn du_is_exact_while_a_tree_moves_between_ranks() {
     let mounts = Mounts::start();
     mounts.sh("$RANKFS import /t --generate 20000");
