@@ -74,11 +74,11 @@ Identical runs differ by a tenth, so these cannot show 3% either way. Changes do
 - In six pairs of short runs on 8 cores of a busy machine, the holder's median was 10,700 requests for each second of processor time with no quota, and 10,670 with three. For reads it was 26,600 and 27,700.
 
 ## Review
-Somebody who did not write this attacked it for 30 minutes, on three ranks, two mounts and the local store. RADOS was not tried.
+Somebody who did not write this attacked it for 35 minutes, half of them spent on a mend, on three ranks and two mounts. Limits were tried on both stores, and faults only on the local one.
 
 **What held.** Writers got EDQUOT, and kept every accepted byte, when a quota, a `chown`, a rename or a migration came after their `open`. So did appenders on two nodes, mappings, SQLite, `O_TMPFILE`, `copy_file_range` and `import --tree`.
 Usage equalled `rankfs du` after `find --delete`, after a drain and a handover during a count, and after 100 s of links, renames and `chown`s beside 98 quota commands, with servers and commands killed and paused. That last needed the killed commands' sessions evicted first.
-With rank 0 and every standby stopped, another rank still refused, and `df` answered in 1 s. The cases passed ten times of ten. No older test was changed.
+With rank 0 and every standby stopped, another rank still refused, and `df` answered in 1 s. The cases and the simulator's tests passed ten times of ten. No older test was changed.
 
 **What did not.** `check` called any large quota tree damaged ([E560](bug-E560-check-calls-a-large-quota-tree-damaged.md), mended).
-A confined mount learns the path and totals of another tree from a file that is linked in from there, and a deleted file that another node had cached counted for 15 s, not 10. The guide now says both.
+A confined mount learns the path and totals of another tree from a file that is linked in from there, and a deleted file that another node had cached counted for 13 to 16 s, not 10. The guide now says both.
