@@ -23,3 +23,17 @@ A search is set off by 1,024 checks of starts, so an idle mount makes none. Afte
 **Still for good:** an overlay on the mount, or a caller that it cannot see, ends all lending.
 
 **A missed start made a rename fail with EBUSY,** since no check had shown that call. Such a rename now marks its directory and walks again (`a_lent_directory_can_be_renamed_from_a_start_that_the_mount_has_missed`). The search also sees a thread's own mount namespace, and one that a descriptor keeps.
+
+## Review
+A non-author attacked this with [250](250-a-second-defence-for-loans.md) and [252](252-a-short-way-for-repeated-requests.md) for about 40 minutes, on real processes and the local store.
+
+**One thing was wrong.** A start that the searches could not see ended, and renaming a lent directory from there gave EBUSY. It took a bind in one thread's own namespace, a namespace that only a descriptor kept, or an `O_PATH` descriptor on its way through a socket. All three now succeed.
+
+These held:
+- 2 million walks by strangers and a squashed root, while another node closed and opened a directory 216 times, through stops and takeovers.
+- Eight kinds of caller, among them ones with a capability, another namespace or differing ids, got the same answers as on a `nolend` mount under random modes, owners and lists. That was 1,040 rounds, in 242 of which the whole path was lent.
+- `fstat`, `access` and reads right after seven kinds of change, 4,168 times under faults.
+- 357 jobs that entered, bound or listed busy directories while searches ran, and 75 whose working directory another node moved.
+- A removed directory kept its extended attributes while it was used, and was purged 9 s afterwards.
+
+The steady cases of loans and starts passed ten times in a row. The changed tests are as strict as they were.
