@@ -45,6 +45,19 @@ Those clients got half of Kestrel's rate, at which fewer of them roam.
 
 So the goal, that the p99 at most doubles, **is missed.** Probably the rest is the crowd's handshakes and its first look-ups, which do not take turns.
 
+## On 32 idle cores
+RADOS, three times in turn. The newer build also has quotas and all else that came between the two, and its `saturation` reads other files.
+
+| Thousands of requests a second | `44879182` | `95cf7fbc` |
+|---|---|---|
+| `kestrel`, offered 250 | 134, 121, 117 | **103, 117, 113** |
+| `saturation`: safe changes | 40, 42, 39 | 51, 51, 47 |
+| Reads that reach the rank | 115, 85, 113 | 563, 345, 469 |
+
+**`kestrel` gained nothing, and its median fell by 7%.** A request cost the holders 85 to 88 µs, against 83 to 87. It cost the standbys 10 to 12, against 5.6. That was not traced; they now keep [spare connections](236-spare-connections-and-map-updates.md).
+So the gains on a few loaded cores did not carry over. Safe changes reached half of their goal of 100,000, and reads passed 500,000 in one run of three.
+
 ## Checks
 A debug build compares each posted directory with the database too. `UnjournaledGrants` is noticed by a script.
 The simulator's hostile seeds found one mistake: a reader outlives its session in the driver, and kept the credential's account charged. The account is now in the pass.
+Afterwards 540 more seeds of nine kinds passed. So did six outside checks of `73f48e5b`, on all three stores, with 252,000 calls and 226 faults. Two of those had readers forced on, and all were run by this entry's author.

@@ -45,6 +45,6 @@ One run each on RADOS and eight cores of their own, while the rest of the machin
 | `saturation --clients 1000`: safe changes | 9,600; 10,400 | 86; 78 | 84; 72 |
 | Reads | 19,900; 21,000 | 48; 45 | 56; 53 |
 
-A stage lasted 4 s, and a client needed 1.6 of those to show its habit of syncing. A comparison on 32 idle cores measured nothing, because I had not installed Ceph there.
+A stage lasted 4 s, and a client needed 1.6 of those to show its habit of syncing. My own comparison on 32 idle cores measured nothing, because I had not installed Ceph there. [The next](260-readers-for-everybody.md#on-32-idle-cores) showed no gain in `kestrel`.
 
 What is left is to do less for each request, as [journal 262](262-no-early-reply-before-a-sync.md) does, or to share packets, which needs a relay in each rack.
