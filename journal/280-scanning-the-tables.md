@@ -46,3 +46,7 @@ A fifth of the time is the kernel's, mostly for fresh pages. A longer purge dela
 On RADOS, with the OSDs on the same three cores, `du` of 2 million files took 1.1 s and `check` 5.3 s.
 
 The figure for `check` is from before [E560](bug-E560-check-calls-a-large-quota-tree-damaged.md), whose mend reads the inodes once more.
+
+## Review
+About 15 minutes on real processes, shared with 281 and 282, on both stores. `du` and `find`, in tiny pieces, stayed exact through pins, added and drained ranks, snapshots, killed holders, and links and renames across ranks beside them, though that was only a dozen scans.
+`check` wrongly found a subdirectory "charged to other quotas" in a quota's tree that spans several pieces, which its author had just found too. Bad arguments got clear errors. No older test was changed, and the new ones on real processes passed ten times in ten.

@@ -38,3 +38,9 @@ These changes were measured only together, by `scripts/bench-usage purge`, on 8 
 
 **So the goal of twice the p99 is missed.** The bystander is an open loop of eight clients, and at 4,000 its figure is that of a backlog. On that machine a flooded rank did only 25,000 requests a second, so the removal alone took much of it.
 An idle machine was not tried. Next to try: count a directory's entries once for each step, and let the rank slow the steps while requests wait.
+
+## Review
+Files that another mount had read, mapped, run, copied, spliced or reached by a link were kept, as on a local disk. So were those that it opened, linked, renamed or appended to during a run, at either rank.
+With three holders killed during each run, on both stores, the printed list was exact, 40 open files stayed, and a snapshot kept all. On the local store a quota's count came right once the files were purged.
+**An open FIFO and a listening socket were removed** ([A570](bug-A570-an-open-fifo-is-expired.md)). SIGINT and SIGTERM leave a complete list, but SIGHUP acts like `kill -9`.
+The simulator's one exception, for a file that gains a name just after a takeover, is narrow, and the guide has it.

@@ -31,3 +31,7 @@ A bystander's p99 of reads, by `scripts/bench-usage flood`, was 4.5 ms when calm
 The flood's 1,000 clients shared the bystander's 8 cores, on a machine with a load of 170, and the rank still had the flood's deleted files to purge. Which of those kept it up was not found out.
 
 The cost when nothing is limited was measured by profile, since the machine was too busy for wall times. Counting, naming, pacing and the memory of closed files had at most 0.14% of all samples in `bench workflow`, and 0.3% in `bench saturation`. What was inlined elsewhere is not in that.
+
+## Review
+Two mounts shared a limit of 100 evenly from the third second on, and through a takeover. A job with 100 threads at a limit of 2 held up no neighbour, and died 0.1 s after SIGKILL.
+**A limited job's renames between directories do hold up its neighbours'**, since the kernel has one lock for those on each mount: two `mv`s took over 15 s behind 16 threads. The look-ups are under that lock too, so letting renames pass would not mend it. The guide now says so.
