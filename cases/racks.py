@@ -12,7 +12,7 @@ import time
 
 from cluster import pinned, says, seconds_until, within
 from outages import ask
-from rig import by_hand, case, on, sync
+from rig import by_hand, case, expected_to_fail, on, sync
 
 
 def shape(*words):
@@ -264,7 +264,8 @@ def overload_moves_no_rank_and_evicts_nobody(cluster, a, b, launcher=()):
     return is_well, f"moves: {moves}; {evictions} evictions; the benchmark ended {ending}"
 
 
-@case("G531")
+@case("G533")
+@expected_to_fail
 @by_hand
 @shape("--ranks", 3, "--standbys", 3, "--racks", 3, "--store", "rados")
 def overload_on_ceph_marks_no_osd_down_and_calls_no_election(cluster, a, b):

@@ -18,6 +18,10 @@ That thread also has the priority of those that serve, so the server's own work 
 | A collapse only if the holder does less work than when it was punctual | A holder that was idle and then falls ill would never be relieved |
 | **A collapse at nine tenths, truly lost** | Kept. A server that gets a tenth of a core or more is never sent back. A return now takes 7.2 s and not 6.4 |
 
+## False alarms
+**The goal of an hour of overload without one is missed,** probably because of this rule: ranks moved six times ([G533](bug-G533-overload-moves-ranks-of-healthy-holders.md)).
+The shorter timers of [265](265-a-rack-with-one-of-cephs-monitors.md) raised none in that hour.
+
 ## The clients that `hot-file` evicted
 `rankfs bench hot-file --clients 400 --ranks 4` once evicted two live clients at a load of 250 to 350, and left no logs. The same build, `44879182`, did it again on RADOS and three crowded cores, 72 times in four minutes.
 Each of the generator's two threads played 200 clients. Each had run for 2.8 s of its 217, and waited for a core for 214, and 60% of their sockets had unread bytes. So it was the generator that was starved, and a rank
