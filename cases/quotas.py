@@ -9,6 +9,7 @@ import subprocess
 import time
 import urllib.request
 
+from access import issue, mount_with
 from repairs import damage, stored
 from rig import MIB, case, create, on
 from upgrades import FIXTURES, SHAPE, must, unpack
@@ -191,3 +192,19 @@ def a_tree_whose_quota_a_repair_has_lost_can_be_freed(cluster, a, b):
     must(cluster, "repair", "--yes"), must(cluster, "up")
     must(cluster, "quota", "remove", "/p"), must(cluster, "fs", "mv", "/p/inner", "/inner")
     return cluster.run("check").returncode == 0, "the directory has left the tree"
+
+
+@case("H580")
+def a_linked_file_tells_a_confined_mount_of_no_other_tree(cluster, a, b):
+    for tree in "lab", "laboratory":
+        (a / tree).mkdir(), (a / tree / "own").touch()
+        must(cluster, "quota", "set", f"/{tree}", "--files", 100)
+    os.link(a / "laboratory/own", a / "lab/linked")
+    issue(cluster, "lab", "--path", "/lab")
+    lab = mount_with(cluster, "confined", folder=cluster.folder / "lab")
+
+    def trees(path):
+        return {quota["tree"]["path"] for quota in json.loads(os.getxattr(path, "system.rankfs.quotas"))}
+
+    seen = [trees(path) for path in (a / "lab/linked", lab / "linked", lab / "own")]
+    return seen == [{"/laboratory"}, set(), {"/lab"}], seen

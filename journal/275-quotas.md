@@ -81,4 +81,4 @@ Usage equalled `rankfs du` after `find --delete`, after a drain and a handover d
 With rank 0 and every standby stopped, another rank still refused, and `df` answered in 1 s. The cases and the simulator's tests passed ten times of ten. No older test was changed.
 
 **What did not.** `check` called any large quota tree damaged ([E560](bug-E560-check-calls-a-large-quota-tree-damaged.md), mended).
-A confined mount learns the path and totals of another tree from a file that is linked in from there, and a deleted file that another node had cached counted for 13 to 16 s, not 10. The guide now says both.
+A confined mount learns the path and totals of another tree from a file that is linked in from there, and a deleted file that another node had cached counted for 13 to 16 s, not 10. The first is mended ([H580](bug-H580-a-linked-file-names-another-trees-quota.md)), and the guide says the second.

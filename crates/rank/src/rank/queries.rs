@@ -1,6 +1,8 @@
 //! A query runs at once, and its answer is held until all that it saw is durable.
 
 use bytes::Bytes;
+use std::path::Path;
+
 use rankfs_database::{ChangesRoom, Wanted};
 use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
@@ -195,7 +197,18 @@ impl Rank {
                     view.home(node)
                 });
                 let ledger = self.cx.db.ledger().quotas();
-                let quotas = node.map(|node| self.quotas.seen_by(caller, &node.core().trees, ledger));
+                let quotas = node.map(|node| {
+                    let mut quotas = self.quotas.seen_by(caller, &node.core().trees, ledger);
+                    // A file may have been linked in from a tree that the credential is not to know of.
+                    if let Some(own) =
+                        identity.path.as_deref().map(Path::new).filter(|_| !node.is_directory())
+                    {
+                        quotas.retain(|it| {
+                            own.starts_with(&it.tree.path) || Path::new(&it.tree.path).starts_with(own)
+                        });
+                    }
+                    quotas
+                });
                 return (quotas.map(|quotas| Answer::Quota(QuotaAnswer::Quotas(quotas))), plan);
             }
             Query::Import(ref request) if !is_confined => return self.import(session, request, remote),
