@@ -50,3 +50,6 @@ So the next thing to try is not to chase a caller that sleeps between its calls,
 - **Lending files' names and attributes** would save a fifth of a job's trips, and the cached listings a twentieth. Neither helps Snakemake's own thread much.
 - **One trip at the top in place of two.** The kernel drops the access list whenever it asks for the mode. It would not ask again if the mode had no bits for the group, but `stat` could then show that.
 - **Lending in sealed trees** ([journal 250](250-a-second-defence-for-loans.md)), and **a mount for one user** ([journal 220](220-lending-directories-to-the-kernel.md)).
+
+## Against the first release
+Three times in turn, alone on a machine: `44879182` took 183, 208 and 202 s, `889a10d0` 113, 122 and 138, and the disk 40, 54 and 44. The mounts' processor time fell from 462 to 531 s, to 220 to 262. So running alone gained nothing over the 124 s above, though we had expected it to.

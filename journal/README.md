@@ -2,220 +2,258 @@
 
 One entry for each key decision: the problem, the options with their numbers, and what went wrong on the way. [The bugs](#bugs) follow them.
 
+## Ten to read first
 - 01 [Every operation is written once, over rows](01-rows-and-one-transaction.md)
+- 04 [The journal and its fence](04-journal-and-fence.md)
+- 14 [The simulator, and how it knows that a run was right](14-the-simulator.md)
+- 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
+- 142 [Intents: early replies unless two changes race](142-intents.md)
+- 126 [Witnesses: a stream is a connection, and the journal says who has it](126-witnesses.md)
+- 123 [A cache lease of one second (trade-off 3)](123-a-lease-of-one-second.md)
+- 160 [A client that has lost something stops](160-a-client-that-has-lost-something-stops.md)
+- 172 [A lease on a file's pages](172-a-lease-on-pages.md)
+- 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
+
+## The namespace and its ranks
+- 01 [Every operation is written once, over rows](01-rows-and-one-transaction.md)
+- 10 [A machine has no thread of its own](10-a-machine-has-no-thread.md)
+- 23 [Migration is many small transactions, not a copy and a freeze](23-migration-in-small-steps.md)
+- 31 [The balancer under real load](31-the-balancer-under-real-load.md)
+- 37 [Attributes inside the directory entry, or in rows by inode number](37-attributes-in-the-entry.md)
+- 42 [Counts show only what has committed](42-counts-across-ranks.md)
+- 43 [Moving out of an overload](43-moving-out-of-an-overload.md)
+- 64 [A name is not shown before its link is counted](64-names-wait-for-the-count.md)
+- 66 [Aiming the load at two breaches, and a rank that comes and goes](66-aiming-the-load.md)
+- 69 [A handle that cannot expire](69-a-handle-that-cannot-expire.md)
+- 72 [One more check, and a drain under a writer](72-a-drain-under-a-writer.md)
+- 83 [A budget inside the view](83-a-budget-inside-the-view.md)
+- 84 [Moving what is too large for one step](84-moving-what-is-too-large-for-one-step.md)
+- 85 [A successor must not die as its predecessor did](85-a-successor-must-not-die-the-same-way.md)
+- 104 [Walls inside the rank](104-walls-inside-the-rank.md)
+- 130 [Why bystanders waited, and a `status` that missed a wait](130-why-bystanders-waited.md)
+- 188 [Inode numbers of 53 bits](188-inode-numbers-of-53-bits.md)
+- 217 [Early votes, and why a popular file's link still takes two commits](217-early-votes.md)
+- 218 [The balancer acts only for a rank that is short of time](218-balancing-only-when-short.md)
+- 270 [Kestrel's load, and deaths under it, on separate machines](270-kestrel-on-separate-machines.md)
+- 271 [A rank is short of time when its turns fill the clock](271-short-of-time-by-its-turns.md)
+
+## The journal, the tables and the store
 - 02 [The local store commits by renaming](02-a-local-store-without-locks.md)
 - 03 [RADOS: the guard, a full pool, and a silent OSD](03-rados.md)
 - 04 [The journal and its fence](04-journal-and-fence.md)
 - 05 [Our own tables, not SlateDB's](05-own-tables-not-slatedb.md)
 - 06 [The memtable and the caches](06-memtable-and-caches.md)
 - 07 [Replaying gigabytes, and serving meanwhile](07-parallel-replay.md)
-- 08 [Telling a dead server from a slow observer](08-telling-dead-from-slow.md)
-- 09 [Two small models, checked exhaustively](09-models.md)
-- 10 [A machine has no thread of its own](10-a-machine-has-no-thread.md)
-- 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
-- 12 [The client keeps one cache table per rank, and distrusts answers that were overtaken](12-the-client-cache.md)
-- 13 [Every reaction to silence is multiplied by 12,000 clients](13-when-the-client-loses-patience.md)
-- 14 [The simulator, and how it knows that a run was right](14-the-simulator.md)
-- 15 [What the simulator found](15-what-the-simulator-found.md)
-- 16 [File contents: one buffer, one commit, and appends that move](16-file-contents.md)
-- 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
-- 18 [The kernel caches no names](18-kernel-caching.md)
-- 20 [Measuring a stall so that it cannot flatter](20-measuring-a-stall.md)
-- 21 [A load generator that checks every answer and still costs little](21-the-load-generator.md)
-- 22 [What an absent client may block](22-grants-as-locks.md)
-- 23 [Migration is many small transactions, not a copy and a freeze](23-migration-in-small-steps.md)
-- 24 [Checking a history without knowing the server](24-checking-from-outside.md)
-- 25 [What `rankfs chaos` found](25-what-chaos-found.md)
-- 26 [What the planted breaches said about the faults](26-planted-breaches.md)
-- 27 [Attacking a credential](27-attacking-a-credential.md)
-- 28 [What an operator sees](28-what-an-operator-sees.md)
-- 29 [Importing while the rank serves](29-importing-while-serving.md)
 - 30 [A rank much larger than its cache](30-a-rank-larger-than-its-cache.md)
-- 31 [The balancer under real load](31-the-balancer-under-real-load.md)
-- 32 [The shape of grants: a directory, or a prefix of its names](32-the-shape-of-grants.md)
-- 33 [Following the stall in the hard scenarios](33-following-the-stall.md)
-- 36 [A review of the fault tests that were changed](36-tests-that-were-changed.md)
-- 37 [Attributes inside the directory entry, or in rows by inode number](37-attributes-in-the-entry.md)
-- 38 [Who runs the rank: any thread, or one](38-an-engine-for-a-busy-rank.md)
-- 39 [A new directory has only its maker's names](39-a-new-directory-has-only-my-names.md)
-- 40 [The second check from outside](40-the-second-check.md)
-- 41 [The baseline](41-baseline.md)
-- 42 [Counts show only what has committed](42-counts-across-ranks.md)
-- 43 [Moving out of an overload](43-moving-out-of-an-overload.md)
-- 46 [Five bugs at the client's edges, and one limit](46-known-bugs-at-the-client.md)
-- 47 [In a mount, a wake-up costs more than a request](47-a-wake-up-costs-more-than-a-request.md)
-- 50 [Overload may cost time, and nothing else](50-overload-must-not-feed-itself.md)
-- 51 [A client is welcomed before its capabilities are in the table](51-a-storm-without-the-table.md)
 - 55 [Torn, or rotten?](55-torn-or-rotten.md)
 - 56 [Denser blocks, and what bounds a cold look-up](56-denser-blocks-and-cold-look-ups.md)
-- 57 [The guide on separate machines, and ten million entries](57-the-guide-and-the-big-directory.md)
-- 58 [Connections are packed onto threads by their load](58-packing-connections-by-load.md)
 - 59 [Commit at once only if someone waits](59-commit-when-someone-waits.md)
-- 60 [What deleting costs the others](60-what-deleting-costs.md)
-- 61 [The last check from outside](61-the-last-check.md)
+- 89 [The end of a segment: how far it may grow, and how its loss is seen](89-the-end-of-a-segment.md)
+- 90 [Compaction in steps, and counting dead bytes](90-compaction-in-steps.md)
+- 92 [A slow store is only slow](92-a-slow-store-is-only-slow.md)
+- 107 [A second reading of the rank's bounds and the storage engine](107-a-second-reading-of-the-rank.md)
+- 137 [Packs: file contents out of the tables](137-packs.md)
+- 138 [What packs take in the store, and what a flood of small files costs others](138-what-packs-cost.md)
+- 139 [Damage to a table stays small](139-damage-stays-small.md)
+- 181 [An upgrade converts nothing](181-upgrades-convert-nothing.md)
+- 182 [The rank map lists the monitors](182-the-map-lists-the-monitors.md)
+
+## Early replies, order and loss
+- 22 [What an absent client may block](22-grants-as-locks.md)
+- 32 [The shape of grants: a directory, or a prefix of its names](32-the-shape-of-grants.md)
+- 39 [A new directory has only its maker's names](39-a-new-directory-has-only-my-names.md)
+- 70 [Long outages, and what a successor undoes](70-long-outages.md)
+- 73 [What a session takes with it](73-what-a-session-takes-with-it.md)
+- 99 [A change that waits holds only its own place](99-a-window-of-open-changes.md)
+- 122 [Who hears of a loss](122-who-hears-of-a-loss.md)
+- 126 [Witnesses: a stream is a connection, and the journal says who has it](126-witnesses.md)
+- 127 [What a witness costs, against a lock of 45 s](127-what-a-witness-costs.md)
+- 142 [Intents: early replies unless two changes race](142-intents.md)
+- 153 [What intents, packs and witnesses gained together, and what they cost](153-what-the-new-mechanisms-gained-and-cost.md)
+- 160 [A client that has lost something stops](160-a-client-that-has-lost-something-stops.md)
+- 164 [A full store drops no accepted byte](164-a-full-store-drops-no-byte.md)
+- 165 [Keeping bytes until their commit is answered](165-keeping-bytes-until-their-commit.md)
+- 166 [A late write is kept, or else reported](166-a-late-write-is-kept-or-reported.md)
+- 168 [A job's order, and deposits through a living rank](168-deposits.md)
+- 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
+- 198 [Bringing a stopped node back under Slurm](198-bringing-a-stopped-node-back.md)
+- 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
+- 216 [A change carries its client's earlier steps](216-carrying-earlier-steps.md)
+- 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
+
+## Deaths and takeovers
+- 08 [Telling a dead server from a slow observer](08-telling-dead-from-slow.md)
+- 13 [Every reaction to silence is multiplied by 12,000 clients](13-when-the-client-loses-patience.md)
+- 33 [Following the stall in the hard scenarios](33-following-the-stall.md)
+- 50 [Overload may cost time, and nothing else](50-overload-must-not-feed-itself.md)
+- 51 [A client is welcomed before its capabilities are in the table](51-a-storm-without-the-table.md)
 - 62 [The 15.6 s was TCP backing off](62-a-link-that-drops-packets.md)
 - 63 [Waits of a second with no fault: narrowed, and not found](63-waits-with-no-fault.md)
-- 64 [A name is not shown before its link is counted](64-names-wait-for-the-count.md)
 - 65 [Three waits for a client, and which could be ended](65-what-still-waits-for-a-client.md)
-- 66 [Aiming the load at two breaches, and a rank that comes and goes](66-aiming-the-load.md)
+- 93 [Broken paths, dead connections, and other people's pools](93-a-server-is-judged-by-its-own-progress.md)
+- 124 [A holder's lease without appends (trade-off 4)](124-a-lease-without-appends.md)
+- 125 [Who waits when a machine dies](125-who-waits-when-a-machine-dies.md)
+- 132 [Twelve thousand cold clients, and why the monitors were busy](132-twelve-thousand-cold-clients.md)
+- 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
+- 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
+- 230 [Racks](230-racks.md)
+- 231 [Judging servers by their service](231-judging-by-service.md)
+- 233 [Overlapping the timers of a takeover](233-overlapping-the-timers.md)
+- 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
+- 236 [Taking handshakes and maps out of a takeover](236-spare-connections-and-map-updates.md)
+- 237 [A quicker replay, and an allowance that does not compound](237-bounding-the-replay.md)
+- 265 [A rack with one of Ceph's monitors in it](265-a-rack-with-one-of-cephs-monitors.md)
+- 266 [Judging servers by the time that they lose](266-judging-by-lost-time.md)
+- 267 [Storms at full size, and a bound on the ledger](267-storms-and-the-ledgers-bound.md)
+- 268 [Serving names before every hello is in](268-serving-names-before-the-hellos.md)
+
+## Caches and leases
+- 12 [The client keeps one cache table per rank, and distrusts answers that were overtaken](12-the-client-cache.md)
+- 101 [Leasing a quiet directory whole](101-leasing-a-quiet-directory-whole.md)
+- 115 [Sending a small directory's attributes ahead](115-attributes-ahead.md)
+- 123 [A cache lease of one second (trade-off 3)](123-a-lease-of-one-second.md)
+- 143 [Walking a tree without a request for each file](143-walking-a-tree.md)
+- 210 [Caching the counts of hard-linked files](210-caching-hard-linked-files.md)
+- 211 [Fewer requests to make and remove a tree](211-what-a-reply-leases.md)
+- 212 [Fetching ahead of a scan](212-scanning-ahead.md)
+- 255 [Where a tree's time goes](255-where-a-trees-time-goes.md)
+
+## File contents
+- 16 [File contents: one buffer, one commit, and appends that move](16-file-contents.md)
+- 60 [What deleting costs the others](60-what-deleting-costs.md)
 - 67 [The size that the kernel keeps](67-the-size-that-the-kernel-keeps.md)
-- 68 [The check of the final code](68-the-check-of-the-final-code.md)
-- 69 [A handle that cannot expire](69-a-handle-that-cannot-expire.md)
-- 70 [Long outages, and what a successor undoes](70-long-outages.md)
-- 71 [The link count that the kernel keeps](71-the-link-count-that-the-kernel-keeps.md)
-- 72 [One more check, and a drain under a writer](72-a-drain-under-a-writer.md)
-- 73 [What a session takes with it](73-what-a-session-takes-with-it.md)
 - 74 [File contents as a state machine in which a writer waits](74-contents-as-a-state-machine.md)
 - 75 [A killed job's last commit goes beneath its rerun](75-beneath-the-rerun.md)
 - 76 [Where a mount's memory went](76-a-mounts-memory.md)
 - 77 [What a block is, and who may write it](77-what-a-block-is.md)
 - 78 [Purging the largest file, and the longest queue](78-purging-in-steps.md)
 - 79 [Finding leaked blocks without listing the pool](79-sweeping-without-listing.md)
-- 80 [Checking file contents from outside](80-checking-contents-from-outside.md)
-- 81 [File contents in the simulator](81-contents-in-the-simulator.md)
-- 82 [How the defects in contents got past every check](82-how-the-defects-in-contents-were-missed.md)
-- 83 [A budget inside the view](83-a-budget-inside-the-view.md)
-- 84 [Moving what is too large for one step](84-moving-what-is-too-large-for-one-step.md)
-- 85 [A successor must not die as its predecessor did](85-a-successor-must-not-die-the-same-way.md)
-- 86 [Access is decided when a file is opened](86-access-is-decided-at-open.md)
-- 87 [Checking and charging at the door](87-charging-at-the-door.md)
-- 88 [A hostile client, and what it found](88-a-hostile-client.md)
-- 89 [The end of a segment: how far it may grow, and how its loss is seen](89-the-end-of-a-segment.md)
-- 90 [Compaction in steps, and counting dead bytes](90-compaction-in-steps.md)
-- 91 [Checking a cluster that is in use](91-checking-a-busy-cluster.md)
-- 92 [A slow store is only slow](92-a-slow-store-is-only-slow.md)
-- 93 [Broken paths, dead connections, and other people's pools](93-a-server-is-judged-by-its-own-progress.md)
-- 94 [`healthy` must be earned](94-healthy-must-be-earned.md)
-- 95 [Who checks permissions: the mount, or the kernel too](95-who-checks-permissions.md)
-- 96 [Workarounds that watch nobody](96-workarounds-that-watch-nobody.md)
-- 97 [Killed jobs, and what the jobs on one mount share](97-kills-and-shares-in-a-mount.md)
-- 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
-- 99 [A change that waits holds only its own place](99-a-window-of-open-changes.md)
-- 100 [The baseline of the second round](100-the-baseline-of-the-second-round.md)
-- 101 [Leasing a quiet directory whole](101-leasing-a-quiet-directory-whole.md)
-- 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
-- 103 [A removed tree keeps a hidden name](103-removing-a-sealed-tree.md)
-- 104 [Walls inside the rank](104-walls-inside-the-rank.md)
-- 105 [Reviewing contents: the defects were between the kernel and the machine](105-reviewing-contents.md)
-- 106 [Against a local disk](106-against-a-local-disk.md)
-- 107 [A second reading of the rank's bounds and the storage engine](107-a-second-reading-of-the-rank.md)
-- 108 [What the kernel may keep of a sealed tree](108-what-the-kernel-may-keep-of-a-sealed-tree.md)
-- 109 [Letting go of a removed tree](109-letting-go-of-a-removed-tree.md)
-- 110 [A second look at jobs that share a node, and at limited credentials](110-a-second-look-at-jobs-that-share-a-node.md)
-- 111 [What leases and seals gained](111-what-leases-and-seals-gained.md)
-- 112 [Checking the fixes for contents, bounds and shared nodes](112-checking-steps-1-to-3.md)
-- 113 [Four more crates, and a first build in a third of the time](113-crates-and-the-first-build.md)
-- 114 [Serving a caller on its own core](114-serving-a-caller-on-its-own-core.md)
-- 115 [Sending a small directory's attributes ahead](115-attributes-ahead.md)
-- 116 [What followers gained](116-what-followers-gained.md)
 - 117 [A version that was taken back, and a commit that was too much work](117-a-version-that-was-taken-back.md)
 - 118 [Small files go through the rank, and are not packed by their client](118-small-files-through-the-rank.md)
 - 119 [Messages and trips for a small file](119-messages-and-trips-for-a-small-file.md)
-- 122 [Who hears of a loss](122-who-hears-of-a-loss.md)
-- 123 [A cache lease of one second](123-a-lease-of-one-second.md)
-- 124 [A holder's lease without appends](124-a-lease-without-appends.md)
-- 125 [Who waits when a machine dies](125-who-waits-when-a-machine-dies.md)
-- 126 [Witnesses: a stream is a connection, and the journal says who has it](126-witnesses.md)
-- 127 [What a witness costs, against a lock of 45 s](127-what-a-witness-costs.md)
-- 130 [Why bystanders waited, and a `status` that missed a wait](130-why-bystanders-waited.md)
-- 131 [The hostile hour: memory, and a rename that takes ten turns](131-the-hostile-hour.md)
-- 132 [Twelve thousand cold clients, and why the monitors were busy](132-twelve-thousand-cold-clients.md)
 - 133 [A killed job with dirty mapped pages has to wait](133-a-killed-job-with-mapped-pages.md)
-- 134 [One rank's rates, overload, and a hot file](134-rates-overload-and-a-hot-file.md)
-- 135 [An outside check of sealed trees](135-an-outside-check-of-sealed-trees.md)
-- 136 [Chaos seals trees](136-chaos-seals-trees.md)
-- 137 [Packs: file contents out of the tables](137-packs.md)
-- 138 [What packs take in the store, and what a flood of small files costs others](138-what-packs-cost.md)
-- 139 [Damage to a table stays small](139-damage-stays-small.md)
-- 141 [An outside check of early replies](141-an-outside-check-of-early-replies.md)
-- 142 [Intents: early replies unless two changes race](142-intents.md)
-- 143 [Walking a tree without a request for each file](143-walking-a-tree.md)
 - 144 [Zeros in a log: an append that was lost, and not the race that we knew](144-zeros-from-a-lost-append.md)
-- 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)
-- 146 [What snapshots and backups cost](146-what-snapshots-cost.md)
-- 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)
-- 149 [An outside check of small files and packs](149-an-outside-check-of-small-files.md)
-- 150 [An outside check of the caching rules](150-an-outside-check-of-the-caching-rules.md)
-- 151 [An outside check of followers](151-an-outside-check-of-followers.md)
-- 152 [Seeds and chaos with everything on, and two compactions that undid each other](152-seeds-with-everything-on.md)
-- 153 [What intents, packs and witnesses gained together, and what they cost](153-what-the-new-mechanisms-gained-and-cost.md)
-- 154 [An outside check after the first mends](154-an-outside-check-after-the-first-mends.md)
-- 155 [What the mends cost](155-what-the-mends-cost.md)
-- 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
-- 157 [An outside check after the third mends](157-an-outside-check-after-the-third-mends.md)
-- 158 [An outside check after the last mends](158-an-outside-check-after-the-last-mends.md)
-- 159 [An outside check after the stop and the lease](159-an-outside-check-after-the-stop-and-the-lease.md)
-- 160 [A client that has lost something stops](160-a-client-that-has-lost-something-stops.md)
-- 164 [A full store drops no accepted byte](164-a-full-store-drops-no-byte.md)
-- 165 [Keeping bytes until their commit is answered](165-keeping-bytes-until-their-commit.md)
-- 166 [A late write is kept, or else reported](166-a-late-write-is-kept-or-reported.md)
-- 168 [A job's order, and deposits through a living rank](168-deposits.md)
 - 172 [A lease on a file's pages](172-a-lease-on-pages.md)
-- 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
 - 178 [Databases that share memory through a file](178-shared-memory-across-nodes.md)
 - 179 [Knowing who runs a program, with no record for each start](179-who-runs-a-program.md)
-- 181 [An upgrade converts nothing](181-upgrades-convert-nothing.md)
-- 182 [The rank map lists the monitors](182-the-map-lists-the-monitors.md)
 - 183 [A mount proves the data pool before it serves](183-a-mount-proves-the-data-pool.md)
-- 184 [A folder keeps several backups](184-a-folder-keeps-several-backups.md)
-- 186 [Where an access list lives](186-where-an-access-list-lives.md)
-- 187 [The kernel's third trip for each step of a path](187-the-kernels-third-trip.md)
-- 188 [Inode numbers of 53 bits](188-inode-numbers-of-53-bits.md)
-- 189 [A tree moved in and out by everyday tools](189-a-tree-moved-in-and-out.md)
-- 190 [Importing whole files](190-importing-whole-files.md)
 - 191 [Counting holes](191-counting-holes.md)
-- 192 [Times of access](192-times-of-access.md)
-- 195 [A silent client is evicted only for somebody's sake](195-evicting-for-somebodys-sake.md)
-- 196 [An administrator's eviction has two steps](196-evicting-in-two-steps.md)
-- 197 [Hearing of `syncfs` through a loop device](197-a-tripwire-for-syncfs.md)
-- 198 [Bringing a stopped node back under Slurm](198-bringing-a-stopped-node-back.md)
-- 199 [What the stop, the lease on pages and access lists cost together](199-what-these-mends-cost.md)
 - 200 [A truncation locks the file on every node that reads it](200-a-truncation-locks-the-file-on-every-node.md)
 - 201 [What a stream costs a mount](201-what-a-stream-costs-a-mount.md)
-- 210 [Caching the counts of hard-linked files](210-caching-hard-linked-files.md)
-- 211 [Fewer requests to make and remove a tree](211-what-a-reply-leases.md)
-- 212 [Fetching ahead of a scan](212-scanning-ahead.md)
-- 225 [A second review of the import](225-a-second-review-of-the-import.md)
-- 226 [Reads on many cores](226-readers.md)
-- 227 [A leaner path for a request](227-a-leaner-path.md)
-- 205 [A queue for those who wait for a lock](205-a-queue-for-locks.md)
-- 206 [Keeping a lock for a loop](206-keeping-a-lock.md)
 - 207 [Appends to a shared log](207-appends-to-a-shared-log.md)
-- 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
-- 216 [A change carries its client's earlier steps](216-carrying-earlier-steps.md)
-- 217 [Early votes, and why a popular file's link still takes two commits](217-early-votes.md)
-- 218 [The balancer acts only for a rank that is short of time](218-balancing-only-when-short.md)
+
+## The mount and the kernel
+- 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
+- 18 [The kernel caches no names](18-kernel-caching.md)
+- 46 [Five bugs at the client's edges, and one limit](46-known-bugs-at-the-client.md)
+- 47 [In a mount, a wake-up costs more than a request](47-a-wake-up-costs-more-than-a-request.md)
+- 71 [The link count that the kernel keeps](71-the-link-count-that-the-kernel-keeps.md)
+- 95 [Who checks permissions: the mount, or the kernel too](95-who-checks-permissions.md)
+- 96 [Workarounds that watch nobody](96-workarounds-that-watch-nobody.md)
+- 97 [Killed jobs, and what the jobs on one mount share](97-kills-and-shares-in-a-mount.md)
+- 114 [Serving a caller on its own core](114-serving-a-caller-on-its-own-core.md)
+- 116 [What followers gained](116-what-followers-gained.md)
+- 187 [The kernel's third trip for each step of a path](187-the-kernels-third-trip.md)
+- 192 [Times of access](192-times-of-access.md)
 - 220 [Lending directories to the kernel](220-lending-directories-to-the-kernel.md)
 - 250 [A second defence for loans](250-a-second-defence-for-loans.md)
 - 251 [Starts that end](251-starts-that-end.md)
 - 252 [A short way for repeated requests](252-a-short-way-for-repeated-requests.md)
 - 253 [Where the pipeline's time goes](253-where-the-pipelines-time-goes.md)
-- 230 [Racks](230-racks.md)
-- 231 [Judging servers by their service](231-judging-by-service.md)
-- 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
-- 233 [Overlapping the timers of a takeover](233-overlapping-the-timers.md)
-- 235 [Telling Ceph of a silent OSD](235-telling-ceph-of-a-silent-osd.md)
-- 236 [Taking handshakes and maps out of a takeover](236-spare-connections-and-map-updates.md)
-- 237 [A quicker replay, and an allowance that does not compound](237-bounding-the-replay.md)
-- 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
-- 265 [A rack with one of Ceph's monitors in it](265-a-rack-with-one-of-cephs-monitors.md)
-- 266 [Judging servers by the time that they lose](266-judging-by-lost-time.md)
-- 267 [Storms at full size, and a bound on the ledger](267-storms-and-the-ledgers-bound.md)
-- 268 [Serving names before every hello is in](268-serving-names-before-the-hellos.md)
-- 255 [Where a tree's time goes](255-where-a-trees-time-goes.md)
-- 260 [Readers for every credential, new directories and environments](260-readers-for-everybody.md)
-- 261 [The roofline of a request, and prefetching](261-the-roofline-of-a-request.md)
-- 262 [No early reply before a sync](262-no-early-reply-before-a-sync.md)
-- 275 [Quotas](275-quotas.md)
-- 280 [Scanning the tables for `du`, `find` and `check`](280-scanning-the-tables.md)
-- 281 [Removing what a scan has found](281-removing-what-a-scan-has-found.md)
-- 282 [Whose the load is, and limits on it](282-whose-load-and-limits.md)
 - 290 [Containers](290-containers.md)
+
+## File locks
+- 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
+- 205 [A queue for those who wait for a lock](205-a-queue-for-locks.md)
+- 206 [Keeping a lock for a loop](206-keeping-a-lock.md)
+
+## Seals, snapshots and repair
+- 102 [A seal is one record, and a change beats an unfinished one](102-a-seal-is-one-record.md)
+- 103 [A removed tree keeps a hidden name](103-removing-a-sealed-tree.md)
+- 108 [What the kernel may keep of a sealed tree](108-what-the-kernel-may-keep-of-a-sealed-tree.md)
+- 109 [Letting go of a removed tree](109-letting-go-of-a-removed-tree.md)
+- 111 [What leases and seals gained](111-what-leases-and-seals-gained.md)
+- 145 [A snapshot is a checkpoint, taken in a pause](145-snapshots.md)
+- 146 [What snapshots and backups cost](146-what-snapshots-cost.md)
+- 147 [A backup is a snapshot's tables, and a restore begins a generation](147-backup-and-restore.md)
+- 184 [A folder keeps several backups](184-a-folder-keeps-several-backups.md)
 - 285 [Repair: salvage what can be read, then mend the namespace](285-repair-by-salvage-and-mending.md)
 - 286 [Snapshots under `.snap`, and several schedules](286-snapshots-under-snap.md)
 - 287 [Draining a rank that has parts of snapshots](287-a-retired-ranks-estate.md)
-- 270 [Kestrel's load, and deaths under it, on separate machines](270-kestrel-on-separate-machines.md)
-- 271 [A rank is short of time when its turns fill the clock](271-short-of-time-by-its-turns.md)
+
+## Access and sharing a site
+- 27 [Attacking a credential](27-attacking-a-credential.md)
+- 86 [Access is decided when a file is opened](86-access-is-decided-at-open.md)
+- 87 [Checking and charging at the door](87-charging-at-the-door.md)
+- 88 [A hostile client, and what it found](88-a-hostile-client.md)
+- 110 [A second look at jobs that share a node, and at limited credentials](110-a-second-look-at-jobs-that-share-a-node.md)
+- 131 [The hostile hour: memory, and a rename that takes ten turns](131-the-hostile-hour.md)
+- 186 [Where an access list lives](186-where-an-access-list-lives.md)
+- 275 [Quotas](275-quotas.md)
+- 280 [280: Scanning the tables for `du`, `find` and `check`](280-scanning-the-tables.md)
+- 281 [281: Removing what a scan has found](281-removing-what-a-scan-has-found.md)
+- 282 [282: Whose the load is, and limits on it](282-whose-load-and-limits.md)
+
+## Operating and moving in
+- 28 [What an operator sees](28-what-an-operator-sees.md)
+- 29 [Importing while the rank serves](29-importing-while-serving.md)
+- 57 [Two things that had never been seen properly](57-the-guide-and-the-big-directory.md)
+- 91 [Checking a cluster that is in use](91-checking-a-busy-cluster.md)
+- 94 [`healthy` must be earned](94-healthy-must-be-earned.md)
+- 113 [Four more crates, and a first build in a third of the time](113-crates-and-the-first-build.md)
+- 189 [A tree moved in and out by everyday tools](189-a-tree-moved-in-and-out.md)
+- 190 [Importing whole files](190-importing-whole-files.md)
+- 225 [A second review of the import](225-a-second-review-of-the-import.md)
+
+## The servers' speed, and measuring
+- 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
+- 20 [Measuring a stall so that it cannot flatter](20-measuring-a-stall.md)
+- 21 [A load generator that checks every answer and still costs little](21-the-load-generator.md)
+- 38 [Who runs the rank: any thread, or one](38-an-engine-for-a-busy-rank.md)
+- 41 [The baseline](41-baseline.md)
+- 58 [Connections are packed onto threads by their load](58-packing-connections-by-load.md)
+- 100 [The baseline of the second round](100-the-baseline-of-the-second-round.md)
+- 106 [Against a local disk](106-against-a-local-disk.md)
+- 134 [One rank's rates, overload, and a hot file](134-rates-overload-and-a-hot-file.md)
+- 155 [What the mends cost](155-what-the-mends-cost.md)
+- 199 [What the stop, the lease on pages and access lists cost together](199-what-these-mends-cost.md)
+- 226 [Reads on many cores](226-readers.md)
+- 227 [A leaner path for a request](227-a-leaner-path.md)
+- 240 [Upkeep for a crowd](240-upkeep-for-a-crowd.md)
+- 260 [Readers for every credential, new directories and environments](260-readers-for-everybody.md)
+- 261 [The roofline of a request, and prefetching](261-the-roofline-of-a-request.md)
+- 262 [No early reply before a sync](262-no-early-reply-before-a-sync.md)
+
+## Checking
+- 09 [Two small models, checked exhaustively](09-models.md)
+- 14 [The simulator, and how it knows that a run was right](14-the-simulator.md)
+- 15 [What the simulator found](15-what-the-simulator-found.md)
+- 24 [Checking a history without knowing the server](24-checking-from-outside.md)
+- 25 [What `rankfs chaos` found](25-what-chaos-found.md)
+- 26 [What the planted breaches said about the faults](26-planted-breaches.md)
+- 36 [A review of the fault tests that were changed](36-tests-that-were-changed.md)
+- 40 [The second check from outside](40-the-second-check.md)
+- 61 [The last check from outside](61-the-last-check.md)
+- 68 [The check of the final code](68-the-check-of-the-final-code.md)
+- 80 [Checking file contents from outside](80-checking-contents-from-outside.md)
+- 81 [File contents in the simulator](81-contents-in-the-simulator.md)
+- 82 [How the defects in contents got past every check](82-how-the-defects-in-contents-were-missed.md)
+- 105 [Reviewing contents: the defects were between the kernel and the machine](105-reviewing-contents.md)
+- 112 [Checking the fixes for contents, bounds and shared nodes](112-checking-steps-1-to-3.md)
+- 135 [An outside check of sealed trees](135-an-outside-check-of-sealed-trees.md)
+- 136 [Chaos seals trees](136-chaos-seals-trees.md)
+- 141 [An outside check of early replies](141-an-outside-check-of-early-replies.md)
+- 149 [An outside check of small files and packs](149-an-outside-check-of-small-files.md)
+- 150 [An outside check of the caching rules](150-an-outside-check-of-the-caching-rules.md)
+- 151 [An outside check of followers](151-an-outside-check-of-followers.md)
+- 152 [Seeds and chaos with everything on, and two compactions that undid each other](152-seeds-with-everything-on.md)
+- 154 [An outside check after the first mends](154-an-outside-check-after-the-first-mends.md)
+- 156 [An outside check after the second mends](156-an-outside-check-after-the-second-mends.md)
+- 157 [An outside check after the third mends](157-an-outside-check-after-the-third-mends.md)
+- 158 [An outside check after the last mends](158-an-outside-check-after-the-last-mends.md)
+- 159 [An outside check after the stop and the lease](159-an-outside-check-after-the-stop-and-the-lease.md)
+- 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
+- 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -534,6 +572,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C441 | [Each step of a path takes up to three trips](220-lending-directories-to-the-kernel.md) | partly mended |
 | C500 | [A walk that begins with no request sees old directories for good](bug-C500-a-walk-begins-with-no-request.md) | **partly mended** |
 | C502 | [A walk waits for the recall of thousands of names](bug-C502-a-walk-waits-for-many-recalls.md) | mended |
+| C540 | [A file that gets its first name in an overlay cannot be read](bug-C540-a-file-named-in-an-overlay-cannot-be-read.md) | mended |
+| C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |
+| C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -796,3 +837,5 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I301 | [Other tests' programs commit a part of a test's write](bug-I301-a-test-forbids-a-part-that-fits.md) | mended |
 | I480 | [A test races its own pause](bug-I480-a-test-races-its-own-pause.md) | mended |
 | I540 | [A step that a rank refused to carry counted as carried](bug-I540-a-refused-step-counts-as-carried.md) | mended |
+| I580 | [A test tears a segment that has ended](bug-I580-a-test-tears-a-segment-that-has-ended.md) | mended |
+| I581 | [A test expects a shadow that goes by itself](bug-I581-a-test-expects-a-shadow-that-goes.md) | mended |
