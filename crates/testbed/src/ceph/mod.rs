@@ -87,6 +87,12 @@ impl LocalCeph {
         daemon::check_installed()?;
         conf::create(self, options)?;
         self.start_monitors()?;
+        if self.monitor_pid(1).is_some() {
+            // Two elections outlast one attempt to connect.
+            self.wait_until("Ceph's monitors to elect a leader", || {
+                Ok(self.has_full_quorum().unwrap_or(false))
+            })?;
+        }
         let admin = self.admin()?;
         // The manager measures pools, and so enforces quotas. It runs without its modules on purpose.
         admin.run(json!({"prefix": "health mute", "code": "MGR_MODULE_ERROR", "sticky": true}))?;
