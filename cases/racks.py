@@ -12,7 +12,7 @@ import time
 
 from cluster import pinned, says, seconds_until, within
 from outages import ask
-from rig import by_hand, case, expected_to_fail, on, sync
+from rig import by_hand, case, expected_to_fail, on, starves_the_machine, sync
 
 
 def shape(*words):
@@ -266,7 +266,7 @@ def overload_moves_no_rank_and_evicts_nobody(cluster, a, b, launcher=()):
 
 @case("G533")
 @expected_to_fail
-@by_hand
+@starves_the_machine
 @shape("--ranks", 3, "--standbys", 3, "--racks", 3, "--store", "rados")
 def overload_on_ceph_marks_no_osd_down_and_calls_no_election(cluster, a, b):
     """The same, with Ceph's three monitors and its OSDs among the daemons."""

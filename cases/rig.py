@@ -27,6 +27,12 @@ def by_hand(function):
     return function
 
 
+def starves_the_machine(function):
+    """It would spoil the cases beside it, so it is in none of the groups `steady`, `mended` and `open`."""
+    function.starves_the_machine = True
+    return function
+
+
 def on(prepare):
     """prepare(cluster) runs before `up`, and returns more words for it."""
     def mark(function):

@@ -13,4 +13,4 @@ Three moves came in the first two minutes, and three once the doubt of the old h
 
 **To try.** Compare a holder with other holders, or do not count unexplained gaps while most servers stall.
 
-**Test.** The case `overload_on_ceph_marks_no_osd_down_and_calls_no_election`, which is expected to fail for the moves. Read its verdict for elections and OSDs.
+**Test.** The case `overload_on_ceph_marks_no_osd_down_and_calls_no_election`, which is expected to fail for the moves. It fills every core for ten minutes, so CI does not run it. Read its verdict for elections and OSDs.
