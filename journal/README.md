@@ -254,6 +254,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 159 [An outside check after the stop and the lease](159-an-outside-check-after-the-stop-and-the-lease.md)
 - 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
 - 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
+- 292 [An outside check after loans and readers](292-an-outside-check-after-loans-and-readers.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -756,6 +757,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G540 | [A server whose clients have taken all its descriptors aborts](bug-G540-a-server-out-of-descriptors-aborts.md) | mended |
 | G532 | [An OSD that falls silent just after its start costs 27 s](bug-G532-an-osd-that-fails-just-after-its-start-costs-27-s.md) | mended |
 | G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **open** |
+| G580 | [`up` gives up during Ceph's first election](bug-G580-up-gives-up-during-cephs-first-election.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -808,6 +810,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H360 | [A second import opens a user's directory to another](bug-H360-a-second-import-gives-a-directory-away.md) | mended |
 | H420 | [A user's write by io_uring keeps a set-uid bit, if root opened the file](bug-H420-io-uring-keeps-set-uid.md) | mended |
 | H501 | [A capability leads through a closed directory whose names are lent](bug-H501-a-capability-passes-lent-names.md) | mended |
+| H580 | [A linked file tells a confined mount of another tree's quota](bug-H580-a-linked-file-names-another-trees-quota.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
