@@ -602,6 +602,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | mended |
 | D21 | [A removed tree is never freed, if an open file was renamed into it](bug-D21-removed-tree-stays-for-a-renamed-file.md) | mended |
 | D450 | [One job's small files at a stalled rank hold up every change of its node](bug-D450-one-job-fills-the-deposits.md) | **open** |
+| D580 | [A drain does not end in time](bug-D580-a-drain-does-not-end-in-time.md) | open |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |

@@ -230,3 +230,10 @@ fn a_write_is_not_refused_for_a_fault_that_a_truncation_is_ending() {
 fn sixty_seeds_with_busy_readers_pass() {
     all_pass(0..60, Jobs::Readers);
 }
+
+/// D580, which is open.
+#[test]
+#[should_panic(expected = "every drain ends")]
+fn a_drain_outlasts_its_two_minutes() {
+    all_pass(12_068_199..12_068_200, Jobs::Mixed);
+}
