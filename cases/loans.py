@@ -194,7 +194,7 @@ def only_one_node_renames_a_lent_directory(cluster, a, b):
 @case("C441")
 def readers_see_every_change_through_random_stops(cluster, a, b):
     """Each version replaces a directory on the path, and is published once that has returned."""
-    published, old, looks = (multiprocessing.Value("i", 0) for _ in range(3))
+    published, old, looks = (multiprocessing.RawValue("i", 0) for _ in range(3))
 
     def read(path):
         os.chdir(a / "one")
