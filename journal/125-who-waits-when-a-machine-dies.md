@@ -1,6 +1,6 @@
 # 125. Who waits when a machine dies
 
-`rankfs bench deaths` runs `kestrel`'s load with a tenth of the clients in shared directories, and stops whatever `--dying` names. [The table](../docs/benchmarks.md#whichever-machine-dies) has the results.
+`rankfs bench deaths` runs `kestrel`'s load with a tenth of the clients in shared directories, and stops whatever `--dying` names. [The table](330-benchmark-runs-up-to-5a48fb40.md#whichever-machine-dies) has the results.
 They are from one machine of 8 cores that ran nothing else, with a twentieth of Kestrel's clients. The row of the nodes is at `a239e30`, and the others have one witness and the change of `75be75c`. This entry is about what lies behind them.
 
 ## Nodes and a holder at once

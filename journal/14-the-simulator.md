@@ -65,7 +65,7 @@ something had 2, 0 and 6. Each failure was traced and fixed (journal/15). A seed
 a fix was never judged by its seed passing later.
 
 The same seeds had 3 failures at 5a28a77 (journal/15), and none at 7acfc2d, where all 82 rare branches were reached.
-There are now 90, and [docs/chaos.md](../docs/chaos.md) has the later runs, with their failures.
+There are now 90, and [`chaos-runs-before-the-mends.md`](chaos-runs-before-the-mends.md) has the later runs, with their failures.
 
 ## Jobs that share a directory
 A prefix grant takes a few names of one client in a row, which the usual workload seldom makes. `--jobs sharing` draws the same

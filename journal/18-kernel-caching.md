@@ -48,4 +48,4 @@ Look-ups are half of a real job's trips, so we tried again, on paper, to cache d
 us. The mount could then check the directories above against its own cache, and answer `ESTALE` to make the kernel walk again. But
 `fstat` of an open directory looks just like the end of a path and is not retried, and `O_PATH` or a `..` leaves no request that shows the stale step.
 The hole gets smaller and stays. [Entry 47](47-a-wake-up-costs-more-than-a-request.md) makes the trips cheaper instead, and the present figures are in
-[the benchmarks](../docs/benchmarks.md#through-mounts).
+[the benchmarks](330-benchmark-runs-up-to-5a48fb40.md#through-mounts).

@@ -20,7 +20,7 @@ If neither they nor the journal have changed, the caches are outwaited from when
 A holder of an earlier build renews without a trace, so the two must not run together.
 
 ## Measured
-`rankfs bench machines --store rados --silence holder-and-nodes`, as in [the benchmarks](../docs/benchmarks.md#whichever-machine-dies). The two builds took turns, and differ by this change alone.
+`rankfs bench machines --store rados --silence holder-and-nodes`, as in [the benchmarks](330-benchmark-runs-up-to-5a48fb40.md#whichever-machine-dies). The two builds took turns, and differ by this change alone.
 
 | | Faults in each run | Median, s | Worst, s |
 |---|---|---|---|

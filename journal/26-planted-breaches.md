@@ -14,4 +14,4 @@ noticed 13. The checks were not at fault in the other three: the breach had not 
   breach could do nothing. "One monitor's word is enough" did nothing either, in 49 partitions: a
   monitor that is cut off from the servers was always cut off from its peers too. Now a holder is simply deposed.
 
-[docs/chaos.md](../docs/chaos.md) has the table.
+[Journal 331](331-chaos-and-fuzzing-runs-up-to-5a48fb40.md) has the table.

@@ -1,4 +1,4 @@
-# 280: Scanning the tables for `du`, `find` and `check`
+# 280. Scanning the tables for `du`, `find` and `check`
 
 ## The problem
 `du -s` through a mount took 29 minutes for 5 million files. `check` read as many in 32 s, but through the ranks' own threads and caches, and with 100 bytes of

@@ -1,4 +1,4 @@
-# 281: Removing what a scan has found
+# 281. Removing what a scan has found
 
 ## The problem
 `find -mtime +30 -delete` through a mount removed 330 to 780 files a second. A scan is far quicker, but is minutes or hours old when its last file's turn comes. The goal was 20,000 files a second at each rank,

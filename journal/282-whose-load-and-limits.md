@@ -1,4 +1,4 @@
-# 282: Whose the load is, and limits on it
+# 282. Whose the load is, and limits on it
 
 ## The problem
 Nothing gave a uid, a job or even a client's rate. The only lever was eviction, which killed an innocent job on the offender's node while the offender went on.

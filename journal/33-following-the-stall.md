@@ -1,6 +1,6 @@
 # Following the stall in the hard scenarios
 
-The figures are in [docs/benchmarks.md](../docs/benchmarks.md#takeover). The first runs, at `ee5bf91` and a load of 57 to 212 on 32 cores,
+The figures are in [journal 330](330-benchmark-runs-up-to-5a48fb40.md#takeover). The first runs, at `ee5bf91` and a load of 57 to 212 on 32 cores,
 missed three goals: `storm` took 12.8 s, `dead-clients` 11.7 s and `long-journal` 64.6 s. `failover` took 0.37, 0.71 and 0.35 s, beside
 8 to 14 s for a tuned CephFS and 20 to 30 s for its default. In one further tuned run, CephFS's successor aborted with "newly corrupt dentry".
 Much of that was the machine: on a quiet one, `baseline` replays the long journal in 9 to 15 s.

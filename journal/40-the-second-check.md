@@ -1,7 +1,7 @@
 # The second check from outside
 
 After the last fixes, someone who had written neither the system nor `rankfs chaos` listed the promises again, reviewed
-the checker's changes and repeated the campaign. [docs/chaos.md](../docs/chaos.md) has the runs.
+the checker's changes and repeated the campaign. [`chaos-runs-before-the-mends.md`](chaos-runs-before-the-mends.md) has the runs.
 
 ## The silent death of seed 312 was the system's
 Its inner process died after the audit, without a word. The first answer (5513515) was a guess, and let that one process

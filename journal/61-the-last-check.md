@@ -34,7 +34,7 @@ files did follow their directories ([43](43-moving-out-of-an-overload.md)). One 
 participant's successor. For those two, only the simulator is known to be a check.
 
 ## What it found
-`rankfs chaos` found nothing, in over 100 runs; [docs/chaos.md](../docs/chaos.md) has them. The other two checks found one bug each.
+`rankfs chaos` found nothing, in over 100 runs; [`chaos-runs-before-the-mends.md`](chaos-runs-before-the-mends.md) has them. The other two checks found one bug each.
 
 **An import to a rank that had just retired damaged its heir** (simulator seed 9,075,003, the only failure in 250,000 new ones before the fix). A client
 sends a retired rank's queries to the heir. The heir reserved a layer's name, the importer stored the layer under the rank that it had asked for, and the heir put

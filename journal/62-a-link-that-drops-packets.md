@@ -73,7 +73,7 @@ The same two builds alternately, on RADOS and 12 cores of a machine with a load 
 
 The new build was the slower in 9 of those 13 pairs, so a cost of a few percent is not ruled out. A client also sends about twice as many packets to a dead holder, for 8 s.
 
-On a quiet machine, [`d78ad39` and `3b55c22` in turn](../docs/benchmarks.md#through-the-libraries), with other changes between them too, ran `pipeline` at 56,700 to 61,300 and 55,900 to 62,300 operations a second:
+On a quiet machine, [`d78ad39` and `3b55c22` in turn](330-benchmark-runs-up-to-5a48fb40.md#through-the-libraries), with other changes between them too, ran `pipeline` at 56,700 to 61,300 and 55,900 to 62,300 operations a second:
 3% less by the medians, and within the noise. `storm` took 2.0 to 2.3 s at `0c953bb`, and 1.6 to 1.7 at `bcabeaf`; those did not run in turn, and the cause is not known.
 
 **What is left.** This shortens the tail and does not remove it: 10 s is far from the aim of 3. The cure is a link with room, or a queue that holds a few packets for each

@@ -39,7 +39,7 @@ show only that the cost is lost in the noise. `silent` did not meet the wait abo
 | `pipeline`, operations a second | 161,058, 112,835, 130,796 | 128,174, 136,511, 153,710 |
 | `silent`, the worst wait on other ranks in six takeovers, s | 0.066, 0.047 | 0.085, 0.072 |
 
-Release builds on RADOS and a quiet machine agree. [`d78ad39` and `3b55c22` in turn](../docs/benchmarks.md#through-the-libraries), with other changes between them too, made 1,105 to 1,159 and 1,050 to 1,343
+Release builds on RADOS and a quiet machine agree. [`d78ad39` and `3b55c22` in turn](330-benchmark-runs-up-to-5a48fb40.md#through-the-libraries), with other changes between them too, made 1,105 to 1,159 and 1,050 to 1,343
 cross-rank links a second, and 962 to 1,071 and 1,014 to 1,150 unlinks.
 
 **The judge** now ends a change's excuse at the first reply that showed one of its names, if that comes before its own. The old rank fails

@@ -23,7 +23,7 @@ The reply races the commit to the participant, so the count is wrong only just a
 file, reads its count at once, removes the link and reads it again. With 20 s of partitions it caught the breach in **10 of 10** runs (6620-6629), each time in
 all 12 cells of shared files. In a run with no fault, the first came after 0.3 s.
 
-Without a breach, those 20 seeds kept every promise. The other breaches that were tried again are [still caught](../docs/chaos.md).
+Without a breach, those 20 seeds kept every promise. The other breaches that were tried again are [still caught](331-chaos-and-fuzzing-runs-up-to-5a48fb40.md).
 
 ## A zombie's commit
 The test of `NoFence` [missed once](68-the-check-of-the-final-code.md#a-planted-breach-got-the-wrong-verdict). I ran it 30 times and kept the logs. It missed twice more, and the fault was in the breach.

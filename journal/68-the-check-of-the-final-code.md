@@ -30,7 +30,7 @@ That check was then cut short. Its fuzzers, its simulator run and its last plant
 
 ## The whole check again, at `3b55c22`
 `434f870` changed the system for both failures ([67](67-the-size-that-the-kernel-keeps.md), [08](08-telling-dead-from-slow.md)), and no check. Then 20 new seeds, the runs on separate machines, the planted
-breaches and the fuzzers all passed: [docs/chaos.md](../docs/chaos.md) has the figures. Directories were now also pinned back and forth on the separate machines. The documents had gained no promise but one of speed.
+breaches and the fuzzers all passed: [`chaos-runs-before-the-mends.md`](chaos-runs-before-the-mends.md) has the figures. Directories were now also pinned back and forth on the separate machines. The documents had gained no promise but one of speed.
 
 **These runs say little about the two fixes.** Each failure had come once in 39 runs, so 27 clean ones with every fault would be an even bet without any fix. The evidence for
 the first is the run with delays in 67, which is not in the suite: its test covers only the bookkeeping. The second has a test that stages the stall.

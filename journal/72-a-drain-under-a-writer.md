@@ -1,6 +1,6 @@
 # One more check, and a drain under a writer
 
-The whole check from outside ran again at `5f54c3b`, with new seeds. [docs/chaos.md](../docs/chaos.md) has the figures. The bugs of [68](68-the-check-of-the-final-code.md) and
+The whole check from outside ran again at `5f54c3b`, with new seeds. [`chaos-runs-before-the-mends.md`](chaos-runs-before-the-mends.md) has the figures. The bugs of [68](68-the-check-of-the-final-code.md) and
 [71](71-the-link-count-that-the-kernel-keeps.md) did not come back, and the simulator's 140,000 seeds passed. One chaos run failed, and so did one test of a planted breach. Neither was run again.
 
 ## A drain loses writes
@@ -72,5 +72,5 @@ I found no test of the errors of a revoked mount, or of the bound on remembered 
 A monitor now times no server's deafness until it has given its first orders. Someone who wrote none of the system read that change, and found nothing wrong: a monitor without a map can depose nobody,
 and a server that really is deaf is still found so 500 ms after those orders. Seed 85,118,659 is now in the suite. It is the fix's only test, and a seed stops meeting its bug when other changes shift its schedule.
 
-The [whole check](../docs/chaos.md) was then repeated with new seeds, and nothing failed: 44 runs on real processes, through 39 drains; 140,000 simulator seeds; the planted breaches; and the fuzzers.
+The [whole check](chaos-runs-before-the-mends.md) was then repeated with new seeds, and nothing failed: 44 runs on real processes, through 39 drains; 140,000 simulator seeds; the planted breaches; and the fuzzers.
 The bug had shown in one seed of 140,000, so a clean run says mainly that the fix broke nothing. A stray `du` walked the mounts of the local store's eight runs; they passed, and so did eight more that were left alone.

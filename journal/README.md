@@ -190,9 +190,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 131 [The hostile hour: memory, and a rename that takes ten turns](131-the-hostile-hour.md)
 - 186 [Where an access list lives](186-where-an-access-list-lives.md)
 - 275 [Quotas](275-quotas.md)
-- 280 [280: Scanning the tables for `du`, `find` and `check`](280-scanning-the-tables.md)
-- 281 [281: Removing what a scan has found](281-removing-what-a-scan-has-found.md)
-- 282 [282: Whose the load is, and limits on it](282-whose-load-and-limits.md)
+- 280 [Scanning the tables for `du`, `find` and `check`](280-scanning-the-tables.md)
+- 281 [Removing what a scan has found](281-removing-what-a-scan-has-found.md)
+- 282 [Whose the load is, and limits on it](282-whose-load-and-limits.md)
 
 ## Operating and moving in
 - 28 [What an operator sees](28-what-an-operator-sees.md)
@@ -223,6 +223,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 260 [Readers for every credential, new directories and environments](260-readers-for-everybody.md)
 - 261 [The roofline of a request, and prefetching](261-the-roofline-of-a-request.md)
 - 262 [No early reply before a sync](262-no-early-reply-before-a-sync.md)
+- 330 [Benchmark runs up to `5a48fb40`](330-benchmark-runs-up-to-5a48fb40.md)
 
 ## Checking
 - 09 [Two small models, checked exhaustively](09-models.md)
@@ -255,6 +256,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
 - 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
 - 292 [An outside check after loans and readers](292-an-outside-check-after-loans-and-readers.md)
+- 331 [Runs of chaos and the fuzzers up to `5a48fb40`](331-chaos-and-fuzzing-runs-up-to-5a48fb40.md)
+- [Runs of chaos before the mends](chaos-runs-before-the-mends.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
