@@ -22,7 +22,7 @@ def mount_by_descriptor(path):
 
 
 def climb_by_two_mounts(path):
-    """The mount cannot know of this start, so only the loans' terms and their early recall protect it."""
+    """The mount cannot know that a walk may begin here."""
     (path / "inner/deeper").mkdir()
     point = os.open(path / "inner/deeper", os.O_RDONLY)
     for _ in range(2):
@@ -84,6 +84,38 @@ def a_walk_that_begins_unseen_shows_nothing_old(cluster, a, b):
     return not wrong, f"old answers by {wrong}"
 
 
+@case("C500")
+def the_kernel_answers_nothing_for_a_stopped_mount(cluster, a, b):
+    """Whatever it answers by itself rests on its own clock, which lags after the machine has been paused."""
+    calls = {"stat": os.stat, "chdir": os.chdir, "step": lambda here: os.close(os.open(f"{here}/old", os.O_PATH))}
+    answered = []
+    for way in (mount_by_descriptor, climb_by_two_mounts, reopen_a_listing):
+        path = f"{way.__name__}/{DEEP}"
+        (b / path / "old").mkdir(parents=True)
+        (b / path / "inner").mkdir()
+        here = way(a / path)
+        for name, call in calls.items():
+            lend(a, f"{path}/old")
+            with stopped(cluster, a):
+                os.waitid(os.P_PID, cluster.mounts[a].pid, os.WSTOPPED)
+                (caller := start(call, here)).join(0.2)
+                answered += [f"{name} by {way.__name__}"] * (not caller.is_alive())
+            caller.join()
+            assert caller.exitcode == 0
+    return not answered, f"it answered {answered}"
+
+
+@case("C500")
+def a_lent_directory_can_be_renamed_from_a_start_that_the_mount_has_missed(cluster, a, b):
+    for name in ("old", "inner"):
+        (b / DEEP / name).mkdir(parents=True)
+    here = climb_by_two_mounts(a / DEEP)
+    lend(a, f"{DEEP}/old")
+    has_failed = fails(os.rename, f"{here}/old", f"{here}/new")
+    names = [name for name in ("old", "new") if os.path.exists(f"{here}/{name}")]
+    return not has_failed and names == ["new"], f"it failed: {has_failed}; its names are {names}"
+
+
 @case("H501")
 def a_capability_leads_through_no_closed_directory(cluster, a, b):
     (b / DEEP).mkdir(parents=True)
@@ -105,7 +137,7 @@ def a_walk_waits_for_the_recall_of_few_names(cluster, a, b):
     for name in names:
         (b / name).mkdir(parents=True)
     for name in names:
-        lend(a, name, most=3)
+        lend(a, name)
     for name in names:
         (b / name).chmod(0o711)
     before = trips(a)

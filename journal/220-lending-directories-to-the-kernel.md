@@ -1,6 +1,6 @@
 # 220. Lending directories to the kernel
 
-**Now.** Both options below are gone, loans have [a second defence](250-a-second-defence-for-loans.md), and [starts end](251-starts-that-end.md).
+**Now.** [Only names are lent](334-lending-only-names.md), and both options below are gone.
 
 **Problem (C441).** Each step of a path cost a check, a request for the access list and a look-up. Run as at a site, by a user who does not own the software and five levels down, `examples/variant-calling` made 24.5 million trips.
 

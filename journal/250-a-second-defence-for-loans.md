@@ -1,5 +1,7 @@
 # 250. A second defence for loans
 
+**Now.** This is deleted, since [only names are lent](334-lending-only-names.md).
+
 **Problem.** [Loans](220-lending-directories-to-the-kernel.md) rested wholly on the mount's knowing every directory at which a walk can begin. [C500](bug-C500-a-walk-begins-with-no-request.md) showed that it cannot, and that one missed start is stale for good.
 
 | Option | Outcome |

@@ -1,5 +1,7 @@
 # 251. Starts that end
 
+**Now.** This is deleted, since [only names are lent](334-lending-only-names.md).
+
 **Problem.** A directory at which a walk might begin was [never lent](220-lending-directories-to-the-kernel.md) again. The first timing of the pipeline with loans gave 208 s, against 54 on the disk and 110 on MooseFS.
 A trace of the kernel's requests showed why: a job made 87,000 trips on the mount through which the software had been installed, and 31,000 on another. `mkdir -p` enters each directory on its path, so after one such command only names were lent. Python's listings cost 18,000 more.
 

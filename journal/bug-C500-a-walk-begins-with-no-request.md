@@ -1,6 +1,6 @@
 # C500. A walk that begins with no request sees old directories for good
 
-State: partly mended
+State: mended
 
 **How it showed.** A program opened a directory, mounted something on `/proc/self/fd/N`, and left that mount by `..`. Through the result it went on seeing a name and a mode that another node had changed, with the mount running. Two calls with `O_PATH` that looked alike did the same.
 
@@ -8,12 +8,11 @@ State: partly mended
 
 **Cause.** Loans were reviewed only at a request, on the ground that the mount sees every start come about. Neither a mount on a descriptor nor the `..` out of it makes a request. And the second of two like calls was taken for the rest of the first one's walk.
 
-**Mend.** The parent of an opened directory is a start too, unless the opening is an `opendir`'s. A check of a start counts as a new walk, unless the path is absolute and leads through no descriptor.
-For all starts that are still unseen there is [a second defence](250-a-second-defence-for-loans.md).
+**A first mend** marked more directories as starts, and added [a second defence](250-a-second-defence-for-loans.md) for those that were still unseen. That rested on the kernel's tick, which can lag for some milliseconds after a whole virtual machine has been paused.
+No rule can do better while any directory above a start is lent: the two steps can be repeated up to the top, while the mount is stopped.
 
-**What is left, and why.** That defence rests on the kernel's tick, which can lag for some milliseconds after a whole virtual machine has been paused. No rule can do better while any directory above a start is lent: the two steps can be repeated up to the top, while the mount is stopped.
-To lend no such directory would bring back about two thirds of the trips.
+**Mend.** [No attributes are lent.](334-lending-only-names.md) So every walk begins with a request, wherever it begins.
 
-**Test.** `a_walk_that_begins_unseen_shows_nothing_old`, which fails without the mend. In the simulator, the breach `OpenGates` is caught.
+**Tests.** `a_walk_that_begins_unseen_shows_nothing_old` failed before the first mend. `the_kernel_answers_nothing_for_a_stopped_mount` failed after it, by all three of its calls.
 
-**Cost.** Two trips for each busy directory every 250 ms, and two at each step through the parent of a directory that was opened by `open`.
+**Cost.** One trip at each step of a path, or two for a caller who does not own the directory.

@@ -113,14 +113,10 @@ impl Answer<Attr> for ReplyAttr {
     }
 }
 
-/// With the time for which they are lent.
-impl Answer<(Option<Attr>, Option<Duration>)> for ReplyAttr {
-    fn answer(self, _: &Shared, (attr, term): (Option<Attr>, Option<Duration>)) {
+impl Answer<Option<Attr>> for ReplyAttr {
+    fn answer(self, mount: &Shared, attr: Option<Attr>) {
         match attr {
-            Some(Attr { handle, core, counts }) => self.attr(
-                &term.unwrap_or(NO_CACHING),
-                &convert::file_attr(convert::shown(handle.ino), &core, &counts),
-            ),
+            Some(attr) => self.answer(mount, attr),
             None => self.error(fuser::Errno::ESTALE),
         }
     }

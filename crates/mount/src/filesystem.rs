@@ -134,13 +134,13 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn forget(&self, req: &Request, id: INodeNo, lookups: u64) {
-        self.0.past.forget(id, lookups, &self.0.kernel);
+        self.0.past.forget(id, lookups);
         self.0.kernel.forget(id, lookups);
         self.0.pause(req.pid());
     }
 
     fn batch_forget(&self, req: &Request, nodes: &[Forget]) {
-        nodes.iter().for_each(|node| self.0.past.forget(node.ino(), node.nlookup(), &self.0.kernel));
+        nodes.iter().for_each(|node| self.0.past.forget(node.ino(), node.nlookup()));
         nodes.iter().for_each(|node| self.0.kernel.forget(node.ino(), node.nlookup()));
         self.0.pause(req.pid());
     }
@@ -211,11 +211,11 @@ impl fuser::Filesystem for Filesystem {
         if is_past(id) { return self.0.serve(req, reply, |call| call.past_attributes(id)) }
         let is_within_a_walk = self.0.kernel.has_just_found(req.pid(), id);
         self.0.kernel.note_no_rename(req.pid());
-        let repeat = |call: &Call| call.repeat_attributes(id, file, is_within_a_walk);
+        let repeat = |call: &Call| call.repeat_attributes(id, file, is_within_a_walk).map(Some);
         let Some(reply) = self.0.serve_at_once(req, reply, repeat) else { return };
         match self.0.kernel.fixed(id) {
             Some(node) => self.0.serve(req, reply, |call| call.getattr_sealed(node, file.is_some())),
-            None => self.0.serve(req, reply, |call| call.getattr_or_lend(id, file, is_within_a_walk)),
+            None => self.0.serve(req, reply, |call| call.answer_getattr(id, file, is_within_a_walk)),
         }
     }
 

@@ -6,7 +6,7 @@
 //! A request does not say all about its caller, so [`groups`], [`jobs`] and [`kills`] look at its [`process`].
 //!
 //! The kernel keeps things of its own that other clients can make wrong. Every workaround for that is in [`kernel`].
-//! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything. Elsewhere it gets busy directories as [`loans`].
+//! In [`sealed`] trees nothing can go wrong in that way, and it may keep everything. Elsewhere it gets busy directories' names as [`loans`].
 //!
 //! Snapshots show under `.snap`, as the [`past`].
 //!

@@ -11,7 +11,7 @@ use std::{
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::Mutex, time::timeout};
 
-use crate::{process, readers::spawn_blocking, table::unescape};
+use crate::{readers::spawn_blocking, table::unescape};
 
 /// A search looks at every process, so its result is kept for this many times as long as it took.
 const KEPT_FOR_SEARCHES: u32 = 20;
@@ -50,40 +50,12 @@ pub fn bound_names(device: &str) -> FxHashSet<Vec<u8>> {
     tables().flat_map(|table| names_in(&table, device)).collect()
 }
 
-/// The paths of whatever is bound from that file system, and of the directories to which `..` leads from a mount inside it.
-/// None if a namespace that has no process is being kept, whose table cannot be read. It may take long.
-pub fn starts(device: &str) -> Option<FxHashSet<PathBuf>> {
-    let (namespaces, tables): (FxHashSet<_>, Vec<_>) = tables_of(process::all_threads()).unzip();
-    if process::kept_mount_namespaces().any(|kept| !namespaces.contains(&kept)) {
-        return None;
-    }
-    let mut starts = FxHashSet::default();
-    for table in &tables {
-        for [_, _, its, root, _] in mounts_in(table) {
-            if root.starts_with(b"mnt:[") && !namespaces.contains(&unescape(root)) {
-                return None;
-            } else if its == device.as_bytes() {
-                let root = unescape(root.strip_suffix(b"//deleted").unwrap_or(root));
-                starts.insert(root.strip_prefix("/").ok()?.to_owned());
-            }
-        }
-        starts.extend(points_in(table, device).iter().filter_map(|point| Some(point.parent()?.to_owned())));
-    }
-    Some(starts)
-}
-
+/// One for each namespace.
 fn tables() -> impl Iterator<Item = Vec<u8>> {
-    let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
-    tables_of(processes.map(|process| process.path())).map(|(_, table)| table)
-}
-
-/// One for each namespace, with its name.
-fn tables_of(processes: impl Iterator<Item = PathBuf>) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
     let mut namespaces = FxHashSet::default();
-    processes.filter_map(move |process| {
-        let namespace =
-            fs::read_link(process.join("ns/mnt")).ok().filter(|it| namespaces.insert(it.clone()))?;
-        Some((namespace, fs::read(process.join("mountinfo")).unwrap_or_default()))
+    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |process| {
+        let is_new = namespaces.insert(fs::read_link(process.path().join("ns/mnt")).ok()?);
+        is_new.then(|| fs::read(process.path().join("mountinfo")).unwrap_or_default())
     })
 }
 

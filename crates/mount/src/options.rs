@@ -33,7 +33,7 @@ pub struct Options {
     pub sealed: bool,
     /// Serves a busy program on its own core, if the mount has the privilege that this takes.
     pub follow_callers: bool,
-    /// Lets the kernel keep busy directories, if it checks permissions and the mount can see its callers' system calls.
+    /// Lets the kernel keep busy directories' names, if it checks permissions and the mount can see its callers' system calls.
     lend: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,

@@ -25,9 +25,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 use tokio::{sync::Semaphore, time::sleep};
 
 pub use self::{
-    directories::{
-        all_threads, held_directories, kept_mount_namespaces, may_hold_a_path, working_directories,
-    },
+    directories::working_directories,
     family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, threads, uses_of},
     paths::{is_making, may_be_renaming_to, names_a_directory, unmounts},
     purposes::{Purpose, Purposes, has_left},

@@ -105,8 +105,6 @@ pub enum Breach {
     EndlessLoans,
     /// It outlasts a revoke.
     UnrecalledLoans,
-    /// It does so for a borrower that makes no call.
-    OpenGates,
     /// A change of a file does not wait for other nodes to drop its pages.
     NoRecall,
     /// A truncation does not wait for other nodes to lock the file.

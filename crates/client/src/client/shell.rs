@@ -64,7 +64,6 @@ pub(super) struct Shell {
     /// Wakes those who wait for each lock.
     pub lock_calls: FxHashMap<(Ino, FileLock), Arc<Notify>>,
     page_news: Option<mpsc::UnboundedSender<PageNews>>,
-    pub shut_gate: Box<dyn Fn(Ino) + Send>,
 }
 
 impl Shell {
@@ -92,7 +91,6 @@ impl Shell {
             lock_news: None,
             lock_calls: FxHashMap::default(),
             page_news: None,
-            shut_gate: Box::new(drop),
         }
     }
 
@@ -230,9 +228,6 @@ impl Machine for Shell {
         }
         while let Some(news) = self.machine.next_page_news() {
             self.page_news.iter().for_each(|listener| _ = listener.send(news));
-        }
-        while let Some(dir) = self.machine.next_gate_to_shut() {
-            (self.shut_gate)(dir);
         }
         self.pacing.is_on.store(self.machine.knows_of_limits(), Relaxed);
         while let Some(thread) = self.machine.next_thread_to_name() {

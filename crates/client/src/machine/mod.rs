@@ -75,7 +75,7 @@ use std::{
 };
 
 pub use call::*;
-pub use loans::{Loan, LoanKey};
+pub use loans::Loan;
 pub use locks::{Inquiry, LockNews};
 pub use meter::Pause;
 use rankfs_proto::{
@@ -631,7 +631,6 @@ impl Machine for ClientMachine {
         self.finish_syncs();
         self.leave_if_stopped();
         self.go_on_closing();
-        self.end_unfounded_loans(now.instant);
         out.append(&mut self.env.out);
         self.env.wake
     }

@@ -16,7 +16,6 @@ use super::{
     pages,
     permissions::Permissions,
     programs::Programs,
-    starts::Start,
     truncations::Truncations,
 };
 
@@ -86,7 +85,6 @@ pub(super) struct Known {
     pub truncations: Truncations,
     pub programs: Programs,
     pub links: Links,
-    pub start: Start,
     pub permissions: Permissions,
     pub sealed: Option<Arc<SealedNode>>,
     /// The sealed tree that it is known to lie in.
@@ -99,6 +97,11 @@ pub(super) struct Known {
 pub type WriteTurn = tokio::sync::OwnedMutexGuard<()>;
 
 impl Kernel {
+    /// False if a workaround is counting on further look-ups of this name.
+    pub fn is_settled_at(&self, id: INodeNo, place: &(INodeNo, Name)) -> bool {
+        !self.is_in_doubt(id) && self.last_occupants.of(place, Some(Instant::now())).is_none()
+    }
+
     pub fn id(&self, ino: Ino) -> INodeNo {
         if ino == self.inodes.root { INodeNo::ROOT } else { INodeNo(ino.shown()) }
     }
@@ -147,16 +150,12 @@ impl Kernel {
                 if node == Node::Shared { self.id(handle.ino) } else { directories.spare_id() }
             }
         };
-        let has_moved = core.kind == Kind::Directory && self.inodes.with(id, |known| known.found_as.0 != dir);
         let counts = if node == Node::StandIn {
             Counts::default()
         } else {
             self.inodes.count(id, found_as, handle, core, counts)
         };
         drop(directories);
-        if has_moved {
-            self.note_new_parent(id, dir);
-        }
         self.offer_size(id, size, is_helpers_look_up);
         self.prune(id);
         (id, self.counts_to_keep(dir, id, counts))
@@ -185,9 +184,6 @@ impl Kernel {
             };
             if directories.position(id).is_some() {
                 self.last_occupants.note(old.clone(), id);
-                if old.0 != place.0 {
-                    self.note_new_parent(id, place.0);
-                }
             }
             self.inodes.with(id, |known| known.note_other_place(place.clone()));
             directories.rename(id, place.clone());
@@ -204,9 +200,6 @@ impl Kernel {
         if let Entry::Occupied(mut known) = shard.known.entry(id) {
             known.get_mut().lookups = known.get().lookups.saturating_sub(lookups);
             if known.get().lookups == 0 && id != INodeNo::ROOT {
-                if known.get().start.has_marks() {
-                    self.marked_starts.lock().remove(&id);
-                }
                 shard.weight -= known.remove().weight;
                 directories.forget(id);
             }
@@ -394,7 +387,6 @@ impl Inodes {
             truncations: Truncations::default(),
             programs: Programs::default(),
             links: Links::default(),
-            start: Start::default(),
             permissions: Permissions::new(&core),
             sealed: None,
             tree: None,

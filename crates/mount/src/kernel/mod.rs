@@ -35,7 +35,6 @@ mod programs;
 mod sealed;
 mod stale;
 mod stand_ins;
-mod starts;
 mod truncations;
 mod unlinked;
 mod unseen;
@@ -54,7 +53,6 @@ use std::{
 use fuser::{INodeNo, InitFlags, Notifier};
 use parking_lot::Mutex;
 use rankfs_proto::{Attr, Core, Counts, Handle, Name};
-use rustc_hash::FxHashSet;
 
 use self::{
     departures::{Departures, LastOccupants},
@@ -75,7 +73,6 @@ pub use self::{
     },
     programs::{PrivilegedProgram, Privileges},
     sealed::{Role, SealedNode, Tree},
-    starts::StartsInUse,
 };
 
 pub struct Kernel {
@@ -97,8 +94,6 @@ pub struct Kernel {
     /// The names of what is bound from this mount.
     binds: Arc<unlinked::Search<Vec<u8>>>,
     working_directories: Arc<unlinked::Search<u64>>,
-    /// The directories that have a mark as starts.
-    marked_starts: Mutex<FxHashSet<INodeNo>>,
     helper: Helper,
     originals: Arc<Mutex<Originals>>,
     notifier: OnceLock<Notifier>,
@@ -167,7 +162,6 @@ impl Kernel {
             cannot_forget: CannotForget::default(),
             binds: Arc::default(),
             working_directories: Arc::default(),
-            marked_starts: Mutex::default(),
             helper: Helper::new(mount_point),
             originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
             notifier: OnceLock::new(),

@@ -32,8 +32,6 @@ pub(super) struct Permissions {
     ask_again_after: Duration,
     pub news: Option<Box<News>>,
     last_notice: Option<Instant>,
-    /// The kernel may be keeping them, with the other attributes and the access lists.
-    pub are_lent: bool,
 }
 
 type Rights = (u16, u32, u32);
@@ -55,13 +53,6 @@ impl Permissions {
             self.told_others_at = Some(at);
             self.news = Some(News::new(self.last_notice).into());
         }
-    }
-
-    /// False if they have only just changed.
-    pub fn lend(&mut self) -> bool {
-        let are_steady = self.told_others_at.is_none_or(|at| at.elapsed() >= TAKEN_IN_WITHIN);
-        self.are_lent |= are_steady;
-        are_steady
     }
 
     /// The latest offer goes to this thread.

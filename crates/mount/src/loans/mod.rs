@@ -1,24 +1,18 @@
-//! Lends busy directories' names and attributes to the kernel, which then walks through them with no trip.
+//! Lends busy directories' names to the kernel, which then steps into them with no look-up.
 //!
-//! The kernel measures a timeout by a clock that lags after the machine has been paused. So loans rest on another rule:
-//! **a walk begins with a request, and that is answered only once no loan is out of date.** A mount that is stopped or cut off
-//! then shows nothing old, and no other node waits for a loan.
+//! The kernel measures a timeout by a clock that lags after the machine has been paused. So a name is lent for good, and loans
+//! rest on another rule: **the kernel checks a directory before it uses any name in it, and that check is answered only once no
+//! such name is out of date.** Attributes are never lent, so each check is a request. A mount that is stopped or cut off then
+//! shows nothing old, and no other node waits for a loan.
 //!
-//! - A walk begins with a check of its first directory, a *start*. That is a request, because no start's attributes are lent.
-//!   [`walks`] looks at each caller's system call, and so sees starts come about. A [`search`] ends them.
-//! - The client's machine says which loans have ended. The [`book`] takes attributes back at once, by a notice.
-//! - A name that has ended is *in doubt*. Its directory's attributes are taken back, and a check of that directory waits until
-//!   the cache vouches for the name again, or until its [`recall`].
+//! - The client's machine says which loans have ended, and the [`book`] then has those names *in doubt*.
+//! - A check of their directory waits until the cache vouches for them again, or until their [`recall`].
+//! - Some [`walks`] need a look-up even of a name that is right.
 //!
-//! A program that tries can still make a start with no request at all: it mounts something on a descriptor, leaves that by `..`,
-//! and does the same again. So there is a second defence. Attributes are lent only for a short term, which ends before the
-//! leases of the names behind them, and they are taken back before a revoke is answered.
-//!
-//! Files, symbolic links and absent names are never lent. See journals 220 and 250.
+//! Files, symbolic links and absent names are never lent. See journals 220 and 334.
 
 mod book;
 mod recall;
-mod search;
 mod walks;
 
 use std::{sync::Arc, time::Duration};
@@ -26,7 +20,7 @@ use std::{sync::Arc, time::Duration};
 use fuser::INodeNo;
 use parking_lot::{Mutex, MutexGuard};
 use rankfs_client::{Client, Step};
-use rankfs_proto::{Attr, Name};
+use rankfs_proto::{Core, Name};
 use tokio::{sync::Notify, time::timeout};
 
 use self::{book::Book, recall::Errand};
@@ -47,9 +41,6 @@ pub struct Loans {
 
 impl Loans {
     pub fn new(client: Client, kernel: Arc<Kernel>) -> Arc<Loans> {
-        let borrower = Arc::downgrade(&kernel);
-        // The book hears of it at its next review.
-        client.shut_gates_by(move |dir| _ = borrower.upgrade().map(|it| it.drop_pending_answers(it.id(dir))));
         Arc::new(Loans {
             book: Mutex::new(Book::new(client, kernel.clone())),
             kernel,
@@ -93,26 +84,20 @@ impl Loans {
         }
     }
 
-    /// The last thing before any answer with a directory's attributes. Says for how long the kernel may keep them.
-    pub async fn end_check(
-        self: &Arc<Self>,
-        thread: u32,
-        id: INodeNo,
-        attr: &Attr,
-        is_lendable: bool,
-    ) -> Option<Duration> {
+    /// The last thing before any answer with a directory's attributes.
+    pub async fn end_check(self: &Arc<Self>, thread: u32, id: INodeNo, core: &Core) {
         let mut has_asked = false;
         loop {
             let recalled = self.recalled.notified();
             let asking = {
                 let mut book = self.reviewed();
                 book.note_request(thread);
-                if book.must_refuse_a_walk(&attr.core) {
+                if book.must_refuse_a_walk(core) {
                     book.doubt_names_in(id);
                 }
                 let in_doubt = book.settle_names_in(id);
                 if in_doubt.is_empty() {
-                    return is_lendable.then(|| book.lend_attributes(id, attr))?;
+                    return;
                 }
                 if has_asked {
                     in_doubt.iter().for_each(|&name| self.begin_recall(&mut book, name));
@@ -126,20 +111,19 @@ impl Loans {
             }
             // Any other check is followed by no look-up, or comes after a walk's. It may hold a lock that the recall needs.
             if crate::process::stack(thread).await.is_some_and(|stack| !stack.walks()) {
-                return None;
+                return;
             }
             recalled.await;
         }
     }
 
-    /// Stands for both ends of a start's check, if its caller is not privileged. False if either has more to do.
+    /// Stands for both ends of a check, if its caller is not privileged. False if either has more to do.
     pub fn lets_pass(&self, thread: u32, id: INodeNo, is_within_a_walk: bool) -> bool {
         if !self.purposes.surely_passes(thread) {
             return false;
         }
         let mut book = self.reviewed();
         book.note_request(thread);
-        book.note_check_of_a_start(id);
         !book.walks.contains_key(&thread)
             && (is_within_a_walk || book.has_names_above(id))
             && book.settle_names_in(id).is_empty()

@@ -28,7 +28,7 @@ impl Call {
     pub async fn get_acl(self, id: INodeNo, which: Which, room: u32) -> Result<MaybeAcl> {
         let Shared { client, kernel, .. } = &*self.mount;
         let sealed = kernel.sealed(id);
-        if self.mount.kernel_checks_acls && sealed.is_none() && !kernel.has_lent_attributes(id) {
+        if self.mount.kernel_checks_acls && sealed.is_none() {
             kernel.forbid_keeping_acl(id, self.pid).await;
         }
         let core = match sealed {

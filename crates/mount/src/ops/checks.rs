@@ -30,28 +30,26 @@ impl Call {
         self.mount.loans.as_deref().filter(|loans| loans.is_recalling(self.pid))
     }
 
-    /// For any GETATTR. Says too for how long the kernel may keep the answer.
-    pub async fn getattr_or_lend(
+    /// For any GETATTR. None makes the kernel begin its walk again.
+    pub async fn answer_getattr(
         self,
         id: INodeNo,
         file: Option<FileHandle>,
         is_within_a_walk: bool,
-    ) -> Result<(Option<Attr>, Option<Duration>)> {
+    ) -> Result<Option<Attr>> {
         let Shared { kernel, loans, .. } = &*self.mount;
         let Some(loans) = loans.as_ref().filter(|_| id != HELPER_DIRECTORY && kernel.directory(id).is_some())
         else {
-            return Ok((self.getattr_or_check(id, file, is_within_a_walk).await?, None));
+            return self.getattr_or_check(id, file, is_within_a_walk).await;
         };
         if loans.is_recalling(self.pid) {
-            return Ok((loans.answer_recalls_check(self.pid, id), None));
+            return Ok(loans.answer_recalls_check(self.pid, id));
         }
         loans.begin_check(self.pid, self.privileged(), id).await;
         let is_in_place = is_within_a_walk || id == INodeNo::ROOT || loans.vouches_for_way_to(id);
-        let Some(attr) = self.getattr_or_check(id, file, is_in_place).await? else { return Ok((None, None)) };
-        // A check of those others may need our word.
-        let is_lendable = !attr.core.seal.has_marks() && !self.mount.hides_acl_from_kernel(&attr.core);
-        let term = loans.end_check(self.pid, id, &attr, is_lendable).await;
-        Ok((Some(attr), term))
+        let Some(attr) = self.getattr_or_check(id, file, is_in_place).await? else { return Ok(None) };
+        loans.end_check(self.pid, id, &attr.core).await;
+        Ok(Some(attr))
     }
 
     /// The caller with its groups, if the kernel lets it through directories that the ranks do not.
@@ -68,7 +66,6 @@ impl Call {
         })
     }
 
-    /// None makes the kernel begin its walk again.
     async fn getattr_or_check(
         &self,
         id: INodeNo,

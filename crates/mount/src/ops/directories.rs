@@ -17,8 +17,6 @@ pub struct OpenDirectory {
     directory: tokio::sync::Mutex<Directory>,
     watched: Mutex<Option<Arc<Watched>>>,
     moves_atime: bool,
-    /// The flags and the thread, on a mount that lends.
-    opened_by: Option<(i32, u32)>,
 }
 
 /// Each user's share of the memory for open directories.
@@ -40,21 +38,17 @@ impl Call {
         let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await;
         let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
         self.mount.kernel.note_directory_opening(id);
-        let opened_by = self.mount.loans.is_some().then_some((flags, self.pid));
-        opened_by.inspect(|_| self.mount.kernel.begin_open_start(id, flags));
         let directory = directory.sharing(self.mount.listing_shares.of(self.caller.uid)).into();
         let moves_atime = self.mount.atimes.directories && flags & libc::O_NOATIME == 0;
         Ok(OpenDirectory {
             directory,
             moves_atime,
-            opened_by,
             watched: self.watch_directory(self.handle(id)?, flags).into(),
         })
     }
 
     pub async fn releasedir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
-        if let Ok(open) = self.mount.open_directories.remove(dir) {
-            open.opened_by.inspect(|&(flags, thread)| self.mount.kernel.end_open_start(id, flags, thread));
+        if self.mount.open_directories.remove(dir).is_ok() {
             self.mount.kernel.note_directory_release(id);
         }
         Ok(())

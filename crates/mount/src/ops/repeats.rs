@@ -4,8 +4,6 @@
 //! the code that it runs. Every function here gives None, having changed nothing, if a request needs anything more: a rank, a
 //! wait, or any workaround. It then goes the ordinary way. See journal 252.
 
-use std::time::Duration;
-
 use fuser::{FileHandle, INodeNo};
 use rankfs_client::{Read, Value};
 use rankfs_proto::{Attr, Kind};
@@ -13,27 +11,26 @@ use rankfs_proto::{Attr, Kind};
 use crate::{process, serve::Call};
 
 impl Call {
-    /// Stands for [`getattr_or_lend`](Call::getattr_or_lend).
+    /// Stands for [`answer_getattr`](Call::answer_getattr).
     pub fn repeat_attributes(
         &self,
         id: INodeNo,
         file: Option<FileHandle>,
         is_within_a_walk: bool,
-    ) -> Option<(Option<Attr>, Option<Duration>)> {
+    ) -> Option<Attr> {
         let kernel = &self.mount.kernel;
         let last = kernel.steady_attributes(id).filter(|_| !kernel.is_misled(self.pid))?;
-        let attr = match last.core.kind {
-            _ if last.core.seal.has_marks() || self.mount.hides_acl_from_kernel(&last.core) => return None,
-            Kind::Directory => self.repeat_for_start(id, &last, is_within_a_walk)?,
-            Kind::File => self.repeat_for_file(id, &last, file)?,
-            _ => return None,
-        };
-        Some((Some(attr), None))
+        match last.core.kind {
+            _ if last.core.seal.has_marks() || self.mount.hides_acl_from_kernel(&last.core) => None,
+            Kind::Directory => self.repeat_for_directory(id, &last, is_within_a_walk),
+            Kind::File => self.repeat_for_file(id, &last, file),
+            _ => None,
+        }
     }
 
-    fn repeat_for_start(&self, id: INodeNo, last: &Attr, is_within_a_walk: bool) -> Option<Attr> {
+    fn repeat_for_directory(&self, id: INodeNo, last: &Attr, is_within_a_walk: bool) -> Option<Attr> {
         let (kernel, loans) = (&self.mount.kernel, self.mount.loans.as_ref()?);
-        if !kernel.is_start(id) || !self.caller.is_root() && process::may_override_modes(self.pid) {
+        if !self.caller.is_root() && process::may_override_modes(self.pid) {
             return None;
         }
         let attr = self.cached_with_core_of(last)?;
@@ -69,6 +66,6 @@ impl Call {
             .and_then(|last| client.cached(&self.caller, &Read::Core { node: last.handle }));
         matches!(core, Some(Ok(Value::Core(core))) if core.acls.is_empty())
             && self.mount.kernel_checks_acls
-            && (kernel.has_lent_attributes(id) || kernel.try_to_forbid_keeping_acl(id, self.pid))
+            && kernel.try_to_forbid_keeping_acl(id, self.pid)
     }
 }

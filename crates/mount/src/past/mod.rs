@@ -23,7 +23,7 @@ use self::{
     nodes::{Node, Nodes},
     reads::Opened,
 };
-use crate::{Options, handles::Handles, kernel::Kernel, serve::Result};
+use crate::{Options, handles::Handles, serve::Result};
 
 const NAME: &[u8] = b".snap";
 
@@ -52,9 +52,9 @@ impl Past {
         is_past(dir) || (self.is_shown && name == NAME)
     }
 
-    pub fn forget(&self, id: INodeNo, lookups: u64, kernel: &Kernel) {
+    pub fn forget(&self, id: INodeNo, lookups: u64) {
         if is_past(id) {
-            self.nodes.lock().forget(id, lookups, kernel);
+            self.nodes.lock().forget(id, lookups);
         }
     }
 

@@ -129,7 +129,7 @@ impl Answer<Found> for ReplyEntry {
         match found {
             Found::Present(pid, lookup) => self.answer(mount, (pid, *lookup)),
             Found::Past(dir, node) => {
-                let id = mount.past.nodes.lock().remember(dir, node.clone(), &mount.kernel);
+                let id = mount.past.nodes.lock().remember(dir, node.clone());
                 self.entry_with_ttls(&FOR_GOOD, &NO_CACHING, &node.attributes(id), GENERATION)
             }
         }

@@ -11,7 +11,7 @@ use rankfs_proto::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{convert, kernel::Kernel};
+use crate::convert;
 
 /// The present's ids are below 2^53, or have the top bit.
 const FIRST_ID: u64 = 1 << 62;
@@ -69,15 +69,12 @@ impl Nodes {
     }
 
     /// Counts a look-up in `dir` that is about to be answered.
-    pub fn remember(&mut self, dir: INodeNo, node: Node, kernel: &Kernel) -> INodeNo {
+    pub fn remember(&mut self, dir: INodeNo, node: Node) -> INodeNo {
         let identity = match &node {
             Node::Index(index) => Identity::Index(dir, index.path.clone()),
             Node::Inode(inode) => Identity::Inode(inode.index, inode.snapshot, inode.attr.handle.ino),
         };
         let id = *self.ids.entry(identity.clone()).or_insert_with(|| {
-            if let Node::Index(_) = node {
-                kernel.count_ways_back(dir, 1);
-            }
             self.issued += 1;
             INodeNo(FIRST_ID + self.issued * ID_STRIDE)
         });
@@ -92,13 +89,10 @@ impl Nodes {
         }
     }
 
-    pub fn forget(&mut self, id: INodeNo, lookups: u64, kernel: &Kernel) {
+    pub fn forget(&mut self, id: INodeNo, lookups: u64) {
         let Some((_, identity, left)) = self.known.get_mut(&id) else { return };
         *left = left.saturating_sub(lookups);
         if *left == 0 {
-            if let Identity::Index(dir, _) = identity {
-                kernel.count_ways_back(*dir, -1);
-            }
             self.ids.remove(identity);
             self.known.remove(&id);
         }

@@ -102,12 +102,3 @@ pub(super) async fn path_at(pid: u32, address: u64) -> Option<Vec<u8>> {
     };
     spawn_blocking(read).await.ok()?
 }
-
-pub(super) async fn word_at(pid: u32, address: u64) -> Option<u64> {
-    let read = move || {
-        let mut bytes = [0; 8];
-        File::open(format!("/proc/{pid}/mem")).ok()?.read_exact_at(&mut bytes, address).ok()?;
-        Some(u64::from_ne_bytes(bytes))
-    };
-    spawn_blocking(read).await.ok()?
-}

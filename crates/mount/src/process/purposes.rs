@@ -13,7 +13,7 @@ use rankfs_proto::Name;
 
 use super::{
     can_be_believed,
-    paths::{number_of, parse_call, path_at, word_at},
+    paths::{number_of, parse_call, path_at},
     read_aside, waiting_call,
 };
 
@@ -32,7 +32,7 @@ const SYS_REMOVEXATTRAT: c_long = 466;
 const SELF_CONTAINED: &str =
     "tmpfs ramfs proc sysfs devpts mqueue cgroup cgroup2 squashfs erofs ext3 ext4 xfs fuse";
 
-/// They keep no hold on a directory, unless the mount hears of that as an opening, and move none.
+/// They move or remove no directory, and stack no file system on one.
 #[rustfmt::skip]
 const PASSING: &[c_long] = &[
     SYS_newfstatat, SYS_statx, SYS_fstat, SYS_readlinkat, SYS_execve, SYS_execveat,
@@ -40,12 +40,14 @@ const PASSING: &[c_long] = &[
     SYS_statfs, SYS_fstatfs, SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr,
     SYS_listxattr, SYS_llistxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr, SYS_inotify_add_watch,
     SYS_connect, SYS_bind, SYS_FCHMODAT2, SYS_SETXATTRAT, SYS_GETXATTRAT, SYS_LISTXATTRAT, SYS_REMOVEXATTRAT,
+    SYS_openat, SYS_openat2, SYS_faccessat, SYS_faccessat2, SYS_chdir, SYS_fchdir, SYS_chroot, SYS_name_to_handle_at,
+    SYS_open_tree, SYS_move_mount, SYS_pivot_root, SYS_umount2, SYS_mount_setattr,
 ];
 #[cfg(target_arch = "x86_64")]
 #[rustfmt::skip]
 const OLDER_PASSING: &[c_long] = &[
     SYS_stat, SYS_lstat, SYS_readlink, SYS_creat, SYS_mkdir, SYS_mknod, SYS_link, SYS_symlink, SYS_unlink,
-    SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes,
+    SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes, SYS_open, SYS_access,
 ];
 #[cfg(not(target_arch = "x86_64"))]
 const OLDER_PASSING: &[c_long] = &[];
@@ -53,12 +55,6 @@ const OLDER_PASSING: &[c_long] = &[];
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Pass,
-    /// `access`, which the kernel answers from its check of the path's end.
-    Access,
-    /// `chdir` or the like, to this path. The kernel checks the directory at its end.
-    Enter(Vec<u8>),
-    /// An `open` with `O_PATH`, a bind or the like. The kernel does not. With its path, if that tells one call from the next.
-    Hold(Option<Vec<u8>>),
     /// A rename or an `rmdir`, of paths that end in these names.
     Change(Vec<Name>),
     /// A mount of something that may, like an overlay, then use directories with no walk at all.
@@ -92,10 +88,7 @@ impl Purposes {
     /// Whether a first look shows that it does no more than pass.
     pub fn surely_passes(&self, pid: u32) -> bool {
         let call = self.call_if_asleep(pid);
-        call.as_deref().and_then(number_of).is_some_and(|(number, mut arguments)| match number {
-            libc::SYS_openat => arguments.nth(2).flatten().is_some_and(|flags| flags as c_int & O_PATH == 0),
-            _ => PASSING.contains(&number) || OLDER_PASSING.contains(&number),
-        })
+        call.as_deref().and_then(number_of).is_some_and(|(number, _)| only_passes(number))
     }
 
     /// Whether it surely waits in a write that can have no flags.
@@ -132,6 +125,10 @@ pub async fn has_left(pid: u32, call: Option<&str>) -> bool {
         || call.is_some_and(|call| !now.is_empty() && !now.starts_with("running") && now != call)
 }
 
+fn only_passes(number: c_long) -> bool {
+    PASSING.contains(&number) || OLDER_PASSING.contains(&number)
+}
+
 #[allow(non_upper_case_globals, reason = "the C library's names")]
 async fn purpose(pid: u32, number: c_long, arguments: [u64; 4]) -> Option<Purpose> {
     let path = async |index: usize| path_at(pid, arguments[index]).await;
@@ -139,14 +136,6 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 4]) -> Option<Purpos
         let path = path(index).await?;
         Some(Name::new(Path::new(OsStr::from_bytes(&path)).file_name().unwrap_or_default().as_bytes()))
     };
-    let has = |index: usize, flag: c_int| arguments[index] as c_int & flag != 0;
-    // Two calls can look alike and yet begin at different directories, by a descriptor's number or a new working directory.
-    let is_anchored = |path: &Vec<u8>| {
-        path.starts_with(b"/") && !path.starts_with(b"/proc/") && !path.starts_with(b"/dev/fd/")
-    };
-    let hold = async |index| Purpose::Hold(path(index).await.filter(is_anchored));
-    let hold_at =
-        async || if arguments[0] as c_int == AT_FDCWD { hold(1).await } else { Purpose::Hold(None) };
     let is_self_contained = |kind: Vec<u8>| {
         SELF_CONTAINED.split(' ').any(|it| kind.split(|&byte| byte == b'.').next() == Some(it.as_bytes()))
     };
@@ -156,29 +145,16 @@ async fn purpose(pid: u32, number: c_long, arguments: [u64; 4]) -> Option<Purpos
     let mount_flags =
         if arguments[3] & MS_MGC_MSK == MS_MGC_VAL { arguments[3] & !MS_MGC_MSK } else { arguments[3] };
     Some(match number {
-        _ if PASSING.contains(&number) || OLDER_PASSING.contains(&number) => Purpose::Pass,
-        SYS_faccessat | SYS_faccessat2 => Purpose::Access,
-        SYS_openat if has(2, O_PATH) => hold_at().await,
-        SYS_openat2 if word_at(pid, arguments[2]).await? & O_PATH as u64 != 0 => hold_at().await,
-        SYS_open_tree | SYS_name_to_handle_at => hold_at().await,
-        SYS_move_mount | SYS_pivot_root => Purpose::Hold(None),
-        SYS_unlinkat if has(2, AT_REMOVEDIR) => Purpose::Change(vec![name(1).await?]),
-        SYS_openat | SYS_openat2 | SYS_unlinkat | SYS_umount2 | SYS_mount_setattr => Purpose::Pass,
-        SYS_chdir | SYS_chroot => Purpose::Enter(path(0).await?),
-        SYS_fchdir => Purpose::Enter(Vec::new()),
+        _ if only_passes(number) => Purpose::Pass,
+        SYS_unlinkat if arguments[2] as c_int & AT_REMOVEDIR == 0 => Purpose::Pass,
+        SYS_unlinkat => Purpose::Change(vec![name(1).await?]),
         SYS_renameat | SYS_renameat2 => Purpose::Change(vec![name(1).await?, name(3).await?]),
         SYS_mount
             if mount_flags & MAKES_NO_FILE_SYSTEM != 0 || path(2).await.is_some_and(is_self_contained) =>
         {
-            hold(1).await
+            Purpose::Pass
         }
         SYS_mount | SYS_fsconfig => Purpose::Stack,
-        #[cfg(target_arch = "x86_64")]
-        SYS_access => Purpose::Access,
-        #[cfg(target_arch = "x86_64")]
-        SYS_open if has(1, O_PATH) => hold(0).await,
-        #[cfg(target_arch = "x86_64")]
-        SYS_open => Purpose::Pass,
         #[cfg(target_arch = "x86_64")]
         SYS_rmdir => Purpose::Change(vec![name(0).await?]),
         #[cfg(target_arch = "x86_64")]

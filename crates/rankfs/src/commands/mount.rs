@@ -50,7 +50,7 @@ pub struct Args {
     /// noacl (a little faster, if nobody uses access control lists),
     /// async (stay fast even where syncfs and umount would then save nothing, as on an ordinary user's mount),
     /// root=DIRECTORY, sealed (if that is a sealed tree), nosnap (show no snapshots under .snap),
-    /// nolend (let the kernel keep no directories),
+    /// nolend (let the kernel keep no directories' names),
     /// nofollow_callers (never serve a program on its own core), credential=NAME, snapshot=NAME
     #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
     options: Vec<String>,

@@ -228,11 +228,6 @@ fn endless_loans() {
 }
 
 #[test]
-fn open_gates() {
-    is_noticed(Breach::OpenGates, loans::change_what_is_lent);
-}
-
-#[test]
 fn unrecalled_loans() {
     is_noticed(Breach::UnrecalledLoans, loans::change_what_is_lent);
 }

@@ -23,8 +23,6 @@ pub fn change_what_is_lent() {
                 }
                 assert!(scene.peek(A, &Caller::root(), read).is_some());
             }
-            // These open the gates.
-            reads.iter().for_each(|read| _ = scene.peek(A, &Caller::root(), read));
             let away = is_cut_off.then(|| scene.cut_off(A));
             let changes = [rename((dir, "lent"), (dir, "moved")), chmod(lent, 0o700), create(lent, "file")];
             scene.promptly(changer, changes[nth].clone(), millis(if is_cut_off { 1300 } else { 100 }));
