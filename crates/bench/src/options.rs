@@ -24,8 +24,8 @@ pub struct Options {
     /// Give CephFS a 3 s beacon grace and standbys that follow the journals
     #[arg(long)]
     pub tuned: bool,
-    // Off by default, because other file systems cannot seal, and nor does a site until it is told to. It cut a
-    // pipeline from 124 s to 70 and 82, before the mends. Turn it on to measure what a seal gains. See journal 111.
+    // Off by default, because other file systems cannot seal, and nor does a site until it is told to. Sealed
+    // in place, a pipeline gains little or nothing. Turn it on to measure that. See journals 111 and 253.
     /// On rankfs, seal the software tree and, through mounts, make the names above it permanent. The command
     /// scenario's program does its own sealing, and imports has no upgrade
     #[arg(long)]
@@ -74,8 +74,7 @@ pub struct Options {
     #[arg(long, help_heading = "Sizes")]
     pub files: Option<u64>,
     // Off by default, because it takes the store as many times the room as there are ranks. It gains no speed: it
-    // gives the brief's size of namespace. Turn it on for a run at full scale. It has no journal entry:
-    // docs/scale.md has the run.
+    // gives a namespace of Kestrel's size. Turn it on for a run at full scale. See journal 270.
     /// Import as many into every other rank
     #[arg(long, help_heading = "Sizes", requires = "files")]
     pub everywhere: bool,

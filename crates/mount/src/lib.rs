@@ -73,7 +73,7 @@ pub enum Error {
     NotSealed(String),
     #[error("not every user may reach {0:?}, so its mount cannot be for all: give -o noallow_other")]
     PrivateWay(String),
-    #[error("cannot mount on {}: {}. It must be a directory that you may write to, and FUSE (fuse3) must be installed", .0.display(), .1.to_string().trim())]
+    #[error("cannot mount on {}: {}. It must be a directory that you may write to, FUSE (fuse3) must be installed, and you must be allowed to open /dev/fuse", .0.display(), .1.to_string().trim())]
     Mount(PathBuf, io::Error),
     #[error("the connection to the kernel failed: {0}")]
     Session(io::Error),

@@ -26,21 +26,30 @@ pub struct Options {
     /// Lets every user in, each with their own permissions.
     pub allow_other: bool,
     // Off by default. The kernel then asks nothing about what it has read before: a warm start of Python took 105
-    // ms, against 132 from the same sealed tree in a whole mount and 323 unsealed, before the mends. It is off
+    // ms, against 132 from the same sealed tree in a whole mount and 323 unsealed, in an early build. It is off
     // because such a mount shows just one tree, read-only. Turn it on for software that jobs start often. See
     // journals 108 and 111.
     /// The root is a sealed tree, mounted by itself and read-only.
     pub sealed: bool,
+    // `nofollow_callers` is off by default. It spares another program's first call a wait of up to 2 ms. It is off
+    // because a quarter of a pipeline then took 51 s or more, against 44. Turn it on where such waits matter more
+    // than a busy job's speed. See journals 116 and 253.
     /// Serves a busy program on its own core, if the mount has the privilege that this takes.
     pub follow_callers: bool,
+    // `nolend` is off by default. It saves the mount its searches of `/proc`, a gain that was not measured. It is off
+    // because a start of Snakemake then took 134,000 trips, against 43,000. Turn it on to rule loans out as the
+    // cause of a fault, or to measure them. See journal 220.
     /// Lets the kernel keep busy directories' names, if it checks permissions and the mount can see its callers' system calls.
     lend: bool,
     /// The name of the snapshot that the client has been set to see.
     pub snapshot: Option<String>,
+    // `nosnap` is off by default. It keeps users from reading in a snapshot what has since been closed to them. It
+    // is off because they then cannot get their own files back. Turn it on while there is such a snapshot. See
+    // journal 286.
     /// Shows the snapshots under `.snap`.
     pub snap: bool,
     // `nodefault_permissions` is off by default. It saves a trip for each step of a path: in a user's own tree,
-    // five starts of Python took 1.54 s against 2.20, and `tar -x` 2.88 against 3.48, before the mends. It is off
+    // five starts of Python took 1.54 s against 2.20, and `tar -x` 2.88 against 3.48, in an early build. It is off
     // because a stranger can then watch a closed directory, or write to a pipe that it may only read. Turn it on
     // for a node with one user. `default_permissions` itself is off where the mount has one user, who gains nothing
     // from it, or was made by an ordinary user, whose helper the kernel would refuse. Turn it on if such a mount is

@@ -55,6 +55,7 @@ pub enum Kind {
     KillWithWitnesses,
     KillOsd,
     PauseOsd,
+    /// Kill an OSD and empty its disk
     WipeOsd,
     /// Pause all of Ceph for 30 s
     PauseStore,
@@ -62,6 +63,7 @@ pub enum Kind {
     SlowStore,
     /// Cut one server off from one OSD
     CutFromOsd,
+    /// Give a pool a quota that it is over, for about 10 s
     FillStore,
     /// Move a process's wall clock by up to a year, either way
     JumpClock,
@@ -82,7 +84,9 @@ pub enum Kind {
     SilentRack,
     /// Let a holder run only in short turns, with no pause so long that it counts as silent
     LimpHolder,
+    /// The same for a standby
     LimpStandby,
+    /// The same for a monitor
     LimpMonitor,
 }
 

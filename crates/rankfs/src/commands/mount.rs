@@ -45,14 +45,22 @@ pub struct Args {
     /// Serve in this process, and log to standard error instead of logs/mount.log in the cluster's folder
     #[arg(long)]
     foreground: bool,
-    /// As for mount(8): ro, noatime, noexec, suid, sync, allow_other and default_permissions (which are root's defaults),
-    /// noallow_other, nodefault_permissions (faster, for a node with one user), dev (which needs default_permissions),
-    /// noacl (a little faster, if nobody uses access control lists),
-    /// async (stay fast even where syncfs and umount would then save nothing, as on an ordinary user's mount),
-    /// root=DIRECTORY, sealed (if that is a sealed tree), nosnap (show no snapshots under .snap),
-    /// nolend (let the kernel keep no directories' names),
-    /// nofollow_callers (never serve a program on its own core), credential=NAME, snapshot=NAME
-    #[arg(short, value_name = "OPTION,...", value_delimiter = ',')]
+    /// As for mount(8): ro, noatime, nodiratime, noexec, suid and sync. Also:
+    ///   [no]allow_other          Let every user in. Root's mounts do by default
+    ///   [no]default_permissions  Have the kernel check permissions too. Root's mounts do by default.
+    ///                            On a node with one user it is faster without
+    ///   dev                      Allow devices. It turns default_permissions on
+    ///   noacl                    A little faster, if nobody uses access control lists
+    ///   async                    Stay fast even where syncfs and umount would then save nothing,
+    ///                            as on an ordinary user's mount
+    ///   root=DIRECTORY           Show only this directory
+    ///   sealed                   That directory is a sealed tree
+    ///   snapshot=NAME            Show this snapshot, read-only
+    ///   nosnap                   Show no snapshots under .snap
+    ///   nolend                   Let the kernel keep no directories
+    ///   nofollow_callers         Never serve a program on its own core
+    ///   credential=NAME          Use this credential from the cluster's folder
+    #[arg(short, value_name = "OPTION,...", value_delimiter = ',', verbatim_doc_comment)]
     options: Vec<String>,
     /// This is the background process
     #[arg(long, hide = true)]
