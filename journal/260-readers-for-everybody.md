@@ -63,6 +63,6 @@ The simulator's hostile seeds found one mistake: a reader outlives its session i
 Afterwards 540 more seeds of nine kinds passed. So did six outside checks of `73f48e5b`, on all three stores, with 252,000 calls and 226 faults. Two of those had readers forced on, and all were run by this entry's author.
 
 ## Review
-Another helper read the readers, their grants and the turns for bulk, and compared six mounts with a local disk: a debug build with readers forced, three credentials confined and squashed, and every kind of change, with syncs by habit, pins and snapshots.
+Somebody who wrote none of it read the readers, their grants and the turns for bulk, and compared six mounts with a local disk: a debug build with readers forced, three credentials confined and squashed, and every kind of change, with syncs by habit, pins and snapshots.
 Four runs, one on RADOS, had 1,243 changes, 38 takeovers and at least 49,000 answers by readers. None of 32,818 listings was wrong. The changed tests are as strict as before.
 That helper could not get the balancer of [271](271-short-of-time-by-its-turns.md) to move anything on starved cores, so that was only read.

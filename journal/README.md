@@ -204,6 +204,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 189 [A tree moved in and out by everyday tools](189-a-tree-moved-in-and-out.md)
 - 190 [Importing whole files](190-importing-whole-files.md)
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
+- 332 [Trying the guides and the packages as a new user](332-trying-the-guides-and-packages.md)
 
 ## The servers' speed, and measuring
 - 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
@@ -257,6 +258,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
 - 292 [An outside check after loans and readers](292-an-outside-check-after-loans-and-readers.md)
 - 331 [Runs of chaos and the fuzzers up to `5a48fb40`](331-chaos-and-fuzzing-runs-up-to-5a48fb40.md)
+- 333 [Runs of standard test suites, mostly before the first release](333-compatibility-runs-before-the-first-release.md)
 - [Runs of chaos before the mends](chaos-runs-before-the-mends.md)
 
 ## Bugs
