@@ -1,9 +1,13 @@
 # D580. A drain does not end in time
 
-State: open
+State: mended
 
-**How it showed.** In one of 87,000 new seeds, a drain had not ended after the audit's two minutes. All three ranks were active, and none reported a task as stuck. The run has large jobs and tiny limits, and its audit went no further.
+**How it showed.** In one of 87,000 new seeds, a drain had not ended after the audit's two minutes. The rank had a chain of 280 directories, tiny limits and a slow store.
 
-**Cause.** Not traced. It is not known whether the drain is stuck or slow. `rankfs-sim trace 12068199` replays it.
+**Cause.** It was slow, and not stuck. A drain ordered the move of every directory at once. Each move first casts the shadows of all directories above it, so the moves of one chain kept undoing each other: 25,031 of 26,000 transactions were aborted.
 
-**Test.** `a_drain_outlasts_its_two_minutes`, which is expected to fail. A change that shifts the seed's schedule can make it pass without mending anything.
+**Mend.** A drain orders only the moves of directories whose parent is elsewhere. Each move orders those of its children, as after a pin. In that seed 6 of 597 transactions are now aborted, and the drain ends at 102 s of the run. It was still going at 151.
+
+**Cost.** On a quick store, where the moves did not collide so, the same chain takes 9.9 simulated seconds in place of 6.3.
+
+**Test.** `the_drain_of_a_runaway_tree_ends_in_time` runs that seed, and fails without the mend.

@@ -40,6 +40,9 @@ fn send_off(view: &mut View, ino: Ino, heir: RankId) -> Step<()> {
             view.part(heir).purges.extend(is_orphan.then(|| node.purge()));
             return Ok(());
         }
+    } else if node.inode.parent != ino && view.local(node.inode.parent)?.is_some() {
+        // Its parent's move will order its own. Side by side, they would cast the same shadows and undo each other.
+        return Ok(());
     }
     let (here, key) = (view.rank, Key::Export(ino));
     if view.get_raw(here, key.clone())?.is_none() {

@@ -231,9 +231,8 @@ fn sixty_seeds_with_busy_readers_pass() {
     all_pass(0..60, Jobs::Readers);
 }
 
-/// D580, which is open.
+/// D580.
 #[test]
-#[should_panic(expected = "every drain ends")]
-fn a_drain_outlasts_its_two_minutes() {
+fn the_drain_of_a_runaway_tree_ends_in_time() {
     all_pass(12_068_199..12_068_200, Jobs::Mixed);
 }
