@@ -46,7 +46,7 @@ pub struct Core {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
-    /// A device's number. For a regular file it is zero, or [`UNNAMED`].
+    /// A device's number. For a regular file it is zero, [`UNNAMED`] or [`EXPIRED`].
     pub rdev: u32,
     /// Zero for a directory.
     pub size: u64,
@@ -63,8 +63,15 @@ pub struct Core {
 
 /// Marks a file that was made without a name, as by `O_TMPFILE`, and may still be given its first.
 pub const UNNAMED: u32 = u32::MAX;
+/// Marks a file whose last name `rankfs find --delete` has removed, on the grounds that nobody used it. Nobody may
+/// begin to, so to every request it is gone already.
+pub const EXPIRED: u32 = u32::MAX - 1;
 
 impl Core {
+    pub fn is_expired(&self) -> bool {
+        (self.kind, self.rdev) == (Kind::File, EXPIRED)
+    }
+
     pub fn is_unnamed(&self) -> bool {
         (self.kind, self.rdev) == (Kind::File, UNNAMED)
     }

@@ -4,6 +4,7 @@
 
 use rankfs_proto::{
     Counts, Errno, Handle, Ino, Kind, Name, Resource,
+    attr::EXPIRED,
     expiry::{Doomed, Fate},
     probe::Breach,
 };
@@ -120,7 +121,7 @@ fn expire(view: &mut View, doomed: &Doomed, is_idle: bool, last_dir: &mut Option
     let counts = file.as_ref().map(|file| view.exact_counts(file)).transpose()?.unwrap_or_default();
     let dir = unless_purged(view.node(doomed.dir))?;
     let entry = dir.as_ref().map(|dir| view.entry(dir, &doomed.name)).transpose()?.flatten();
-    let (file, dir) = match (file, dir, entry) {
+    let (mut file, dir) = match (file, dir, entry) {
         (Some(file), Some(dir), Some(entry)) if entry.handle.ino == file.ino => (file, dir),
         (.., Some(_)) => return Ok(Fate::Changed),
         (.., None) => return Ok(if counts.links < doomed.links { Fate::Gone } else { Fate::Moved }),
@@ -144,6 +145,11 @@ fn expire(view: &mut View, doomed: &Doomed, is_idle: bool, last_dir: &mut Option
     }
     // Any step may become a transaction, which commits later. This makes an open wait until then, so none comes in between.
     view.claim(Claim::new(Resource::core(file.ino), Mode::Exclusive, Some(file.scope()), false))?;
+    // A job may have looked the name up, and be about to open the file. What it then wrote would be lost.
+    if counts.links == 1 && file.core().kind == Kind::File {
+        file.inode.core.rdev = EXPIRED;
+        view.save(&file)?;
+    }
     view.count_links(&file, -1)?;
     view.set_entry(&dir, &doomed.name, None)?;
     view.count_entries(&dir, -1, 0).map(|()| Fate::Removed)

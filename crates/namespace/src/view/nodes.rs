@@ -121,6 +121,11 @@ impl Node {
 impl View<'_> {
     /// The inode that a request was sent here for.
     pub fn home(&mut self, ino: Ino) -> Step<Node> {
+        let node = self.stored_here(ino)?;
+        require(!node.core().is_expired(), Errno::Stale).map(|()| node)
+    }
+
+    fn stored_here(&mut self, ino: Ino) -> Step<Node> {
         match self.get(self.rank, Key::Inode(ino))? {
             Some(Place::Here(inode)) => Ok(Node { ino, rank: self.rank, inode }),
             Some(Place::Moved { to, .. }) => Err(Stop::Moved(self.map.resolve(to))),
@@ -130,7 +135,7 @@ impl View<'_> {
 
     /// An inode, if it is on this rank.
     pub fn local(&mut self, ino: Ino) -> Step<Option<Node>> {
-        match self.home(ino) {
+        match self.stored_here(ino) {
             Ok(node) => Ok(Some(node)),
             Err(Stop::Moved(_) | Stop::Fail(Errno::Stale)) => Ok(None),
             Err(stop) => Err(stop),
