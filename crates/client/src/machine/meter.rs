@@ -10,6 +10,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use rand::Rng;
 use rankfs_proto::{
     Caller, Instant,
     load::{Allowance, LoadReport, MAX_TALLIES, REPORT_EVERY, REPORT_TRICKLE_EVERY, Tag, Tally},
@@ -173,11 +174,13 @@ impl Meter {
         }
     }
 
-    pub fn set_allowances(&mut self, now: Instant, allowances: &[Allowance]) {
+    pub fn set_allowances(&mut self, env: &mut Env, allowances: &[Allowance]) {
         let old = mem::take(&mut self.buckets);
         self.buckets.extend(allowances.iter().cloned().map(|mut allowance| {
             let Some(old) = old.iter().find(|old| old.allowance.subject == allowance.subject) else {
-                return Bucket { allowance, paid_at: now, last_uid: 0 };
+                // All of a job's nodes hear of a limit at once. If they kept step, others would queue behind each volley.
+                let phase = env.rng.random_range(Duration::ZERO..=allowance.spacing.min(MOST_DEBT));
+                return Bucket { allowance, paid_at: env.now + phase, last_uid: 0 };
             };
             if allowance.is_guess {
                 allowance.spacing = allowance.spacing.max(old.allowance.spacing);

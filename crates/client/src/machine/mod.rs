@@ -488,7 +488,7 @@ impl ClientMachine {
             ToClient::PagesRefused(file) => self.on_pages_refused(file),
             ToClient::Allowances(allowances) => {
                 env.has_heard_of_limits = true;
-                session.meter.set_allowances(env.now, &allowances);
+                session.meter.set_allowances(env, &allowances);
             }
             ToClient::MayRest(rest) => {
                 session.link.may_rest = rest;
