@@ -1,12 +1,13 @@
 //! Running a command's future to its end, hearing a request to stop, and ending the process.
 
-use std::io::{self, Write};
+use std::{
+    fs,
+    io::{self, Write},
+};
 
 use anyhow::Result;
-use tokio::{
-    select,
-    signal::unix::{Signal, SignalKind, signal},
-};
+use futures::future::select_all;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Runs a command that needs only one thread. It does not wait for blocking work, which may be stuck
 /// on a store that never answers.
@@ -26,18 +27,25 @@ pub fn exit(status: i32) -> ! {
 }
 
 /// SIGTERM and SIGINT.
-pub struct StopRequests([Signal; 2]);
+pub struct StopRequests(Vec<Signal>);
 
 impl StopRequests {
     pub fn new() -> Result<StopRequests> {
-        Ok(StopRequests([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+        Ok(StopRequests(vec![signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+    }
+
+    /// SIGHUP too, unless the process was started to ignore it, as by `nohup`.
+    pub fn or_hang_up(mut self) -> Result<StopRequests> {
+        let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+        let ignored = ignored.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+        if ignored.is_some_and(|mask| mask & 1 << (libc::SIGHUP - 1) == 0) {
+            self.0.push(signal(SignalKind::hangup())?);
+        }
+        Ok(self)
     }
 
     pub async fn next(&mut self) {
-        let [terminate, interrupt] = &mut self.0;
-        select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
+        select_all(self.0.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
     }
 }

@@ -2,6 +2,8 @@
 
 use std::{
     ffi::OsString,
+    fmt,
+    io::{self, Write},
     os::unix::ffi::OsStrExt,
     path::Path,
     pin::pin,
@@ -125,7 +127,7 @@ async fn remove_until_stopped(
     per_second: u32,
     printer: Arc<Printer>,
 ) -> Result<()> {
-    let (mut stops, is_stopped) = (StopRequests::new()?, Arc::new(AtomicBool::new(false)));
+    let (mut stops, is_stopped) = (StopRequests::new()?.or_hang_up()?, Arc::new(AtomicBool::new(false)));
     let removal = Removal { search, per_second, is_stopped: is_stopped.clone() };
     let mut removing = pin!(remove(client, removal, move |fates| printer.print_fates(fates)));
     tokio::select! {
@@ -136,6 +138,11 @@ async fn remove_until_stopped(
         outcome = removing => outcome.and(Err(anyhow!("interrupted"))),
         () = stops.next() => Err(anyhow!("interrupted; some names may yet be removed that have not been printed")),
     }
+}
+
+/// After a hang-up the terminal takes nothing, and the list, which may go to a file, must still be completed.
+fn remark(text: fmt::Arguments) {
+    _ = writeln!(io::stderr().lock(), "rankfs: {text}");
 }
 
 /// There may be more paths than memory holds, so even the JSON object is printed in parts.
@@ -192,12 +199,12 @@ impl Printer {
                 Fate::Refused(rankfs_proto::Errno::NotPermitted) => "it is sealed",
                 Fate::Refused(errno) => {
                     self.tally.lock().failed += 1;
-                    eprintln!("rankfs: cannot remove {}: {errno}", values::printable(&path));
+                    remark(format_args!("cannot remove {}: {errno}", values::printable(&path)));
                     continue;
                 }
             };
             self.tally.lock().spared += 1;
-            eprintln!("rankfs: spared {}: {why}", values::printable(&path));
+            remark(format_args!("spared {}: {why}", values::printable(&path)));
         }
         // Other commands end quietly when their reader does. This one would then seem to have finished.
         self.print(&removed).map_err(|error| match error.is::<OutputClosed>() {
@@ -214,7 +221,7 @@ impl Printer {
                 format!(r#"],"found":{found},"removed":{removed},"spared":{spared},"failed":{failed}}}"#);
             print_bytes((end + "\n").as_bytes())?;
         } else if removes {
-            eprintln!("rankfs: {removed} removed, {spared} spared");
+            remark(format_args!("{removed} removed, {spared} spared"));
         }
         ensure!(failed == 0, "{failed} could not be removed");
         Ok(())
