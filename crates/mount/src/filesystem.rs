@@ -198,7 +198,9 @@ impl fuser::Filesystem for Filesystem {
     fn rename(&self, req: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr,
               flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
         let (from, to) = ((dir, name_of(name)), (to_dir, name_of(to_name)));
-        self.0.serve_checked(req, reply, IfNeededIn(to_dir), move |call| call.rename(from.clone(), to.clone(), flags));
+        self.0.serve_checked(req, reply, IfNeededIn(to_dir), move |call| {
+            call.clone().under_the_rename_lock(call.rename(from.clone(), to.clone(), flags))
+        });
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {

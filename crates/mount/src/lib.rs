@@ -30,6 +30,7 @@ mod past;
 mod predecessors;
 mod process;
 mod quotas;
+mod rate_limits;
 mod readers;
 mod sealed;
 mod serve;

@@ -37,6 +37,7 @@ use crate::{
     options::Atimes,
     past::{Past, is_past},
     process,
+    rate_limits::Renamers,
     readers::Readers,
     sealed::Sealed,
 };
@@ -74,6 +75,7 @@ pub struct Shared {
     pub listing_shares: ListingShares,
     pub lock_waits: LockWaits,
     pub jobs: Jobs,
+    pub renamers: Renamers,
     pub closings: Closings,
     /// For the grants of locks that renew many files.
     pub wide_renewals: tokio::sync::Mutex<()>,
@@ -151,6 +153,7 @@ impl Shared {
             listing_shares: ListingShares::default(),
             lock_waits: LockWaits::default(),
             jobs: Jobs::default(),
+            renamers: Renamers::default(),
             wide_renewals: tokio::sync::Mutex::default(),
             closings: Closings::default(),
             directory_locks: DirectoryLocks::default(),
@@ -192,9 +195,11 @@ impl Shared {
     ) -> Option<R> {
         self.readers.get().inspect(|readers| readers.begin());
         let (_runtime, pid) = (self.runtime.enter(), request.pid());
-        let call = Call { mount: self.clone(), caller: caller_of(request), pid };
+        let call =
+            Call { mount: self.clone(), caller: Caller { thread: Thread(pid), ..caller_of(request) }, pid };
         let needs_more = self.directory_locks.may_have_any()
             || call.recall().is_some()
+            || call.is_over_its_limit()
             || self.is_root_squashed && call.caller.is_root();
         let Some(value) = (!needs_more).then(|| operation(&call)).flatten() else { return Some(reply) };
         self.reply(pid, move || call.mount.finish(pid, reply, Ok(value)));
@@ -210,13 +215,14 @@ impl Shared {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         self.serve_on(&self.runtime, IfKilled::Abandon, request, reply, |call| {
-            if !self.directory_locks.may_have_any() {
+            let is_limited = call.is_over_its_limit();
+            if !self.directory_locks.may_have_any() && !is_limited {
                 return Either::Left(operation(call));
             }
             let work = operation(call.clone());
             Either::Right(Box::pin(async move {
                 call.copy_directory_locks().await?;
-                work.await
+                if is_limited { call.limited(Box::pin(work)).await } else { work.await }
             }))
         });
     }

@@ -35,6 +35,10 @@ const THREADS_TO_NAME: usize = 4096;
 /// another, which would then wait for ever behind the first.
 type Line = Arc<()>;
 
+tokio::task_local! {
+    static IS_EXCUSED: ();
+}
+
 #[derive(Default)]
 pub(super) struct Pacing {
     /// Whether any limit exists. It is read without the machine's lock.
@@ -85,18 +89,39 @@ impl Client {
         });
     }
 
+    /// Whether any user or job has a limit on its rate.
+    pub fn knows_of_limits(&self) -> bool {
+        self.0.pacing.is_on.load(Relaxed)
+    }
+
+    /// Whether this caller's next request would have to [wait](Self::await_turn).
+    pub fn is_over_its_limit(&self, caller: &Caller) -> bool {
+        self.pause_for(caller).is_some()
+    }
+
+    /// No call of `work` is put off, though each is charged. It is for a caller that holds a lock which others need.
+    pub async fn unpaced<T>(work: impl Future<Output = T>) -> T {
+        IS_EXCUSED.scope((), work).await
+    }
+
+    fn pause_for(&self, caller: &Caller) -> Option<Pause> {
+        self.0.driver.with(|shell, now, _| shell.machine.pause_for(now.instant, caller))
+    }
+
     pub(super) async fn pace(&self, payer: Option<&Caller>) {
         let Pacing { is_on, serves_others, .. } = &*self.0.pacing;
         // What a mount does by itself, it does for all its jobs.
         if let Some(caller) =
             payer.filter(|it| is_on.load(Relaxed) && (it.thread.0 != 0 || !serves_others.load(Relaxed)))
+            && IS_EXCUSED.try_with(|()| ()).is_err()
         {
             Box::pin(self.await_turn(caller)).await;
         }
     }
 
-    async fn await_turn(&self, caller: &Caller) {
-        let look = || self.0.driver.with(|shell, now, _| shell.machine.pause_for(now.instant, caller));
+    /// Returns when this caller's limits allow it one more request.
+    pub async fn await_turn(&self, caller: &Caller) {
+        let look = || self.pause_for(caller);
         let (job, left, spacing) = loop {
             match look() {
                 None => return,
