@@ -385,6 +385,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A423 | [A write by io_uring waits for room, so `program; rm output` hangs](bug-A423-io-uring-waits-for-room.md) | mended |
 | A520 | [A file that only a reader has shown to a client is purged while that uses it](bug-A520-a-file-shown-by-a-reader-is-purged.md) | mended |
 | A570 | [`find --delete` removes an open FIFO and a listening socket](bug-A570-an-open-fifo-is-expired.md) | mended |
+| A650 | [`find --delete` removes a file that a job opens just then](bug-A650-a-purge-takes-a-file-that-is-being-opened.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -581,6 +582,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C540 | [A file that gets its first name in an overlay cannot be read](bug-C540-a-file-named-in-an-overlay-cannot-be-read.md) | mended |
 | C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |
 | C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | mended |
+| C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -661,6 +663,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E551 | [A repair ends well, and `check` still fails](bug-E551-check-fails-after-a-repair.md) | mended |
 | E570 | [Sixteen bad bytes cost every rank all since the last backup](bug-E570-small-damage-costs-a-restore.md) | mended |
 | E571 | [`repair` panics on a rank with 256 files in packs or blocks](bug-E571-repair-panics-on-many-files.md) | mended |
+| E640 | [A hang-up leaves the list of `find --delete` incomplete](bug-E640-a-hang-up-cuts-a-purges-list-short.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
