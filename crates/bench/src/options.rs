@@ -87,6 +87,14 @@ pub struct Options {
     /// Give every rank the same share of the pipeline's jobs, to measure how throughput scales
     #[arg(long, help_heading = "Sizes")]
     pub even: bool,
+    // These two are off by default, because only rankfs has them, and because a report's waits by rank go by the subtrees.
+    // Turn them on where one rank cannot serve the busiest subtree. Journal 315 has what they gain.
+    /// For kestrel, spread the jobs of this many of the busiest subtrees over all ranks, as `rankfs spread` does
+    #[arg(long, help_heading = "Sizes", value_name = "N", default_value_t = 0)]
+    pub spread: RankId,
+    /// For kestrel, take the pins off once each subtree is on its rank, so that the balancer may split them
+    #[arg(long, help_heading = "Sizes")]
+    pub unpinned: bool,
     /// Confine the standbys to this many cores before a fault
     #[arg(long, help_heading = "Sizes", value_parser = clap::value_parser!(u16).range(1..))]
     pub standby_cores: Option<u16>,

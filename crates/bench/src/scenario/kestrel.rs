@@ -13,6 +13,7 @@ pub const RATE: u32 = 250_000;
 
 pub fn run(conductor: &mut Conductor) -> Result<()> {
     let (options, rank) = (conductor.options, conductor.layout.busiest());
+    conductor.lead(loosen_subtrees)?;
     let pipeline = Pipeline::new(options.clients(CLIENTS), conductor.layout, Placement::Skewed);
     let jobs = pipeline::start(conductor, pipeline, RATE)?;
     warm_up(conductor)?;
@@ -24,6 +25,21 @@ pub fn run(conductor: &mut Conductor) -> Result<()> {
         outage.end(conductor)?;
     }
     conductor.audit(jobs)
+}
+
+/// Each subtree begins pinned to a rank of its own, whose one thread then limits it.
+fn loosen_subtrees(conductor: &mut Conductor) -> Result<()> {
+    let (options, layout) = (conductor.options, conductor.layout);
+    for place in 0..layout.ranks {
+        let subtree = layout.subtree(layout.by_traffic(place.into()));
+        if options.unpinned {
+            conductor.testbed.unpin(&subtree)?;
+        }
+        if place < options.spread {
+            conductor.testbed.spread(&subtree)?;
+        }
+    }
+    Ok(())
 }
 
 /// A client makes a step a second, so it takes a while to meet every rank that it will use.

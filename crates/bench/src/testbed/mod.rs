@@ -129,6 +129,16 @@ pub trait Testbed {
         bail!("only rankfs can import files")
     }
 
+    /// Leaves the directory on the rank that has it, for the balancer to move or split.
+    fn unpin(&mut self, _dir: &Place) -> Result<()> {
+        bail!(ONLY_RANKFS)
+    }
+
+    /// Has each new directory in this one go to a rank that its name chooses.
+    fn spread(&mut self, _dir: &Place) -> Result<()> {
+        bail!(ONLY_RANKFS)
+    }
+
     /// Returns once the directory and all below it are pinned to the rank.
     fn move_to(&mut self, _dir: &Place, _rank: RankId) -> Result<()> {
         bail!(ONLY_RANKFS)

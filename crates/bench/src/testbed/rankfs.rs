@@ -18,6 +18,7 @@ use rankfs_net::{ClusterConfig, Tuning};
 use rankfs_proto::{
     Caller, RankId,
     control::{Action, ClusterStatus, Phase, Rack, RankInfo},
+    ops::Change,
 };
 use rankfs_store::{SharedStore, StoreConfig};
 use rankfs_testbed::{Launch, LocalCluster, Plan, StoreChoice, ceph::OSDS};
@@ -129,6 +130,19 @@ impl Testbed for Rankfs {
 
     fn move_to(&mut self, dir: &Place, rank: RankId) -> Result<()> {
         self.as_admin(async |paths| subtree::pin(paths, &dir.path, rank).await)
+    }
+
+    fn unpin(&mut self, dir: &Place) -> Result<()> {
+        self.as_admin(async |paths| {
+            let dir = subtree::directory(paths, dir.path.as_bytes()).await?;
+            let dir = subtree::locate(paths.client(), dir).await?;
+            let change = Change::Move { dir, to: dir.rank, pinned: false };
+            Ok(paths.client().change(paths.caller(), change).await?.done()?.into_safe().await?)
+        })
+    }
+
+    fn spread(&mut self, dir: &Place) -> Result<()> {
+        self.as_admin(async |paths| subtree::spread(paths, &dir.path, true).await)
     }
 
     fn import(&mut self, top: &Place, archive: Archive, rank: RankId) -> Result<u64> {

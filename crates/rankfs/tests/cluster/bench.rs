@@ -124,6 +124,12 @@ fn two_targets_are_compared_in_one_run() {
 }
 
 #[test]
+fn kestrels_subtrees_can_be_spread_and_unpinned() {
+    let sizes = "--ranks 2 --clients 16 --rate 1000 --seconds 0.5 --faults 0";
+    assert!(is_positive(&finish(start(&format!("kestrel --spread 1 --unpinned {sizes}")))["requests_per_s"]));
+}
+
+#[test]
 fn mdtest_has_every_stage() {
     let result = finish(start("mdtest --clients 2 --seconds 0.2"));
     let stages = result["stages"].as_object().unwrap();
