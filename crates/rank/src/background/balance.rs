@@ -3,6 +3,9 @@
 //! Each rank decides for itself from the loads that its peers report. Changes across a cut are slow, so a rank gives work away only
 //! if it is *short* of time: its turns, which follow one another, have taken most of a period. It is damped too. It acts only after two such
 //! periods well above the mean, gives no more than its excess, and none to a peer that is short itself. All rest while anything moves.
+//!
+//! Loads are compared in time, not in requests. A rank at its limit serves fewer than it is asked for, and may have a slower machine,
+//! costlier requests, or other ranks' transactions to take part in.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,12 +21,16 @@ use crate::{
 
 const PERIOD: Duration = Duration::from_secs(2);
 const REST: Duration = Duration::from_secs(6);
-/// A rank below either bound is left as it is.
+/// A rank below any of these bounds is left as it is.
 const BUSY_REQUESTS_PER_S: u64 = 2000;
-const HOT_PERCENT_OF_MEAN: u64 = 125;
-/// For this long after a peer has given work away, no directory that came from there goes back.
-const NO_RETURNS_FOR: Duration = Duration::from_secs(600);
+const SHORT_FROM_MS_PER_S: u64 = 700;
+const HOT_PERCENT_OF_MEAN: u64 = 115;
+/// For this long after a peer has given work away, no directory that came from there goes back. It outlasts the arrears that
+/// follow a move. But a load may move to what was given away, and nothing else can then relieve its rank.
+const NO_RETURNS_FOR: Duration = Duration::from_secs(30);
 const SAMPLES: usize = 1024;
+/// For a period that may end in moves. A subtree of thousands of jobs can be split only if most of them are seen.
+const SAMPLES_WHEN_HOT: usize = 4096;
 
 #[derive(Default)]
 pub struct Balancer {
@@ -35,7 +42,6 @@ pub struct Balancer {
     loads: BTreeMap<RankId, (Load, Instant)>,
     /// For how long in this period the rank has been in a turn.
     pub(super) busy: Duration,
-    short_from_percent: u32,
     no_returns_until: BTreeMap<RankId, Instant>,
     hot_periods: u32,
     rests_until: Instant,
@@ -46,8 +52,8 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    pub(super) fn new(now: Instant, short_from_percent: u32) -> Balancer {
-        Balancer { period_began: now, rests_until: now + REST, short_from_percent, ..Balancer::default() }
+    pub(super) fn new(now: Instant) -> Balancer {
+        Balancer { period_began: now, rests_until: now + REST, ..Balancer::default() }
     }
 
     pub fn count(&mut self, dir: Option<Ino>) {
@@ -57,7 +63,7 @@ impl Balancer {
         if lot(self.requests) >= self.thinning {
             self.samples.extend(dir);
         }
-        if self.samples.len() >= 2 * SAMPLES {
+        if self.samples.len() >= 2 * if self.hot_periods > 0 { SAMPLES_WHEN_HOT } else { SAMPLES } {
             self.samples =
                 (0..).zip(&self.samples).filter(|(at, _)| lot(*at) >= 1).map(|(_, dir)| *dir).collect();
             self.thinning += 1;
@@ -85,16 +91,17 @@ impl Background {
         let samples = std::mem::take(&mut balancer.samples);
         balancer.thinning = 0;
         let busy = std::mem::take(&mut balancer.busy);
-        let is_short = busy * 100 >= elapsed * balancer.short_from_percent;
+        let busy_ms_per_s = (1000.0 * busy.div_duration_f64(elapsed)) as u64;
         tracing::debug!(rank = cx.id, requests_per_s, ?busy, ?elapsed, "a period has ended");
         let own = Load {
-            requests_per_s,
-            is_short: is_short && requests_per_s >= BUSY_REQUESTS_PER_S,
+            busy_ms_per_s,
+            is_short: busy_ms_per_s >= SHORT_FROM_MS_PER_S && requests_per_s >= BUSY_REQUESTS_PER_S,
             is_moving: std::mem::take(&mut balancer.moved),
         };
         balancer.no_returns_until.retain(|_, until| now < *until);
         let givers = balancer.no_returns_until.keys().copied().collect();
-        let offers = if cx.map.balancer { self.share_load(cx, txns, own) } else { Vec::new() };
+        let offers =
+            if cx.map.balancer { self.share_load(cx, txns, own, requests_per_s) } else { Vec::new() };
         let balancer = &mut self.balancer;
         if samples.is_empty() {
             balancer.hottest.clear();
@@ -106,7 +113,13 @@ impl Background {
         }
     }
 
-    fn share_load(&mut self, cx: &mut Context, txns: &mut Transactions, own: Load) -> Vec<(RankId, u64)> {
+    fn share_load(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        own: Load,
+        requests_per_s: u64,
+    ) -> Vec<(RankId, u64)> {
         let (now, serving) = (cx.now.instant, cx.map.serving().collect::<Vec<_>>());
         for &rank in &serving {
             if rank != cx.id {
@@ -120,7 +133,7 @@ impl Background {
             |rank| balancer.loads.get(rank).filter(|(_, until)| now < *until).map(|&(load, _)| (*rank, load));
         let loads =
             serving.iter().map(fresh).collect::<Option<Vec<_>>>().filter(|_| serving.contains(&cx.id));
-        let offers = loads.map_or(Vec::new(), |loads| offers(own, &loads));
+        let offers = loads.map_or(Vec::new(), |loads| offers(own, requests_per_s, &loads));
         balancer.hot_periods =
             if offers.is_empty() || now < balancer.rests_until { 0 } else { balancer.hot_periods + 1 };
         if balancer.hot_periods < 2 {
@@ -131,16 +144,17 @@ impl Background {
     }
 }
 
-/// Every hot rank fills its own share of each cool rank's shortfall, so together they do not overfill it.
-fn offers(own: Load, loads: &[(RankId, Load)]) -> Vec<(RankId, u64)> {
-    let mean = loads.iter().map(|(_, load)| load.requests_per_s).sum::<u64>() / loads.len() as u64;
-    if !own.is_short || own.requests_per_s * 100 < mean * HOT_PERCENT_OF_MEAN {
+/// How many of its requests a second this rank offers to each cool one. Every hot rank fills its own share of each cool
+/// rank's shortfall of time, so together they do not overfill it.
+fn offers(own: Load, requests_per_s: u64, loads: &[(RankId, Load)]) -> Vec<(RankId, u64)> {
+    let mean = loads.iter().map(|(_, load)| load.busy_ms_per_s).sum::<u64>() / loads.len() as u64;
+    if !own.is_short || own.busy_ms_per_s * 100 < mean * HOT_PERCENT_OF_MEAN {
         return Vec::new();
     }
-    let excess: u64 = loads.iter().map(|(_, load)| load.requests_per_s.saturating_sub(mean)).sum();
-    let cool = loads.iter().filter(|(_, load)| load.requests_per_s < mean && !load.is_short);
-    cool.map(|&(rank, load)| (rank, (mean - load.requests_per_s) * (own.requests_per_s - mean) / excess))
-        .collect()
+    let to_give = requests_per_s * (own.busy_ms_per_s - mean) / own.busy_ms_per_s;
+    let excess: u64 = loads.iter().map(|(_, load)| load.busy_ms_per_s.saturating_sub(mean)).sum();
+    let cool = loads.iter().filter(|(_, load)| load.busy_ms_per_s < mean && !load.is_short);
+    cool.map(|&(rank, load)| (rank, to_give * (mean - load.busy_ms_per_s) / excess)).collect()
 }
 
 #[cfg(test)]
@@ -159,18 +173,14 @@ mod tests {
 
     #[test]
     fn only_a_short_rank_well_above_the_mean_gives_work_away_and_not_to_another() {
-        let load = |requests_per_s, is_short| Load { requests_per_s, is_short, is_moving: false };
-        assert_eq!(offers(load(9000, false), &[(0, load(9000, false)), (1, load(0, false))]), []);
-        assert_eq!(offers(load(9000, true), &[(0, load(9000, true)), (1, load(2000, true))]), []);
-
-        let offers = |own, all: &[(RankId, u64)]| {
-            offers(
-                load(own, true),
-                &Vec::from_iter(all.iter().map(|&(rank, rate)| (rank, load(rate, rate == own)))),
-            )
+        let offers = |all: &[(u64, bool)]| {
+            let load = |&(busy_ms_per_s, is_short)| Load { busy_ms_per_s, is_short, is_moving: false };
+            offers(load(&all[0]), 9000, &Vec::from_iter((0..).zip(all.iter().map(load))))
         };
-        assert_eq!(offers(9000, &[(0, 9000), (1, 0), (2, 0)]), [(1, 3000), (2, 3000)]);
-        assert_eq!(offers(9000, &[(0, 9000), (1, 9000), (2, 0)]), [(2, 3000)]);
-        assert_eq!(offers(9000, &[(0, 9000), (1, 7000)]), []);
+        assert_eq!(offers(&[(900, false), (0, false)]), []);
+        assert_eq!(offers(&[(900, true), (200, true)]), []);
+        assert_eq!(offers(&[(900, true), (0, false), (0, false)]), [(1, 3000), (2, 3000)]);
+        assert_eq!(offers(&[(900, true), (900, true), (0, false)]), [(2, 3000)]);
+        assert_eq!(offers(&[(900, true), (700, false)]), []);
     }
 }

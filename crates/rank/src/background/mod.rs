@@ -77,14 +77,7 @@ pub struct Background {
 }
 
 impl Background {
-    pub fn new(
-        now: Instant,
-        rank: RankId,
-        epoch: u64,
-        data: SharedStore,
-        ledger: &Ledger,
-        short_from_percent: u32,
-    ) -> Background {
+    pub fn new(now: Instant, rank: RankId, epoch: u64, data: SharedStore, ledger: &Ledger) -> Background {
         Background {
             exports: RowScan::new(Table::Exports.start(), Table::Exports.end(), now),
             exporting: BTreeSet::new(),
@@ -95,7 +88,7 @@ impl Background {
             purge: Purger::new(now, epoch),
             expiry: Expiry::new(epoch),
             collector: Collector::new(now, rank, Generation::of(epoch), data, ledger),
-            balancer: Balancer::new(now, short_from_percent),
+            balancer: Balancer::new(now),
             writers: WriterCensus::new(now, epoch),
             defiant: BTreeSet::new(),
         }

@@ -73,21 +73,13 @@ pub struct Limits {
     pub memory: MemoryLimits,
     /// How long a client that nobody waits for may be silent. It counts only from `EVICT_AFTER` up.
     pub silence: Duration,
-    /// The balancer acts for a rank whose turns take this much of the time.
-    pub short_from_percent: u32,
     /// With twice this many sessions, a rank lets them rest, and purges less often and with outlines.
     pub crowd: usize,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits {
-            work: <_>::default(),
-            memory: <_>::default(),
-            silence: EVICT_REGARDLESS_AFTER,
-            short_from_percent: 70,
-            crowd: 1000,
-        }
+        Limits { work: <_>::default(), memory: <_>::default(), silence: EVICT_REGARDLESS_AFTER, crowd: 1000 }
     }
 }
 
@@ -194,14 +186,7 @@ impl Rank {
                 cx.db.sealed_at().and(cx.db.quiet_since()),
                 sessions.numbers(),
             ),
-            background: Background::new(
-                now.instant,
-                cx.id,
-                epoch,
-                data,
-                cx.db.ledger(),
-                limits.short_from_percent,
-            ),
+            background: Background::new(now.instant, cx.id, epoch, data, cx.db.ledger()),
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),

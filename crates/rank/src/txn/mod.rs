@@ -108,7 +108,8 @@ pub enum PeerMessage {
 /// Of one rank, in its last period.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    pub requests_per_s: u64,
+    /// How long it was in its turns.
+    pub busy_ms_per_s: u64,
     pub is_short: bool,
     /// A migration from it has got somewhere.
     pub is_moving: bool,

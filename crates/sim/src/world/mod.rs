@@ -64,6 +64,8 @@ struct Node {
     life: u32,
     /// How many reasons it has to stand still.
     pauses: u32,
+    /// How long its processor takes over each event.
+    time_per_event: Duration,
     inbox: Vec<Input>,
     conns: FxHashMap<Conn, End>,
     /// When the process wants its next poll, and the earliest timer on the agenda for it.
@@ -156,6 +158,7 @@ impl<W: Watcher> World<W> {
             process: None,
             life: 0,
             pauses: 0,
+            time_per_event: Duration::ZERO,
             inbox: Vec::new(),
             conns: FxHashMap::default(),
             wanted: Instant::NEVER,
@@ -184,6 +187,11 @@ impl<W: Watcher> World<W> {
         self.nodes[node].process = Some(Box::new(host));
         self.nodes[node].clock = Clock::new(&mut self.dice, self.weather.drift);
         self.run(node);
+    }
+
+    /// Turns take no time unless this says so. Events that arrive during one wait, so the node can be overloaded.
+    pub fn set_time_per_event(&mut self, node: NodeId, time: Duration) {
+        self.nodes[node].time_per_event = time;
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -294,9 +302,20 @@ impl<W: Watcher> World<W> {
         let Node { process: Some(process), pauses: 0, inbox, clock, .. } = &mut self.nodes[id] else {
             return;
         };
-        let now = clock.read(self.now);
+        let (now, events) = (clock.read(self.now), inbox.len() as u32);
         inbox.drain(..).for_each(|input| process.handle(now, input));
         self.poll(id);
+        self.occupy(id, self.nodes[id].time_per_event * events);
+    }
+
+    fn occupy(&mut self, id: NodeId, time: Duration) {
+        let Node { process: Some(process), pauses, life, .. } = &mut self.nodes[id] else { return };
+        if !time.is_zero() {
+            process.note_turn(time);
+            *pauses += 1;
+            let sender = Sender { node: id, life: *life };
+            self.after(time, Due::Resume(sender));
+        }
     }
 
     fn poll(&mut self, id: NodeId) {

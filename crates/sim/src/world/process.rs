@@ -41,6 +41,8 @@ pub trait Process: Any {
 
     /// Ends a batch: polls the machine and its jobs until both are at rest.
     fn poll(&mut self, now: Now, out: &mut Vec<Output>) -> Instant;
+
+    fn note_turn(&mut self, took: Duration);
 }
 
 pub struct Host<M: Machine> {
@@ -141,5 +143,9 @@ impl<M: Machine + 'static> Process for Host<M> {
                 return next.min(self.readers.next_due());
             }
         }
+    }
+
+    fn note_turn(&mut self, took: Duration) {
+        self.machine.note_turn(took);
     }
 }
