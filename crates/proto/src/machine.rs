@@ -120,6 +120,9 @@ pub trait Machine {
 
     /// How long the last batch of events and its poll took, which a machine cannot see for itself.
     fn note_turn(&mut self, _took: std::time::Duration) {}
+
+    /// How much time the whole process has used since the last such note, divided by its cores.
+    fn note_processor_time(&mut self, _used: std::time::Duration) {}
 }
 
 /// A second machine, which deals with some of one connection's messages while the first runs on another thread.

@@ -11,6 +11,7 @@ mod engine;
 mod intake;
 mod link;
 mod panics;
+mod processor_time;
 mod shared;
 mod threads;
 mod timer;

@@ -32,6 +32,7 @@ use super::{
     engine::{Engine, Gauge, TurnDue},
     link::{Home, Link},
     panics::{AbortOnPanic, abort},
+    processor_time::ProcessorTime,
     threads::{self, FlushBatch, Threads},
 };
 use crate::{Credential, Refusal, clock, transport::handshake::is_daemon};
@@ -61,6 +62,7 @@ pub struct Core<M: Machine> {
     /// The connections that the machine believes to be open.
     links: FxHashMap<Conn, Arc<Link>>,
     gauge: Gauge,
+    processor_time: ProcessorTime,
     stopped: bool,
 }
 
@@ -136,7 +138,14 @@ impl<M: Machine> Core<M> {
 impl<M: Machine + Send + 'static> Shared<M> {
     pub fn new(machine: M, credential: Credential, threads: Threads) -> Shared<M> {
         let links = FxHashMap::default();
-        let core = Core { machine, effects: Vec::new(), links, gauge: Gauge::default(), stopped: false };
+        let core = Core {
+            machine,
+            effects: Vec::new(),
+            links,
+            gauge: Gauge::default(),
+            processor_time: ProcessorTime::new(),
+            stopped: false,
+        };
         Shared {
             core: Mutex::new(core),
             engine: threads.are_several().then(Engine::new),
@@ -229,6 +238,9 @@ impl<M: Machine + Send + 'static> Shared<M> {
         let busy = self.engine.as_ref().filter(|_| {
             let ended = clock::instant();
             core.machine.note_turn(ended - now.instant);
+            if let Some(used) = core.processor_time.read(ended) {
+                core.machine.note_processor_time(used);
+            }
             core.gauge.is_busy_after(now.instant, ended)
         });
         drop((abort_on_panic, core));

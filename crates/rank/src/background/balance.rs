@@ -1,8 +1,9 @@
 //! Finding hot subtrees, and moving some to cooler ranks.
 //!
 //! Each rank decides for itself from the loads that its peers report. Changes across a cut are slow, so a rank gives work away only
-//! if it is *short* of time: its turns, which follow one another, have taken most of a period. It is damped too. It acts only after two such
-//! periods well above the mean, gives no more than its excess, and none to a peer that is short itself. All rest while anything moves.
+//! if it is *short* of time: its turns, which follow one another, have taken most of a period, or its process most of its cores.
+//! It is damped too. It acts only after two such periods well above the mean, gives no more than its excess, and none to a peer that
+//! is short itself. All rest while anything moves.
 //!
 //! Loads are compared in time, not in requests. A rank at its limit serves fewer than it is asked for, and may have a slower machine,
 //! costlier requests, or other ranks' transactions to take part in.
@@ -42,6 +43,8 @@ pub struct Balancer {
     loads: BTreeMap<RankId, (Load, Instant)>,
     /// For how long in this period the rank has been in a turn.
     pub(super) busy: Duration,
+    /// How much of each core's time its process has used in this period.
+    pub(super) cores_busy: Duration,
     no_returns_until: BTreeMap<RankId, Instant>,
     hot_periods: u32,
     rests_until: Instant,
@@ -90,7 +93,7 @@ impl Background {
         let requests_per_s = (std::mem::take(&mut balancer.requests) as f64 / elapsed.as_secs_f64()) as u64;
         let samples = std::mem::take(&mut balancer.samples);
         balancer.thinning = 0;
-        let busy = std::mem::take(&mut balancer.busy);
+        let busy = std::mem::take(&mut balancer.busy).max(std::mem::take(&mut balancer.cores_busy));
         let busy_ms_per_s = (1000.0 * busy.div_duration_f64(elapsed)) as u64;
         tracing::debug!(rank = cx.id, requests_per_s, ?busy, ?elapsed, "a period has ended");
         let own = Load {

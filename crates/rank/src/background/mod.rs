@@ -162,6 +162,10 @@ impl Background {
         self.balancer.busy += time;
     }
 
+    pub fn count_processor_time(&mut self, time: Duration) {
+        self.balancer.cores_busy += time;
+    }
+
     pub fn hottest(&self) -> &[HotSubtree] {
         &self.balancer.hottest
     }

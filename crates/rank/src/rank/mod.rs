@@ -455,6 +455,10 @@ impl Machine for Rank {
         messages.chunks(prefetch::BATCH).for_each(|batch| self.prefetch_for(batch));
     }
 
+    fn note_processor_time(&mut self, used: Duration) {
+        self.background.count_processor_time(used);
+    }
+
     fn note_turn(&mut self, took: Duration) {
         // A pause of the whole process is no shortage.
         self.background.count_turn(took.min(TICK));

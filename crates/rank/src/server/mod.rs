@@ -460,6 +460,12 @@ impl Machine for Server {
         self.rank().into_iter().for_each(|rank| rank.prefetch(messages));
     }
 
+    fn note_processor_time(&mut self, used: Duration) {
+        if let Some(rank) = self.post.rank_mut() {
+            rank.note_processor_time(used);
+        }
+    }
+
     fn note_turn(&mut self, took: Duration) {
         if let Some(rank) = self.post.rank_mut() {
             rank.note_turn(took);
