@@ -62,7 +62,8 @@ pub struct Core<M: Machine> {
     /// The connections that the machine believes to be open.
     links: FxHashMap<Conn, Arc<Link>>,
     gauge: Gauge,
-    processor_time: ProcessorTime,
+    /// None on a borrowed runtime, whose turns are not timed.
+    processor_time: Option<ProcessorTime>,
     stopped: bool,
 }
 
@@ -95,6 +96,17 @@ impl<T> Arrival<T> {
 }
 
 impl<M: Machine> Core<M> {
+    /// Tells the machine what it cannot see for itself of a turn that has just ended. Says whether it is busy.
+    fn time_turn(&mut self, began: Instant) -> bool {
+        let Some(processor_time) = &mut self.processor_time else { return false };
+        let ended = clock::instant();
+        self.machine.note_turn(ended - began);
+        if let Some(used) = processor_time.read(ended) {
+            self.machine.note_processor_time(used);
+        }
+        self.gauge.is_busy_after(began, ended)
+    }
+
     pub fn take_in_all(&mut self, now: Now, arrivals: &mut Vec<Arrival<M::Done>>) {
         self.prefetch_for(arrivals);
         arrivals.drain(..).for_each(|arrival| self.take_in(now, arrival));
@@ -143,7 +155,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
             effects: Vec::new(),
             links,
             gauge: Gauge::default(),
-            processor_time: ProcessorTime::new(),
+            processor_time: threads.are_own().then(ProcessorTime::new),
             stopped: false,
         };
         Shared {
@@ -235,14 +247,8 @@ impl<M: Machine + Send + 'static> Shared<M> {
         let deadline = machine.poll(now, effects);
         let alarm_moved = deadline.0 < self.alarm.fetch_min(deadline.0, SeqCst);
         let deferred = self.queue_effects(&mut core);
-        let busy = self.engine.as_ref().filter(|_| {
-            let ended = clock::instant();
-            core.machine.note_turn(ended - now.instant);
-            if let Some(used) = core.processor_time.read(ended) {
-                core.machine.note_processor_time(used);
-            }
-            core.gauge.is_busy_after(now.instant, ended)
-        });
+        let is_busy = core.time_turn(now.instant);
+        let busy = self.engine.as_ref().filter(|_| is_busy);
         drop((abort_on_panic, core));
 
         busy.inspect(|engine| engine.wake());

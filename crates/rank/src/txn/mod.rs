@@ -108,7 +108,7 @@ pub enum PeerMessage {
 /// Of one rank, in its last period.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// How long it was in its turns.
+    /// How long it was in its turns, or had its cores busy, whichever is more.
     pub busy_ms_per_s: u64,
     pub is_short: bool,
     /// A migration from it has got somewhere.

@@ -55,6 +55,10 @@ impl Threads {
         Threads { runtimes: Runtimes::Borrowed(Handle::current()), turn: AtomicUsize::new(0) }
     }
 
+    pub(crate) fn are_own(&self) -> bool {
+        matches!(self.runtimes, Runtimes::Own(_))
+    }
+
     pub fn are_several(&self) -> bool {
         matches!(&self.runtimes, Runtimes::Own(threads) if threads.len() > 1)
     }
