@@ -36,6 +36,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 218 [The balancer acts only for a rank that is short of time](218-balancing-only-when-short.md)
 - 270 [Kestrel's load, and deaths under it, on separate machines](270-kestrel-on-separate-machines.md)
 - 271 [A rank is short of time when its turns fill the clock](271-short-of-time-by-its-turns.md)
+- 315 [Kestrel's load with its busiest subtrees split, and deaths under it](315-the-final-run-at-full-size.md)
+- 316 [Three ways to shorten a lone link between ranks, and what each gives up](316-three-shorter-links.md)
+- 317 [The balancer compares time, counts cores, and lets work go back](317-following-a-moving-load.md)
 
 ## The journal, the tables and the store
 - 02 [The local store commits by renaming](02-a-local-store-without-locks.md)

@@ -26,6 +26,8 @@ const REST: Duration = Duration::from_secs(6);
 const BUSY_REQUESTS_PER_S: u64 = 2000;
 const SHORT_FROM_MS_PER_S: u64 = 700;
 const HOT_PERCENT_OF_MEAN: u64 = 115;
+/// Batches grow with the load, so a process that uses most of its cores can still serve far more.
+const WEIGHT_OF_CORES: f64 = 0.8;
 /// For this long after a peer has given work away, no directory that came from there goes back. It outlasts the arrears that
 /// follow a move. But a load may move to what was given away, and nothing else can then relieve its rank.
 const NO_RETURNS_FOR: Duration = Duration::from_secs(30);
@@ -93,7 +95,8 @@ impl Background {
         let requests_per_s = (std::mem::take(&mut balancer.requests) as f64 / elapsed.as_secs_f64()) as u64;
         let samples = std::mem::take(&mut balancer.samples);
         balancer.thinning = 0;
-        let busy = std::mem::take(&mut balancer.busy).max(std::mem::take(&mut balancer.cores_busy));
+        let busy = std::mem::take(&mut balancer.busy)
+            .max(std::mem::take(&mut balancer.cores_busy).mul_f64(WEIGHT_OF_CORES));
         let busy_ms_per_s = (1000.0 * busy.div_duration_f64(elapsed)) as u64;
         tracing::debug!(rank = cx.id, requests_per_s, ?busy, ?elapsed, "a period has ended");
         let own = Load {
