@@ -16,8 +16,8 @@ use crate::{
     view::{Claim, Mode, Node, View, shadows},
 };
 
-/// Jobs' requests wait for a whole step, so it is about as long as a few dozen of those. See journal 281.
-const NAMES_PER_STEP: usize = 16;
+/// Jobs' requests wait for a whole step, so it is only as long as a few of those. See journal 320.
+const NAMES_PER_STEP: usize = 4;
 
 /// Where a scan has seen a file.
 pub struct Sighting {

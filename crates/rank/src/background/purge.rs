@@ -27,7 +27,7 @@ const GRACE_WHEN_FULL: Duration = Duration::from_secs(1);
 const ITEMS_PER_TASK: usize = 128;
 /// Beside an expiry a round is worked off in shorter tasks, spread over this part of the time in which it built up. So it
 /// still keeps up with any rate of deletions. See journal 281.
-const ITEMS_PER_GENTLE_TASK: usize = 16;
+const ITEMS_PER_GENTLE_TASK: usize = 4;
 const GENTLE_PERCENT: u32 = 60;
 const ITEMS_PER_LOOK: usize = 1024;
 /// The rest of the queue waits for the next round.
