@@ -586,6 +586,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |
 | C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | mended |
 | C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | mended |
+| C651 | [Waiters for a lock lose their order while their rank is silent](bug-C651-waiters-lose-their-order.md) | **open** |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
