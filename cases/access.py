@@ -183,7 +183,7 @@ class Raw:
     def write(self, number, ino, extents, superseded=()):
         """Places the extents in a file on rank 0."""
         room = varint(512) + varint(128 << 10)
-        self.change(number, Raw.WRITE, varint(ino), b"\0", b"\0", listed(extents), b"\0\0\0\0\0", listed(superseded), b"\0\0", room)
+        self.change(number, Raw.WRITE, varint(ino), b"\0", b"\0", listed(extents), b"\0\0\0\0\0", listed(superseded), b"\0\0\0\0", room)
 
     def renew(self):
         self.send(Raw.TO_RANK, Raw.RENEW, b"\0\0\0")
@@ -198,7 +198,7 @@ def one_answer_to_a_census_hangs_a_server(cluster, a, b):
     issue(cluster, "ro", "--read-only", "--path", "/nowhere")
     inverse = pow(0xF1357AEA2E62A9C5, -1, 1 << 64)
     numbers = varint(400_000) + b"".join(varint(n * inverse % (1 << 64)) for n in range(400_000))
-    pids, before, sent = servers(cluster), epochs(cluster), multiprocessing.Value("i", 0)
+    pids, before, sent = servers(cluster), epochs(cluster), multiprocessing.RawValue("i", 0)
 
     def answer():
         while True:
@@ -246,7 +246,7 @@ def one_write_hangs_a_server(cluster, a, b):
     for n in range(3):
         (a / f"lab/{n}").touch(), os.chown(a / f"lab/{n}", STRANGER, STRANGER)
     sync(a / "lab")
-    inodes, sent = [(a / f"lab/{n}").stat().st_ino for n in range(3)], multiprocessing.Value("i", 0)
+    inodes, sent = [(a / f"lab/{n}").stat().st_ino for n in range(3)], multiprocessing.RawValue("i", 0)
 
     def attack():
         for ino in inodes:

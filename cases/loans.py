@@ -231,4 +231,5 @@ def readers_see_every_change_through_random_stops(cluster, a, b):
     are_alive = all(other.is_alive() for other in others)
     for other in others:
         other.kill()
-    return are_alive and not old.value, f"{old.value} old answers in {looks.value}; no call failed: {are_alive}"
+    is_well = are_alive and looks.value > 0 and not old.value
+    return is_well, f"{old.value} old answers in {looks.value}; no call failed: {are_alive}"

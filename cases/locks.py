@@ -351,7 +351,7 @@ def waiter_starves_behind_a_busy_worker(cluster, a, b):
             turns.value += 1
             time.sleep(0.3)
 
-    busy, turns = start(worker), multiprocessing.Value("i", 0)
+    busy, turns = start(worker), multiprocessing.RawValue("i", 0)
     time.sleep(0.3), within(60, wait_in_turn), end(busy)
     return turns.value == 5, f"in 60 s the waiter got the lock {turns.value} times of the 5 that it asked for"
 
@@ -701,6 +701,7 @@ def try_and_close(nodes, start_four):
 
     jobs = [job for node in nodes for job in start_four(lambda record, node=node: work(node, record))]
     [job.join(60) for job in jobs], end(*jobs)
+    slow, turns = slow.get_obj(), turns.get_obj()  # A job may have been killed with their locks.
     return slow.value / turns.value, f"{slow.value} of {turns.value} turns took 3 s or more"
 
 

@@ -20,7 +20,7 @@ def side_by_side(seconds, *jobs):
     processes = [multiprocessing.Process(target=loop, args=[job], daemon=True) for job in jobs]
     [process.start() for process in processes]
     [(process.join(max(0, end + 20 - time.monotonic())), process.kill()) for process in processes]
-    return wrong.value, tries.value
+    return wrong.get_obj().value, tries.get_obj().value  # A job may have been killed with their locks.
 
 
 def appender(path):

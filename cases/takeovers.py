@@ -19,8 +19,8 @@ class Race:
     """Once a round's changes have been answered on one mount, the other must never show an earlier round's state."""
 
     def __init__(self, here, there):
-        self.round, self.reads, self.stale = (multiprocessing.Value("q") for _ in range(3))
-        self.longest = multiprocessing.Value("d")
+        self.round, self.reads, self.stale = (multiprocessing.RawValue("q") for _ in range(3))
+        self.longest = multiprocessing.RawValue("d")
         self.change(here, 0)
         self.processes = [
             multiprocessing.Process(target=self.keep_changing, args=[here]),
