@@ -407,7 +407,6 @@ def a_writer_of_a_set_uid_program_becomes_its_owner(cluster, a, b):
 
 
 @case("H7")
-@by_hand
 def a_program_that_may_only_be_run_can_be_read(cluster, a, b):
     """A user runs root's program of mode 0711, and reads its memory through /proc. On a local disk that is refused."""
     code = program(cluster, '#include <unistd.h>\nconst char key[] = "licence-key-4711";\nint main(void) { write(1, key, 0); write(1, "!", 1); pause(); }')
@@ -439,7 +438,6 @@ def readable_files_with(folder, word):
 
 
 @case("H6")
-@by_hand
 def any_user_can_read_the_local_store(cluster, a, b):
     """Root starts a cluster with `up`, mounts it, and writes a file of mode 0600. No other user should find its bytes in the
     cluster's folder."""
@@ -460,7 +458,6 @@ def any_user_can_read_the_ceph_keys(cluster, a, b):
 
 
 @case("D12")
-@by_hand
 def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
     """While root seals a tree of its own, a user of a mount that squashes root calls chown(-1, -1) on one of its files, again
     and again. That is said to do nothing, and neither that user nor that credential can write the file. The seal should succeed."""
@@ -481,7 +478,6 @@ def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
 
 
 @case("H7")
-@by_hand
 def a_stranger_watches_a_closed_directory(cluster, a, b):
     """A user asks inotify to watch another's directory of mode 0700. That should be refused, or show no names."""
     def watch(path):
@@ -501,7 +497,6 @@ def a_stranger_watches_a_closed_directory(cluster, a, b):
 
 
 @case("H7")
-@by_hand
 def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
     """A user's working directory is top/data/closed/given, where `top` and `closed` have mode 0700. It reads ../../results,
     and makes a file beside that. Both should be refused."""
@@ -519,7 +514,6 @@ def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
 
 
 @case("H7")
-@by_hand
 def a_reader_of_a_pipe_can_write_to_it(cluster, a, b):
     """Root reads commands from a named pipe of mode 0644, as `mkfifo` makes it. Another user opens it for writing through
     /proc/self/fd. That should be refused, or reach nobody."""
@@ -536,7 +530,6 @@ def a_reader_of_a_pipe_can_write_to_it(cluster, a, b):
 
 
 @case("H10")
-@by_hand
 def a_squashed_client_reads_roots_private_files(cluster, a, b):
     """A credential that squashes root asks for the extents of root's files by their numbers: one of mode 0644 in a directory
     of mode 0700, one that others may only write, and one that they may only run. It should get none of their bytes."""
@@ -660,7 +653,6 @@ def a_certificate_never_expires(cluster, a, b):
 
 
 @case("H39")
-@by_hand
 def revoked_mount_writes_on_while_its_holder_hears_no_monitor(cluster, a, b):
     """The servers and a mount are cut off from the monitors. The mount's credential is revoked, and 5 s later it overwrites a file."""
     side, status = 77, cluster.status()

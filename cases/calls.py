@@ -21,7 +21,6 @@ def directory_flock_is_local(cluster, a, b):
 
 
 @case("H7")
-@by_hand
 def dots_need_no_search(cluster, a, b):
     (a / "closed").mkdir(0o700)
     (a / "f").write_text("x")

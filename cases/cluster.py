@@ -61,7 +61,6 @@ def shut_port(server):
 
 
 @case("G1")
-@by_hand
 @on(own_network)
 def holder_that_nobody_reaches(cluster, a, b):
     """A firewall shuts the port of rank 1's holder. A standby that everyone reaches should take the rank within 60 s,
@@ -179,7 +178,6 @@ def confine(cluster, name, path, *limits):
 
 
 @case("D6")
-@by_hand
 def credential_inside_a_sealed_tree(cluster, a, b):
     """A credential is confined to one directory of a tree of references. Sealing the tree should not shut it out."""
     (a / "references/human").mkdir(parents=True)
@@ -246,7 +244,6 @@ def reader_keeps_a_drain_going(cluster, a, b):
 
 
 @case("D8")
-@by_hand
 def df_keeps_a_drain_going(cluster, a, b):
     """Twelve mounts are each asked `df` every three seconds, as by a monitoring agent. A drain of an empty rank should end."""
     mounts = [a, b] + [cluster.mount(f"node{n}") for n in range(10)]
@@ -490,7 +487,6 @@ def a_reader_keeps_every_deleted_file(cluster, a, b):
 
 
 @case("D13")
-@by_hand
 def sealed_file_waits_for_another_rank(cluster, a, b):
     """Two directories on rank 0 each have a file of their own, and a hard link to a file on rank 1. One is sealed.
     While rank 1 is down, their own files should both be readable."""

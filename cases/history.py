@@ -90,7 +90,6 @@ def restore_without_contents_is_not_refused(cluster, a, b):
 
 
 @case("F10")
-@by_hand
 def revoked_credential_returns_with_a_restore(cluster, a, b):
     """A stolen credential is revoked "for good". Later a backup from before that is restored, into a pool that still has the list of revocations.
     The credential should stay cut off."""
@@ -137,7 +136,6 @@ def two_backups_at_once_leave_none(cluster, a, b):
 
 
 @case("F5")
-@by_hand
 @on(lambda cluster: ["--ranks", 16])
 def restore_hangs_after_erasing_the_pool(cluster, a, b):
     """A new cluster of 16 ranks on the local store is backed up, stopped and restored. That should end within seconds."""

@@ -73,7 +73,6 @@ def outcome(call, *arguments):
 
 
 @case("A10")
-@by_hand
 @on(own_network)
 def killed_jobs_mv_publishes_the_reruns_half(cluster, a, b):
     """The same with `mv part out`, and a rerun that writes `part` anew in place. The dead job's rename must not take the half-written file."""
@@ -144,7 +143,6 @@ def twice_killed_job_ends_with_its_first_attempt(cluster, a, b):
 
 
 @case("A17")
-@by_hand
 def syncfs_saves_nothing(cluster, a, b):
     """A job writes two files and keeps them open. It calls fsync on one, and syncfs for both. Then its node dies. Both should be whole. (compatibility.md)"""
     def job(done):
@@ -310,7 +308,6 @@ def overwrite_with_noappend_goes_to_the_end(cluster, a, b):
 
 
 @case("B14")
-@by_hand
 def evicted_job_reads_old_bytes_under_its_lock(cluster, a, b):
     """A job locks a file and reads it. Its node is evicted, and another takes the lock and rewrites the file in place.
     The first job's next read should fail, as it does if the kernel has not got the page, or show the new bytes. (compatibility.md)"""
@@ -354,7 +351,6 @@ def second_jobs_fsync_hides_a_lost_file(cluster, a, b):
 
 
 @case("E2")
-@by_hand
 def older_copy_of_the_last_segment_is_accepted(cluster, a, b):
     """The journal's last segment is lost, and restored from a copy that is a few seconds old. Files that were synced since should be there,
     or the rank or `journal verify` should say that some are missing. (operating.md, journal 89)"""
@@ -380,7 +376,6 @@ def older_copy_of_the_last_segment_is_accepted(cluster, a, b):
 
 
 @case("D2")
-@by_hand
 def owner_of_a_top_removes_others_files(cluster, a, b):
     """A user owns a directory with another's private one inside, which it cannot remove. Root seals the tree. The user should still
     be unable to destroy the other's files. (journal 103)"""
@@ -459,7 +454,6 @@ def closed_files_flock_is_still_held(cluster, a, b):
 
 
 @case("C17")
-@by_hand
 def crossed_record_locks_wait_for_ever(cluster, a, b):
     """Two processes on one node each lock a byte, and then wait for the other's. One should get EDEADLK, as on a local disk. (compatibility.md)"""
     def job(path, own, both):
@@ -529,7 +523,6 @@ def chaos_cannot_judge_many_dead_clients(cluster, a, b):
 
 
 @case("C17")
-@by_hand
 def record_locks_crossed_between_mounts_wait_for_ever(cluster, a, b):
     """Two processes on different nodes each lock a byte, and then wait for the other's."""
     both = multiprocessing.Barrier(2)

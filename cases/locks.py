@@ -155,7 +155,6 @@ def exit_unlocks_before_the_data_is_passed_on(cluster, a, b):
 
 
 @case("A22")
-@by_hand
 def disconnect_unlocks_before_the_data_is_passed_on(cluster, a, b):
     """The same through the C library: jobs take an `flock` on one file, add one to the number in another, and leave both for rankfs_disconnect to close."""
     (a / "state").write_bytes(bytes(8))
@@ -244,7 +243,6 @@ def changes_under_a_lost_lock_land_later(cluster, a, b):
 
 
 @case("E18")
-@by_hand
 def abandoned_tail_undoes_locks_of_living_mounts(cluster, a, b):
     """The journal's end, with one lock and one unlock in it, is lost and abandoned. The mount that made them is still there. It must not write under a lock
     that another node has too, and the lock that it gave up must be free."""
@@ -267,7 +265,6 @@ def abandoned_tail_undoes_locks_of_living_mounts(cluster, a, b):
 
 
 @case("C22")
-@by_hand
 def record_lock_outlives_its_process(cluster, a, b):
     """A worker inherits a descriptor, and one thread waits on it for a record lock. Another thread gives up and closes it, so the wait ends in EBADF, and the
     worker exits. No lock may be left."""
@@ -286,7 +283,6 @@ def record_lock_outlives_its_process(cluster, a, b):
 
 
 @case("C21")
-@by_hand
 def lock_wait_ignores_its_timeout_while_its_rank_is_down(cluster, a, b):
     """`flock -w 2` waits for another node's lock, and the servers die meanwhile. docs/compatibility.md says that a signal ends such a wait."""
     fcntl.flock(create(b / "lock"), fcntl.LOCK_EX)
@@ -306,7 +302,6 @@ def lock_wait_ignores_its_timeout_while_its_rank_is_down(cluster, a, b):
 
 
 @case("C24")
-@by_hand
 def own_ranges_are_in_the_way(cluster, a, b):
     """A process, alone on a file, locks 1,100 of its records. It asks whether the whole file could be locked, and locks it. A disk says yes to both."""
     file = create(a / "table")
@@ -318,7 +313,6 @@ def own_ranges_are_in_the_way(cluster, a, b):
 
 
 @case("C25")
-@by_hand
 def sealed_mount_ignores_others_flocks(cluster, a, b):
     """A file of a sealed tree is locked through an ordinary mount. The tree's own mount must not grant the same exclusive lock."""
     (a / "env").mkdir(), (a / "env/lock").touch(), cluster.run("seal", "/env").check_returncode()
@@ -468,7 +462,6 @@ def change_that_cannot_be_withdrawn_lands_beside_a_lost_lock(cluster, a, b):
 
 
 @case("A9")
-@by_hand
 @on(lambda _: ["--standbys", 0])
 def job_changes_a_rank_that_an_eviction_has_missed(cluster, a, b):
     """A job locks a file on rank 1, to guard one on rank 0. Its node is cut off from rank 1, and an administrator evicts it while rank 0 hangs, and again
@@ -507,7 +500,6 @@ def detach_a_worker(cluster, a, shell, start_new_session):
 
 
 @case("A9")
-@by_hand
 def detached_worker_changes_files_beside_a_lost_lock(cluster, a, b):
     """A job takes a lock, and starts a worker through a shell that exits at once, with a session of its own and no descriptor of the lock. The mount is
     evicted. The worker's change should be refused, as the job's own is."""
@@ -521,7 +513,6 @@ def worker_that_detaches_later_changes_files_beside_a_lost_lock(cluster, a, b):
 
 
 @case("A122")
-@by_hand
 def tasks_that_share_a_file_beside_a_lost_lock_are_refused(cluster, a, b):
     """One task of a script loses its lock to an eviction, and stays. Afterwards two others, which have no lock, write to one file at once. Each must fail, and work on a new mount."""
     is_locked, has_written = multiprocessing.Event(), multiprocessing.Barrier(2)
@@ -885,13 +876,11 @@ def alternate_records(count, length):
 
 
 @case("A140")
-@by_hand
 def killed_jobs_records_are_dropped_between_anothers(cluster, a, b):
     return kill_beside_anothers_records(cluster, a, b, *alternate_records(1000, 1000))
 
 
 @case("A140")
-@by_hand
 def killed_jobs_long_write_is_dropped_between_anothers_records(cluster, a, b):
     """The job has written all of the file, and the other then overwrites every second record."""
     return kill_beside_anothers_records(cluster, a, b, [(0, 2_000_000)], alternate_records(1000, 1000)[1])
@@ -994,7 +983,6 @@ def kill_beside_a_mapping(cluster, a, b, length, count=200):
 
 
 @case("A140")
-@by_hand
 def killed_jobs_records_are_dropped_between_anothers_stores(cluster, a, b):
     return kill_beside_a_mapping(cluster, a, b, length=1000)
 
@@ -1008,7 +996,6 @@ def killed_jobs_short_records_are_dropped_between_anothers_stores(cluster, a, b)
 
 
 @case("A140")
-@by_hand
 def killed_jobs_short_records_are_not_dropped_in_silence(cluster, a, b):
     try:
         return kill_beside_a_mapping(cluster, a, b, length=64, count=7000)

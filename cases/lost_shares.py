@@ -7,7 +7,7 @@ That rank's journal stalls, so its vote was early, and only the coordinator has 
 import os
 
 from durable import evict, jam, kill, outcome, read, servers, start_again
-from rig import by_hand, case, sync
+from rig import case, sync
 
 
 def stage_and_publish(node, name):
@@ -41,12 +41,10 @@ def shares_survive(cluster, a, b, spared_holders):
 
 
 @case("G28")
-@by_hand
 def link_and_rename_survive_the_participant_and_its_witness(cluster, a, b):
     return shares_survive(cluster, a, b, spared_holders=1)
 
 
 @case("G28")
-@by_hand
 def link_and_rename_survive_the_coordinator_too(cluster, a, b):
     return shares_survive(cluster, a, b, spared_holders=0)

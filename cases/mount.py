@@ -75,7 +75,6 @@ def second_part(b, error):
 
 
 @case("B1")
-@by_hand
 @on(small_store)
 def direct_write_to_a_full_store_truncates(cluster, a, b):
     """Two nodes write different parts of one file, one with O_DIRECT. Its write fails because the store is full. The other's synced part must stay."""
@@ -85,7 +84,6 @@ def direct_write_to_a_full_store_truncates(cluster, a, b):
 
 
 @case("B1")
-@by_hand
 def direct_write_after_an_eviction_truncates(cluster, a, b):
     """The same, but the write fails because its mount was evicted."""
     # Started first, because a child that closed its copy of the descriptor would commit the writes.
@@ -107,7 +105,6 @@ def direct_write_with_a_bad_buffer_truncates(cluster, a, b):
 
 
 @case("B1")
-@by_hand
 def failed_asynchronous_append_truncates(cluster, a, b):
     """With no O_DIRECT: a job appends to a log by io_submit, as it might by io_uring. Another node has appended and synced 32 MiB since the
     job opened it. The job's mount is evicted, so that an append fails. The 32 MiB must stay."""
@@ -137,7 +134,6 @@ def dirty_page_zeroes_anothers_append(cluster, a, b):
 
 
 @case("B3")
-@by_hand
 def unlock_leaves_mapped_pages_behind(cluster, a, b):
     """Two nodes each change one byte under an exclusive flock, the first through a mapping. The second must see the first's byte, and keep its own."""
     (a / "f").write_bytes(b"--")
@@ -397,7 +393,6 @@ def library_close_takes_a_later_capability(cluster, a, b):
 
 
 @case("A3")
-@by_hand
 def library_sync_hides_a_loss(cluster, a, b):
     """A program writes 8 MiB through the library, is evicted, and calls rankfs_sync. That must give -EIO unless the bytes are there."""
     library, fs = connect(cluster)

@@ -57,7 +57,6 @@ def claim_all(a, b, make, tasks=1000, uid=0):
 
 
 @case("A11")
-@by_hand
 def killed_jobs_truncation_empties_a_published_file(cluster, a, b):
     """A job's open with O_TRUNC waits for a holder that has hung. The job is killed, and the holder dies without having read the request.
     The job's node is slow to find the successor. Meanwhile another node reads the file, renames it and syncs it. A truncation that was
@@ -214,7 +213,6 @@ def making_a_name_in_a_removed_directory_gives_estale(cluster, a, b):
 
 
 @case("C14")
-@by_hand
 def directory_lock_fails_on_its_own_mount(cluster, a, b):
     """A job holds flock on a directory, which is promised to exclude processes on the same mount. Another node moves a directory above it.
     A second job on the first mount must still be refused."""
@@ -319,7 +317,6 @@ def unseen_callers_exchange_does_nothing(cluster, a, b):
 
 
 @case("C35")
-@by_hand
 def unseen_callers_can_use_what_another_node_has_renamed(cluster, a, b):
     """The mount cannot tell such a call's look-up from a rename's at first. Each must work all the same."""
     uses = {
@@ -379,7 +376,6 @@ def job_follows_a_directory_that_a_rename_found_first(cluster, a, b):
 
 
 @case("H13")
-@by_hand
 def mounts_inside_survive_every_use_of_the_old_name(cluster, a, b):
     """Another node moves a directory that has a mount inside. Whatever is then done with its old name, the mount stays. The call gets a disk's answer, at once or after EINTR."""
     uses = {
@@ -935,7 +931,6 @@ def getcwd_names_a_moved_directory_that_was_removed_here(cluster, a, b):
 
 
 @case("C180")
-@by_hand
 def getcwd_names_a_moved_directory_straight_after_its_removal_here(cluster, a, b):
     (a / "old/dir").mkdir(parents=True), (a / "new").mkdir(), os.chdir(a / "old/dir")
     os.rename(b / "old/dir", b / "new/dir"), os.rmdir(a / "new/dir")

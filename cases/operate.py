@@ -167,7 +167,6 @@ def stale_folder(cluster, other):
 
 
 @case("E6")
-@by_hand
 def server_of_an_earlier_cluster_takes_a_rank(cluster, a, b):
     """The file system was made anew, in the same folder and at the same addresses, on other pools. One machine still has its old rankfs.toml.
     Its server should be refused. If it is not, files that were synced should still be there through two takeovers."""
@@ -192,7 +191,6 @@ def server_of_an_earlier_cluster_takes_a_rank(cluster, a, b):
 
 
 @case("E6")
-@by_hand
 def mount_of_an_earlier_cluster_loses_its_files(cluster, a, b):
     """The same, but the old rankfs.toml is a compute node's. The mount should be refused, or what it syncs should be readable elsewhere."""
     c, data = mount_with(cluster, "c", folder=stale_folder(cluster, second_cluster_from_a_copy(cluster))), os.urandom(MIB)
@@ -304,7 +302,6 @@ def one_monitors_clock_turns_a_mount_away(cluster, a, b):
 
 
 @case("G11")
-@by_hand
 def leader_can_be_revoked(cluster, a, b):
     """Each monitor has its own credential, as in the guide. One is down for its replacement, and the administrator revokes the wrong name:
     a running monitor's. That is meant to be refused ("would lock out you, a monitor or every server"), for the leader as for the others."""
@@ -765,14 +762,12 @@ def beside_a_holder_whose_calls_fail(cluster, a, calls):
 
 
 @case("G40")
-@by_hand
 def holder_whose_writes_fail_at_once(cluster, a, b):
     """Every write to the local store fails for one holder alone. A standby should take over."""
     return beside_a_holder_whose_calls_fail(cluster, a, "pwrite64,pwritev")
 
 
 @case("G40")
-@by_hand
 def holder_whose_renames_fail_at_once(cluster, a, b):
     """The same, but it is the renames that commit those writes."""
     return beside_a_holder_whose_calls_fail(cluster, a, "rename,renameat,renameat2")

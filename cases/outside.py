@@ -101,7 +101,6 @@ def a_write_at_the_end_hides_anothers_bytes(cluster, a, b):
 
 
 @case("F5")
-@by_hand
 @on(lambda cluster: ["--ranks", 8, "--standbys", 1])
 def restore_hangs_after_deleting_the_rank_map(cluster, a, b):
     """A nearly empty file system of eight ranks, on the local store, is backed up, stopped and restored. The restore should end, and the file be there."""

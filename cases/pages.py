@@ -390,7 +390,6 @@ def a_read_with_a_provided_buffer_repeats_an_old_read(cluster, a, b):
 
 
 @case("B22")
-@by_hand
 def asynchronous_followers_of_an_empty_log_get_nothing(cluster, a, b):
     """A program opens an empty log, sets a ring up, and opens another. Another node writes to both. The program must get that, with no stat or lock."""
     (a / "0").touch(), (a / "1").touch()
@@ -506,7 +505,6 @@ def sendfile_beside_a_truncation_shows_zeros(cluster, a, b):
 
 
 @case("B22")
-@by_hand
 def an_asynchronous_follower_stops_at_the_old_end(cluster, a, b):
     """A program reads a log to its end by io_submit, and another node adds to it. Within 7 s the program should get that, with no stat or lock."""
     (a / "f").write_bytes(b"a" * 10)
@@ -1277,7 +1275,6 @@ def fstat_of_a_grown_file_leaves_the_kernel_its_old_owner(cluster, a, b):
 
 
 @case("B76")
-@by_hand
 def a_synced_store_after_an_open_has_emptied_the_file_is_lost(cluster, a, b):
     """A job opens a file that has many dirty pages with O_TRUNC. Another sees from elsewhere that it is empty, writes a header, stores to that, and syncs.
     It may get SIGBUS, if the kernel empties the file between those steps."""
@@ -1324,19 +1321,16 @@ def store_after_emptying(a, b, lengthen, allowed=("kept", "SIGBUS")):
 
 
 @case("B80")
-@by_hand
 def a_store_after_emptying_and_ftruncate_is_lost(cluster, a, b):
     return store_after_emptying(a, b, os.ftruncate)
 
 
 @case("B80")
-@by_hand
 def a_store_after_emptying_and_fallocate_is_lost(cluster, a, b):
     return store_after_emptying(a, b, lambda file, size: os.posix_fallocate(file, 0, size))
 
 
 @case("B80")
-@by_hand
 def a_store_after_emptying_and_a_write_at_the_end_is_lost(cluster, a, b):
     return store_after_emptying(a, b, lambda file, size: os.pwrite(file, b"x", size - 1))
 
@@ -1453,7 +1447,6 @@ def zeros_are_lost_after_a_truncation_if_the_helper_is_late(cluster, a, b):
 
 
 @case("B25")
-@by_hand
 def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_late(cluster, a, b):
     return clear_after_a_truncation(cluster, mount_under(cluster, *OWN_PROCESSES), b)
 
@@ -1532,13 +1525,11 @@ def store_beside_a_locked_top(cluster, a, b, maps_first):
 
 
 @case("B65")
-@by_hand
 def a_store_is_lost_while_another_rank_is_down(cluster, a, b):
     return store_beside_a_locked_top(cluster, a, b, True)
 
 
 @case("B65")
-@by_hand
 def a_store_to_a_mounts_first_mapping_is_lost_while_another_rank_is_down(cluster, a, b):
     """The same if the mount has had no mapping before the mkdir."""
     return store_beside_a_locked_top(cluster, a, b, False)

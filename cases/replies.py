@@ -107,7 +107,6 @@ def fsync_of_a_linked_file_skips_its_bytes(cluster, a, b):
 
 
 @case("A6")
-@by_hand
 def lost_rename_is_not_told_to_its_file(cluster, a, b):
     """A job renames its open file, and the mount is evicted with that rename lost. A neighbour on the node syncs a file of its own. The job's
     `fsync` must then fail: docs/compatibility.md says that a lost change fails the next `fsync` of each directory and file that it touched."""
@@ -258,7 +257,6 @@ def replayed_holes_are_refused_by_a_cold_successor(cluster, a, b):
 
 
 @case("E13")
-@by_hand
 def replay_that_meets_damage_hangs_its_mount(cluster, a, b):
     """A pack rots in the store while its holder has it cached. A job appends to a small file in it, and before that is durable the holder and
     its witness die. The replay cannot be run. The node may stop, but none of its calls may hang. A new mount there, and other nodes in that directory, must go on."""

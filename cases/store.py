@@ -444,7 +444,6 @@ def emptied_objects_hang_their_readers(cluster, a, b):
 
 
 @case("E12")
-@by_hand
 def damage_on_the_other_rank_hangs_a_mount(cluster, a, b):
     """A table of rank 1 has one flipped byte. A directory of rank 0 that lies above rank 1's subtree is renamed. That should give EIO, and hold up nobody else."""
     (a / "lab/p").mkdir(parents=True), (a / "lab/p/f").touch(), cluster.run("pin", "/lab/p", 1).check_returncode()
@@ -497,7 +496,6 @@ def abandon_tail_gives_up_thousands_of_appends(cluster, a, b):
 
 
 @case("E8")
-@by_hand
 def block_ids_are_issued_again_after_abandon_tail(cluster, a, b):
     """The journal's end, which reserved block ids, is lost and abandoned. Blocks had been stored under them. New files should be writable."""
     (a / "dir").mkdir(), sync(a)
@@ -662,7 +660,6 @@ def save_objects(cluster, pattern):
 
 
 @case("E2")
-@by_hand
 def older_segment_after_every_daemon_has_died(cluster, a, b):
     """Every monitor and server is killed at once, and the last segment is replaced by a copy that is a moment old. The rank should stop, or have the file.
     The bookmark takes no write meanwhile, which draws out the instant before it moves. So the sync may also wait."""

@@ -121,7 +121,6 @@ def mapping_a_leased_file_again_commits_each_page_by_itself(cluster, a, b):
 
 
 @case("B63")
-@by_hand
 def writing_back_in_bulk_overlooks_a_lease(cluster, a, b):
     """A job has a lease on a file that it fills through a mapping and maps again, while a neighbour takes locks elsewhere and gives them up. It must keep the lease."""
     def churn():
