@@ -10,7 +10,7 @@ use crate::Errno;
 pub const MAX_NAME: usize = 255;
 
 /// Any bytes. Whoever acts on a name calls [`Name::check`], so that a bad one gets a POSIX error.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name(SmallVec<[u8; 32]>);
 
 impl Name {
@@ -33,6 +33,13 @@ impl Name {
 pub fn first_component(path: &[u8]) -> (&[u8], &[u8]) {
     let path = &path[path.iter().take_while(|&&byte| byte == b'/').count()..];
     path.split_at(path.iter().take_while(|&&byte| byte != b'/').count())
+}
+
+/// A `SmallVec` would clone itself one byte at a time.
+impl Clone for Name {
+    fn clone(&self) -> Name {
+        Name::new(&self.0)
+    }
 }
 
 impl Deref for Name {

@@ -85,9 +85,12 @@ impl Table {
     }
 
     fn key(self, number: u64, part: &[u8], rest: &[u8]) -> RawKey {
-        let mut key = self.start();
-        for piece in [&number.to_be_bytes()[..], part, rest] {
-            key.extend_from_slice(piece);
+        let mut head = [self as u8; 9];
+        head[1..].copy_from_slice(&number.to_be_bytes());
+        let mut key = RawKey::from_slice(&head);
+        part.iter().for_each(|&byte| key.push(byte));
+        if !rest.is_empty() {
+            key.extend_from_slice(rest);
         }
         key
     }
