@@ -132,8 +132,13 @@ impl Coherence {
             .map_or(0, |session| self.capabilities.held_by(session.cache) + self.pages.held_by(no))
     }
 
-    pub fn total_capabilities(&self) -> u64 {
-        self.capabilities.total()
+    /// Without their leases of pages.
+    pub fn capabilities_among(&self, slice: &[SessionNo]) -> usize {
+        slice
+            .iter()
+            .filter_map(|no| self.sessions.get(no))
+            .map(|it| self.capabilities.held_by(it.cache))
+            .sum()
     }
 
     /// A session that has been told to drop the resource, and has not said that it has.

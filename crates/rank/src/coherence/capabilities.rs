@@ -80,10 +80,6 @@ impl Capabilities {
         self.holder(cache).map_or(0, Holder::held)
     }
 
-    pub fn total(&self) -> u64 {
-        self.caches.values().map(|cache| cache.holder.held() as u64).sum()
-    }
-
     pub fn holders(&self) -> &Arc<Holders> {
         &self.holders
     }
@@ -241,7 +237,10 @@ mod tests {
             table.release(a, &[released]);
             assert_eq!(table.take(shared)[..], [1, 2]);
             assert_eq!(table.take(released)[..], [2]);
-            assert_eq!((table.take(shared).len(), table.total()), (0, 2));
+            assert_eq!(
+                (table.take(shared).len(), [a, b, gone].map(|cache| table.held_by(cache))),
+                (0, [1, 1, 0])
+            );
         }
     }
 

@@ -21,7 +21,7 @@ impl Rank {
             absent_sessions: self.coherence.absent().sessions().len() as u64,
             sessions_owing_replays: ledger.owe_replays.len() as u64,
             late_witnesses_total: self.cx.outbox.witnesses().late_replies(),
-            capabilities: self.coherence.total_capabilities(),
+            capabilities: self.upkeep.capabilities as u64,
             prepared_transactions: ledger.prepared.len() as u64,
             blocked_requests: self.cx.tasks.parked().count() as u64,
             journal_bytes: sizes.journal_bytes,

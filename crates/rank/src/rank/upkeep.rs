@@ -19,8 +19,10 @@ pub(super) struct Upkeep {
     next_slice: Instant,
     gathered: Contacts,
     read_grants: usize,
-    /// As of the last whole round.
+    capabilities_so_far: usize,
+    /// These two are as of the last whole round.
     pub contacts: Contacts,
+    pub capabilities: usize,
 }
 
 impl Rank {
@@ -50,9 +52,11 @@ impl Rank {
         coherence.stop_roaming(cx, &slice);
         sessions.note_contacts(cx.now.instant, &slice, &mut upkeep.gathered);
         upkeep.read_grants += cx.db.ledger().among(&slice).map(|(_, it)| it.read_grants.len()).sum::<usize>();
+        upkeep.capabilities_so_far += coherence.capabilities_among(&slice);
         upkeep.next_slice = cx.now.instant + BETWEEN_SLICES;
         if upkeep.left.is_empty() {
             coherence.ration_read_grants(cx, mem::take(&mut upkeep.read_grants));
+            upkeep.capabilities = mem::take(&mut upkeep.capabilities_so_far);
             mem::swap(&mut upkeep.contacts, &mut upkeep.gathered);
             upkeep.gathered.nodes.clear();
             upkeep.gathered.silent.clear();
