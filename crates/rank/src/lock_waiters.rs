@@ -124,7 +124,9 @@ impl LockWaiters {
         self.queues.get(&file).into_iter().flatten().filter(move |place| now < place.gone_at)
     }
 
-    pub fn sweep(&mut self, now: Instant) {
+    /// The rank has come to this `late`. Nobody could renew a place in that time, so it does not count.
+    pub fn sweep(&mut self, now: Instant, late: Duration) {
+        self.queues.values_mut().flatten().for_each(|place| place.gone_at = place.gone_at + late);
         self.counts.clear();
         self.queues.retain(|_, queue| {
             queue.retain(|place| now < place.gone_at);
@@ -132,4 +134,17 @@ impl LockWaiters {
             !queue.is_empty()
         });
     }
+}
+
+#[test]
+fn a_place_outlasts_the_ranks_own_pause_but_not_its_waiters_silence() {
+    use rankfs_proto::lock::{LockFamily, LockMode};
+    let (family, mode) = (LockFamily::Flock, LockMode::Exclusive);
+    let lock = FileLock { family, mode, owner: 1, pid: 1, first: 0, last: u64::MAX };
+    let (mut waiters, pause) = (LockWaiters::default(), 3 * GONE_AFTER);
+    waiters.join(Ino(2), Waiter { session: 1, lock }, Duration::ZERO, Instant(0));
+    let woke = Instant(0) + pause;
+    waiters.sweep(woke, pause);
+    let is_next = |now| waiters.next_to_call(Ino(2), &lock, &[], now).is_some();
+    assert!(is_next(woke) && !is_next(woke + GONE_AFTER));
 }

@@ -342,7 +342,7 @@ impl Rank {
         self.coherence.sweep(self.cx.now.instant);
         self.coherence.tend_readers(&mut self.cx, self.txns.locks(), TICK);
         self.lock_holders.sweep(self.cx.now.instant);
-        self.lock_waiters.sweep(self.cx.now.instant);
+        self.lock_waiters.sweep(self.cx.now.instant, late);
         if self.ticks.is_multiple_of(TICKS_PER_UPKEEP) {
             self.txns.remind(&mut self.cx, None);
             self.txns.drop_idle_intents(&mut self.cx);
