@@ -19,6 +19,9 @@ const LONGEST_LOSS: Duration = Duration::from_millis(1500);
 const JUST_NOW: Duration = Duration::from_secs(1);
 /// A holder that is punctual for this long has shown that the rank alone is not too much for it.
 const PROOF: Duration = Duration::from_secs(3);
+/// A server lags if so many of its beacons were late within this time, though its process ran. One pause of the monitor's
+/// own makes too few. The time is long because overload comes in waves, which reach each holder at another moment.
+const LAG: (usize, Duration) = (3, Duration::from_secs(30));
 
 /// The better comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,11 +37,23 @@ pub enum Pace {
     Collapsed,
 }
 
+/// What a server lost in one gap between beacons.
+#[derive(Clone, Copy)]
+struct Loss {
+    ended: Duration,
+    /// Its whole process stood still for this long.
+    stalled: Duration,
+    /// That, or the whole gap if it was late for some other reason.
+    total: Duration,
+}
+
 /// All times are on the watch's listening clock.
 #[derive(Default)]
 pub struct Gaps {
-    /// For those in the window in which time was lost: when each ended, and how much.
-    lossy: VecDeque<(Duration, Duration)>,
+    /// Those in the window in which time was lost.
+    lossy: VecDeque<Loss>,
+    /// When the recent late ones ended that no stall explains.
+    unexplained: VecDeque<Duration>,
     last_beacon: Duration,
     /// Since when it has served a rank, and lost most of no gap.
     serves_punctually_since: Duration,
@@ -57,8 +72,12 @@ impl Gaps {
         let is_unexplained = length >= LATE && stalled < (length - BEACON_EVERY) / 2;
         let lost = if is_unexplained { length } else { stalled.min(length) };
         self.last_beacon = now;
-        self.lossy.retain(|&(end, _)| now - end < WINDOW);
-        self.lossy.extend((!lost.is_zero()).then_some((now, lost)));
+        self.lossy.retain(|loss| now - loss.ended < WINDOW);
+        if !lost.is_zero() {
+            self.lossy.push_back(Loss { ended: now, stalled: stalled.min(length), total: lost });
+        }
+        self.unexplained.retain(|&ended| now - ended < LAG.1);
+        self.unexplained.extend(is_unexplained.then_some(now));
         if lost >= BEACON_EVERY / 2 || !serves {
             self.serves_punctually_since = now;
         }
@@ -67,18 +86,27 @@ impl Gaps {
     }
 
     /// Up to the last beacon, since nothing is known of the gap that is under way.
-    fn losses(&self, span: Duration) -> impl Iterator<Item = Duration> {
+    fn losses(&self, span: Duration, amount: fn(&Loss) -> Duration) -> impl Iterator<Item = Duration> {
         let since = self.last_beacon.saturating_sub(span);
-        self.lossy.iter().map(move |&(end, lost)| end.saturating_sub(since).min(lost))
+        self.lossy.iter().map(move |loss| loss.ended.saturating_sub(since).min(amount(loss)))
     }
 
     fn lost_within(&self, span: Duration) -> Duration {
-        self.losses(span).map(|lost| lost.min(LONGEST_LOSS)).sum()
+        self.losses(span, |loss| loss.total).map(|lost| lost.min(LONGEST_LOSS)).sum()
     }
 
     /// For how much of the window it has run.
     pub fn running_time(&self) -> Duration {
-        WINDOW.saturating_sub(self.losses(WINDOW).sum())
+        WINDOW.saturating_sub(self.losses(WINDOW, |loss| loss.total).sum())
+    }
+
+    /// The same for its process, whether or not the thread that serves kept up. Load hardly lowers this.
+    pub fn unstalled_time(&self) -> Duration {
+        WINDOW.saturating_sub(self.losses(WINDOW, |loss| loss.stalled).sum())
+    }
+
+    pub fn lags(&self) -> bool {
+        self.unexplained.len() >= LAG.0
     }
 
     pub fn pace(&self) -> Pace {

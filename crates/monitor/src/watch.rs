@@ -266,11 +266,31 @@ impl Watch {
             server: server.clone(),
             health: self.health(now, server, watched, silence),
             pace: watched.gaps.pace(),
-            running_time: watched.gaps.running_time(),
+            running_time: self.running_time(server, watched),
             silence: self.clock(now) - watched.heard_after,
             beacon: watched.beacon.clone(),
         };
         self.servers.iter().map(sight).collect()
+    }
+
+    /// What a holder is compared with a standby by. Where cores are short, work makes any server's beacons late, and an
+    /// idle standby is punctual only until it is given the rank. So lateness that other holders share is not counted.
+    /// Stalls always are, since they strike the idle and the busy alike. See journal 310.
+    fn running_time(&self, server: &ServerId, watched: &Watched) -> Duration {
+        if watched.holds_rank && watched.gaps.lags() && self.most_other_holders_lag(server) {
+            watched.gaps.unstalled_time()
+        } else {
+            watched.gaps.running_time()
+        }
+    }
+
+    /// Those on its own host are left out, unless the cluster has no other. They would lag with it if only that host were ill.
+    fn most_other_holders_lag(&self, server: &ServerId) -> bool {
+        let others = || self.servers.iter().filter(|(other, it)| *other != server && it.connections > 0);
+        let has_one_host = others().all(|(other, _)| other.host() == server.host());
+        let peers =
+            others().filter(|(other, it)| it.holds_rank && (has_one_host || other.host() != server.host()));
+        2 * peers.clone().filter(|(_, it)| it.gaps.lags()).count() > peers.count()
     }
 
     /// It goes by the gap that half of the servers have had, and at least two, so that no one server's trouble counts.

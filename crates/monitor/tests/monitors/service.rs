@@ -204,3 +204,61 @@ fn a_silent_successor_is_not_waited_for_because_a_standby_pauses_slightly() {
     }
     assert_eq!(world.epochs(), [3, 1]);
 }
+
+/// For `seconds`, each server's beacons are late for about so many tenths of the time, and it reports no stall.
+fn lag(world: &mut World, tenths: &[(usize, u64)], seconds: u64) {
+    for step in 0..2 * seconds {
+        let is_late = |tenths: u64| (step + 1) * tenths % 10 < tenths;
+        let late: Vec<_> = tenths.iter().filter(|it| is_late(it.1)).map(|it| Server(it.0)).collect();
+        limp(world, &late, (490, 10), 500);
+    }
+}
+
+/// The shares are those of a real overload (G533).
+#[test]
+fn punctual_standbys_take_no_rank_while_work_makes_most_holders_late() {
+    for hosts in [1, 2, 6] {
+        let mut world = World::on_hosts(3, &[""; 6], hosts);
+        lag(&mut world, &[(0, 7), (1, 4), (2, 5)], 60);
+        lag(&mut world, &[(0, 9), (2, 2)], 15);
+        assert_eq!(world.epochs(), [1, 1, 1], "on {hosts} hosts");
+        assert!(world.status().ranks[0].limps);
+    }
+}
+
+#[test]
+fn a_holder_that_stands_still_amid_overload_is_replaced_within_ten_seconds() {
+    for hosts in [1, 6] {
+        let mut world = World::on_hosts(3, &[""; 6], hosts);
+        let overload = [(0, 5), (1, 5), (2, 5)];
+        lag(&mut world, &overload, 20);
+        for _ in 0..10 {
+            world.server(0).stood_still += std::time::Duration::from_millis(450);
+            limp(&mut world, &[Server(0)], (490, 10), 500);
+            world.server(0).stood_still += std::time::Duration::from_millis(450);
+            limp(&mut world, &[Server(0), Server(1), Server(2)], (490, 10), 500);
+        }
+        assert_eq!(world.epochs(), [2, 1, 1], "on {hosts} hosts");
+    }
+}
+
+#[test]
+fn a_holder_that_is_late_alone_is_replaced_within_ten_seconds() {
+    for hosts in [1, 6] {
+        let mut world = World::on_hosts(3, &[""; 6], hosts);
+        lag(&mut world, &[(0, 7)], 10);
+        assert_eq!(world.epochs(), [2, 1, 1], "on {hosts} hosts");
+    }
+}
+
+#[test]
+fn holders_on_one_ill_host_do_not_excuse_each_other() {
+    let mut world = World::new(2, 6);
+    world.kill(Server(1));
+    world.await_holder(1, 2);
+    world.run(5000);
+    let late = [(world.holder(0), 7), (world.holder(1), 7)];
+    assert!(late.iter().all(|(server, _)| server % 2 == 0), "both are on host 0");
+    lag(&mut world, &late, 10);
+    assert_eq!(world.epochs(), [2, 3]);
+}

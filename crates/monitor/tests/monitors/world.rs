@@ -60,6 +60,7 @@ pub struct World {
     in_flight: BTreeMap<(Node, Node), VecDeque<Event<Done>>>,
     dialed: BTreeMap<(usize, usize), Conn>,
     numbers: u64,
+    hosts: Option<usize>,
 }
 
 impl World {
@@ -70,7 +71,12 @@ impl World {
 
     /// The same, with a rack's name for each server.
     pub fn in_racks(ranks: u16, racks: &[&str]) -> World {
-        let mut world = World { ranks, ..World::default() };
+        World::on_hosts(ranks, racks, 2)
+    }
+
+    /// The same, with servers on so many hosts in turn.
+    pub fn on_hosts(ranks: u16, racks: &[&str], hosts: usize) -> World {
+        let mut world = World { ranks, hosts: Some(hosts), ..World::default() };
         MONITORS.into_iter().for_each(|index| world.start_monitor(index));
         for (index, rack) in racks.iter().enumerate() {
             world.start_server(index);
@@ -108,7 +114,7 @@ impl World {
     }
 
     pub fn start_server(&mut self, index: usize) {
-        let address = format!("host{}:{index}", index % 2);
+        let address = format!("host{}:{index}", index % self.hosts.unwrap_or(2));
         let id = ServerId { name: format!("s{index}"), incarnation: self.number(), address };
         self.servers.insert(index, Puppet::new(id));
     }
