@@ -16,6 +16,9 @@ use crate::ledger::Ledger;
 
 /// How many read grants to index at a time. Most sessions are back before their turn comes.
 const INDEX_BATCH: usize = 16 << 10;
+/// A change that has to search the grants of more sessions than this indexes a batch first. In a storm, thousands of
+/// changes would otherwise each search them all before the index was whole. See journal 311.
+const LONG_SEARCH: usize = 256;
 
 #[derive(Default)]
 pub struct AbsentReaders {
@@ -57,6 +60,9 @@ impl AbsentReaders {
         dir: Ino,
         author: Option<SessionNo>,
     ) -> Option<SessionNo> {
+        if self.unindexed.len() > LONG_SEARCH {
+            self.index_batch(absent, ledger);
+        }
         let reader = self.of(absent, ledger, dir).find(|&no| Some(no) != author)?;
         mark!("rank: waits for an absent session's read grant");
         self.contested.insert(dir);
@@ -70,27 +76,31 @@ impl AbsentReaders {
         self.contested = contested;
         readers
     }
+
+    /// Returns whether there is more to do.
+    fn index_batch(&mut self, absent: &Absent, ledger: &Ledger) -> bool {
+        let mut indexed = 0;
+        while indexed < INDEX_BATCH {
+            let Some(no) = self.unindexed.pop() else { return false };
+            let Some(record) = ledger.sessions.get(&no).filter(|_| absent.contains(no)) else { continue };
+            self.roamers.extend(record.roams.then_some(no));
+            record.read_grants.iter().for_each(|&dir| self.by_directory.entry(dir).or_default().push(no));
+            indexed += record.read_grants.len();
+        }
+        true
+    }
 }
 
 impl Coherence {
     /// Returns whether there is more to do.
     pub fn index_absent_readers(&mut self, ledger: &Ledger) -> bool {
-        let (readers, mut indexed) = (&mut self.absent_readers, 0);
+        let readers = &mut self.absent_readers;
         if self.absent.is_empty() {
             *readers = AbsentReaders::default();
         }
         readers.roamers.retain(|&no| {
             self.absent.contains(no) && ledger.sessions.get(&no).is_some_and(|record| record.roams)
         });
-        while indexed < INDEX_BATCH {
-            let Some(no) = readers.unindexed.pop() else { return false };
-            let Some(record) = ledger.sessions.get(&no).filter(|_| self.absent.contains(no)) else {
-                continue;
-            };
-            readers.roamers.extend(record.roams.then_some(no));
-            record.read_grants.iter().for_each(|&dir| readers.by_directory.entry(dir).or_default().push(no));
-            indexed += record.read_grants.len();
-        }
-        true
+        readers.index_batch(&self.absent, ledger)
     }
 }
