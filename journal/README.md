@@ -474,7 +474,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
-| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | mended |
+| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | **mended, but for a limit** |
 | B381 | [A read-only mount shows zeros beside truncations](bug-B381-a-read-only-mount-shows-zeros.md) | **partly mended** |
 | B382 | [`munmap` returns before its stores can be seen](bug-B382-munmap-returns-before-its-stores-are-seen.md) | mended |
 | B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | mended |
@@ -580,7 +580,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C420 | [A snapshot's program and the present file give each other ETXTBSY](bug-C420-a-snapshots-program-is-busy.md) | mended |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |
 | C441 | [Each step of a path takes up to three trips](220-lending-directories-to-the-kernel.md) | partly mended |
-| C500 | [A walk that begins with no request sees old directories for good](bug-C500-a-walk-begins-with-no-request.md) | **partly mended** |
+| C500 | [A walk that begins with no request sees old directories for good](bug-C500-a-walk-begins-with-no-request.md) | mended |
 | C502 | [A walk waits for the recall of thousands of names](bug-C502-a-walk-waits-for-many-recalls.md) | mended |
 | C540 | [A file that gets its first name in an overlay cannot be read](bug-C540-a-file-named-in-an-overlay-cannot-be-read.md) | mended |
 | C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |

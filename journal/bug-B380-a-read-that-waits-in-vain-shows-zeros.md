@@ -1,6 +1,6 @@
 # B380. A read that waits in vain for a smaller size shows zeros
 
-State: mended
+State: mended, but for a limit
 
 **How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). Four readers opened a file with no holes, and another node then kept lengthening and cutting it. With no fault, up to 2 of 128 plain reads had zeros, and 29 of 2,617 when the readers' node appended too.
 The build before the lease had none in 16,363, and ext4 had 5 in 30 million. Each such read had taken over a second.
