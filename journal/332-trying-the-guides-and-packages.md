@@ -15,7 +15,7 @@ From a fresh clone of `5a48fb40`, as root on Debian 12. The machine was at a loa
 An ordinary user's mount could not be tried, since only root may open this machine's `/dev/fuse`.
 
 ## The guides
-The commands of the guides to operating, importing and environments ran on a local cluster that `44879182` had made and filled, so that tried the upgrade too. The README's start on a local Ceph worked.
+The commands of the guides to operating, importing and environments ran on a local cluster that `44879182` had made and filled, so that tried the upgrade too. The README's start on a local Ceph worked. The fuzzers, whose last recorded run was before the first release, [found nothing](../docs/fuzzing.md) in two minutes each.
 
 | What was wrong | Mend |
 |---|---|

@@ -164,6 +164,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 252 [A short way for repeated requests](252-a-short-way-for-repeated-requests.md)
 - 253 [Where the pipeline's time goes](253-where-the-pipelines-time-goes.md)
 - 290 [Containers](290-containers.md)
+- 334 [Lending only names](334-lending-only-names.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -613,7 +614,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | mended |
 | D21 | [A removed tree is never freed, if an open file was renamed into it](bug-D21-removed-tree-stays-for-a-renamed-file.md) | mended |
 | D450 | [One job's small files at a stalled rank hold up every change of its node](bug-D450-one-job-fills-the-deposits.md) | **open** |
-| D580 | [A drain does not end in time](bug-D580-a-drain-does-not-end-in-time.md) | open |
+| D580 | [A drain does not end in time](bug-D580-a-drain-does-not-end-in-time.md) | mended |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
