@@ -52,7 +52,11 @@ def damage_in_ceph(cluster, pool, name, way):
         tool(cluster, "rados", "-p", pool, "rm", name)
         return
     tool(cluster, "rados", "-p", pool, "get", name, copy := cluster.folder / "object")
-    damage([copy], way)
+    if way == "unreadable":
+        # Unlike a file of the local store, an object has no header without which the rest is lost.
+        copy.write_bytes(random.Random(name).randbytes(copy.stat().st_size))
+    else:
+        damage([copy], way)
     tool(cluster, "rados", "-p", pool, "put", name, copy)
 
 

@@ -9,7 +9,7 @@ import threading
 import time
 
 from repairs import run
-from rig import by_hand, case
+from rig import by_hand, case, expected_to_fail
 
 LONG_AGO = (1e9, 1e9)
 RENAMERS = """
@@ -20,6 +20,15 @@ def shuttle(home):
         os.write(1, b".")
 for home in sys.argv[1:]:
     threading.Thread(target=shuttle, args=[home]).start()
+"""
+FAILING_RENAMES = """
+import contextlib, os, sys, time
+end, count = time.monotonic() + 5, 0
+while time.monotonic() < end:
+    count += 1
+    with contextlib.suppress(FileNotFoundError):
+        os.rename(f"{sys.argv[1]}/missing{count}/file", f"{sys.argv[1]}/file")
+print(count / 5)
 """
 
 
@@ -111,3 +120,16 @@ def a_limited_jobs_renames_hold_up_no_other_job(cluster, a, _):
     flood.kill()
     seen = f"the longest of {len(waits)} renames took {max(waits):.3f} s; the limited job made {rate:.1f} a second"
     return max(waits) < 0.5 and 1 <= rate <= 5, seen
+
+
+@case("C641")
+@expected_to_fail
+def a_limit_holds_renames_that_fail_in_their_walk(cluster, a, b):
+    """The directory is too large to be leased whole, so each missing name costs a request."""
+    (b / "large").mkdir()
+    for number in range(3000):
+        os.mknod(b / f"large/{number}")
+    run(cluster, "limit", "--job", "flood", 4)
+    command = [sys.executable, "-c", FAILING_RENAMES, a / "large"]
+    rate = float(subprocess.check_output(command, env={"RANKFS_JOB": "flood"}))
+    return rate < 20, f"{rate} renames a second under a limit of 4"

@@ -197,6 +197,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 280 [Scanning the tables for `du`, `find` and `check`](280-scanning-the-tables.md)
 - 281 [Removing what a scan has found](281-removing-what-a-scan-has-found.md)
 - 282 [Whose the load is, and limits on it](282-whose-load-and-limits.md)
+- 320 [A shared site, point by point](320-a-shared-site-point-by-point.md)
 
 ## Operating and moving in
 - 28 [What an operator sees](28-what-an-operator-sees.md)
@@ -587,6 +588,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |
 | C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | mended |
 | C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | mended |
+| C641 | [Renames that fail in their walk escape a limit](bug-C641-failing-renames-escape-a-limit.md) | open |
 | C651 | [Waiters for a lock lose their order while their rank is silent](bug-C651-waiters-lose-their-order.md) | **open** |
 
 ### D. Sealed trees, imports and drains
