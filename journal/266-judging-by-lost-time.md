@@ -19,7 +19,7 @@ That thread also has the priority of those that serve, so the server's own work 
 | **A collapse at nine tenths, truly lost** | Kept. A server that gets a tenth of a core or more is never sent back. A return now takes 7.2 s and not 6.4 |
 
 ## False alarms
-**The goal of an hour of overload without one is missed,** probably because of this rule: ranks moved six times ([G533](bug-G533-overload-moves-ranks-of-healthy-holders.md)).
+**The goal of an hour of overload without one is missed,** probably because of this rule: ranks moved six times ([G533](bug-G533-overload-moves-ranks-of-healthy-holders.md)). [310](310-comparing-holders-with-holders.md) amends it.
 The shorter timers of [265](265-a-rack-with-one-of-cephs-monitors.md) raised none in that hour.
 
 ## The clients that `hot-file` evicted

@@ -109,6 +109,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 266 [Judging servers by the time that they lose](266-judging-by-lost-time.md)
 - 267 [Storms at full size, and a bound on the ledger](267-storms-and-the-ledgers-bound.md)
 - 268 [Serving names before every hello is in](268-serving-names-before-the-hellos.md)
+- 310 [Comparing a late holder with other holders](310-comparing-holders-with-holders.md)
+- 311 [How the goals for deaths stand](311-how-the-goals-for-deaths-stand.md)
 
 ## Caches and leases
 - 12 [The client keeps one cache table per rank, and distrusts answers that were overtaken](12-the-client-cache.md)
@@ -772,7 +774,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G531 | [A silent rack costs up to 28 s if one of Ceph's monitors is in it](bug-G531-a-rack-with-a-monitor-of-cephs-costs-28-s.md) | mended |
 | G540 | [A server whose clients have taken all its descriptors aborts](bug-G540-a-server-out-of-descriptors-aborts.md) | mended |
 | G532 | [An OSD that falls silent just after its start costs 27 s](bug-G532-an-osd-that-fails-just-after-its-start-costs-27-s.md) | mended |
-| G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **open** |
+| G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **partly mended** |
 | G580 | [`up` gives up during Ceph's first election](bug-G580-up-gives-up-during-cephs-first-election.md) | mended |
 
 ### H. Access
