@@ -17,7 +17,7 @@ That is the branch `trial-purge-steps`, where the environment chooses each varia
 | A limit gives others their p99 back | 4.0 ms beside 50 limited clients, and 68 beside 1,000 | **Missed for a wide job.** It goes with the number of clients, and not their rate | Random phases; [C640](bug-C640-a-limited-jobs-renames-hold-up-others.md), which brought [C641](bug-C641-failing-renames-escape-a-limit.md) |
 | `repair` ends clean, and lists the losses | 40,406 paths and 62 or 63 damaged objects, on both stores | Holds. A lost journal still gives a gap, and no paths | Nothing broke |
 | All this costs 5% at most | `workflow` 0.1 to 1.1%; safe changes 10 to 17% | **Missed at saturation with all of it in use.** Cause not found | Only measured |
-| `dpkg` in a writable overlay | `link` gives EPERM | **Missed.** The kernel checks a file's first name for ever | Two designs, on paper only |
+| `dpkg` in a writable overlay | It fails in the kernel's overlay, and works in `fuse-overlayfs` | **Missed.** The kernel checks a file's first name for ever | Both were run. Two mends, on paper only |
 
 ## A purge beside other jobs
 500,000 files, on 8 cores. The other job is an open loop of 4,000 requests a second. Its p99 of reads was 3.0 to 6.4 ms when calm. In the first runs, the machine's processors waited 21 s for the host, against 1 s later.
@@ -75,9 +75,10 @@ The run of chaos was `--quotas --store rados --seconds 60 --job-scale 10 --seed 
 The repair took 3.0 s on the local store and 5.6 s on RADOS. It listed the 4,932 and 3,528 paths that were lost, and `check` and a backup then passed.
 
 On RADOS, a journal with 16 flipped bytes lost 1 path, one that was cut short 2, and a missing one 15, as on the local store.
-The case of an unreadable one first flipped the object's first 16 bytes, as it does a local file's, and failed because `repair` found nothing damaged. The local store has its own header there, and RADOS has none. It now overwrites the whole object.
+The case of an unreadable one first flipped the object's first 16 bytes, as it does a local file's, and failed because `repair` found nothing damaged. The local store has its own header there, and RADOS has none: those bytes lay before the checkpoint, and a restart with no repair had every path whole. The case now overwrites the whole object.
 
 ## Links in an overlay
-[290](290-containers.md#overlays) has the cause. Two more ways were weighed against the kernel's source, and neither was built.
+[290](290-containers.md#overlays) has the cause. `dpkg` stops at its first link, `status-old`. Under `fuse-overlayfs` 1.10, with all layers on a mount, it installed, upgraded and removed a small package with a hard link.
+Two more mends were weighed against the kernel's source, and neither was built.
 - Answer a look-up of the old name with the truth, and its repetition after ESTALE with the old file. The kernel repeats only once, so that fails for a call with two paths, or a name that has had three files.
 - At the `link`, have the kernel move its first entry to a hidden name that always leads to the file. That looks sound, but needs a rename by the mount itself before the caller's next call, and a name by which no other user may reach the file.
