@@ -231,6 +231,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 260 [Readers for every credential, new directories and environments](260-readers-for-everybody.md)
 - 261 [The roofline of a request, and prefetching](261-the-roofline-of-a-request.md)
 - 262 [No early reply before a sync](262-no-early-reply-before-a-sync.md)
+- 305 [`kestrel` profiled at full size](305-kestrel-profiled-at-full-size.md)
 - 330 [Benchmark runs up to `5a48fb40`](330-benchmark-runs-up-to-5a48fb40.md)
 
 ## Checking
