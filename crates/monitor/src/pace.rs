@@ -55,6 +55,8 @@ pub struct Gaps {
     /// When the recent late ones ended that no stall explains.
     unexplained: VecDeque<Duration>,
     last_beacon: Duration,
+    /// Since when it has served a rank.
+    serves_since: Duration,
     /// Since when it has served a rank, and lost most of no gap.
     serves_punctually_since: Duration,
     has_carried_its_load: bool,
@@ -78,6 +80,9 @@ impl Gaps {
         }
         self.unexplained.retain(|&ended| now - ended < LAG.1);
         self.unexplained.extend(is_unexplained.then_some(now));
+        if !serves {
+            self.serves_since = now;
+        }
         if lost >= BEACON_EVERY / 2 || !serves {
             self.serves_punctually_since = now;
         }
@@ -103,6 +108,11 @@ impl Gaps {
     /// The same for its process, whether or not the thread that serves kept up. Load hardly lowers this.
     pub fn unstalled_time(&self) -> Duration {
         WINDOW.saturating_sub(self.losses(WINDOW, |loss| loss.stalled).sum())
+    }
+
+    /// Until then, it may be punctual only because it has been idle.
+    pub fn has_served_a_while(&self) -> bool {
+        self.last_beacon - self.serves_since >= WINDOW
     }
 
     pub fn lags(&self) -> bool {

@@ -290,7 +290,8 @@ impl Watch {
         let has_one_host = others().all(|(other, _)| other.host() == server.host());
         let peers =
             others().filter(|(other, it)| it.holds_rank && (has_one_host || other.host() != server.host()));
-        2 * peers.clone().filter(|(_, it)| it.gaps.lags()).count() > peers.count()
+        let lagging = peers.clone().filter(|(_, it)| it.gaps.lags()).count();
+        lagging > peers.filter(|(_, it)| !it.gaps.lags() && it.gaps.has_served_a_while()).count()
     }
 
     /// It goes by the gap that half of the servers have had, and at least two, so that no one server's trouble counts.
