@@ -36,9 +36,9 @@ pub struct Options {
     // than a busy job's speed. See journals 116 and 253.
     /// Serves a busy program on its own core, if the mount has the privilege that this takes.
     pub follow_callers: bool,
-    // `nolend` is off by default. It saves the mount its searches of `/proc`, a gain that was not measured. It is off
-    // because a start of Snakemake then took 134,000 trips, against 43,000. Turn it on to rule loans out as the
-    // cause of a fault, or to measure them. See journal 220.
+    // `nolend` is off by default. It saves the mount the recall of loans, a gain that was not measured. It is off
+    // because a `stat` five levels down then takes 19 trips, against 14. Turn it on to rule loans out as the cause
+    // of a fault, or to measure them. See journal 334.
     /// Lets the kernel keep busy directories' names, if it checks permissions and the mount can see its callers' system calls.
     lend: bool,
     /// The name of the snapshot that the client has been set to see.
