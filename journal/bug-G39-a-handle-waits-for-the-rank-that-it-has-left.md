@@ -14,6 +14,10 @@ State: open
 In the simulator that freed a change which was made a second after a `kill -9`, and broke no other script. A change that was made at once, or a second after a power cut, still waited, since it had gone out on the old connection.
 It was taken out again. It left reads and commits waiting too, and in any longer outage every waiting client would have opened a session with every rank, which the search for shadows takes care to avoid.
 
+**Also tried,** on the branch `trial-idle-handles`. The client remembered the last eight inodes that it had changed, which covers working directories, and asked after each every 30 s while it was idle.
+In the simulator that freed a create when the old rank died 35 s after the move, also if the client had used five other directories since. It did not after 10 s, or after nine others.
+It was not kept. A node with many jobs has far more than eight, and even those would be up to 3,200 queries a second from 12,000 idle nodes, to spare a few jobs one takeover.
+
 **Thought through, and not built.**
 - To send a change again, to a rank which proves that it has had the inode since before the first sending, is unsafe. The old holder may only be paused, and the inode may move back before it reads the first.
 - To tell clients as a directory leaves needs a list of who has it open. There is none, and read grants are cleared as the first directory of a tree goes. To tell all is a message to 12,000 nodes for each batch, which would push out their useful notes of moves.
