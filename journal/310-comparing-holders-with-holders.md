@@ -37,3 +37,8 @@ Holders on its own host excuse it only if the cluster has no other host. No mess
 The rule was chosen on the one record that it was judged on.
 
 **Review.** Another helper only read this change and the earlier indexing of absent readers, and staged nothing on real processes. No hole was seen: neither can change an answer, and every absent session stays in one of the index's three sets. Those two commits alter no older test's assertions.
+
+## On real processes
+A debug build of `48f4c1a1`, which lacks only the rule for fresh successors, at a load of about 200. Once each.
+- The overload case on two cores, with `LONG_CASE_SECONDS=120` in place of 600, lasted 259 s with no move, eviction, election or OSD marked down. I did not run the older build beside it.
+- A limping holder was replaced after 5 s in both of G461's cases for that, and after 5, 8, 8 and 8 in G491's. G490's case passed.
