@@ -23,3 +23,6 @@ The two cases of starts that end, and the breach `OpenGates`, went with what the
 
 ## What it costs
 A stranger's `stat` of a file five levels down takes 14 trips. It took 4 with attributes lent, and takes 19 with no loans.
+
+**A review by random calls.** A non-author spent about 15 minutes. Over 10,000 calls on directories through two mounts, as root and as a stranger, gave a disk's answers: renames, exchanges, `rmdir`, `chmod`, `chdir`, `access` and `O_PATH`, with paths lent in between.
+With two of four seeds a path four levels deep was at some point never wholly lent again, which costs trips and is untraced. The changed cases are as strict. io_uring was not tried.

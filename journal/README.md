@@ -265,6 +265,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
 - 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
 - 292 [An outside check after loans and readers](292-an-outside-check-after-loans-and-readers.md)
+- 327 [Losses, contents and moving in, point by point](327-losses-contents-and-moving-in-point-by-point.md)
+- 328 [Which cases CI can bear](328-which-cases-ci-can-bear.md)
 - 331 [Runs of chaos and the fuzzers up to `5a48fb40`](331-chaos-and-fuzzing-runs-up-to-5a48fb40.md)
 - 333 [Runs of standard test suites, mostly before the first release](333-compatibility-runs-before-the-first-release.md)
 - [Runs of chaos before the mends](chaos-runs-before-the-mends.md)
