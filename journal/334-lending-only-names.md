@@ -26,3 +26,7 @@ A stranger's `stat` of a file five levels down takes 14 trips. It took 4 with at
 
 **A review by random calls.** A non-author spent about 15 minutes. Over 10,000 calls on directories through two mounts, as root and as a stranger, gave a disk's answers: renames, exchanges, `rmdir`, `chmod`, `chdir`, `access` and `O_PATH`, with paths lent in between.
 With two of four seeds a path four levels deep was at some point never wholly lent again, which costs trips and is untraced. The changed cases are as strict. io_uring was not tried.
+
+## Review
+Another non-author made one short check, of three runs of 70 s, on a build that also had [`trial-followers-keep-up`](300-the-pipeline-with-only-names-lent.md#attempts). Two nodes tried 2,679 random calls that make, rename, remove or `chmod` busy directories, some through io_uring, while one mount was stopped again and again for up to 1.3 s.
+Each result agreed with a local disk's, as did `O_PATH`, `access`, `chdir` and `..` after each. All ran as root, so privileged strangers were not tried.

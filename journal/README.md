@@ -166,6 +166,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 252 [A short way for repeated requests](252-a-short-way-for-repeated-requests.md)
 - 253 [Where the pipeline's time goes](253-where-the-pipelines-time-goes.md)
 - 290 [Containers](290-containers.md)
+- 300 [The pipeline with only names lent](300-the-pipeline-with-only-names-lent.md)
 - 334 [Lending only names](334-lending-only-names.md)
 
 ## File locks
