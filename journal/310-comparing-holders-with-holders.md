@@ -36,7 +36,7 @@ Holders on its own host excuse it only if the cluster has no other host. No mess
 **What it costs.** If most holders, on several hosts, are starved of cores at once while the standbys' hosts are sound, they keep their ranks. And a cluster of one rank has nobody to compare with, so each server may still be tried once.
 The rule was chosen on the one record that it was judged on.
 
-**Review.** Another helper only read this change and the earlier indexing of absent readers, and staged nothing on real processes. No hole was seen: neither can change an answer, and every absent session stays in one of the index's three sets. Those two commits alter no older test's assertions.
+**Review.** Somebody else only read this change and the earlier indexing of absent readers, and staged nothing on real processes. No hole was seen: neither can change an answer, and every absent session stays in one of the index's three sets. Those two commits alter no older test's assertions.
 
 ## On real processes
 A debug build of `48f4c1a1`, which lacks only the rule for fresh successors, at a load of about 200. Once each.

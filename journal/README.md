@@ -593,7 +593,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C540 | [A file that gets its first name in an overlay cannot be read](bug-C540-a-file-named-in-an-overlay-cannot-be-read.md) | mended |
 | C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |
 | C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | mended |
-| C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | mended |
+| C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | **partly mended** |
 | C641 | [Renames that fail in their walk escape a limit](bug-C641-failing-renames-escape-a-limit.md) | open |
 | C651 | [Waiters for a lock lose their order while their rank is silent](bug-C651-waiters-lose-their-order.md) | **open** |
 
@@ -780,6 +780,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G532 | [An OSD that falls silent just after its start costs 27 s](bug-G532-an-osd-that-fails-just-after-its-start-costs-27-s.md) | mended |
 | G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **partly mended** |
 | G580 | [`up` gives up during Ceph's first election](bug-G580-up-gives-up-during-cephs-first-election.md) | mended |
+| G680 | [A standby and a client that come back together depose a healthy holder](bug-G680-two-that-come-back-depose-a-holder.md) | **open** |
 
 ### H. Access
 | | Bug | State |

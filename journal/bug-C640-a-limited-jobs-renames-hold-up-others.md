@@ -1,6 +1,6 @@
 # C640. A limited job's renames hold up the other jobs on its node
 
-State: mended
+State: partly mended
 
 **How it showed.** Behind 16 renaming threads under a limit of 4 requests a second, another job's rename took 11.8 s.
 
