@@ -22,8 +22,11 @@ The machine's other cores had a load of over 100. Each row is one run, and no an
 | Without the last mend | 11 to 13 | 9.5 to 12 | 8.6 to 13 |
 | With cores counted in full | 14, 26, 30, 25, 24, 25 | 24, 23, 25, 24, 24, 24 | 24 in each |
 | Its directories moved | 1,340, in the first window | 38 | 200 |
+| As it is | 15, 30, 26, 26, 24, 24 | 24 in each | 24 in each |
+| Its directories moved | 1,356, in the first window | 73 | 128 |
 
 So the rate was 96% or more in every window after both moves. In the subtree, rank 0 went from 97% of its core to about 75% within 30 s.
+The moves made rank 0 short, but never cost the rate much, so only the cold start and the simulator show a rate that is restored. **At full size the result is worse:** see [journal 315](315-the-final-run-at-full-size.md).
 
 **Cores were at first counted in full, and that was wrong.** A holder used 72% of its core for 3,500 requests a second, and 100% for 11,000, because batches grow with the load.
 So peers with room counted as short, and rank 0 stayed at 97% for as long as the one file was hot. Cores now count for four fifths.

@@ -39,6 +39,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 315 [Kestrel's load with its busiest subtrees split, and deaths under it](315-the-final-run-at-full-size.md)
 - 316 [Three ways to shorten a lone link between ranks, and what each gives up](316-three-shorter-links.md)
 - 317 [The balancer compares time, counts cores, and lets work go back](317-following-a-moving-load.md)
+- 318 [Runs at scale, up to `37cba48`](318-runs-at-scale-before-the-mends.md)
 
 ## The journal, the tables and the store
 - 02 [The local store commits by renaming](02-a-local-store-without-locks.md)
@@ -780,6 +781,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G532 | [An OSD that falls silent just after its start costs 27 s](bug-G532-an-osd-that-fails-just-after-its-start-costs-27-s.md) | mended |
 | G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **partly mended** |
 | G580 | [`up` gives up during Ceph's first election](bug-G580-up-gives-up-during-cephs-first-election.md) | mended |
+| G630 | [At full size, some calls wait for most of a minute with no fault](bug-G630-calls-starve-after-a-split.md) | **open** |
+| G631 | [A monitor aborted with `free(): invalid pointer`](bug-G631-a-monitor-aborts-in-free.md) | **open** |
 | G680 | [A standby and a client that come back together depose a healthy holder](bug-G680-two-that-come-back-depose-a-holder.md) | **open** |
 
 ### H. Access

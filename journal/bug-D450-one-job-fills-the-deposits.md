@@ -10,5 +10,6 @@ Before all of a mount's steps had [one order](215-one-order-for-a-client.md), it
 **Cause.** A small file's bytes are in its request, and a limited credential may deposit only 1 MiB for each rank.
 
 **Lead.** A session that has a late early reply could send no more than it can deposit. That is not enough if many nodes share the credential.
+By the code, the cap would have to hold at all times, since a quick writer can send over 1 MiB in the 100 ms before a rank counts as late. So it would slow every limited mount's small files, and a few nodes would still fill the share. It was not built.
 
 **Test.** The case of D450, in `cases/crowded_deposits.py`, is expected to fail.
