@@ -48,8 +48,8 @@ Branch `trial-kestrel-switches` has each behind a variable of the environment. O
 - **None is clear of the noise, so none was kept.** The first two also let a dead client block more after a takeover.
 - `TCP_QUICKACK` does save packets. With 600 clients on three shared cores that kept up, a request took 3.06 segments and not 3.30. But more acknowledgements then need a timer (0.35 and not 0.27), and each send a second system call. A client that pauses for over 40 ms must acknowledge by itself in any case.
 - With no spinning, 600 clients on short cores cost 49 µs against 53, which is noise too.
-- **A gap of 8 ms after each append of eight records or more** is the one thing that moved. With four ranks, 3,000 clients and RADOS on 8 cores, it gave 38,500 requests a second against 30,600, and the OSDs cost 53 µs against 81. That is one pair of runs, beside a load of 2,000.
-  It is not in: it helps only where the OSDs lack cores, and everywhere else it adds up to 8 ms to each sync and each link between ranks.
+- **A gap of 8 ms after each append of eight records or more** seemed to pay. With four ranks, 3,000 clients and RADOS on 8 cores, it gave 38,500 requests a second against 30,600, and the OSDs cost 53 µs against 81. That is one pair of runs, beside a load of 2,000.
+  At full size it gained nothing (below), and it adds up to 8 ms to each sync and each link between ranks.
 
 ## What was kept
 | Change | What it gains by itself |
@@ -59,13 +59,27 @@ Branch `trial-kestrel-switches` has each behind a variable of the environment. O
 
 Hashing names is 1.4% of an engine's time and decoding inodes 2.7%, so doing each only once could gain 2%. That was not built.
 
+## The last comparison
+As the first, but without frame pointers. No answer was wrong. [The guide](../docs/benchmarks.md#the-servers) has `saturation`.
+
+| `kestrel` | Thousands a second | µs a request: holders | Generator | OSDs | Standbys |
+|---|---|---|---|---|---|
+| `a428e2f` | 151, 159, 162 | 71 to 76 | 54 to 58 | 30 to 31 | 2 |
+| `44879182` | 133, 132, 142 | 79 to 83 | 61 to 63 | 40 to 46 | 5 |
+| `60721188` | 130, 134, 132 | 79 to 80 | 63 to 65 | 44 to 45 | 9.5 |
+| The trial's gap between appends, once | 135 | 80 | 64 | 42 | 9.5 |
+| That, with longer roaming, huge pages, `TCP_QUICKACK` off and naps, once | 135 | 76 | 66 | 43 | 10 |
+
+So even together the trials gain nothing here. Probably an append already takes longer than the gap.
+**The first version is a fifth faster.** The largest difference is in the OSDs' time. It was not traced; the second write that now follows each append, for the bookmark, is the first thing to try.
+
 ## How the goals stand
 | Goal | Figure | Cause | Attempts |
 |---|---|---|---|
-| `kestrel` serves twice as much, at under 30 µs of the holders' time | **Missed:** 115 to 132 thousand against 125 to 132, at 80 to 88 µs | A packet and a wake-up for each message; the generator and the OSDs on the same cores | Those above, and [226](226-readers.md), [227](227-a-leaner-path.md), 260 and 261 |
-| At half that rate, a p99 of 5 ms for reads and 25 for safe replies | Not measured at full size | | |
-| One rank serves 500,000 reads a second | **In one run of three:** 345 to 563 thousand ([260](260-readers-for-everybody.md#on-32-idle-cores)) | A read costs the generator more than the holder | Readers, prefetching |
-| And makes 100,000 changes safe | **Missed:** 47 to 51 thousand | One thread makes every change. Of its time, 24% goes to recording and answering it, 15% to prefetching and 12% to the operation | [262](262-no-early-reply-before-a-sync.md), prefetching |
+| `kestrel` serves twice as much, at under 30 µs of the holders' time | **Missed:** 130 to 134 thousand against 132 to 142, at 80 µs | A packet and a wake-up for each message; the generator and the OSDs on the same cores | Those above, and [226](226-readers.md), [227](227-a-leaner-path.md), 260 and 261 |
+| At half that rate, a p99 of 5 ms for reads and 25 for safe replies | **Missed:** offered 125,000, it served 114,000 and fell behind, so both were 8 s. One run | Not traced. Probably each job waits too long for the store | The same |
+| One rank serves 500,000 reads a second | Met: 510, 547 and 560 thousand. Nothing here explains why [earlier runs](260-readers-for-everybody.md#on-32-idle-cores) gave as little as 345 |  | Readers, prefetching |
+| And makes 100,000 changes safe | **Missed:** 37 to 40 thousand changes, in 48 to 52 thousand requests | One thread makes every change. Of its time, 24% goes to recording and answering it, 15% to prefetching and 12% to the operation | [262](262-no-early-reply-before-a-sync.md), prefetching |
 | With 50,000 sessions, no turn takes over 2 ms | 1.4 ms while idle. **2.6 ms** for one turn in two minutes with two purges, and 1.6 for the next longest | That turn was not traced. Only without sockets, since a process here may have 20,000. A checkpoint's copy of the ledger is still not timed | [240](240-upkeep-for-a-crowd.md), and the count of capabilities |
 | Upkeep is under 5% of all messages | 50,000 resting sessions send 3,330 a second, which is under 5% from 64,000 requests a second on. 3,500 busy ones sent 2.3 for each 100 requests. **7** when four ranks were far behind | Leases lapse while answers are late | 240 |
 | No takeover is slower, and the checks pass | Nothing that was kept touches a takeover; [311](311-how-the-goals-for-deaths-stand.md) has their times. The simulator's 551 tests pass | | |
