@@ -267,6 +267,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 177 [A race tester on the real kernel](177-a-race-tester-on-the-real-kernel.md)
 - 249 [An outside check after racks and the lease on sizes](249-an-outside-check-after-racks-and-the-lease-on-sizes.md)
 - 292 [An outside check after loans and readers](292-an-outside-check-after-loans-and-readers.md)
+- 325 [The outside check of the final code](325-the-outside-check-of-the-final-code.md)
 - 327 [Losses, contents and moving in, point by point](327-losses-contents-and-moving-in-point-by-point.md)
 - 328 [Which cases CI can bear](328-which-cases-ci-can-bear.md)
 - 331 [Runs of chaos and the fuzzers up to `5a48fb40`](331-chaos-and-fuzzing-runs-up-to-5a48fb40.md)
@@ -710,6 +711,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F267 | [The next backup spoils yesterday's copy of the folder](bug-F267-the-next-backup-spoils-a-copy.md) | mended |
 | F570 | [Users cannot reach snapshots, and a second schedule ends the first](bug-F570-users-cannot-reach-snapshots.md) | mended |
 | F571 | [A snapshot blocks a drain](bug-F571-a-snapshot-blocks-a-drain.md) | mended |
+| F652 | [A read under `.snap` just before an outage holds up purges and the freeing of files](bug-F652-snap-leaves-sessions-behind.md) | **open** |
 
 ### G. Takeovers and daemons
 | | Bug | State |
