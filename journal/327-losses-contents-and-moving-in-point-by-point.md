@@ -8,7 +8,7 @@ A figure with no link is from that check: debug builds, the local store, and fou
 |---|---|---|
 | A7, A9, A55, A100, A104, A108, A114, A115, A160, A161, B7 and B36 are closed | Holds | Each entry says mended, and their cases pass at `5a48fb40`. Some cannot be staged on starved cores ([328](328-which-cases-ci-can-bear.md)) |
 | Three invariants in the simulator, each with a breach | Holds | `GoesOnAfterLoss`, `UnorderedSteps` and `FullStoreDropsBytes` |
-| 100,000 new seeds | Not run in this check | 87,000 had run before it, of which one failed (D580, since mended) |
+| 100,000 new seeds | Holds | All from 14,000,000 on passed at `48f4c1a1`. One of 24,000 earlier ones failed (G680, open) |
 | A mount that is cut off for five minutes fails no call | Holds | At `42863bf4` its files were whole and its lock was kept |
 | A non-author has checked the changed tests, and the outside check passes | Holds | [160](160-a-client-that-has-lost-something-stops.md#review), [292](292-an-outside-check-after-loans-and-readers.md) |
 | What the rules replace is deleted, about 1,800 lines | Holds in kind; the number is not shown | Three whole files went, of 626 lines. Parts of other files were not counted. The manual's text on evictions is one paragraph |
