@@ -67,7 +67,7 @@ impl Purging {
             let rest = match *purge {
                 // A rank that is draining passes its stubs to its heir.
                 Purge::Stub(..) if draining => None,
-                Purge::Orphan(ino) | Purge::Stub(ino, _) | Purge::Remains(ino, _)
+                Purge::Orphan(ino) | Purge::Unnamed(ino) | Purge::Stub(ino, _) | Purge::Remains(ino, _)
                     if !view.host.begin(TaskName("the purge of", Some(ino))) =>
                 {
                     view.plan.local.purges.push(purge.clone());
@@ -85,10 +85,13 @@ impl Purging {
                     None
                 }
                 Purge::Stub(ino, stamp) => purge_stub(view, ino, stamp).map(|()| None)?,
-                Purge::Orphan(ino) => {
+                // If it has had a name, the census for its making says nothing of who has opened it since.
+                Purge::Unnamed(ino) if orphans.get(&ino).is_some_and(|file| !file.core().is_unnamed()) => {
+                    None
+                }
+                Purge::Orphan(ino) | Purge::Unnamed(ino) => {
                     orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, &node))?
                 }
-                Purge::Unnamed(ino) => make_orphan(view, ino).map(|()| None)?,
                 Purge::Remains(ino, ref from) => purge_rows(view, ino, from)?,
                 Purge::Cut(ino) => view.sweep_cuts(ino)?.then_some(Purge::Cut(ino)),
                 Purge::Tree(top) => {
@@ -119,8 +122,9 @@ fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
     }
     let mut orphans = BTreeMap::new();
     for item in items {
-        if let Purge::Orphan(ino) = item.purge
+        if let Purge::Orphan(ino) | Purge::Unnamed(ino) = item.purge
             && let Some(orphan) = view.local(ino)?
+            && (matches!(item.purge, Purge::Orphan(_)) || orphan.core().is_unnamed())
         {
             former_ranks(view, &orphan).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(ino)));
             if may_have_chunks(&orphan) {
@@ -161,14 +165,6 @@ fn is_being_inherited(view: &mut View, ino: Ino) -> Step<bool> {
         }
     }
     Ok(false)
-}
-
-/// For a file that nobody has open, and so nobody can give its first name.
-fn make_orphan(view: &mut View, ino: Ino) -> Step<()> {
-    let Some(mut file) = view.local(ino)?.filter(|file| file.core().is_unnamed()) else { return Ok(()) };
-    file.inode.core.rdev = 0;
-    view.plan.local.purges.push(file.purge());
-    view.save(&file)
 }
 
 fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {
@@ -228,7 +224,7 @@ fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
         || is_open_to_a_claimant(view, orphan)?
         || expire_stubs(view, orphan)?
     {
-        view.plan.local.purges.push(Purge::Orphan(orphan.ino));
+        view.plan.local.purges.push(orphan.purge());
         return Ok(None);
     }
     view.plan.local.inodes_added -= 1;

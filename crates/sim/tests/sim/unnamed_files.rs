@@ -3,6 +3,7 @@
 use rankfs_client::machine::Read;
 use rankfs_proto::{
     Caller, Errno, Handle, Name,
+    control::Action,
     ops::{Change, NewNode, Outcome},
 };
 use rankfs_sim::{
@@ -77,4 +78,20 @@ pub fn opened_after_its_first_census() {
 #[test]
 fn the_census_for_its_making_does_not_count_for_its_removal() {
     opened_after_its_first_census();
+}
+
+/// `B` has no session with the heir, whose censuses pass while it is away.
+#[test]
+fn it_outlasts_a_long_drain_to_a_rank_that_its_client_does_not_use() {
+    let mut scene = Scene::new(3, 0);
+    let dir = scene.dirs[1];
+    let file = unnamed(&mut scene, dir);
+    let away = scene.cut_off(B);
+    scene.order(Action::Drain { rank: 1, heir: 2 });
+    scene.run_for(seconds(25));
+    scene.lift(away);
+    scene.expect("the rank retires", seconds(30), |cluster| !cluster.live_ranks().contains(&1));
+    scene.run_for(seconds(25));
+    scene.promptly(B, link(file, dir, "result"), seconds(5));
+    scene.end();
 }
