@@ -8,7 +8,7 @@
  * A change is seen by every client once its call returns, and written bytes once their file is closed.
  * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
  * wait until that can no longer happen, and give -EIO if it has. A client that an eviction has robbed of a
- * change, bytes or a lock stops: every later call fails with -EIO, for good. Disconnect, connect again, and
+ * change, bytes, a lock or an open file stops: every later call fails with -EIO, for good. Disconnect, connect again, and
  * start over from what is there.
  *
  * On a full store, writes give -ENOSPC. Bytes that had been accepted are kept in memory until there is room,
@@ -84,7 +84,8 @@ int rankfs_removexattr(struct rankfs *fs, const char *path, const char *name);
  * and O_DSYNC. O_CREAT makes the target of a dangling link. */
 int rankfs_open(struct rankfs *fs, const char *path, int flags, uint32_t mode);
 int rankfs_close(struct rankfs *fs, int fd);
-/* An `offset` of -1 uses and moves the descriptor's own. With O_APPEND every write goes to the end. */
+/* An `offset` of -1 uses and moves the descriptor's own. With O_APPEND every write goes to the end.
+ * A write of over 16 MiB returns a short count if a later part of it is refused. */
 int64_t rankfs_read(struct rankfs *fs, int fd, void *buffer, size_t size, int64_t offset);
 int64_t rankfs_write(struct rankfs *fs, int fd, const void *buffer, size_t size, int64_t offset);
 /* SEEK_DATA and SEEK_HOLE first commit what this connection has written to the file. */

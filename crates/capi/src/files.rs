@@ -181,19 +181,42 @@ extern "C" fn rankfs_write(fs: Fs, fd: i32, buffer: Input, size: usize, offset: 
     count(async {
         let (open, bytes) = (opened_for(fs, fd, |access| access.write)?, buffer.bytes(size)?);
         connected(fs)?.connect_to_data_pool().await?;
-        if open.flags & libc::O_APPEND != 0 {
-            if let Some(end) = open.file.append(bytes).await?.filter(|_| offset == -1) {
-                *open.position.lock().await = end;
-            }
+        let written = if open.flags & libc::O_APPEND != 0 {
+            let append = async |_, part: &[u8]| {
+                if let Some(end) = open.file.append(part).await?.filter(|_| offset == -1) {
+                    *open.position.lock().await = end;
+                }
+                Ok(())
+            };
+            write_in_parts(bytes, append).await?
         } else {
-            open.transfer(offset, async |at| Ok(open.file.write(at, bytes).await.map(|()| size as u64)?))
-                .await?;
-        }
+            let write = async |at: u64| {
+                write_in_parts(bytes, async |skip, part| {
+                    Ok(open.file.write(at.saturating_add(skip), part).await?)
+                })
+                .await
+            };
+            open.transfer(offset, write).await?
+        };
         if open.flags & libc::O_DSYNC != 0 {
             open.file.fsync().await?;
         }
-        Ok(size as u64)
+        Ok(written)
     })
+}
+
+/// Gives `write` each part that is accepted or refused as a whole, with the count of the bytes before it. Like `write(2)`, it
+/// fails only if none was accepted, and otherwise returns a short count and leaves the error to the next call.
+async fn write_in_parts(bytes: &[u8], write: impl AsyncFn(u64, &[u8]) -> Result<()>) -> Result<u64> {
+    let mut written = 0;
+    for part in bytes.chunks(rankfs_client::contents::Settings::default().max_write()) {
+        match write(written, part).await {
+            Ok(()) => written += part.len() as u64,
+            Err(failure) if written == 0 => return Err(failure),
+            Err(_) => break,
+        }
+    }
+    Ok(written)
 }
 
 #[unsafe(no_mangle)]
