@@ -229,6 +229,12 @@ pub enum Breach {
     SnapshotWithoutReplays,
     /// A rank that has been given files deletes their blocks before it has heard which snapshots there are.
     UninformedCollector,
+    /// A read grant that an absent session gets by a replay holds up no change.
+    UnheededReplayedGrant,
+    /// A rank makes a change after its deadline.
+    NoDeadline,
+    /// A change goes ahead of an earlier one whose caller the rank has asked for.
+    UnguardedQuestion,
     /// A rank believes any replay.
     UncheckedReplays,
     /// A dead holder is not replaced.

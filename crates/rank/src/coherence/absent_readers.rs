@@ -35,6 +35,13 @@ impl AbsentReaders {
         AbsentReaders { unindexed: sessions.collect(), ..AbsentReaders::default() }
     }
 
+    /// For a grant that a replay gives. Its session may have been indexed already, and may stay absent if deposits are replayed.
+    pub fn add_grant(&mut self, session: SessionNo, dir: Ino) {
+        if !Breach::UnheededReplayedGrant.planted() {
+            self.by_directory.entry(dir).or_default().push(session);
+        }
+    }
+
     fn of(&self, absent: &Absent, ledger: &Ledger, dir: Ino) -> impl Iterator<Item = SessionNo> {
         let candidates = self
             .by_directory

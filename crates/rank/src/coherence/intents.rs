@@ -300,6 +300,9 @@ impl Coherence {
         if is_replay || (may_cache && self.has_room_for_read_grant(cx, session)) {
             edits.push(Edit::ReadGrant { session, dir });
         }
+        if is_replay {
+            self.absent_readers.add_grant(session, dir);
+        }
     }
 
     pub fn age_intents(&mut self, now: Instant) {

@@ -3,7 +3,7 @@
 use std::{fmt::Debug, io::Write};
 
 use itertools::Itertools;
-use rankfs_namespace::rows::SessionNo;
+use rankfs_namespace::{Obstacle, Step, Stop, Writer, rows::SessionNo};
 use rankfs_proto::{
     Errno,
     manage::{BlockedRequest, ClientInfo, MAX_BLOCKED, Manage, Report},
@@ -22,15 +22,25 @@ const MAX_DESCRIPTION: usize = 200;
 const LONG_WAIT_MS: u64 = 5000;
 
 impl Rank {
-    pub(super) fn answer_administrator(&mut self, session: SessionNo, request: Manage) -> Answer {
+    pub(super) fn answer_administrator(&mut self, session: SessionNo, request: Manage) -> Step<Answer> {
         let asker = self.cx.db.ledger().sessions.get(&session).map(|record| record.client);
         match request {
             // It would never hear the answer, and would ask again from each new session.
             Manage::CutOff { client } | Manage::Evict { client, .. } if Some(client) == asker => {
-                Answer::Error(Errno::Invalid)
+                Err(Errno::Invalid.into())
             }
-            request => Answer::Report(self.manage(session, request)),
-        }
+            Manage::LastRecord => self.await_lost_changes(),
+            _ => Ok(()),
+        }?;
+        Ok(Answer::Report(self.manage(session, request)))
+    }
+
+    /// A scan reads the journal past every lock, and would miss the answered changes that a predecessor has lost.
+    fn await_lost_changes(&self) -> Step<()> {
+        let ledger = self.cx.db.ledger();
+        let sessions = ledger.owe_replays.iter().copied().map(Writer::Session);
+        let mut writers = sessions.chain(ledger.owing_coordinators.iter().copied().map(Writer::Coordinator));
+        writers.next().map_or(Ok(()), |writer| Err(Stop::Wait(Obstacle::Writer(writer))))
     }
 
     fn manage(&mut self, asker: SessionNo, request: Manage) -> Report {

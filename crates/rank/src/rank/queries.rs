@@ -172,7 +172,7 @@ impl Rank {
                 return after(self.cx.db.submitted(), answer);
             }
             Query::Manage(ref request) => {
-                return after(0, Ok(self.answer_administrator(session, request.clone())));
+                return after(0, self.answer_administrator(session, request.clone()));
             }
             Query::NoteReads(ref notes) => return after(0, self.note_reads(task, notes, remote)),
             Query::Usage => return after(self.cx.db.submitted(), self.usage()),

@@ -54,6 +54,8 @@ pub enum Jobs {
     Acls,
     /// Each worker is a job that uses several ranks, while holders lose their tails and clients die before they replay
     Order,
+    /// The same, but a client lives and cannot reach the successor, which replays its deposits for it
+    Appeals,
     /// Any call, while whole racks fall silent, and servers, monitors and clients limp
     Racks,
     /// Mostly look-ups of a few names, with little or no cache, so that readers answer them while those change
@@ -118,6 +120,7 @@ impl Plan {
             Jobs::Acls if dice.chance(0.5) => plan.intents(dice).acls(),
             Jobs::Acls => plan.acls(),
             Jobs::Order => plan.order(dice),
+            Jobs::Appeals => plan.order(dice).appeals(),
             Jobs::Racks => plan.racks(dice),
             Jobs::Readers if dice.chance(0.3) => plan.leases(dice).readers(dice),
             Jobs::Readers if dice.chance(0.3) => plan.zombies().readers(dice),
@@ -227,6 +230,14 @@ impl Plan {
             initials: true,
             ..self
         }
+    }
+
+    /// With a standby, the appeals would move the rank instead.
+    fn appeals(mut self) -> Plan {
+        self.blows = vec![(Blow::Client(ToClient::MissesTheSuccessor), 1)];
+        (self.shape.standbys, self.shape.witnesses) = (0, 0);
+        self.calls.push((Kind::Mkdir, 200));
+        Plan { most_blows_at_once: 1, private: 0.5, read_back: 0.2, ..self }
     }
 
     fn zombies(mut self) -> Plan {

@@ -70,6 +70,11 @@ fn unread_deposits() {
 }
 
 #[test]
+fn unheeded_replayed_grant() {
+    is_noticed_by_script(Breach::UnheededReplayedGrant, order::cache_a_directory_that_a_deposit_makes);
+}
+
+#[test]
 fn uncollected_steps() {
     is_noticed_by_script(Breach::UncollectedSteps, crate::carrying::die_after_a_carried_step);
     is_noticed_by_chance(Breach::UncollectedSteps, Jobs::Order, "outlived the one before it");

@@ -141,3 +141,17 @@ fn a_lost_link_to_a_popular_file_holds_up_changes_and_none_of_its_readers() {
     assert_eq!(links(&mut scene), 5);
     scene.end();
 }
+
+#[test]
+fn a_scan_waits_for_the_coordinator_of_lost_shares() {
+    let mut staged = change_past_a_stalled_participant();
+    let scene = &mut staged.scene;
+    let (coordinator, servers) = (scene.server(1), scene.servers.clone());
+    let apart = scene.block(coordinator, &servers);
+    lose_the_participant_and_its_witness(scene);
+    let last_record = scene.begin_scan(C, 0);
+    scene.stays_blocked(last_record, seconds(4));
+    scene.lift(apart);
+    assert!(scene.answer(last_record).is_ok());
+    shows_every_change(staged);
+}

@@ -6,7 +6,7 @@ use rankfs_client::machine::{Call, Value};
 use rankfs_proto::{Caller, Handle, Kind, ops::Change};
 use rankfs_sim::{
     check::{history::CallId, wire::CueKind},
-    cluster::{Cluster, Fault},
+    cluster::{Cluster, Fault, make},
     dice::{millis, seconds},
     promise,
     world::Objects,
@@ -175,5 +175,51 @@ fn a_document_that_cannot_be_read_holds_up_the_eviction_and_loses_nothing() {
 fn a_client_that_comes_back_replays_what_it_has_deposited_only_once() {
     let mut copied = pass_the_dead_rank_and_die();
     copied.scene.heal();
+    has_the_copy_after_the_eviction(copied);
+}
+
+/// The client reaches all but rank 1's successor, which replays its deposited `mkdir` and does not evict it.
+pub fn cache_a_directory_that_a_deposit_makes() {
+    let mut scene = Scene::new(2, 0);
+    let (home, own) = (scene.dirs[0], scene.own_dir(A, 1));
+    scene.exists(B, own, "opens the session");
+    scene.exists(C, own, "opens the session");
+    scene.run_for(millis(1500));
+    scene.by(A).make(own, "warm", Kind::File);
+    scene.stall_journal(1);
+    let made = scene.early(A, make(own, "task", Kind::Directory));
+    let task = scene.made(made);
+    scene.kill(1);
+    let sync = scene.submit(A, Call::Sync { caller: job(), of: Some(home) });
+    scene.finish(sync);
+    let (node, successor) = (scene.clients[A], scene.add_server());
+    let apart = scene.block(node, &[successor]);
+
+    let done = scene.begin(B, create(task, "done"));
+    scene.expect("the deposit is replayed", seconds(70), |cluster| {
+        cluster.history.records[done].is_finished()
+    });
+    scene.lift(apart);
+    scene.finish(made);
+    assert!(!scene.history.was_ever_evicted(A));
+    promise!(scene.exists(A, task, "done"), "a client that was cut off does not see a synced name");
+    scene.end();
+}
+
+#[test]
+fn a_client_whose_deposit_was_replayed_for_it_sees_later_changes() {
+    cache_a_directory_that_a_deposit_makes();
+}
+
+#[test]
+fn a_scan_waits_for_the_deposits_of_a_dead_client() {
+    let mut copied = pass_the_dead_rank_and_die();
+    let scene = &mut copied.scene;
+    scene.add_server();
+    let last_record = scene.begin_scan(C, 1);
+    scene.stays_blocked(last_record, seconds(30));
+    scene.expect("the client is evicted for the scan", seconds(40), |cluster| {
+        cluster.history.records[last_record].reply.is_some()
+    });
     has_the_copy_after_the_eviction(copied);
 }

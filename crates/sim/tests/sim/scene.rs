@@ -11,7 +11,8 @@ use rankfs_monitor::Monitor;
 use rankfs_proto::{
     Caller, Handle, Kind, Name, RankId,
     control::{ClusterStatus, Phase},
-    ops::{Change, Outcome, RenameMode, SetAttr},
+    manage::Manage,
+    ops::{Change, Outcome, Query, RenameMode, SetAttr},
 };
 use rankfs_sim::{
     check::{
@@ -135,6 +136,11 @@ impl Scene {
 
     pub fn begin_lookup(&mut self, client: ClientId, dir: Handle, name: &str) -> CallId {
         self.begin_read(client, Read::Lookup { dir, name: Name::new(name) })
+    }
+
+    /// Asks what `du`, `find` and `check` ask before they read the rank's journal.
+    pub fn begin_scan(&mut self, client: ClientId, rank: RankId) -> CallId {
+        self.begin_read(client, Read::Raw { rank, query: Query::Manage(Manage::LastRecord) })
     }
 
     pub fn is_answered(&self, call: CallId) -> bool {

@@ -55,6 +55,12 @@ fn sixty_seeds_of_jobs_that_pass_dead_ranks_pass() {
     assert!(total.takeovers > 60 && total.evictions > 15 && total.lost_changes > 0, "too tame: {total:?}");
 }
 
+#[test]
+fn twenty_seeds_in_which_clients_cannot_reach_a_successor_pass() {
+    let total = all_pass(0..20, Jobs::Appeals);
+    assert!(total.takeovers > 10, "too tame: {total:?}");
+}
+
 /// A client that was cut off had sent its deposit a hundred times, and the rank checked them all in one turn.
 #[test]
 fn the_seed_with_a_pile_of_deposits_passes() {

@@ -108,6 +108,8 @@ pub enum ToClient {
     ReplaysInAnyOrder,
     /// The same, for a holder that has prepared a transaction and not heard the outcome.
     ReplaysAmidATransaction,
+    /// A holder loses its tail, and for longer than an eviction takes, the client reaches all but its successor.
+    MissesTheSuccessor,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -465,6 +467,11 @@ impl Storm {
             }
             ToClient::ReplaysInAnyOrder => return self.lose_a_tail(cluster, target),
             ToClient::ReplaysAmidATransaction => return self.lose_a_tail_in_doubt(cluster, target),
+            ToClient::MissesTheSuccessor => {
+                let death = self.jam_and_kill(cluster, Target { lasts: brief.min(seconds(1)), ..target });
+                let apart = Fault::Isolate { node: client, from: vec![target.server], ways: Ways::Both };
+                return self.agenda.add(death, Due::Inflict(apart, PAST_EVICTION));
+            }
             ToClient::Returns => {
                 let time = cluster.now() + self.dice.any_scale(millis(1), seconds(2));
                 let faults = cluster.faults_of(&cluster.clients);
