@@ -34,7 +34,7 @@ pub enum Error {
     Restored,
     /// See [`Loss`](crate::Loss). Nothing was done.
     #[error(
-        "this client has stopped, because an eviction cost it a change, bytes or a lock: mount or connect again"
+        "this client has stopped, because an eviction cost it a change, bytes, a lock or an open file: mount or connect again"
     )]
     Stopped,
     /// The client has been closed. Nothing was done.

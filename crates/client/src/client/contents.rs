@@ -101,6 +101,14 @@ impl Client {
         })
     }
 
+    pub(crate) fn confirm_open(&self, opening: OpeningId) {
+        self.0.driver.with(|shell, _, _| shell.contents.machine.confirm_open(opening));
+    }
+
+    pub(crate) fn note_writer_gone(&self, opening: OpeningId, process: Option<u32>) {
+        self.0.driver.with(|shell, _, _| shell.contents.machine.note_writer_gone(opening, process));
+    }
+
     pub(crate) fn keep_to_sealed(&self, opening: OpeningId, core: Core) {
         self.0.driver.read(|shell, _| shell.contents.machine.keep_to_sealed(opening, core));
     }

@@ -44,7 +44,7 @@ pub struct File {
     pub has_compacted: bool,
     /// For a while, some rank did not know that it was open.
     pub has_outlasted_an_eviction: bool,
-    /// Its held bytes count as an opening for writing, since a seal would lose them.
+    /// Its uncommitted bytes count as an opening for writing, since a seal would lose them.
     pub bars_seals: bool,
     /// How many pieces the next commit may take, since more were too much work for the rank.
     pub most_pieces: usize,
@@ -237,6 +237,8 @@ impl File {
 pub struct Opening {
     pub file: Handle,
     pub caller: Caller,
+    /// The file was there after it had been opened, so only an eviction can have let it be purged.
+    pub is_confirmed: bool,
     /// The file as it was sealed, if it was opened by a name in a sealed tree.
     pub sealed: Option<Core>,
     /// Some of its own writes were lost. That is for good, since every copy of a descriptor is flushed when it

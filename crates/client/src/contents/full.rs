@@ -198,9 +198,9 @@ impl Contents {
         }
     }
 
-    pub(super) fn bar_seals_while_held(&mut self, client: &mut ClientMachine, ino: Ino) {
+    pub(super) fn bar_seals_until_committed(&mut self, client: &mut ClientMachine, ino: Ino) {
         let file = self.files.get_mut(&ino).expect("the caller has found it");
-        match (std::mem::replace(&mut file.bars_seals, file.hold.is_some()), file.bars_seals) {
+        match (std::mem::replace(&mut file.bars_seals, !file.backlog.is_empty()), file.bars_seals) {
             (false, true) => client.begin_writing(ino),
             (true, false) => client.end_writing(ino),
             _ => {}

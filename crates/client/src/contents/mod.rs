@@ -12,7 +12,7 @@
 //! | `full` | which writes a full store refuses, and what becomes of those that had been accepted |
 //! | `faults` | the same for bytes that are refused for any other reason, such as damage |
 //! | `stalls` | a mapping's stores that cannot be held any more |
-//! | `stop` | what becomes of all that when the client stops |
+//! | `stop` | which open files an eviction has taken, and what becomes of all that when the client stops |
 //! | `failures` | which files lack accepted writes for a reason of their own, and who has yet to hear of that |
 //! | `reservations`, `shares` | block ids and memory, and who gets them |
 //! | `layouts`, `fetcher`, `lru` | the extents and the bytes that have been read |
@@ -171,6 +171,7 @@ impl Contents {
         let opening = Opening {
             file: handle,
             caller,
+            is_confirmed: false,
             sealed: None,
             failed: None,
             is_unreadable: false,
@@ -211,6 +212,14 @@ impl Contents {
         file.openings.remove(&id);
         if file.backlog.has_writes_of(id) {
             self.make_late(ino, Some(Writer::by(id, None)));
+        }
+    }
+
+    /// The process has been killed while it was closing the opening. Its writes become late ones, as if it had abandoned a flush.
+    pub fn note_writer_gone(&mut self, id: OpeningId, process: Option<u32>) {
+        let Some(ino) = self.openings.get(&id).map(|opening| opening.file.ino) else { return };
+        if self.files[&ino].backlog.has_writes_of(id) {
+            self.make_late(ino, Some(Writer::by(id, process)));
         }
     }
 
@@ -256,7 +265,10 @@ impl Contents {
     pub fn on_notice(&mut self, client: &mut ClientMachine, notice: &Notice) {
         match notice {
             Notice::Done { ticket, result } => {
-                let Some(purpose) = self.outbox.answered(*ticket) else { return };
+                let Some((purpose, file)) = self.outbox.answered(*ticket) else { return };
+                if let Some(file) = file.filter(|_| outbox::is_stale(result)) {
+                    self.on_purged(client, file);
+                }
                 let answer = result.clone();
                 match purpose {
                     Purpose::Op(id) => self.on_op_answer(id, answer),
@@ -265,6 +277,7 @@ impl Contents {
                     Purpose::Compaction(ino) => self.on_compaction_answer(client, ino, answer),
                     Purpose::Held(ino) => self.on_held_file_seen(ino, answer),
                     Purpose::Stalled(ino) => self.on_stalled_file_seen(ino, answer),
+                    Purpose::OpenAgain => {}
                     Purpose::Neighbours(share) => self.on_neighbours(share, answer),
                     Purpose::Reserve(rank) => self.reservations.on_reserved(self.now.instant, rank, answer),
                     Purpose::Release(held) => self.reservations.on_used(client, held),
@@ -275,7 +288,7 @@ impl Contents {
                 // A lost change or a restore gives a version to other contents, and either ends the session.
                 self.layouts = Layouts::new(self.settings.layout_bytes);
                 if end.why == Ending::Evicted {
-                    self.files.values_mut().for_each(|file| file.has_outlasted_an_eviction = true);
+                    self.on_evicted();
                 }
                 // Their blocks may have been that session's.
                 let unfinished = self.files.iter().filter(|(_, file)| !file.backlog.is_empty());
@@ -426,7 +439,7 @@ impl Contents {
             self.written.remove(&ino);
             self.review_hold(ino);
         }
-        self.bar_seals_while_held(client, ino);
+        self.bar_seals_until_committed(client, ino);
         if self.files[&ino].is_unused() {
             self.retired_serial = self.retired_serial.max(self.files[&ino].backlog.last_serial());
             self.layouts.forget_before(ino, self.files[&ino].seen().version);

@@ -81,9 +81,11 @@ pub enum IfHeld {
     Fail,
     /// It fails, and its process hears that and is done with the opening. So that process's writes become late ones.
     Tell,
-    /// Nobody would hear of a failure, as at an exit. So it waits for room, unless its process has had the error
+    /// Nobody would hear of a failure. So it waits for room, unless its process has had the error
     /// since it last wrote, or the file has been removed.
     Wait,
+    /// The same for a process that is done with the opening. The writes that it does not wait for become late ones.
+    Exit,
 }
 
 #[derive(Clone, Debug)]

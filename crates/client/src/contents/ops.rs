@@ -236,6 +236,9 @@ impl Contents {
             Err(Stop::Fail(errno)) => self.tell_of_fault(&running, errno),
             _ => {}
         }
+        if let Err(Stop::Fail(_)) = result {
+            self.on_failed_close(&running);
+        }
         match result {
             Ok(done) => self.outbox.push(Output::Done { op: id, result: Ok(done) }),
             Err(Stop::Fail(errno)) => self.outbox.push(Output::Done { op: id, result: Err(errno) }),
@@ -248,12 +251,20 @@ impl Contents {
             Op::Write { opening, ref caller, .. }
             | Op::Append { opening, ref caller, .. }
             | Op::Fsync { opening, ref caller } => Writer::by(opening, caller.process),
-            Op::FlushBy { opening, process, if_held: IfHeld::Tell } => {
-                return self.make_late(run.file().ino, Some(Writer::by(opening, process)));
-            }
+            Op::FlushBy { opening, process, if_held: IfHeld::Tell } => Writer::by(opening, process),
             _ => return,
         };
         self.note_told(run.file().ino, writer);
+    }
+
+    /// Its process leaves held bytes behind, and may be run again while another keeps the opening. It has had their error, so
+    /// no wait ends that anybody counts on. A file with no name is the exception to that, and no rerun can open one.
+    fn on_failed_close(&mut self, run: &Running) {
+        if let Op::FlushBy { opening, process, if_held: IfHeld::Tell | IfHeld::Exit } = run.op
+            && self.files.get(&run.file().ino).is_some_and(|file| !file.is_removed)
+        {
+            self.note_writer_gone(opening, process);
+        }
     }
 
     /// For a write whose turn has come.
@@ -648,7 +659,7 @@ impl Contents {
                 let gives_up = match run.op {
                     _ if passes.is_some() => passes == Some(true),
                     Op::Read { .. } => file.is_held() && fault.is_none(),
-                    Op::FlushBy { if_held: IfHeld::Wait, .. } => {
+                    Op::FlushBy { if_held: IfHeld::Wait | IfHeld::Exit, .. } => {
                         file.is_refused() && !file.is_awaited_by(run.flushes())
                     }
                     Op::HandOver { .. } => file.is_refused() && !file.is_awaited_by(None),

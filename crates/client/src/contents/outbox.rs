@@ -21,6 +21,8 @@ pub enum Purpose {
     Held(Ino),
     /// The same for a file whose write-back has stalled.
     Stalled(Ino),
+    /// To keep an open file through an eviction, or learn that it has gone.
+    OpenAgain,
     Neighbours(Share),
     Reserve(RankId),
     Release(Held),
@@ -29,7 +31,8 @@ pub enum Purpose {
 #[derive(Default)]
 pub struct Outbox {
     outputs: VecDeque<Output>,
-    open: BTreeMap<Ticket, Purpose>,
+    /// Each with the file that it is about, if there is one.
+    open: BTreeMap<Ticket, (Purpose, Option<Ino>)>,
     calls: u64,
 }
 
@@ -45,7 +48,7 @@ impl Outbox {
     pub fn call(&mut self, purpose: Purpose, call: Call) {
         let ticket = FIRST_TICKET + self.calls;
         self.calls += 1;
-        self.open.insert(ticket, purpose);
+        self.open.insert(ticket, (purpose, file_of(&call)));
         self.push(Output::Call { ticket, call });
     }
 
@@ -60,17 +63,38 @@ impl Outbox {
     pub fn call_of(&self, op: OpId) -> Option<Ticket> {
         self.open
             .iter()
-            .find(|(_, purpose)| matches!(purpose, Purpose::Op(id) if *id == op))
+            .find(|(_, (purpose, _))| matches!(purpose, Purpose::Op(id) if *id == op))
             .map(|(&ticket, _)| ticket)
     }
 
-    pub fn answered(&mut self, ticket: Ticket) -> Option<Purpose> {
+    pub fn answered(&mut self, ticket: Ticket) -> Option<(Purpose, Option<Ino>)> {
         self.open.remove(&ticket)
     }
 
     pub fn is_idle(&self) -> bool {
         self.open.is_empty() && self.outputs.is_empty()
     }
+}
+
+fn file_of(call: &Call) -> Option<Ino> {
+    match call {
+        Call::Read {
+            read: Read::Core { node: file } | Read::GetAttr { node: file } | Read::Extents { file, .. },
+            ..
+        }
+        | Call::Change { change: Change::Write { file, .. } | Change::SetAttr { node: file, .. }, .. } => {
+            Some(file.ino)
+        }
+        _ => None,
+    }
+}
+
+/// Whether the answer says that its file does not exist.
+pub fn is_stale(answer: &Result<Value, Error>) -> bool {
+    matches!(
+        answer,
+        Err(Error::Errno(Errno::Stale)) | Ok(Value::Changed { outcome: Outcome::Error(Errno::Stale), .. })
+    )
 }
 
 /// What a change to a file made of it. `Again` says that it did nothing, and must be built anew.

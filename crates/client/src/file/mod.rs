@@ -110,6 +110,7 @@ impl Files {
         let mut file = self.share(caller, handle, access);
         let mut core = self.0.client.core(caller, handle).await?;
         self.may_open(caller, &core, access)?;
+        file.confirm();
         if access.write && core.seal.has_marks() {
             self.0.client.seal_step(caller, handle, SealStep::OpenForWriting).await?;
         }
@@ -207,6 +208,7 @@ impl Files {
                 self.0.client.seal_step(caller, file.handle(), SealStep::OpenForWriting).await?;
             }
         }
+        file.confirm();
         Ok((file, made))
     }
 

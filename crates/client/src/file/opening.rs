@@ -40,8 +40,14 @@ impl File {
         }
     }
 
+    /// See [`Contents::confirm_open`](crate::contents::Contents::confirm_open).
+    pub(super) fn confirm(&self) {
+        self.client().confirm_open(self.opening);
+    }
+
     pub(super) fn kept_to_sealed(self, core: Core) -> File {
         self.client().keep_to_sealed(self.opening, core);
+        self.confirm();
         self
     }
 
@@ -217,10 +223,18 @@ impl File {
     /// The same for a close by one of the processes that share the opening. If the writes are held, it waits
     /// until they land, unless its caller will hear of the error. Only then is `hears` awaited.
     pub async fn close_by(&self, process: Option<u32>, hears: impl Future<Output = bool>) -> Result<()> {
-        match self.flush_as(process, IfHeld::Fail).await {
-            Err(_) => self.flush_as(process, if hears.await { IfHeld::Tell } else { IfHeld::Wait }).await,
+        let killed = Killed { file: self, process };
+        let flushed = match self.flush_as(process, IfHeld::Fail).await {
+            Err(_) => self.flush_as(process, if hears.await { IfHeld::Tell } else { IfHeld::Exit }).await,
             flushed => flushed,
-        }
+        };
+        std::mem::forget(killed);
+        flushed
+    }
+
+    /// Waits for held writes as an exit does, but for writers that stay. Dropping it counts as their being killed.
+    pub async fn await_held(&self) -> Result<()> {
+        self.flush_as(None, IfHeld::Wait).await
     }
 
     /// Like a flush, but it succeeds too if the writes are held.
@@ -268,5 +282,17 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         self.client().close_contents(self.opening);
+    }
+}
+
+/// A close that is dropped with this has lost its process, whichever of its steps it had come to.
+struct Killed<'a> {
+    file: &'a File,
+    process: Option<u32>,
+}
+
+impl Drop for Killed<'_> {
+    fn drop(&mut self) {
+        self.file.client().note_writer_gone(self.file.opening, self.process);
     }
 }

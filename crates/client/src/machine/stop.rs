@@ -1,7 +1,7 @@
 //! A client that has lost something stops.
 //!
-//! An eviction can take back a change that was answered early, bytes that a `write` had accepted, or a lock. Whatever
-//! the programs on this client do next may build on that: they remove the original of a lost copy, or write under a lock
+//! An eviction can take back a change that was answered early, bytes that a `write` had accepted, a lock, or an open file
+//! that has no name. Whatever the programs on this client do next may build on that: they remove the original of a lost copy, or write under a lock
 //! that has a new holder. Nothing tells the client which of them know of the lost thing, or for how long. So every later
 //! call fails, whoever makes it, and for good. An eviction that takes nothing stops nobody.
 //!
@@ -24,6 +24,8 @@ pub struct Loss {
     pub written: BTreeSet<Ino>,
     /// The files on which it has lost a lock.
     pub locked: BTreeSet<Ino>,
+    /// The files that it had open, and that were purged for having no name.
+    pub purged: BTreeSet<Ino>,
 }
 
 pub(super) struct Stop {
@@ -46,6 +48,11 @@ impl ClientMachine {
     /// For accepted bytes that an eviction has made it impossible to commit. A poll must follow.
     pub fn stop_for_lost_bytes(&mut self, file: Ino) {
         self.stop(Error::Stopped, |loss| _ = loss.written.insert(file));
+    }
+
+    /// The same for an open file that an eviction has let its rank purge.
+    pub fn stop_for_purged_file(&mut self, file: Ino) {
+        self.stop(Error::Stopped, |loss| _ = loss.purged.insert(file));
     }
 
     pub(super) fn stop_for_lost_lock(&mut self, file: Ino) {
@@ -104,7 +111,9 @@ impl Loss {
         let changes = self.changes.iter().map(|change| describe(change, &path_of));
         let written = self.written.iter().map(|&file| format!("writes to {}", path_of(file)));
         let locked = self.locked.iter().map(|&file| format!("a lock on {}", path_of(file)));
-        let mut lines: Vec<_> = changes.chain(written).chain(locked).collect();
+        let purged =
+            self.purged.iter().map(|&file| format!("the open file {}, which had no name", path_of(file)));
+        let mut lines: Vec<_> = changes.chain(written).chain(locked).chain(purged).collect();
         lines.dedup();
         lines
     }
@@ -137,6 +146,7 @@ impl fmt::Display for Loss {
             (self.changes.len(), "", "change"),
             (self.written.len(), "writes to ", "file"),
             (self.locked.len(), "locks on ", "file"),
+            (self.purged.len(), "", "nameless open file"),
         ];
         let parts = counts
             .into_iter()

@@ -4,7 +4,7 @@
 //! close, which is what keeps an exit waiting. So it succeeds, and leaves the stores to the `msync` or the close that follows.
 //! But a mapping can outlast its descriptor, and then nothing need follow. So after any close, the write-back itself waits.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use fuser::INodeNo;
 
@@ -23,7 +23,7 @@ impl Call {
         if mappers.into_iter().any(|it| !it.locking.closers.lock().is_empty()) {
             let opening = open.clone();
             // In a task of its own, since a flush that is dropped counts as a killed job's.
-            let landing = tokio::spawn(async move { opening.file.close_by(None, ready(false)).await });
+            let landing = tokio::spawn(async move { opening.file.await_held().await });
             tokio::select! {
                 _ = landing => {}
                 () = self.until_opener_hears(&open) => {}

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rankfs_client::{
     Error, Lost,
-    machine::{Call, Ending, Notice, SessionEnd, SessionId, Value},
+    machine::{Call, Ending, Notice, Read, SessionEnd, SessionId, Value},
 };
-use rankfs_proto::{Ino, Instant, RankId, ops::Outcome};
+use rankfs_proto::{
+    Errno, Handle, Ino, Instant, RankId,
+    ops::{Change, Outcome},
+};
 
 use super::stops::Possessions;
 use crate::{promise, reference::Span, world::Seconds};
@@ -70,6 +73,27 @@ impl Record {
             Ok(Value::Changed { outcome, .. }) => Some(outcome.clone()),
             _ => None,
         }
+    }
+
+    /// The handle in its call that could be a file's.
+    pub fn file(&self) -> Option<Handle> {
+        Some(match &self.call {
+            Call::Change { change: Change::Link { file, .. }, .. } => *file,
+            Call::Change { change, .. } => change.home(),
+            Call::Read { read, .. } => match *read {
+                Read::GetAttr { node } | Read::Core { node } | Read::ReadLink { node } => node,
+                Read::GetXattr { node, .. } | Read::ListXattrs { node } => node,
+                Read::Extents { file, .. } | Read::TestLock { file, .. } => file,
+                _ => return None,
+            },
+            Call::Sync { .. } | Call::Close { .. } => return None,
+        })
+    }
+
+    /// Whether it was told that an inode does not exist.
+    pub fn is_stale(&self) -> bool {
+        self.outcome() == Some(Outcome::Error(Errno::Stale))
+            || self.result() == Some(&Err(Errno::Stale.into()))
     }
 
     pub fn was_early(&self) -> bool {
@@ -148,10 +172,7 @@ impl History {
         self.check_against_loss(id);
         let record = &self.records[id];
         match (&record.call, record.outcome()) {
-            (
-                Call::Change { change: rankfs_proto::ops::Change::Make { .. }, .. },
-                Some(Outcome::Node(attr)),
-            ) => {
+            (Call::Change { change: Change::Make { .. }, .. }, Some(Outcome::Node(attr))) => {
                 if let Some(other) = self.makers.insert(attr.handle.ino, id) {
                     promise!(
                         false,

@@ -80,6 +80,14 @@ impl History {
         }
     }
 
+    /// For an answer to a client that has had these files open since before an eviction. To learn that one is gone is a loss.
+    pub fn note_if_purged(&mut self, id: CallId, mut open: impl Iterator<Item = Ino>) {
+        let record = &self.records[id];
+        if record.is_stale() && record.file().is_some_and(|file| open.any(|ino| ino == file.ino)) {
+            self.note_loss(record.client, format!("an open file: {}", self.describe(id)));
+        }
+    }
+
     pub(super) fn note_stop(&mut self, client: ClientId) {
         self.possessions.entry(client).or_default().stopped_at = Some(self.ticks);
         self.fresh_stops.push(client);

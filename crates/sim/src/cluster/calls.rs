@@ -6,7 +6,7 @@ use rankfs_client::{
     machine::{Call, ClientMachine, Notice, Read, SessionId, Ticket, Value},
 };
 use rankfs_proto::{
-    Attr, Caller, Counts, Errno, Handle, Ino, Kind, Name, RankId,
+    Attr, Caller, Counts, Handle, Ino, Kind, Name, RankId,
     block::BlockName,
     content::{Data, Extent},
     ops::{Change, NewNode, Outcome},
@@ -30,21 +30,6 @@ pub fn change(change: Change) -> Call {
 pub fn make(dir: Handle, name: impl AsRef<[u8]>, kind: Kind) -> Change {
     let target = if kind == Kind::Symlink { Bytes::copy_from_slice(name.as_ref()) } else { Bytes::new() };
     Change::Make { dir, name: Name::new(name), node: NewNode { kind, mode: 0o777, rdev: 0, target } }
-}
-
-/// The handle in a call that could be a file's.
-fn file_handle(call: &Call) -> Option<Handle> {
-    Some(match call {
-        Call::Change { change: Change::Link { file, .. }, .. } => *file,
-        Call::Change { change, .. } => change.home(),
-        Call::Read { read, .. } => match *read {
-            Read::GetAttr { node } | Read::Core { node } | Read::ReadLink { node } => node,
-            Read::GetXattr { node, .. } | Read::ListXattrs { node } => node,
-            Read::Extents { file, .. } | Read::TestLock { file, .. } => file,
-            _ => return None,
-        },
-        Call::Sync { .. } | Call::Close { .. } => return None,
-    })
 }
 
 /// The inode that this read has shown to be safe from purging, if it was held before.
@@ -171,12 +156,10 @@ impl Cluster {
     /// An open file's handle and blocks must last, unless its client has been evicted since it last saw that they had.
     fn check_handle(&mut self, client: ClientId, id: CallId) {
         let (record, wiretap) = (&self.history.records[id], &self.world.watcher);
-        let Some(file) = file_handle(&record.call) else { return };
+        let Some(file) = record.file() else { return };
         let deleted =
             |block: BlockName| wiretap.deleted.get(&block.object()).is_some_and(|&at| at < record.began.time);
         let gone = |extent: &Extent| matches!(extent.data, Data::Block { block, .. } if deleted(block.name));
-        let stale = record.outcome() == Some(Outcome::Error(Errno::Stale))
-            || record.result() == Some(&Err(Errno::Stale.into()));
         let purged =
             matches!(record.result(), Some(Ok(Value::Extents(found))) if found.extents.iter().any(gone));
         let is_open = |handle| {
@@ -186,7 +169,7 @@ impl Cluster {
             })
         };
         if is_open(file) && second_handle(&record.call).is_none_or(is_open) {
-            promise!(!stale && !purged, "an open file was purged: {}", self.history.describe(id));
+            promise!(!record.is_stale() && !purged, "an open file was purged: {}", self.history.describe(id));
         }
         if let Some((first_call, tick)) = proven_open(record).and_then(|_| self.open.get_mut(&(client, file)))
             && *first_call <= id

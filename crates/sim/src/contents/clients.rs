@@ -48,6 +48,8 @@ pub struct Clients {
     /// When the data pool last had no room, which is now if it has none.
     data_full_until: Tick,
     has_reserve: bool,
+    /// When each client last heard of an eviction.
+    last_evictions: BTreeMap<ClientId, Tick>,
 }
 
 struct Client {
@@ -63,6 +65,8 @@ struct Client {
     failing_uploads: usize,
     /// The files with changes that may yet be lost.
     unsettled: BTreeSet<Ino>,
+    /// The openings that have found their file there, and have not been closed.
+    confirmed: BTreeSet<usize>,
 }
 
 impl Clients {
@@ -78,8 +82,8 @@ impl Clients {
 
     pub fn new(cluster: &mut Cluster, settings: Settings) -> Clients {
         cluster.notices = Some(Vec::new());
-        let (record, clients, openings, data_full_until) = Default::default();
-        Clients { record, settings, clients, openings, data_full_until, has_reserve: false }
+        let (record, clients, openings, data_full_until, last_evictions) = Default::default();
+        Clients { record, settings, clients, openings, data_full_until, has_reserve: false, last_evictions }
     }
 
     pub fn add(&mut self, cluster: &mut Cluster, cache_entries: usize, dice: &mut Dice) -> ClientId {
@@ -98,7 +102,7 @@ impl Clients {
     }
 
     fn attach(&mut self, cluster: &mut Cluster, id: ClientId, dice: &mut Dice) {
-        let (calls, notices, transferred, unsettled) = Default::default();
+        let (calls, notices, transferred, unsettled, confirmed) = Default::default();
         let contents = Contents::new(self.settings, std::array::from_fn(|_| dice.any() as u8));
         let store = Arc::new(cluster.world.reach(&cluster.data));
         self.clients.insert(
@@ -112,6 +116,7 @@ impl Clients {
                 wakes_at: Instant::NEVER,
                 failing_uploads: 0,
                 unsettled,
+                confirmed,
             },
         );
     }
@@ -178,6 +183,13 @@ impl Clients {
         self.openings.len() - 1
     }
 
+    /// That check has succeeded.
+    pub fn confirm_open(&mut self, cluster: &mut Cluster, opening: usize) {
+        let (client, id) = (self.record.openings[opening].client, self.openings[opening].0);
+        self.with(cluster, client, |contents, _, _| contents.confirm_open(id));
+        self.client(client).confirmed.insert(opening);
+    }
+
     /// As if a job had listed a directory with these files.
     pub fn list(&mut self, client: ClientId, rank: RankId, files: impl Iterator<Item = Handle>) {
         self.client(client).contents.note_listing(rank, files);
@@ -208,6 +220,7 @@ impl Clients {
         let (client, id) = (self.record.openings[opening].client, self.openings[opening].0);
         cluster.world.note(cluster.clients[client], format_args!("JOB closes opening {opening}"));
         self.with(cluster, client, |contents, machine, _| contents.close(machine, id));
+        self.client(client).confirmed.remove(&opening);
     }
 
     /// Returns the call's number in the record.
@@ -257,7 +270,7 @@ impl Clients {
             }
             Action::Stat(_) => unreachable!("the machine has no such operation"),
             Action::Flush => Op::Flush { opening },
-            Action::Exit => Op::FlushBy { opening, process: None, if_held: IfHeld::Wait },
+            Action::Exit => Op::FlushBy { opening, process: None, if_held: IfHeld::Exit },
             Action::Fsync => Op::Fsync { opening, caller },
             Action::Commit => Op::Commit { file: file.ino },
             Action::Touch => {
@@ -424,6 +437,15 @@ impl Clients {
     /// The history numbers the calls itself, so each ticket is turned back into the machine's.
     fn pass_on(&mut self, cluster: &mut Cluster, id: ClientId, mut notice: Notice) {
         self.observe(cluster, id, &notice);
+        if let Notice::Done { ticket, .. } = notice
+            && self.clients[&id].calls.contains_key(&(ticket as CallId))
+        {
+            let open = self.clients[&id].confirmed.iter().map(|&opening| &self.record.openings[opening]);
+            let evicted_at = self.last_evictions.get(&id);
+            let exposed =
+                open.filter(|opening| evicted_at > Some(&opening.opened)).map(|opening| opening.ino);
+            cluster.history.note_if_purged(ticket as CallId, exposed);
+        }
         let calls = &self.client(id).calls;
         let translate =
             |ticket: &mut Ticket| calls.get(&(*ticket as CallId)).map(|own| *ticket = own.0).is_some();
@@ -446,7 +468,8 @@ impl Clients {
     fn observe(&mut self, cluster: &Cluster, client: ClientId, notice: &Notice) {
         match *notice {
             Notice::SessionEnded(ref end) if end.why == Ending::Evicted => {
-                _ = self.record.evicted.insert(client)
+                self.record.evicted.insert(client);
+                self.last_evictions.insert(client, self.record.tick());
             }
             Notice::Done {
                 result:

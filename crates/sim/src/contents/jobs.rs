@@ -207,11 +207,9 @@ impl Workload {
         let closes = match job.state {
             State::Opening(call) => match cluster.history.records[call].result() {
                 Some(Ok(Value::Attr(attr))) if attr.counts.links > 0 => {
-                    clients.stat(
-                        cluster,
-                        job.open.last().expect("it has a descriptor").opening,
-                        attr.clone(),
-                    );
+                    let opening = job.open.last().expect("it has a descriptor").opening;
+                    clients.stat(cluster, opening, attr.clone());
+                    clients.confirm_open(cluster, opening);
                     false
                 }
                 _ => true,

@@ -18,6 +18,7 @@ use crate::{
 };
 
 mod full;
+mod nameless;
 
 struct Script {
     cluster: Cluster,

@@ -257,3 +257,38 @@ fn a_removal_ends_the_wait_for_failing_uploads() {
     script.cluster.by(script.ids[1]).change(Change::unlink(Handle::ROOT, Name::new("file")));
     assert_eq!(script.outcome_of(exit), Err(Errno::Io));
 }
+
+/// Its parent keeps the opening, as after `exec > out`.
+#[test]
+fn held_bytes_of_a_job_that_has_exited_go_beneath_its_rerun_and_are_otherwise_kept() {
+    let reruns = [
+        (vec![], bytes(1, 0..120)),
+        (vec![write(2, 0, 4)], [bytes(2, 0..4), bytes(1, 4..120)].concat()),
+        (vec![Action::Truncate(0), write(2, 0, 4)], bytes(2, 0..4)),
+    ];
+    for (rerun, wanted) in reruns {
+        let Refused { mut script, file, writer } = Refused::new();
+        assert_eq!([Action::Fsync, Action::Exit].map(|action| script.outcome(writer, action)), [FULL, FULL]);
+        let other = script.open(script.ids[1], file);
+        for action in rerun.into_iter().chain([Action::Fsync]) {
+            script.perform(other, action);
+        }
+        assert_eq!(script.outcome(writer, Action::Sync), FULL, "a sync still answers for them");
+        script.clients.set_data_full(&script.cluster, false);
+        script.perform(writer, Action::Fsync);
+        assert_eq!(script.contents_on(1, file), Ok(wanted));
+    }
+}
+
+#[test]
+fn what_a_parent_writes_after_its_childs_exit_goes_on_top() {
+    let Refused { mut script, file, writer } = Refused::new();
+    assert_eq!([Action::Fsync, Action::Exit].map(|action| script.outcome(writer, action)), [FULL, FULL]);
+    let other = script.open(script.ids[1], file);
+    script.perform(other, Action::Truncate(0));
+    script.make_room();
+    for action in [write(3, 0, 30), Action::Fsync] {
+        script.perform(writer, action);
+    }
+    assert_eq!(script.contents_on(1, file), Ok(bytes(3, 0..30)));
+}
