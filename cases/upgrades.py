@@ -51,6 +51,18 @@ def must(cluster, *words):
     return done.stdout
 
 
+def settings(cluster):
+    """The quotas, the limits on rates and the schedules of snapshots."""
+    quotas, limits, snapshots = (
+        json.loads(must(cluster, *words, "--json")) for words in (["quota", "list"], ["limit"], ["snapshot", "list"])
+    )
+    return {
+        "quotas": [[it[field] for field in ("path", "user", "max_bytes", "max_files")] for it in quotas["quotas"]],
+        "limits": [[it["job"], it["requests_per_s"]] for it in limits["limits"]],
+        "schedules": [[it["every_seconds"], it["keep"]] for it in snapshots["schedules"]],
+    }
+
+
 def unpack(cluster, archive):
     subprocess.run(["tar", "-xf", archive, "-C", cluster.folder], check=True)
 
@@ -99,7 +111,10 @@ def broken_promises(cluster, mount):
         return subprocess.run(command, check=False, capture_output=True, timeout=120).returncode == 0
 
     wholes = [path.read_bytes() for path in (mount / "doubt").glob("*/moving/below/file")]
+    # The first release had none to record.
+    were_set = json.loads((cluster.folder / "expected.json").read_text()).get("settings")
     promises = {
+        "quotas, limits and schedules stay": were_set in (None, settings(cluster)),
         "a move that was in doubt leaves one name": wholes == [b"whole"],
         "an ended session's locks are free": locks_are_free(mount),
         "a file without a name gets none": sorted(os.listdir(mount / "held")) == ["part", "whole"],
