@@ -12,7 +12,7 @@
 //!
 //! A freed block stays for as long as a snapshot may have it: one that was taken after a file was given the block, and
 //! before the block was freed. Only the rank that issued the id knows the former. Another goes by its issue until it has
-//! asked that one. The block's row stays too, and is looked at again whenever a snapshot has been removed.
+//! asked that one, or has read a retired one's ledger. The block's row stays too, and is looked at again whenever a snapshot has been removed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -53,10 +53,12 @@ const JOURNAL_UPTIME_EVERY_SECONDS: u64 = 60;
 /// Each with what it is to be left with, for the sake of snapshots.
 type Rows = Vec<(Key, Garbage, Option<Purge>)>;
 
-/// Rows whose blocks were not in the pool, or are no longer.
 pub enum Collected {
+    /// These two are rows whose blocks were not in the pool, or are no longer.
     Deleted(Rows),
     Swept(Rows),
+    /// The ids that a retired rank had left unused by a snapshot. None if the store gave no answer.
+    Unused(RankId, SnapshotId, Option<BlockIds>),
 }
 
 pub struct Collector {
@@ -76,14 +78,18 @@ pub struct Collector {
 struct Holds {
     rank: RankId,
     catalog: Arc<Catalog>,
-    /// For each of its snapshots, this rank's last record in it. That is 0 if the rank is younger, and for
-    /// the one that a restore has left, which also keeps what older backups need.
+    /// For each of its snapshots, this rank's last record in it. That is 0 if the rank is younger.
     cuts: Vec<Seq>,
+    /// The snapshot that a restore leaves. It stands for every earlier backup, so it keeps a block whenever that was
+    /// freed, and whenever a file was given it.
+    restored: SnapshotId,
     /// The ids that each rank had issued by a snapshot's cut, and that no file had.
     unused: BTreeMap<(RankId, SnapshotId), Arc<BlockIds>>,
     /// Those of them that are wanted from other ranks. A successor asks again.
     questions: BTreeSet<(RankId, SnapshotId)>,
     ask_at: Instant,
+    /// Those of the questions for which a retired rank's ledger is being read.
+    reading: BTreeSet<(RankId, SnapshotId)>,
     /// The record by which the catalog is durable.
     journaled: Seq,
     has_shrunk: bool,
@@ -117,15 +123,16 @@ impl Holds {
             return BlockIds::default();
         };
         // Of those that it was freed after, the newest has the most ids.
-        let newest = self
-            .catalog
-            .taken
-            .iter()
-            .zip(&self.cuts)
-            .rfind(|(taken, cut)| **cut < freed && before.is_none_or(|id| taken.snapshot.id < id));
+        let newest = self.catalog.taken.iter().zip(&self.cuts).rfind(|(taken, cut)| {
+            let id = taken.snapshot.id;
+            id == self.restored || (**cut < freed && before.is_none_or(|before| id < before))
+        });
         let Some((taken, _)) = newest else { return BlockIds::default() };
         let mut was_unused = |id| {
             let cut = (issuer_of(id), taken.snapshot.id);
+            if cut.1 == self.restored {
+                return false;
+            }
             let unused = self.unused.get(&cut);
             self.questions.extend((unused.is_none() && cut.0 != self.rank).then_some(cut));
             unused.is_some_and(|ids| ids.contains(id))
@@ -188,7 +195,7 @@ impl Collector {
             ripening: (0, now),
             watched: Queue::new(Table::Watched, SWEEPING_JOBS),
             began: (ledger.uptime_seconds, now),
-            holds: Holds { rank, ..Holds::default() },
+            holds: Holds { rank, restored: generation.first_version(), ..Holds::default() },
         }
     }
 
@@ -247,6 +254,20 @@ impl Collector {
         self.holds.questions.iter().copied().collect()
     }
 
+    /// A retired rank answers no question, but the ledger in its part of the snapshot does.
+    pub fn ask_the_estate(
+        &mut self,
+        db: &Database<Ledger>,
+        issuer: RankId,
+        snapshot: SnapshotId,
+    ) -> Option<Job<Collected>> {
+        let ledger = self.holds.reading.insert((issuer, snapshot)).then(|| db.ledger_in(issuer, snapshot))?;
+        Some(Job::heavy(async move {
+            let unused = |ledger: Option<Ledger>| ledger.map(|it| it.reserved_blocks()).unwrap_or_default();
+            Collected::Unused(issuer, snapshot, ledger.await.ok().map(unused))
+        }))
+    }
+
     pub fn answered(&mut self, issuer: RankId, snapshot: SnapshotId, unused: &BlockIds) {
         if self.holds.questions.remove(&(issuer, snapshot)) {
             self.holds.has_shrunk |= !unused.is_empty();
@@ -259,6 +280,10 @@ impl Collector {
         let (queue, rows, rest): (_, _, fn(&Garbage) -> Option<u32>) = match collected {
             Collected::Deleted(rows) => (&mut self.freed, rows, rest_before_first_look),
             Collected::Swept(rows) => (&mut self.watched, rows, rest_before_next_look),
+            Collected::Unused(issuer, snapshot, ids) => {
+                self.holds.reading.remove(&(issuer, snapshot));
+                return ids.iter().for_each(|ids| self.answered(issuer, snapshot, ids));
+            }
         };
         queue.idle_jobs += 1;
         let (uptime, seq, mut writes) = (self.uptime_seconds(now), db.submitted() + 1, Vec::new());

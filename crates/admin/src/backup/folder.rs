@@ -5,7 +5,10 @@ use std::{
     collections::BTreeSet,
     fs::{self, DirBuilder, File},
     io::{self, Read, Seek, SeekFrom, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    },
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -23,7 +26,7 @@ use rustix::{
     fs::{FlockOperation, flock},
     io::Errno,
 };
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::index::Index;
 
@@ -31,6 +34,8 @@ use super::index::Index;
 const INDEX: &str = "rankfs-backup";
 const DRAFT: &str = "rankfs-backup.draft";
 const LOCK: &str = "rankfs-backup.lock";
+/// An empty file whose name begins so stands for the snapshot of a backup that may not have been finished.
+const BEGUN: &str = "rankfs-backup.begun";
 const OBJECT_PREFIX: &str = "rank.";
 
 /// One of those in a folder.
@@ -107,6 +112,30 @@ impl Folder {
             index.cluster
         );
         Ok(Backup { file, index })
+    }
+
+    /// Comes before a snapshot is asked for, so that the next backup removes it if this one is interrupted.
+    pub fn note_begun(&self, snapshot: &str) -> Result<()> {
+        let path = self.path.join(self.begun_prefix()? + snapshot);
+        create(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        self.sync()
+    }
+
+    /// The names of those snapshots.
+    pub fn begun(&self) -> Result<Vec<String>> {
+        let prefix = self.begun_prefix()?;
+        Ok(names_in(&self.path)?.iter().filter_map(|it| Some(it.strip_prefix(&prefix)?.to_owned())).collect())
+    }
+
+    pub fn forget_begun(&self) -> Result<()> {
+        let mut notes = names_in(&self.path)?.into_iter().filter(|name| name.starts_with(BEGUN));
+        Ok(notes.try_for_each(|name| fs::remove_file(self.path.join(name)))?)
+    }
+
+    /// It differs in a copy of the folder, since the original may have finished that backup since.
+    fn begun_prefix(&self) -> Result<String> {
+        let place = xxh3_64_with_seed(self.path.as_os_str().as_bytes(), fs::metadata(&self.path)?.ino());
+        Ok(format!("{BEGUN}.{place:016x}."))
     }
 
     /// The last step that takes room.

@@ -19,7 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::executor::block_on;
+use futures::{TryFutureExt, executor::block_on};
 use itertools::Itertools;
 use rankfs_client::Client;
 use rankfs_database::{
@@ -73,6 +73,7 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     let opened = Folder::open_to_write(path).and_then(|folder| Ok((folder.backups(&config.id)?, folder)));
     let (mut backups, folder) = opened.with_context(|| format!("cannot back up to {}", path.display()))?;
     let folder = Arc::new(folder);
+    remove_unfinished(client, &folder, &backups).await?;
     if backups.is_empty() {
         snapshots::ensure_room_for_another_backup(client).await?;
     }
@@ -82,6 +83,7 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     folder.keep_only(&backups)?;
 
     let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
+    folder.note_begun(&name)?;
     let snapshot = snapshots::create(client, &name).await?;
     let (taken, target) = (snapshot.id, folder.clone());
     let present = backups.iter().flat_map(|backup| backup.index.objects.clone()).collect();
@@ -99,12 +101,26 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     snapshots::find(client, &name).await.context("the backup's snapshot was removed meanwhile")?;
     let ranks = index.ranks.len();
     backups.push(folder.commit(index)?);
+    // The snapshot of a backup that was killed a moment ago may have been taken since. None is taken after this one's.
+    remove_unfinished(client, &folder, &backups).await?;
+    folder.forget_begun()?;
     spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
     Ok(Copied { ranks, bytes: folder.keep_only(&backups)?, kept: snapshots_of(&backups), spared })
 }
 
 fn snapshots_of(backups: &[Backup]) -> Vec<Snapshot> {
     backups.iter().map(|backup| backup.index.snapshot.clone()).collect()
+}
+
+/// Removes the snapshots that this folder's interrupted backups have left, which would crowd out the finished ones.
+async fn remove_unfinished(client: &Client, folder: &Folder, backups: &[Backup]) -> Result<()> {
+    let all = snapshots::ask(client, SnapshotRequest::List).await?;
+    for snapshot in folder.begun()?.iter().filter_map(|name| all.named(name)) {
+        if backups.iter().all(|backup| backup.index.snapshot.name != snapshot.name) {
+            snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the snapshots that it has [spared](Copied::spared).
@@ -179,7 +195,7 @@ fn copy_out(
     })?;
     // The copies are verified, since the originals may have been read differently, or have changed since.
     let ranks = in_parallel("verifying", &ranks, |image| {
-        block_on(image.clone().verify::<Ledger>(folder.clone(), |_, _| {}))
+        block_on(image.clone().verify::<Ledger>(folder.clone(), |_, _| {}).map_ok(|(image, _)| image))
             .with_context(|| format!("rank {} is damaged, so the earlier backups stay", image.rank))
     })?;
     let index = Index {

@@ -84,6 +84,8 @@ pub fn restore(
     let epoch = generation.first_epoch();
     // A frozen holder may be about to delete these, if the backup's snapshot has been removed.
     in_parallel("sealing", &index.ranks, |image| {
+        // No file needs what only hidden rows point to, but a repacking reads it.
+        block_on(find_lost(&data, Look::Sealing(epoch), image.packs().map(Needed::pack)))?;
         verify(image, &folder, &data, Look::Sealing(epoch), contents)
     })?;
     // So may sealing, and until now the cluster could be started.
@@ -141,12 +143,12 @@ fn verify(
         // Sending fails once something is known to be lost.
         let is_wanted = contents == Contents::MustBeWhole || look != Look::AtTheEnd;
         let look_for = move |needed| _ = is_wanted && sender.send(needed).is_ok();
-        image.packs().map(Needed::pack).for_each(&look_for);
         let mut blocks = BlocksInUse::default();
-        let visit = move |key: &[u8], value: &[u8]| {
+        let visit = |key: &[u8], value: &[u8]| {
             blocks.see(key, value).into_iter().map(|(_, block)| Needed::block(&block)).for_each(&look_for)
         };
         let read = block_on(image.clone().verify::<Ledger>(folder.clone(), visit));
+        let read = read.map(|(_, packs)| packs.into_iter().map(Needed::pack).for_each(look_for));
         (read, lost.join().expect("it does not panic"))
     });
     read.with_context(|| format!("the backup of rank {} is damaged: use another", image.rank))?;

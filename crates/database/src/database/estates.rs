@@ -96,6 +96,25 @@ impl<L: Ledger> Database<L> {
         Some(all.filter_map(|(keeper, pages)| keeper.read(id, pages, tick, &self.tuning)).collect())
     }
 
+    /// Reads any rank's ledger as it was at a snapshot's cut. None if that is gone, or damaged.
+    pub fn ledger_in(
+        &self,
+        rank: RankId,
+        id: SnapshotId,
+    ) -> impl Future<Output = Result<Option<L>, Failure>> + use<L> {
+        let objects = Objects { rank, ..self.objects.clone() };
+        let read = async move {
+            let manifest = best_manifest(&objects).await?;
+            let Some(part) = manifest.and_then(|(mut it, _)| it.snapshots.all.remove(&id)) else {
+                return Ok(None);
+            };
+            part.checkpoint.ledger.read(&objects).await.map(Some)
+        };
+        async {
+            read.await.or_else(|failure: Failure| if failure.is_damage() { Ok(None) } else { Err(failure) })
+        }
+    }
+
     /// What `has_gone` says must be durable.
     pub fn remove_inherited_snapshots(&mut self, has_gone: impl Fn(SnapshotId) -> bool) {
         self.estates.are_wanted = true;

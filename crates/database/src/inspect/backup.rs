@@ -2,6 +2,8 @@
 //!
 //! A backup is a copy of a snapshot's tables and ledger. Its packs stay in the data pool, where the snapshot keeps them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rankfs_proto::{RankId, ids::Generation, snapshot::SnapshotId, time::HOLDER_LEASE};
@@ -14,6 +16,7 @@ use crate::{
     journal::Position,
     manifest::{Manifest, wrap},
     objects::{Id, Object, Objects, PREFIX},
+    pack::Pointer,
 };
 
 const DELETIONS_AT_ONCE: usize = 32;
@@ -53,25 +56,35 @@ impl RankImage {
             .map(|keys| keys.name(self.rank))
     }
 
-    /// The names of those that it needs in the data pool, each with its length.
+    /// The names of the packs that any of its rows points into, hidden ones included, each with its length.
     pub fn packs(&self) -> impl Iterator<Item = (String, u32)> {
         self.manifest.packs.lengths().map(|(pack, length)| (Object::Pack(pack).name(self.rank), length))
     }
 
     /// Reads and verifies the ledger and all the tables in `store`, and visits the rows in order. The image then knows
-    /// only of the packs that those point into.
+    /// only of the packs that those point into. Also returns the packs that files need, each with the end of the last
+    /// bytes that one needs. A hidden row may point into a pack whose loss a repair has dealt with.
     pub async fn verify<L: Ledger>(
         self,
         store: SharedStore,
-        visit: impl FnMut(&[u8], &[u8]),
-    ) -> Result<RankImage, Failure> {
+        mut visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<(RankImage, Vec<(String, u32)>), Failure> {
         let RankImage { rank, manifest } = self;
         let inspector = Inspector { objects: Objects { store, rank }, manifest, epoch: 0 };
         inspector.ledger::<L>().await?;
-        let pointed = inspector.count_pointers(visit).await?;
+        let mut ends = BTreeMap::<_, u32>::new();
+        let see = |key: &[u8], head: &[u8], tail: Option<Pointer>| {
+            if let Some(tail) = tail {
+                let end = ends.entry(tail.pack).or_default();
+                *end = tail.end().max(*end);
+            }
+            visit(key, head)
+        };
+        let pointed = inspector.count_pointers(see).await?;
         let mut manifest = inspector.manifest;
         manifest.packs.recount(&pointed).map_err(|pack| Failure::Missing(Object::Pack(pack).name(rank)))?;
-        Ok(RankImage { rank, manifest })
+        let needed = ends.into_iter().map(|(pack, end)| (Object::Pack(pack).name(rank), end));
+        Ok((RankImage { rank, manifest }, needed.collect()))
     }
 
     /// Gives the rank this manifest and an empty journal. The snapshot gets a new id, so that it does not go when the

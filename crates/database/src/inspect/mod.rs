@@ -112,8 +112,8 @@ impl Inspector {
 
     /// Verifies every block of every layer, and that each pack has as many live bytes as the manifest says. Visits
     /// the checkpoint's live rows in order, without their packed tails.
-    pub async fn tables(&self, visit: impl FnMut(&[u8], &[u8])) -> Result<(), Failure> {
-        let pointed = self.count_pointers(visit).await?;
+    pub async fn tables(&self, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), Failure> {
+        let pointed = self.count_pointers(|key, head, _| visit(key, head)).await?;
         let counted: BTreeMap<_, _> = self.manifest.packs.all().filter(|(_, live)| *live > 0).collect();
         let miscounted =
             pointed.keys().chain(counted.keys()).find(|pack| pointed.get(pack) != counted.get(pack));
@@ -125,10 +125,10 @@ impl Inspector {
         })
     }
 
-    /// Returns how many bytes of each pack the tables point to.
+    /// Returns how many bytes of each pack the tables point to, in hidden rows too.
     async fn count_pointers(
         &self,
-        mut visit: impl FnMut(&[u8], &[u8]),
+        mut visit: impl FnMut(&[u8], &[u8], Option<Pointer>),
     ) -> Result<BTreeMap<PackId, u32>, Failure> {
         let (mut reader, mut pointed) = (self.reader(&Key::new()), BTreeMap::new());
         let mut visit_live = |row: Row, version| {
@@ -137,7 +137,7 @@ impl Inspector {
                 *pointed.entry(pointer.pack).or_default() += pointer.length;
             }
             if let (Some(value), Version::Newest(_)) = (row.value, version) {
-                visit(row.key, packed.map_or(value, |(_, head)| head));
+                visit(row.key, packed.map_or(value, |(_, head)| head), packed.map(|(pointer, _)| pointer));
             }
             true
         };

@@ -298,7 +298,11 @@ impl Background {
         cx.quarantine.end();
         let is_asking = self.expiry.advance(cx, &mut coherence.unclaimed, sessions);
         for (issuer, snapshot) in self.collector.questions(cx.now.instant) {
-            txns.send_to_peer(cx, issuer, PeerMessage::Snapshot(SnapshotMessage::AskUnused(snapshot)));
+            if cx.map.resolve(issuer) == issuer {
+                txns.send_to_peer(cx, issuer, PeerMessage::Snapshot(SnapshotMessage::AskUnused(snapshot)));
+            } else if let Some(job) = self.collector.ask_the_estate(&cx.db, issuer, snapshot) {
+                cx.outbox.run(job.map(RankDone::Blocks));
+            }
         }
         let vacating_due = coherence.vacate(cx);
         let Background { exports, shadows, drain, purge, .. } = self;

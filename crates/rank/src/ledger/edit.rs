@@ -241,10 +241,7 @@ impl rankfs_database::Ledger for Ledger {
                 self.snapshots = catalog;
             }
             Edit::Schedules(all) => self.schedules = Some(all),
-            Edit::Cut(id) => {
-                let reserved = BlockIds::union(self.sessions.values().map(|record| &record.blocks));
-                self.unused_blocks.insert(id, Arc::new(reserved));
-            }
+            Edit::Cut(id) => _ = self.unused_blocks.insert(id, Arc::new(self.reserved_blocks())),
             Edit::Generation(generation, time) => self.begin_generation(generation, time),
             Edit::Lost { bytes } => self.step_over_loss(bytes),
             Edit::NewerSnapshots(version) => self.newest_snapshots = version,

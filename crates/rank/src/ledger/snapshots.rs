@@ -1,5 +1,6 @@
 //! The list of snapshots. Rank 0's ledger has the original, and every other rank's has a copy, which may lag.
 
+use rankfs_namespace::rows::BlockIds;
 use rankfs_proto::{
     BlockId, RankId, Timestamp,
     ids::{Generation, MAX_RANKS},
@@ -7,7 +8,7 @@ use rankfs_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{RANK_SHIFT, number_base};
+use super::{Ledger, RANK_SHIFT, number_base};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -65,6 +66,13 @@ impl Taken {
     /// Whether the block is old enough for a file in this snapshot to have it.
     pub fn may_have(&self, block: BlockId) -> bool {
         self.next_blocks.get(usize::from(issuer_of(block))).is_some_and(|next| block < *next)
+    }
+}
+
+impl Ledger {
+    /// The ids that have been issued, and that no file has been given.
+    pub(crate) fn reserved_blocks(&self) -> BlockIds {
+        BlockIds::union(self.sessions.values().map(|record| &record.blocks))
     }
 }
 

@@ -93,7 +93,7 @@ impl Leader {
                 journal.change(cx, |catalog| catalog.taken.retain(|taken| taken.snapshot.id != id))
             }
             SnapshotRequest::Schedule(_) | SnapshotRequest::Unschedule(_) => {
-                let Schedules(all) = Schedules::of(cx.db.ledger()).after(request)?;
+                let Schedules { all, .. } = Schedules::of(cx.db.ledger()).after(request)?;
                 cx.edit_ledger(Edit::Schedules(all));
                 // The answer waits for this, and nobody looks at a catalog that has never changed.
                 journal.change(cx, |_| {})
@@ -103,7 +103,7 @@ impl Leader {
         let catalog = &cx.db.ledger().snapshots;
         Some(SnapshotList {
             snapshots: catalog.taken.iter().map(|taken| taken.snapshot.clone()).collect(),
-            schedules: Schedules::of(cx.db.ledger()).0,
+            schedules: Schedules::of(cx.db.ledger()).all,
             hindrance: self.hindrance.clone().map(|(why, _)| why),
         })
     }

@@ -1,0 +1,243 @@
+"""Nothing frees what a backup or a snapshot still needs, and nothing else is kept."""
+
+import json
+import os
+import random
+import re
+import resource
+import subprocess
+import time
+
+from repairs import repair, run, stored
+from rig import by_hand, case, on, sync
+from upgrades import FIXTURES, SHAPE, differences, evict_the_absent, unpack
+
+# More than a rank keeps itself.
+IN_A_BLOCK = 70_000
+
+
+def wait_until(holds, what):
+    deadline = time.monotonic() + 180
+    while not holds():
+        assert time.monotonic() < deadline, f"waited in vain until {what}"
+        time.sleep(0.05)
+
+
+def blocks(cluster):
+    return {parts[0].name for parts in stored(cluster, "block.*")}
+
+
+def write_block(cluster, path):
+    """Returns its contents, and the objects that have them."""
+    before, contents = blocks(cluster), os.urandom(IN_A_BLOCK)
+    path.write_bytes(contents), sync(path)
+    objects = blocks(cluster) - before
+    assert objects
+    return contents, objects
+
+
+def discard(path):
+    """A truncation frees the blocks at once, where a removal waits for a census."""
+    os.truncate(path, 0), sync(path), path.unlink()
+
+
+def stop(cluster):
+    for path, process in cluster.mounts.items():
+        wait_until(lambda path=path: subprocess.run(["umount", path], check=False).returncode == 0, "it is unmounted")
+        process.wait()
+    cluster.mounts = {}
+    run(cluster, "down")
+
+
+def start(cluster):
+    run(cluster, "up")
+    return cluster.mount(f"mount-{time.monotonic_ns()}")
+
+
+def restore(cluster, *words):
+    stop(cluster)
+    run(cluster, "restore", cluster.folder / "backup", *words)
+    return start(cluster)
+
+
+def backups(cluster):
+    return re.findall(r"backup-\d+", run(cluster, "backup", cluster.folder / "backup", "--list"))
+
+
+def snapshots(cluster):
+    return [it["name"] for it in json.loads(run(cluster, "snapshot", "list", "--json"))["snapshots"]]
+
+
+def await_collection(cluster, top, ranks):
+    """A rank judges freed blocks in their order. So once a new one has gone, all earlier ones have been judged."""
+    passing = set()
+    for rank in ranks:
+        folder = top / f"passing-{time.monotonic_ns()}"
+        folder.mkdir()
+        run(cluster, "pin", f"/{folder.name}", rank)
+        passing |= write_block(cluster, folder / "file")[1]
+        discard(folder / "file")
+    wait_until(lambda: not passing & blocks(cluster), "new blocks are deleted")
+
+
+@case("F1200")
+def a_restore_after_a_drain_keeps_what_older_backups_need(cluster, a, _):
+    (a / "lab").mkdir()
+    run(cluster, "pin", "/lab", 1)
+    _, needed = write_block(cluster, a / "lab/results")
+    run(cluster, "backup", cluster.folder / "backup")
+    discard(a / "lab/results")
+    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "rank", "drain", 1)
+    run(cluster, "backup", cluster.folder / "backup")
+    await_collection(cluster, restore(cluster), [0])
+    return needed <= blocks(cluster), f"the first backup has lost {needed - blocks(cluster) or 'nothing'}"
+
+
+class History:
+    """Random steps on a release's store. After each, the data pool has all that any backup in the folder needs."""
+
+    def __init__(self, cluster, top, seed):
+        self.cluster, self.top, self.dice = cluster, top, random.Random(seed)
+        self.files, self.ranks, self.kept, self.steps = {}, [0, 1, 2, 3], {}, []
+
+    def write(self):
+        for rank in range(4):
+            name = f"tree/on-{rank}/file{len(self.steps)}"
+            self.files[name] = write_block(self.cluster, self.top / name)
+
+    def remove(self):
+        for name in self.dice.sample(sorted(self.files), len(self.files) * 2 // 3):
+            discard(self.top / name)
+            del self.files[name]
+
+    def move(self):
+        for name in self.dice.sample(sorted(self.files), len(self.files) // 2):
+            moved = f"tree/on-{self.dice.randrange(4)}/moved{self.dice.getrandbits(64)}"
+            (self.top / name).rename(self.top / moved)
+            self.files[moved] = self.files.pop(name)
+
+    def back_up(self):
+        run(self.cluster, "backup", self.cluster.folder / "backup", "--keep", 40)
+        self.kept[backups(self.cluster)[-1]] = dict(self.files), list(self.ranks)
+
+    def drain(self):
+        if len(self.ranks) > 1:
+            rank = self.ranks.pop(self.dice.randrange(1, len(self.ranks)))
+            run(self.cluster, "rank", "drain", rank, "--to", self.dice.choice(self.ranks))
+
+    def schedule(self):
+        run(self.cluster, "snapshot", "schedule", "--every", f"{self.dice.choice([3, 5])}s", "--keep", 1)
+        if self.dice.random() < 0.5:
+            run(self.cluster, "snapshot", "schedule", "--off")
+
+    def restore(self):
+        name = self.dice.choice([*self.kept, *list(self.kept)[-1:] * len(self.kept)])
+        self.top = restore(self.cluster, "--snapshot", name)
+        self.files, self.ranks = dict(self.kept[name][0]), list(self.kept[name][1])
+        for path, (contents, _) in self.files.items():
+            assert (self.top / path).read_bytes() == contents, path
+        await_collection(self.cluster, self.top, self.ranks)
+
+    def go(self, rounds):
+        """Returns what was lost, if anything was."""
+        for _ in range(rounds):
+            middle = [self.remove, self.remove, self.move, self.drain, self.drain, self.schedule, self.write]
+            self.dice.shuffle(middle)
+            for step in *(it for change in (self.write, *middle) for it in (change, self.back_up)), self.restore:
+                self.steps.append(step.__name__)
+                step()
+                present = blocks(self.cluster)
+                for name, (files, _) in self.kept.items():
+                    if lost := [path for path, (_, objects) in files.items() if objects - present]:
+                        return [f"after {self.steps}, {name} has lost {lost}"]
+        return []
+
+
+def add_history(seed, rounds, mark):
+    def upgraded(cluster):
+        unpack(cluster, FIXTURES[seed % len(FIXTURES)])
+        return SHAPE
+
+    def attempt(cluster, a, _):
+        evict_the_absent(cluster)
+        run(cluster, "balancer", "off")
+        (of_the_release,) = backups(cluster)
+        history = History(cluster, a, seed)
+        wrong = history.go(rounds)
+        wrong = wrong or differences(cluster, restore(cluster, "--snapshot", of_the_release) / "tree", "backup")
+        return not wrong, "; ".join(wrong) or f"{len(history.kept)} backups outlasted {len(history.steps)} steps"
+
+    attempt.__name__ = f"every_backup_outlasts_random_history_{seed}"
+    mark(case("F1200")(on(upgraded)(attempt)))
+
+
+for short in range(4):
+    add_history(short, 1, lambda it: it)
+for long in range(4, 12):
+    add_history(long, 4, by_hand)
+
+
+def die_at_the_first_write():
+    for limit in resource.RLIMIT_FSIZE, resource.RLIMIT_CORE:
+        resource.setrlimit(limit, (0, 0))
+
+
+def interrupt_a_backup(cluster):
+    command = [*cluster.command, "backup", cluster.folder / "backup"]
+    killed = subprocess.run(command, check=False, capture_output=True, preexec_fn=die_at_the_first_write)
+    assert killed.returncode < 0, killed
+
+
+@case("F1202")
+def the_next_backup_removes_the_snapshot_of_an_interrupted_one(cluster, *_):
+    run(cluster, "backup", cluster.folder / "backup")
+    for _ in range(3):
+        interrupt_a_backup(cluster)
+    left = len(snapshots(cluster)) - 1
+    run(cluster, "backup", cluster.folder / "backup")
+    return left == 1 and snapshots(cluster) == backups(cluster), f"three left {left}; now {snapshots(cluster)}"
+
+
+@case("F1202")
+def a_copy_of_a_folder_removes_no_snapshot_that_the_original_had_begun(cluster, *_):
+    interrupt_a_backup(cluster)
+    (begun,) = snapshots(cluster)
+    subprocess.run(["cp", "-a", cluster.folder / "backup", cluster.folder / "copy"], check=True)
+    run(cluster, "backup", cluster.folder / "copy")
+    return begun in snapshots(cluster), f"{begun} had been begun; now {snapshots(cluster)}"
+
+
+@case("F1203")
+def a_backup_restores_after_the_repair_of_a_pack(cluster, a, _):
+    """With far fewer files, a compaction would drop the hidden rows at once."""
+    for batch, count in ("first", 3000), ("second", 5):
+        (a / batch).mkdir()
+        for number in range(count):
+            (a / batch / str(number)).write_bytes(os.urandom(3000))
+        run(cluster, "backup", cluster.folder / "backup")
+    stored(cluster, "rank.0.pack.*")[-1][0].unlink()
+    stop(cluster)
+    assert len(repair(cluster, "--yes")["lost"]) == 5
+    start(cluster)
+    run(cluster, "backup", cluster.folder / "backup")
+    stop(cluster)
+    restored = cluster.run("restore", cluster.folder / "backup")
+    return restored.returncode == 0, restored.stderr or "it was restored"
+
+
+@case("F1204")
+def a_drain_makes_no_snapshot_keep_later_blocks(cluster, a, _):
+    (a / "lab").mkdir()
+    run(cluster, "pin", "/lab", 1)
+    for number in range(20):
+        write_block(cluster, a / f"lab/old{number}")
+    run(cluster, "snapshot", "create", "past")
+    needed = blocks(cluster)
+    for number in range(20):
+        write_block(cluster, a / f"lab/new{number}")
+    run(cluster, "rank", "drain", 1)
+    for path in (a / "lab").iterdir():
+        discard(path)
+    wait_until(lambda: blocks(cluster) <= needed, "the later blocks are deleted")
+    return blocks(cluster) == needed, f"{len(blocks(cluster))} blocks are stored, and the snapshot has {len(needed)}"
