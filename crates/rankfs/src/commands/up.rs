@@ -13,7 +13,7 @@ use rankfs_admin::{
     status::report::{self, Report},
 };
 use rankfs_net::ClusterConfig;
-use rankfs_proto::control::{Action, Service};
+use rankfs_proto::control::{Action, ClusterStatus, Service};
 use rankfs_store::StoreConfig;
 use rankfs_testbed::{Launch, LocalCluster, Plan, StoreArgs, StoreChoice};
 
@@ -57,13 +57,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let plan = Plan { ranks, standbys, racks, store: store.unwrap_or_default(), ..usual };
         LocalCluster::create(dir, plan, Launch::lasting()?).await?
     };
+    let found = cluster.nodes().into_iter().filter(|name| cluster.pid(name).is_some()).collect();
     cluster.start_missing().await?;
-    let serving = async {
-        cluster.unless_a_node_exits(grow(&cluster, &args)).await?;
-        cluster.wait_until_serving().await
-    };
     let status = tokio::select! {
-        status = serving => status?,
+        status = serve(&cluster, &args, found) => status?,
         never = explain_delay(&cluster) => match never {},
     };
     for path in cluster.mounts().iter().chain(&args.mount) {
@@ -71,6 +68,22 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     say(Report(&status))?;
     cluster.mounts().iter().try_for_each(|path| say(format_args!("\nmounted on {}", path.display())))
+}
+
+/// A node that was `found` running may have been dying just then, so it is started once more. One that exits after
+/// that, or that this command has started, ends the wait with its last words.
+async fn serve(cluster: &LocalCluster, args: &Args, mut found: Vec<String>) -> Result<ClusterStatus> {
+    loop {
+        let serving = async {
+            cluster.unless_a_node_exits(grow(cluster, args)).await?;
+            cluster.wait_until_serving().await
+        };
+        let result = serving.await;
+        match found.iter().position(|name| cluster.pid(name).is_none()) {
+            Some(index) => cluster.start_node(&found.swap_remove(index))?,
+            None => return result,
+        }
+    }
 }
 
 /// The cause may be one that no wait will mend, such as a store of another release.
