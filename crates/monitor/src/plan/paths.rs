@@ -38,9 +38,12 @@ impl<'a> Draft<'a> {
 
     fn suits_peers(&self, rank: RankId, holder: &Beacon, standby: &Beacon) -> bool {
         let lost = self.other_holders(rank).filter(|peer| between(holder, peer) == Path::Lost).count();
-        // A server calls on the standbys only once it knows that it holds a rank.
+        // A server calls on the standbys only once it knows that it holds a rank. And none calls on its own address:
+        // a holder there is its earlier life, whose last beacons have come late.
         let is_shown = |peer: &Beacon| {
-            matches!(peer.standing.duty, Duty::Holding { .. }) && between(standby, peer) == Path::Steady
+            matches!(peer.standing.duty, Duty::Holding { .. })
+                && peer.server.address != standby.server.address
+                && between(standby, peer) == Path::Steady
         };
         let doubtful = || self.other_holders(rank).filter(|peer| !is_shown(peer));
         lost > 0 && doubtful().count() < lost && has_the_store(standby) && !self.is_shunned(standby)

@@ -38,6 +38,8 @@ pub struct Calls {
     callers: BTreeMap<Conn, Instant>,
     dials: u64,
     next_round: Instant,
+    /// When this server last heard no monitor.
+    last_alone: Option<Instant>,
 }
 
 struct Callee {
@@ -65,7 +67,10 @@ impl Calls {
         out.extend(former.into_values().flat_map(|it| it.current.into_iter().chain(it.trial)).map(close));
     }
 
-    pub fn poll(&mut self, now: Clocks, out: &mut Out) {
+    pub fn poll(&mut self, now: Clocks, hears_a_monitor: bool, out: &mut Out) {
+        if !hears_a_monitor {
+            self.last_alone = Some(now.awake);
+        }
         if now.real < self.next_round {
             return;
         }
@@ -126,10 +131,13 @@ impl Calls {
     }
 
     pub fn report(&self, now: Clocks, paths: &mut Paths) {
+        // One that has been cut off from everybody must first try again, before it blames any one of them.
+        let is_just_back = self.last_alone.is_some_and(|at| now.awake - at < PATIENCE.lost);
         for (address, callee) in &self.callees {
             let path = match callee.answers.reach(now) {
                 Reach::Steady => Path::Steady,
                 Reach::Recovering | Reach::Faltering => Path::Unproven,
+                Reach::Lost if is_just_back => Path::Unproven,
                 Reach::Lost => Path::Lost,
             };
             paths.set(address, path);

@@ -319,7 +319,7 @@ impl Server {
     }
 
     fn watch_paths(&mut self, out: &mut Out) {
-        self.calls.poll(self.now, out);
+        self.calls.poll(self.now, self.monitors.any_heard(self.now.awake), out);
         self.audience.count(self.now.awake, self.post.rank());
         if let Some(Orders { map, key, .. }) = &self.orders {
             out.extend(

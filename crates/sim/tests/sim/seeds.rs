@@ -243,9 +243,8 @@ fn the_drain_of_a_runaway_tree_ends_in_time() {
     all_pass(12_068_199..12_068_200, Jobs::Mixed);
 }
 
-/// G680, which is open.
+/// G680.
 #[test]
-#[should_panic(expected = "was healthy, but lost rank")]
-fn a_standby_and_a_client_that_come_back_together_depose_a_holder() {
+fn late_beacons_of_a_restarted_server_depose_nobody() {
     all_pass(13_003_645..13_003_646, Jobs::Mixed);
 }

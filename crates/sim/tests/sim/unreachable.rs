@@ -134,6 +134,27 @@ fn a_ranks_only_client_gets_it_moved_only_if_the_servers_bear_it_out() {
     scene.end();
 }
 
+/// G680.
+#[test]
+fn a_standby_and_a_client_that_come_back_together_depose_nobody() {
+    for length in [14, 20, 30] {
+        let mut scene = Scene::new(1, 1);
+        scene.world.weather.paths_time_out = true;
+        scene.run_for(seconds(15));
+        let (dir, together) = (scene.dirs[0], [standbys(&scene)[0], scene.clients[A]]);
+        for node in together {
+            let from = scene.others(node, false).into_iter().filter(|it| !together.contains(it)).collect();
+            scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+        }
+        let made = scene.begin(A, create(dir, "f"));
+        scene.stays_blocked(made, seconds(length));
+        scene.heal();
+        scene.run_for(seconds(30));
+        assert_eq!(scene.epoch(0), 1);
+        scene.end();
+    }
+}
+
 #[test]
 fn nothing_moves_if_the_clients_reach_no_standby_either() {
     let mut scene = settled(1, 2);
