@@ -1,11 +1,17 @@
-# G631. A monitor aborted with `free(): invalid pointer`
+# G631. A late answer from Ceph's manager crashes the monitors
 
-State: open
+State: mended
 
-**How it shows.** Once, 13 s after a silent rack came back. That monitor had marked the rack's seven OSDs down. It was started again, and no rank changed hands.
+**How it showed.** At full size a monitor aborted with `free(): invalid pointer`, 13 s after a silent rack had come back ([315](315-the-final-run-at-full-size.md)). Later, 40 s without Ceph's manager killed all three.
 
-**Found by.** [The run at full size](315-the-final-run-at-full-size.md).
+**Found by.** That run. A tester, which is a model, by `store/a-silent-ceph-manager-crashes-the-monitors.py`. found the cause.
 
-**Cause.** Not known. The message is the C library's, which points to librados or to our calls of it.
+**Cause.** When `rados_mgr_command` times out, it leaves the command registered, with pointers into the caller's stack. The late reply is written through them.
 
-**Test.** None.
+**Mend.** Every command now goes to Ceph's monitors, which pass on those that are for the manager. A monitor's command that times out is taken off librados's list (`MonClient::_cancel_mon_command`). The bindings of `rados_mgr_command` and `rados_osd_command` are deleted. Reads and writes have no timeout.
+
+**Weighed.** A second connection with no timeout would wait for ever after a change of keys.
+
+**Test.** The case of G631 pauses the manager for 40 s. On `938540b6` all three monitors died in it.
+
+**Cost.** The list of placement groups passes through one of Ceph's monitors.

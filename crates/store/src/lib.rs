@@ -29,8 +29,7 @@ pub use memory::MemoryStore;
 pub use per_process::PerProcess;
 pub use pools::{Places, Pools, create_exactly};
 pub use rados::{
-    CephOsds, Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, Service, has_shut_down,
-    run_exit_helper,
+    CephOsds, Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, has_shut_down, run_exit_helper,
 };
 pub use settings::{replace_file, replace_secret};
 pub use watch::{OpenOperation, Unanswered, Watch};
@@ -132,6 +131,9 @@ pub trait Store: Send + Sync + 'static {
     /// Waits between retries. It is here so that a job needs no clock of its own.
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
 }
+
+/// Where a store limits the number of objects, what each that it still allows is taken to hold: a whole block.
+const BYTES_PER_OBJECT: u64 = 4 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Space {

@@ -16,6 +16,11 @@ pub trait Osds: Send + Sync + 'static {
     /// Every pool's placement groups by their ids, as Ceph's manager has last heard. That lags the map by seconds.
     fn groups(&self) -> Pending<BTreeMap<String, PlacementGroup>>;
 
+    /// Those of them that serve nothing, because their read lease has run out.
+    fn laggy_groups(&self) -> Pending<BTreeMap<String, PlacementGroup>>;
+
+    fn set_lease(&self, pool: &str, lease: Lease) -> Pending<()>;
+
     /// Waits until the OSD's process answers, which it does without its disk or its queues. It fails if the OSD is down.
     fn ping(&self, osd: OsdId) -> Pending<()>;
 
@@ -45,6 +50,8 @@ pub struct Osd {
     pub address: String,
     /// The epoch at which it last came up.
     pub up_from: u64,
+    /// How often this process has come back after being marked down.
+    pub returns: u32,
     /// An administrator has set `nodown` for it, or `noup`, with which it could not come back.
     pub is_protected: bool,
 }
@@ -55,6 +62,16 @@ pub struct PoolInfo {
     /// A placement group with fewer OSDs serves nothing.
     pub min_size: usize,
     pub is_ours: bool,
+    /// None unless rankfs has set it.
+    pub lease: Option<Lease>,
+}
+
+/// How long a placement group may serve after its primary has asked the other OSDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lease {
+    /// A silent OSD is soon outwaited. But if the answers take longer than this, the group serves nothing.
+    Short,
+    Long,
 }
 
 #[derive(Clone, Debug)]

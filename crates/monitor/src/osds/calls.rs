@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rankfs_proto::{Instant, machine::Job};
 use rankfs_store::{
     StoreError,
-    osds::{OsdId, OsdMap, Osds, PlacementGroup, Setup},
+    osds::{Lease, OsdId, OsdMap, Osds, PlacementGroup, Setup},
 };
 
 /// One for each method of [`Osds`].
@@ -14,6 +14,8 @@ pub enum Call {
     Check,
     Map { known: u64 },
     Groups,
+    LaggyGroups,
+    SetLease(String, Lease),
     Ping(OsdId),
     MarkDown(Vec<OsdId>),
 }
@@ -22,6 +24,8 @@ pub enum Answer {
     Check(Result<Setup, StoreError>),
     Map(Result<Option<OsdMap>, StoreError>),
     Groups(Result<BTreeMap<String, PlacementGroup>, StoreError>),
+    LaggyGroups(Result<BTreeMap<String, PlacementGroup>, StoreError>),
+    SetLease(Result<(), StoreError>),
     Ping(OsdId, Result<(), StoreError>),
     MarkDown(Result<(), StoreError>),
 }
@@ -32,6 +36,8 @@ impl Call {
             Call::Check => Job::light(ceph.check()).map(Answer::Check),
             Call::Map { known } => Job::light(ceph.map(known)).map(Answer::Map),
             Call::Groups => Job::light(ceph.groups()).map(Answer::Groups),
+            Call::LaggyGroups => Job::light(ceph.laggy_groups()).map(Answer::LaggyGroups),
+            Call::SetLease(pool, lease) => Job::light(ceph.set_lease(&pool, lease)).map(Answer::SetLease),
             Call::Ping(osd) => Job::light(ceph.ping(osd)).map(move |result| Answer::Ping(osd, result)),
             Call::MarkDown(osds) => Job::light(ceph.mark_down(&osds)).map(Answer::MarkDown),
         }

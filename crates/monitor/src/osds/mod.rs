@@ -2,12 +2,13 @@
 //!
 //! Until Ceph marks such an OSD down, every write with a copy there waits, and soon every read. So each monitor [`pings`]
 //! the OSDs, and gossips a [`Report`] of who answers. The leader takes the reports to a [`verdict`]. All that Ceph is
-//! asked or told is one of the [`calls`].
+//! asked or told is one of the [`calls`]. The short read leases that this needs are lengthened where they harm: [`leases`].
 //!
 //! No promise rests on this. An OSD that is wrongly marked down says so and comes back, and its placement groups pause
 //! twice. The care that is taken here is so that this stays rare, and never stops a pool.
 
 mod calls;
+mod leases;
 mod pings;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use self::calls::{Answer, Call};
 use self::{
     calls::Repeated,
+    leases::Leases,
     pings::{Hearing, Pings},
     verdict::{Evidence, Verdict},
 };
@@ -78,6 +80,7 @@ pub struct OsdWatch {
     map_changed: Instant,
     groups: BTreeMap<String, PlacementGroup>,
     pings: Pings,
+    leases: Leases,
     checks: Repeated,
     map_reads: Repeated,
     group_reads: Repeated,
@@ -111,6 +114,7 @@ impl OsdWatch {
         if self.group_reads.start(now, if have_settled { READ_GROUPS_EVERY } else { LOOK_AGAIN }) {
             calls.push(Call::Groups);
         }
+        calls.extend(self.leases.poll(now, &self.map));
         calls
     }
 
@@ -144,6 +148,11 @@ impl OsdWatch {
                 self.groups = groups;
                 self.pings.follow(now, &self.map, self.worth_pinging());
             }
+            Answer::LaggyGroups(laggy) => self.leases.finish_read(now, laggy, |group| {
+                self.map.pools.get(&group.pool).is_some_and(|pool| pool.is_ours)
+                    && group.acting.iter().all(|&osd| !self.pings.has_lost(now, osd))
+            }),
+            Answer::SetLease(result) => self.leases.finish_order(result),
             Answer::MarkDown(result) => {
                 self.order_ended = now;
                 if let Err(error) = result {

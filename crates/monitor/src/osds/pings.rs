@@ -6,6 +6,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    iter,
     time::Duration,
 };
 
@@ -25,6 +26,8 @@ const SILENCE_PER_DELAY: u32 = 4;
 const LONGEST_SILENCE: Duration = Duration::from_secs(4);
 /// For one that has yet to answer. It may still be starting.
 const UNREACHED_AFTER: Duration = Duration::from_secs(8);
+/// A store that is merely slow answers within this.
+const LOST_AFTER: Duration = Duration::from_secs(5);
 const LATE_FOR: Duration = Duration::from_secs(30);
 /// An OSD's process exits when it is marked down for the sixth time within this (`osd_max_markdown_period`).
 pub const MARKDOWN_PERIOD: Duration = Duration::from_secs(600);
@@ -50,6 +53,7 @@ struct Pinged {
     up_from: u64,
     /// When this process came back after being marked down, by anybody.
     returns: Vec<Instant>,
+    returns_in_all: u32,
     /// It is then pinged as soon as it is back, which the placement groups show only seconds later.
     was_wanted: bool,
     open: Option<Ping>,
@@ -79,15 +83,18 @@ impl Pings {
     pub fn follow(&mut self, now: Instant, map: &OsdMap, mut wanted: BTreeSet<OsdId>) {
         for (&id, osd) in &map.up {
             let pinged = self.osds.entry(id).or_default();
-            if pinged.address != osd.address {
+            let unseen = if pinged.address != osd.address {
                 (pinged.address, pinged.returns) = (osd.address.clone(), Vec::new());
+                osd.returns
             } else if pinged.up_from != osd.up_from {
                 pinged.returns.retain(|&at| now - at < MARKDOWN_PERIOD);
-                pinged.returns.push(now);
+                osd.returns.saturating_sub(pinged.returns_in_all).max(1)
             } else {
                 continue;
-            }
-            (pinged.up_from, pinged.answered) = (osd.up_from, None);
+            };
+            // Ceph does not say when they were. To a monitor that has just started, all may have been a moment ago.
+            pinged.returns.extend(iter::repeat_n(now, BACK_OFF.len().min(unseen as usize)));
+            (pinged.up_from, pinged.returns_in_all, pinged.answered) = (osd.up_from, osd.returns, None);
         }
         for (id, pinged) in &mut self.osds {
             pinged.was_wanted |= wanted.contains(id);
@@ -145,6 +152,12 @@ impl Pings {
     /// Whether some OSD that used to be pinged is down.
     pub fn expects_any(&self) -> bool {
         self.osds.iter().any(|(id, pinged)| pinged.was_wanted && !self.wanted.contains(id))
+    }
+
+    /// Whether it has stopped answering, and is not just behind a slow link.
+    pub fn has_lost(&self, now: Instant, osd: OsdId) -> bool {
+        let open = self.osds.get(&osd).filter(|it| it.answered.is_some()).and_then(|it| it.open.as_ref());
+        open.is_some_and(|ping| now - ping.sent > LOST_AFTER) || !self.wanted.contains(&osd)
     }
 
     /// Whether some OSD has stopped answering.

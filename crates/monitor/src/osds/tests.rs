@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use rankfs_proto::{Instant, probe::Breach};
 use rankfs_store::{
     StoreError,
-    osds::{Osd, OsdId, OsdMap, PlacementGroup, PoolInfo, Setup},
+    osds::{Lease, Osd, OsdId, OsdMap, PlacementGroup, PoolInfo, Setup},
 };
 
 use super::{Answer, Call, OsdWatch, Report, Reporter, pings::MARKDOWN_PERIOD};
@@ -36,6 +36,7 @@ struct World {
     map: OsdMap,
     groups: BTreeMap<String, PlacementGroup>,
     ceph_stalls_until: Instant,
+    link_is_slow_until: Instant,
     marked: Vec<(OsdId, Instant)>,
 }
 
@@ -52,7 +53,12 @@ impl World {
             paused_until: Instant(0),
             cuts: (0..OSDS).map(|_| Instant(0)..Instant(0)).collect(),
         };
-        let pool = |name: &str| PoolInfo { name: name.into(), min_size: MIN_SIZE, is_ours: name == "ours" };
+        let pool = |name: &str| PoolInfo {
+            name: name.into(),
+            min_size: MIN_SIZE,
+            is_ours: name == "ours",
+            lease: Some(Lease::Short),
+        };
         let ours = (0..27).map(|n| PlacementGroup { pool: 1, acting: vec![n % 3, 3 + n / 3 % 3, 6 + n / 9] });
         let groups = ours.chain([PlacementGroup { pool: 2, acting: vec![5, 8, 9] }]);
         let mut world = World {
@@ -61,6 +67,7 @@ impl World {
             map: OsdMap { pools: [(1, pool("ours")), (2, pool("theirs"))].into(), ..OsdMap::default() },
             groups: groups.enumerate().map(|(id, group)| (id.to_string(), group)).collect(),
             ceph_stalls_until: Instant(0),
+            link_is_slow_until: Instant(0),
             marked: Vec::new(),
         };
         world.run(5000);
@@ -98,7 +105,8 @@ impl World {
     fn bring_up(&mut self, osd: OsdId) {
         self.map.epoch += 1;
         let address = format!("rack{}:{osd}/1", osd / 3);
-        self.map.up.insert(osd, Osd { address, up_from: self.map.epoch, is_protected: false });
+        let returns = self.marked.iter().filter(|(other, _)| *other == osd).count() as u32;
+        self.map.up.insert(osd, Osd { address, returns, up_from: self.map.epoch, is_protected: false });
     }
 
     fn step(&mut self, index: usize) {
@@ -142,11 +150,30 @@ impl World {
             Call::Check => Answer::Check(Ok(Setup::Working { lacks: Vec::new() })),
             Call::Map { known } => Answer::Map(Ok((known != self.map.epoch).then(|| self.map.clone()))),
             Call::Groups => Answer::Groups(Ok(self.groups.clone())),
+            Call::LaggyGroups => Answer::LaggyGroups(Ok(self.laggy())),
+            Call::SetLease(ref name, lease) => {
+                self.map.pools.values_mut().find(|pool| pool.name == *name).unwrap().lease = Some(lease);
+                self.map.epoch += 1;
+                Answer::SetLease(Ok(()))
+            }
             Call::MarkDown(ref osds) => {
                 osds.iter().for_each(|&osd| self.mark_down(osd));
                 Answer::MarkDown(Ok(()))
             }
         })
+    }
+
+    fn laggy(&self) -> BTreeMap<String, PlacementGroup> {
+        let mut groups = self.groups.clone();
+        groups.retain(|_, group| {
+            (self.now < self.link_is_slow_until && self.map.pools[&group.pool].lease == Some(Lease::Short))
+                || group.acting.iter().any(|&osd| self.cut_from(osd, millis(1500)) == 3)
+        });
+        groups
+    }
+
+    fn leases(&self) -> [Lease; 2] {
+        [1, 2].map(|pool| self.map.pools[&pool].lease.unwrap())
     }
 
     /// How many monitors the OSD has not reached for this long.
@@ -353,4 +380,41 @@ fn an_osd_that_falls_silent_a_second_after_its_restart_is_marked_down() {
         world.silence(0..1, 9000);
         assert_eq!(world.run(2500), [0]);
     }
+}
+
+#[test]
+fn a_slow_link_gets_our_pool_the_long_lease_for_a_while() {
+    let mut world = World::new();
+    world.link_is_slow_until = world.now + millis(700_000);
+    for _ in 0..2 {
+        world.run(30_000);
+        assert_eq!(world.leases(), [Lease::Long, Lease::Short]);
+        world.run(580_000);
+    }
+    world.run(60_000);
+    assert_eq!(world.leases(), [Lease::Short; 2]);
+}
+
+#[test]
+fn silent_osds_lengthen_no_lease() {
+    for length in [3000, 7000, 60_000] {
+        let mut world = World::new();
+        world.silence(0..6, length);
+        world.run(length + 20_000);
+        assert_eq!(world.leases(), [Lease::Short; 2]);
+    }
+}
+
+#[test]
+fn restarted_monitors_leave_alone_an_osd_that_has_often_been_down() {
+    let mut world = World::new();
+    for _ in 0..6 {
+        world.nodes.iter_mut().for_each(|node| {
+            (node.watch, node.open) = (OsdWatch::new(&["a:1", "b:1", "c:1"].map(String::from)), Vec::new());
+        });
+        world.run(40_000);
+        world.silence(4..5, 3000);
+        world.run(4000);
+    }
+    assert_eq!(world.marked.len(), 3);
 }

@@ -69,7 +69,7 @@ impl Evidence<'_> {
             } else if let Some((_, pool)) = short.iter().find(|(acting, _)| acting.contains(&id)) {
                 Verdict::Needed(pool.name.clone())
             } else if self.hosts(id, osd, &[Hearing::SilentAgain]).next().is_some() {
-                // One is enough: the others may have been started since.
+                // One is enough: monitors may have learnt of a return at different times.
                 Verdict::BackingOff
             } else {
                 Verdict::MarkDown

@@ -19,13 +19,14 @@ use super::{
     object::Object,
     sync_dir, unknown,
 };
-use crate::{Space, StoreError};
+use crate::{BYTES_PER_OBJECT, Space, StoreError};
 
 const FORMAT: &str = "1";
 /// Names are spread over this many directories, so that millions of blocks leave each one small.
 const SHARDS: u32 = 256;
 const RESERVE_ONE_IN: u64 = 8;
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
+const MAX_RESERVE_INODES: u64 = 1 << 16;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 /// A draft this old was left by a crash. If its writer is alive after all, its write merely fails.
 const ABANDONED: Duration = Duration::from_secs(3600);
@@ -241,9 +242,14 @@ impl Folder {
         let disk = rustix::fs::statvfs(&self.root)?;
         let [size, available] = [disk.f_blocks, disk.f_bavail].map(|blocks| blocks * disk.f_frsize);
         let reserve_bytes = (size / RESERVE_ONE_IN).min(MAX_RESERVE_BYTES);
+        // Every object and every swap needs a new file. A disk that counts no inodes, such as btrfs, says that it has none.
+        let spare_inodes =
+            disk.f_favail.saturating_sub((disk.f_files / RESERVE_ONE_IN).min(MAX_RESERVE_INODES));
+        let in_inodes =
+            if disk.f_files == 0 { u64::MAX } else { spare_inodes.saturating_mul(BYTES_PER_OBJECT) };
         Ok(Space {
             total_bytes: size - reserve_bytes,
-            free_bytes: available.saturating_sub(reserve_bytes),
+            free_bytes: available.saturating_sub(reserve_bytes).min(in_inodes),
             reserve_bytes,
         })
     }

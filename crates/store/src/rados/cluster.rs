@@ -1,7 +1,7 @@
 //! A connection to a Ceph cluster, and its blocking calls.
 
 use std::{
-    ffi::{CStr, CString, c_char, c_int},
+    ffi::{CStr, CString, c_char},
     io,
     os::unix::ffi::OsStrExt,
     path::PathBuf,
@@ -16,7 +16,7 @@ use super::{
     exit,
     ffi::{self, Api, Handle, check},
 };
-use crate::{SetupError, osds::OsdId};
+use crate::SetupError;
 
 const LOOK_UP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// These override the configuration file.
@@ -31,7 +31,10 @@ const SETTINGS: &[(&CStr, &CStr)] = &[
     (c"objecter_tick_interval", c"0.25"),
     // It asks one monitor, which may have died with that OSD. By default it turns to another after 30 s.
     (c"mon_client_ping_interval", c"1.2"),
-    (c"mon_client_ping_timeout", c"2"),
+    // librados first looks 3 s after a login (`mon_client_hunt_interval`). With less than that it would log in for ever.
+    (c"mon_client_ping_timeout", c"3.5"),
+    // It wakes for the shorter of the two intervals, and would otherwise ping only at every second waking.
+    (c"mon_client_log_interval", c"10"),
     // Come back soon after a monitor does.
     (c"ms_max_backoff", c"1"),
     (c"mon_client_hunt_interval_max_multiple", c"1"),
@@ -51,14 +54,6 @@ pub struct Login {
     pub user: Option<String>,
     /// By default, the one that `ceph_conf` names.
     pub keyring: Option<PathBuf>,
-}
-
-/// Who answers a command.
-#[derive(Clone, Copy)]
-pub enum Service {
-    Monitor,
-    Manager,
-    Osd(OsdId),
 }
 
 pub struct Cluster {
@@ -147,24 +142,25 @@ impl Cluster {
     }
 
     /// Runs what the `ceph` program would send, such as `{"prefix": "df"}`, and returns its output.
-    pub fn command(&self, service: Service, command: &Value) -> io::Result<String> {
+    ///
+    /// Ceph's monitors pass on those that are for its manager. `rados_mgr_command` must not be used: when it times out
+    /// it leaves pointers into the caller's stack behind, and a late reply is written through them.
+    pub fn command(&self, command: &Value) -> io::Result<String> {
         let (_staying, text) = (exit::stay()?, CString::new(command.to_string())?);
         let (mut output, mut output_length, mut status, mut status_length) = (null_mut(), 0, null_mut(), 0);
-        macro_rules! send {
-            ($call:ident $(, $target:expr)?) => {
-                (self.api.$call)(
-                    self.handle, $($target,)? &text.as_ptr(), 1, null(), 0,
-                    &mut output, &mut output_length, &mut status, &mut status_length,
-                )
-            };
-        }
         // SAFETY: librados fills in two buffers and their lengths, and we free each once.
         let (code, output, status) = unsafe {
-            let code = match service {
-                Service::Monitor => send!(mon_command),
-                Service::Manager => send!(mgr_command),
-                Service::Osd(id) => send!(osd_command, id as c_int),
-            };
+            let code = (self.api.mon_command)(
+                self.handle,
+                &text.as_ptr(),
+                1,
+                null(),
+                0,
+                &mut output,
+                &mut output_length,
+                &mut status,
+                &mut status_length,
+            );
             (code, self.take_text(output, output_length), self.take_text(status, status_length))
         };
         check(code)
@@ -173,9 +169,9 @@ impl Cluster {
     }
 
     /// The same, for a command that can answer in JSON.
-    pub fn query(&self, service: Service, mut command: Value) -> io::Result<Value> {
+    pub fn query(&self, mut command: Value) -> io::Result<Value> {
         command["format"] = "json".into();
-        Ok(serde_json::from_str(&self.command(service, &command)?)?)
+        Ok(serde_json::from_str(&self.command(&command)?)?)
     }
 
     /// `buffer` must be null, or `length` bytes from librados that nobody else frees.

@@ -4,6 +4,7 @@
 //! blocklisted waits, or fails, for ever. From the inside that looks just like an outage, in which replacing it would
 //! only burden Ceph's monitors and leave every write in doubt. So the two are told apart by experiment: the old
 //! connection and a new one are asked the same question, and the new one takes over only if it alone gets an answer.
+//! It also takes over from one that [has lost a write](Pool::has_lost_a_write), since nothing else would end that write.
 //!
 //! What was open on the old connection then ends as [`StoreError::Unknown`], and may still land. That cannot get past
 //! a fence, because the OSD checks a write's guard when it applies it, whichever connection it came by.
@@ -27,7 +28,7 @@ use rand::{Rng, seq::IndexedRandom};
 use serde_json::json;
 
 use super::{
-    cluster::{Cluster, Login, Service},
+    cluster::{Cluster, Login},
     exit,
     exit_helper::{Action, Errand},
     pool::Pool,
@@ -121,7 +122,8 @@ impl Connection {
     async fn examine(&self, object: Option<&str>) -> bool {
         let old = self.current.read().clone();
         let mut old_answers = pin!(answers(old.clone(), object).fuse());
-        if within(PATIENCE, &mut old_answers).await {
+        let is_answered = within(PATIENCE, &mut old_answers).await;
+        if is_answered && !within(PATIENCE, pin!(old.has_lost_a_write(object.unwrap_or_default()))).await {
             return true;
         }
         let new = match connect(&self.login, &old.name) {
@@ -136,7 +138,7 @@ impl Connection {
         if !within(PATIENCE, pin!(answers(new.clone(), object))).await {
             return false;
         }
-        if !within(HEAD_START, old_answers).await {
+        if is_answered || !within(HEAD_START, old_answers).await {
             tracing::warn!(pool = old.name, "replacing a connection to Ceph that has stopped working");
             *self.current.write() = new;
             _ = old.retired.set(()).await;
@@ -152,7 +154,7 @@ async fn answers(pool: Arc<Pool>, object: Option<&str>) -> bool {
             !matches!(pool.read(name, 0, 0, false).await.map_err(translate), Err(StoreError::Unknown(_)))
         }
         None => {
-            let ask = move || pool.cluster.command(Service::Monitor, &json!({"prefix": "fsid"})).is_ok();
+            let ask = move || pool.cluster.command(&json!({"prefix": "fsid"})).is_ok();
             crate::off_thread(ask).await
         }
     }

@@ -49,8 +49,6 @@ api! {
     fn connect(Handle) -> c_int;
     fn shutdown(Handle);
     fn mon_command(Handle, *const Text, usize, Text, usize, *mut *mut c_char, *mut usize, *mut *mut c_char, *mut usize) -> c_int;
-    fn mgr_command(Handle, *const Text, usize, Text, usize, *mut *mut c_char, *mut usize, *mut *mut c_char, *mut usize) -> c_int;
-    fn osd_command(Handle, c_int, *const Text, usize, Text, usize, *mut *mut c_char, *mut usize, *mut *mut c_char, *mut usize) -> c_int;
     fn buffer_free(*mut c_char);
     fn cluster_fsid(Handle, *mut u8, usize) -> c_int;
     fn ioctx_create(Handle, Text, *mut Handle) -> c_int;

@@ -5,6 +5,7 @@
 mod cluster;
 mod connection;
 mod create_only;
+mod dumps;
 #[allow(unsafe_code, reason = "calls librados")]
 mod exit;
 #[allow(unsafe_code, reason = "waits for the end of a pipe")]
@@ -12,6 +13,7 @@ mod exit_helper;
 #[allow(unsafe_code, reason = "loads librados")]
 mod ffi;
 mod osds;
+mod ping;
 #[allow(unsafe_code, reason = "calls librados")]
 mod pool;
 mod users;
@@ -30,7 +32,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 pub use self::{
-    cluster::{Cluster, Login, Service},
+    cluster::{Cluster, Login},
     exit::has_shut_down,
     exit_helper::{EXIT_HELPER_COMMAND, run_exit_helper},
     osds::CephOsds,
@@ -41,7 +43,9 @@ use self::{
     exit_helper::Action,
     pool::{Snapshot, Step},
 };
-use crate::{Guard, Pending, Reserve, SetupError, Space, Store, StoreError, off_thread, sleep};
+use crate::{
+    BYTES_PER_OBJECT, Guard, Pending, Reserve, SetupError, Space, Store, StoreError, off_thread, sleep,
+};
 
 const EPOCH: &CStr = c"rankfs.epoch";
 const POSITION: &CStr = c"rankfs.position";
@@ -54,9 +58,6 @@ const RESERVE_ONE_IN: u64 = 40;
 const USUAL_COPIES: u64 = 3;
 /// A pool may lie on only a few of the OSDs, so no more than this is counted on for the sake of the others.
 const MOST_SHARED_RESERVE_BYTES: u64 = 1 << 30;
-
-/// What each object that a quota still allows is taken to hold: a whole block.
-const BYTES_PER_OBJECT: u64 = 4 << 20;
 
 /// Operations wait for as long as the cluster is paused, but fail with `Full` if it has no room.
 #[derive(Clone, Copy)]
@@ -125,8 +126,7 @@ impl RadosStore {
     pub fn is_erasure_coded(&self) -> Result<bool, StoreError> {
         const ERASURE_CODED: u64 = 3;
         block_on(self.0.run(None, |pool| async move {
-            let pools =
-                pool.cluster.query(Service::Monitor, json!({"prefix": "osd pool ls", "detail": "detail"}));
+            let pools = pool.cluster.query(json!({"prefix": "osd pool ls", "detail": "detail"}));
             let pools = pools.map_err(|error| StoreError::Unknown(error.to_string()))?;
             let mut pools = pools.as_array().into_iter().flatten();
             Ok(pools.any(|it| it["pool_name"] == *pool.name && it["type"] == ERASURE_CODED))
@@ -271,9 +271,11 @@ impl Store for RadosStore {
     fn space(&self) -> Pending<Space> {
         self.0.run(None, |pool| {
             off_thread(move || {
-                let usage = pool.cluster.query(Service::Monitor, json!({"prefix": "df", "detail": "detail"}));
-                let usage = usage.map_err(|error| StoreError::Unknown(error.to_string()))?;
-                space_of(&pool.name, &usage)
+                let ask = |command| {
+                    pool.cluster.query(command).map_err(|error| StoreError::Unknown(error.to_string()))
+                };
+                let quota = || ask(json!({"prefix": "osd pool get-quota", "pool": pool.name}));
+                space_of(&pool.name, &ask(json!({"prefix": "df", "detail": "detail"}))?, quota)
             })
         })
     }
@@ -324,22 +326,29 @@ fn translate(error: io::Error) -> StoreError {
     }
 }
 
-/// `usage` is Ceph's answer to `df detail`.
-fn space_of(pool: &str, usage: &Value) -> Result<Space, StoreError> {
+/// `usage` is Ceph's answer to `df detail`, and `get_quota` asks it for `osd pool get-quota`.
+fn space_of(
+    pool: &str,
+    usage: &Value,
+    get_quota: impl FnOnce() -> Result<Value, StoreError>,
+) -> Result<Space, StoreError> {
     let mut pools = usage["pools"].as_array().into_iter().flatten();
     let ours = pools.find(|entry| entry["name"] == pool).cloned().unwrap_or_default();
     let figure = |name: &str| ours["stats"][name].as_u64().unwrap_or(0);
     let quota = |name| Some(figure(name)).filter(|&quota| quota > 0).unwrap_or(u64::MAX);
     let in_objects =
         quota("quota_objects").saturating_sub(figure("objects")).saturating_mul(BYTES_PER_OBJECT);
-    let total_bytes = quota("quota_bytes").min(figure("stored") + figure("max_avail").min(in_objects));
+    // `stored` is an estimate, which rises by half while a copy of three is down. Ceph holds a quota against the true size.
+    let counted = if figure("quota_bytes") > 0 { get_quota()?["current_num_bytes"].as_u64() } else { None };
+    let stored = counted.unwrap_or(figure("stored"));
+    let total_bytes = quota("quota_bytes").min(stored + figure("max_avail").min(in_objects));
     if total_bytes == 0 {
         return Err(StoreError::Unknown("Ceph has yet to measure the pool: is ceph-mgr running?".into()));
     }
     // Once another pool has filled the OSDs, this one's size is only what it holds. They have as much in reserve as ever.
     let of_all_osds = usage["stats"]["total_bytes"].as_u64().unwrap_or(0) / USUAL_COPIES / RESERVE_ONE_IN;
     let reserve_bytes = total_bytes.div_ceil(RESERVE_ONE_IN).max(of_all_osds.min(MOST_SHARED_RESERVE_BYTES));
-    Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(figure("stored")), reserve_bytes })
+    Ok(Space { total_bytes, free_bytes: total_bytes.saturating_sub(stored), reserve_bytes })
 }
 
 #[cfg(test)]
@@ -350,7 +359,8 @@ mod tests {
     fn a_quota_of_objects_bounds_the_room_as_one_of_bytes_does() {
         let space = |quota_objects: u64| {
             let stats = json!({"stored": 1u64 << 32, "max_avail": 1u64 << 40, "objects": 1000, "quota_objects": quota_objects});
-            space_of("data", &json!({"pools": [{"name": "data", "stats": stats}]})).unwrap()
+            space_of("data", &json!({"pools": [{"name": "data", "stats": stats}]}), || unreachable!())
+                .unwrap()
         };
         assert_eq!(
             [0, 1 << 30, 1010, 1000, 5].map(|it| space(it).free_bytes),
@@ -360,10 +370,23 @@ mod tests {
     }
 
     #[test]
+    fn a_quota_of_bytes_goes_by_the_true_size_while_an_osd_is_down() {
+        let stats = json!({"stored": 210, "max_avail": 5000, "quota_bytes": 200});
+        let usage = json!({"pools": [{"name": "data", "stats": stats}]});
+        let space = space_of("data", &usage, || Ok(json!({"current_num_bytes": 140}))).unwrap();
+        assert_eq!((space.total_bytes, space.free_bytes), (200, 60));
+    }
+
+    #[test]
     fn a_small_pool_has_a_reserve_on_osds_that_another_has_filled() {
         let space = |of_all_osds: u64| {
             let pool = json!({"name": "small", "stats": {"stored": 60_000, "max_avail": 0}});
-            space_of("small", &json!({"stats": {"total_bytes": of_all_osds}, "pools": [pool]})).unwrap()
+            space_of(
+                "small",
+                &json!({"stats": {"total_bytes": of_all_osds}, "pools": [pool]}),
+                || unreachable!(),
+            )
+            .unwrap()
         };
         assert_eq!(
             space(6_000_000_000),

@@ -7,19 +7,22 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use serde::{Deserialize, de::DeserializeOwned};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
 
-use super::{Cluster, Login, RadosStore, Service, is_denied};
+use super::{
+    Cluster, Login, RadosStore,
+    dumps::{GroupDump, GroupsDump, LONG_LEASE_SECONDS, MapDump, PoolDump, READ_LEASE, SHORT_LEASE_SECONDS},
+    is_denied, ping,
+};
 use crate::{
-    Pending, PerProcess, SetupError, StoreConfig, StoreError, THREADS, off_thread, on_threads_of,
-    osds::{Osd, OsdId, OsdMap, Osds, PlacementGroup, PoolInfo, Setup},
+    Pending, PerProcess, SetupError, StoreConfig, StoreError, off_thread, on_threads_of,
+    osds::{Lease, Osd, OsdId, OsdMap, Osds, PlacementGroup, Setup},
     pool, replace_secret,
 };
 
-/// A placement group that has lost an OSD waits until that OSD's read lease has run out, by default for up to 16 s.
-const READ_LEASE: Limit = Limit { name: "read_lease_interval", seconds: 1.5 };
 /// Each with the kind of Ceph's daemons that it is for.
 const TIMERS: [(&str, Limit); 5] = [
     // The group also needs two new maps, and by default Ceph's monitors make one a second at most.
@@ -37,17 +40,19 @@ struct Limit {
     seconds: f64,
 }
 
-/// librados can only ping by blocking a thread. Those that a silent rack holds must not hold up marking it down.
+/// A ping blocks a thread. Those that a silent rack holds must not hold up marking it down.
 static PINGS: PerProcess<Runtime> =
     PerProcess::new(|| pool(Builder::new_current_thread().thread_name("osd-ping")));
 
-/// It uses a Ceph user of its own, who may mark OSDs down and cannot touch any object. Only monitors get that key.
+/// It uses a Ceph user of its own, who may mark OSDs down and set the two pools' leases, and cannot touch any object. Only monitors get that key.
 #[derive(Clone)]
 pub struct CephOsds {
     ceph_conf: PathBuf,
     keyring: PathBuf,
     pools: [String; 2],
     connected: Arc<OnceLock<RadosStore>>,
+    /// By the latest map.
+    up: Arc<Mutex<BTreeMap<OsdId, Osd>>>,
 }
 
 impl CephOsds {
@@ -60,7 +65,13 @@ impl CephOsds {
             return None;
         };
         let keyring = folder.join(Self::KEYRING);
-        Some(CephOsds { ceph_conf, keyring, pools: [metadata_pool, data_pool], connected: Arc::default() })
+        Some(CephOsds {
+            ceph_conf,
+            keyring,
+            pools: [metadata_pool, data_pool],
+            connected: Arc::default(),
+            up: Arc::default(),
+        })
     }
 
     /// As Ceph's administrator, lowers the settings that are too high, and saves the key. It returns what it has changed,
@@ -73,13 +84,16 @@ impl CephOsds {
 
     fn prepare_as(&self, admin: &Cluster) -> io::Result<Vec<String>> {
         let entity = format!("client.{}", self.user());
-        let caps = ["mon", r#"allow r, allow command "osd down""#, "mgr", r#"allow command "pg dump""#];
-        let key =
-            admin.command(Service::Monitor, &json!({"prefix": "auth get-or-create", "entity": entity}))?;
-        admin.command(Service::Monitor, &json!({"prefix": "auth caps", "entity": entity, "caps": caps}))?;
+        let leases = self
+            .pools
+            .iter()
+            .map(|pool| format!(r#", allow command "osd pool set" with pool="{pool}" var={READ_LEASE}"#));
+        let caps = ["mon", &format!(r#"allow r, allow command "osd down"{}"#, leases.collect::<String>())];
+        let key = admin.command(&json!({"prefix": "auth get-or-create", "entity": entity}))?;
+        admin.command(&json!({"prefix": "auth caps", "entity": entity, "caps": caps}))?;
         let mut changes = Vec::new();
         for (setting, command) in self.missing_settings(admin)? {
-            admin.command(Service::Monitor, &command)?;
+            admin.command(&command)?;
             changes.push(format!("Ceph now has {setting}"));
         }
         replace_secret(&self.keyring, &key)?;
@@ -95,19 +109,13 @@ impl CephOsds {
     /// Each in words, and as the command that makes it.
     fn missing_settings(&self, ceph: &Cluster) -> io::Result<Vec<(String, Value)>> {
         let mut missing = Vec::new();
-        let Limit { name, seconds } = READ_LEASE;
-        let pools: Vec<PoolDump> =
-            ask(ceph, Service::Monitor, json!({"prefix": "osd pool ls", "detail": "detail"}))?;
-        for PoolDump { pool_name: pool, options, .. } in pools {
-            if self.pools.contains(&pool) && options[name].as_f64().is_none_or(|lease| lease > seconds) {
-                let set =
-                    json!({"prefix": "osd pool set", "pool": pool, "var": name, "val": seconds.to_string()});
-                missing.push((format!("a {name} of {seconds} s for the pool {pool}"), set));
-            }
+        let pools: Vec<PoolDump> = ask(ceph, json!({"prefix": "osd pool ls", "detail": "detail"}))?;
+        for pool in pools.iter().filter(|it| self.pools.contains(&it.pool_name) && it.lease().is_none()) {
+            let words = format!("a {READ_LEASE} of {SHORT_LEASE_SECONDS} s for the pool {}", pool.pool_name);
+            missing.push((words, lease_command(&pool.pool_name, Lease::Short)));
         }
         for (who, Limit { name, seconds }) in TIMERS {
-            let found =
-                ceph.command(Service::Monitor, &json!({"prefix": "config get", "who": who, "key": name}))?;
+            let found = ceph.command(&json!({"prefix": "config get", "who": who, "key": name}))?;
             if found.trim().parse::<f64>().map_err(io::Error::other)? > seconds {
                 let set =
                     json!({"prefix": "config set", "who": who, "name": name, "value": seconds.to_string()});
@@ -127,21 +135,24 @@ impl CephOsds {
             }
             other => other?,
         }
+        // Ceph looks at the right before the value, so this changes nothing.
+        let probe =
+            json!({"prefix": "osd pool set", "pool": self.pools[0], "var": READ_LEASE, "val": "none"});
+        if ceph.command(&probe).is_err_and(|error| is_denied(&error)) {
+            lacks.push(format!("client.{} may not lengthen a read lease", self.user()));
+        }
         Ok(lacks)
     }
 
     fn run<T: Send + 'static>(
         &self,
-        threads: &'static PerProcess<Runtime>,
         call: impl FnOnce(&Cluster) -> io::Result<T> + Send + 'static,
     ) -> Pending<T> {
         let Some(RadosStore(connection, _)) = self.connected.get() else {
             return Box::pin(async { Err(StoreError::Unknown("there is no connection to Ceph".into())) });
         };
         connection.run(None, move |pool| {
-            on_threads_of(threads, move || {
-                call(&pool.cluster).map_err(|error| StoreError::Unknown(error.to_string()))
-            })
+            off_thread(move || call(&pool.cluster).map_err(|error| StoreError::Unknown(error.to_string())))
         })
     }
 }
@@ -165,113 +176,77 @@ impl Osds for CephOsds {
                 Some(Err(refusal)) => return Ok(Setup::BadKey(refusal.to_string())),
                 Some(Ok(store)) => _ = osds.connected.set(store),
             }
-            let lacks = osds.clone().run(&THREADS, move |ceph| osds.lacks(ceph)).await?;
+            let lacks = osds.clone().run(move |ceph| osds.lacks(ceph)).await?;
             Ok(Setup::Working { lacks })
         })
     }
 
     fn map(&self, known: u64) -> Pending<Option<OsdMap>> {
-        let ours = self.pools.clone();
-        self.run(&THREADS, move |ceph| {
-            if ceph.query(Service::Monitor, json!({"prefix": "osd stat"}))?["epoch"] == known {
+        let (ours, up) = (self.pools.clone(), self.up.clone());
+        self.run(move |ceph| {
+            if ceph.query(json!({"prefix": "osd stat"}))?["epoch"] == known {
                 return Ok(None);
             }
-            Ok(Some(ask::<MapDump>(ceph, Service::Monitor, json!({"prefix": "osd dump"}))?.into_map(&ours)))
+            let map = ask::<MapDump>(ceph, json!({"prefix": "osd dump"}))?.into_map(&ours);
+            up.lock().clone_from(&map.up);
+            Ok(Some(map))
         })
     }
 
     fn groups(&self) -> Pending<BTreeMap<String, PlacementGroup>> {
-        self.run(&THREADS, |ceph| {
-            let dump: GroupsDump =
-                ask(ceph, Service::Manager, json!({"prefix": "pg dump", "dumpcontents": ["pgs_brief"]}))?;
-            let group = |GroupDump { pgid, acting }| {
-                let pool = pgid.split('.').next().unwrap_or_default().parse().map_err(io::Error::other)?;
-                Ok((pgid, PlacementGroup { pool, acting }))
-            };
-            dump.pg_stats.into_iter().map(group).collect()
+        self.run(|ceph| groups(ceph, |_| true))
+    }
+
+    fn laggy_groups(&self) -> Pending<BTreeMap<String, PlacementGroup>> {
+        self.run(|ceph| {
+            let is_laggy = |state: &str| state.contains("laggy");
+            // The summary is short, however many groups there are.
+            let summary = ceph.query(json!({"prefix": "pg stat"}))?.to_string();
+            if is_laggy(&summary) { groups(ceph, is_laggy) } else { Ok(BTreeMap::new()) }
         })
     }
 
-    // A read would not do: a sound OSD holds reads back while a peer of its own is silent. A command is looked at by the
-    // thread that receives it. This key may run none, so the answer is a refusal, which is as good as any.
+    fn set_lease(&self, pool: &str, lease: Lease) -> Pending<()> {
+        let command = lease_command(pool, lease);
+        self.run(move |ceph| ceph.command(&command).map(drop))
+    }
+
     fn ping(&self, osd: OsdId) -> Pending<()> {
-        self.run(&PINGS, move |ceph| match ceph.command(Service::Osd(osd), &json!({"prefix": "version"})) {
-            Err(error) if !is_denied(&error) => Err(error),
-            _ => Ok(()),
-        })
+        let up = self.up.clone();
+        let life = move || up.lock().get(&osd).map(|it| (it.address.clone(), it.up_from));
+        Box::pin(on_threads_of(&PINGS, move || {
+            let is_answered =
+                life().is_some_and(|ours| ping::until_greeted(&ours.0, || life().as_ref() == Some(&ours)));
+            if is_answered { Ok(()) } else { Err(StoreError::Missing) }
+        }))
     }
 
     fn mark_down(&self, osds: &[OsdId]) -> Pending<()> {
         let osds = osds.to_vec();
-        self.run(&THREADS, move |ceph| mark_down(ceph, &osds))
+        self.run(move |ceph| mark_down(ceph, &osds))
     }
 }
 
 /// Never with `definitely_dead`, which skips the wait for the read lease: the OSD may still be serving somebody.
 fn mark_down(ceph: &Cluster, osds: &[OsdId]) -> io::Result<()> {
     let ids: Vec<_> = osds.iter().map(OsdId::to_string).collect();
-    ceph.command(Service::Monitor, &json!({"prefix": "osd down", "ids": ids})).map(drop)
+    ceph.command(&json!({"prefix": "osd down", "ids": ids})).map(drop)
 }
 
-fn ask<T: DeserializeOwned>(ceph: &Cluster, service: Service, command: Value) -> io::Result<T> {
-    Ok(serde_json::from_value(ceph.query(service, command)?)?)
+fn lease_command(pool: &str, lease: Lease) -> Value {
+    let seconds = if lease == Lease::Short { SHORT_LEASE_SECONDS } else { LONG_LEASE_SECONDS };
+    json!({"prefix": "osd pool set", "pool": pool, "var": READ_LEASE, "val": seconds.to_string()})
 }
 
-#[derive(Deserialize)]
-struct MapDump {
-    epoch: u64,
-    flags_set: Vec<String>,
-    crush_node_flags: BTreeMap<String, Vec<String>>,
-    device_class_flags: BTreeMap<String, Vec<String>>,
-    osds: Vec<OsdDump>,
-    pools: Vec<PoolDump>,
+fn groups(ceph: &Cluster, has_state: impl Fn(&str) -> bool) -> io::Result<BTreeMap<String, PlacementGroup>> {
+    let dump: GroupsDump = ask(ceph, json!({"prefix": "pg dump", "dumpcontents": ["pgs_brief"]}))?;
+    let group = |GroupDump { pgid, acting, .. }| {
+        let pool = pgid.split('.').next().unwrap_or_default().parse().map_err(io::Error::other)?;
+        Ok((pgid, PlacementGroup { pool, acting }))
+    };
+    dump.pg_stats.into_iter().filter(|it| has_state(&it.state)).map(group).collect()
 }
 
-#[derive(Deserialize)]
-struct OsdDump {
-    osd: OsdId,
-    up: u8,
-    up_from: u64,
-    public_addr: String,
-    state: Vec<String>,
-}
-
-#[derive(Deserialize)]
-struct PoolDump {
-    #[serde(alias = "pool_id", default)]
-    pool: u64,
-    pool_name: String,
-    min_size: usize,
-    options: Value,
-}
-
-#[derive(Deserialize)]
-struct GroupsDump {
-    pg_stats: Vec<GroupDump>,
-}
-
-#[derive(Deserialize)]
-struct GroupDump {
-    pgid: String,
-    acting: Vec<OsdId>,
-}
-
-impl MapDump {
-    fn into_map(self, ours: &[String]) -> OsdMap {
-        let protects = |flags: &Vec<String>| flags.iter().any(|flag| flag == "nodown" || flag == "noup");
-        // The dump does not say which OSDs a host or a class has, so a flag on one of those protects all.
-        let of_groups = self.crush_node_flags.values().chain(self.device_class_flags.values());
-        let all_are_protected = of_groups.chain([&self.flags_set]).any(protects);
-        let up = self.osds.into_iter().filter(|it| it.up == 1).map(|it| {
-            let is_protected = all_are_protected || protects(&it.state);
-            (it.osd, Osd { address: it.public_addr, up_from: it.up_from, is_protected })
-        });
-        let pools = self.pools.into_iter().map(|it| {
-            (
-                it.pool,
-                PoolInfo { is_ours: ours.contains(&it.pool_name), name: it.pool_name, min_size: it.min_size },
-            )
-        });
-        OsdMap { epoch: self.epoch, up: up.collect(), pools: pools.collect() }
-    }
+fn ask<T: DeserializeOwned>(ceph: &Cluster, command: Value) -> io::Result<T> {
+    Ok(serde_json::from_value(ceph.query(command)?)?)
 }

@@ -11,6 +11,7 @@ use std::{
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     thread,
+    time::Duration,
 };
 
 use async_lock::{OnceCell, Semaphore};
@@ -85,6 +86,8 @@ static NEXT_NUMBER: AtomicUsize = AtomicUsize::new(0);
 struct InFlight {
     /// Its pool's, and so tells which that is.
     slots: Arc<Semaphore>,
+    /// The object, if this is a write into the reserve.
+    forced: Option<String>,
     finish: Box<dyn FnOnce(c_int) + Send>,
 }
 
@@ -111,6 +114,7 @@ impl Pool {
 
     pub async fn write(&self, object: &str, steps: &[Step], reserve: Reserve) -> io::Result<()> {
         let flags = if reserve == Reserve::Used { ffi::FULL_FORCE } else { ffi::FULL_TRY };
+        let forced = (reserve == Reserve::Used).then(|| object.to_owned());
         let (api, object) = (self.cluster.api, CString::new(object)?);
         // SAFETY: librados copies what each step is given, and needs the operation only until it is sent.
         let start = move |completion, _| unsafe {
@@ -121,7 +125,20 @@ impl Pool {
             (api.release_write_op)(op);
             code
         };
-        self.submit((), start).await
+        self.submit((), forced, start).await
+    }
+
+    /// An OSD that is past its fail-safe limit drops writes into the reserve with no answer, and librados does not send
+    /// them again. An object's writes are answered in order, so a later one, which changes nothing, shows that up.
+    pub async fn has_lost_a_write(&self, object: &str) -> bool {
+        let is_meant =
+            |it: &InFlight| Arc::ptr_eq(&it.slots, &self.slots) && it.forced.as_deref() == Some(object);
+        let oldest = IN_FLIGHT.lock().iter().find(|(_, it)| is_meant(it)).map(|(number, _)| *number);
+        let Some(oldest) = oldest else { return false };
+        _ = self.write(object, &[Step::MustExist, Step::MustBeNew], Reserve::Used).await;
+        // Callbacks run on several threads.
+        crate::sleep(Duration::from_millis(500)).await;
+        IN_FLIGHT.lock().contains_key(&oldest)
     }
 
     /// The object's size, with up to `length` bytes from `offset`, and its attributes if they are wanted.
@@ -157,7 +174,7 @@ impl Pool {
             (api.release_read_op)(op);
             code
         };
-        let mut snapshot = self.submit(blank, start).await?;
+        let mut snapshot = self.submit(blank, None, start).await?;
         // SAFETY: librados has written this many bytes.
         unsafe { snapshot.data.set_len(snapshot.filled.min(length)) };
         Ok(snapshot)
@@ -167,6 +184,7 @@ impl Pool {
     async fn submit<T: Send + 'static>(
         &self,
         output: T,
+        forced: Option<String>,
         start: impl FnOnce(Handle, *mut T) -> c_int,
     ) -> io::Result<T> {
         let (api, slot) = (self.cluster.api, self.slots.acquire_arc().await);
@@ -181,7 +199,7 @@ impl Pool {
                 drop(slot);
                 _ = done.send((code, output));
             });
-            IN_FLIGHT.lock().insert(number, InFlight { slots: self.slots.clone(), finish });
+            IN_FLIGHT.lock().insert(number, InFlight { slots: self.slots.clone(), forced, finish });
             let mut completion = null_mut();
             let mut code = (api.aio_create_completion2)(number as *mut c_void, complete, &mut completion);
             if code >= 0 {

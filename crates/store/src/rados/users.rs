@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::{
     Login, SetupError,
-    rados::{Cluster, Service, create_only},
+    rados::{Cluster, create_only},
 };
 
 /// May read all of the data pool, which is encrypted, and add objects to one part of it or to none.
@@ -51,7 +51,5 @@ impl DataUser {
 }
 
 fn run(admin: &Login, command: serde_json::Value) -> Result<String, SetupError> {
-    Cluster::connect(admin)?
-        .command(Service::Monitor, &command)
-        .map_err(|error| SetupError::Wrong(error.to_string()))
+    Cluster::connect(admin)?.command(&command).map_err(|error| SetupError::Wrong(error.to_string()))
 }

@@ -23,7 +23,7 @@ use serde_json::{Value, json};
 
 pub use self::cephfs::{CephFs, MetadataServer};
 use self::daemon::Daemon;
-use rankfs_store::{Cluster, Login, RadosStore, Service, Store, StoreConfig};
+use rankfs_store::{Cluster, Login, RadosStore, Store, StoreConfig};
 
 pub const OSDS: u32 = 3;
 /// There are as many as `ceph.conf` has addresses for.
@@ -259,11 +259,11 @@ struct Admin(Cluster);
 
 impl Admin {
     fn run(&self, command: Value) -> Result<String> {
-        Ok(self.0.command(Service::Monitor, &command)?)
+        Ok(self.0.command(&command)?)
     }
 
     fn query(&self, command: Value) -> Result<Value> {
-        Ok(self.0.query(Service::Monitor, command)?)
+        Ok(self.0.query(command)?)
     }
 
     fn has_pool(&self, pool: &str) -> Result<bool> {

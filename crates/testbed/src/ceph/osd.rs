@@ -3,7 +3,6 @@
 use std::fs;
 
 use anyhow::Result;
-use rankfs_store::Service;
 use serde_json::{Value, json};
 
 use super::{Admin, Daemon, LocalCeph, OSDS, conf::random_uuid, items};
@@ -52,7 +51,7 @@ impl LocalCeph {
             let starts = (0..OSDS).map(|id| up_since(&admin, id)).collect::<Result<Option<Vec<_>>>>()?;
             let Some(last_start) = starts.into_iter().flatten().max() else { return Ok(false) };
             // The manager may still be starting.
-            let report = admin.0.query(Service::Manager, json!({"prefix": "pg ls"})).unwrap_or_default();
+            let report = admin.0.query(json!({"prefix": "pg ls"})).unwrap_or_default();
             let is_clean = |group: &Value| {
                 let fresh = group["reported_epoch"].as_u64() >= Some(last_start);
                 fresh && group["state"].as_str().is_some_and(|state| state.starts_with("active+clean"))
