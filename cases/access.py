@@ -566,7 +566,7 @@ def a_files_token_opens_a_directory_outside_the_path(cluster, a, b):
         if (made := a / "lab" / name.decode()).exists():
             break
     else:
-        return True, "no early reply was lost"
+        raise AssertionError("no early reply was lost")
     moved = made.rename(a / "published/results")
     (moved / "later").write_text("written after the move"), sync(moved / "later")
     listing = (Raw.LIST, varint(moved.stat().st_ino), b"\0\x7f\1")

@@ -77,6 +77,21 @@ def shell(script, directory, within=10):
         return "waits"
 
 
+def lose_locked_writes(cluster, pid, elsewhere, written):
+    """An eviction loses only what was written under a lock that it takes. `elsewhere` is the file on another node."""
+
+    def evict_before_it_commits():
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            evict(cluster, pid)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+    (evictor := multiprocessing.Process(target=evict_before_it_commits)).start()
+    evictor.join(), time.sleep(3)
+    assert written not in read(elsewhere), "the eviction lost nothing"
+
+
 def lose_early_replies(cluster, node, work, rank=0, meanwhile=lambda: None):
     """What work() is told early at the rank is lost: the servers die, and the node is away until it has been evicted. Then it goes on."""
     doomed, mend = servers(cluster), jam(cluster, rank)
@@ -117,11 +132,11 @@ def fsync_by_a_later_descriptor_hides_lost_writes(cluster, a, b):
 
     def job():
         file = create(a / "table")
-        os.fsync(file), os.write(file, os.urandom(8 * MIB)), there.send(None), time.sleep(60)
+        os.fsync(file), fcntl.flock(file, fcntl.LOCK_EX), os.write(file, b"n" * 8 * MIB), there.send(None), time.sleep(60)
 
     writer = multiprocessing.Process(target=job, daemon=True)
-    writer.start(), here.recv(), time.sleep(0.5)
-    evict(cluster, cluster.mounts[a].pid), time.sleep(3)
+    writer.start(), here.recv()
+    lose_locked_writes(cluster, cluster.mounts[a].pid, b / "table", b"nnn")
     synced, kept = [outcome(sync, a / "table"), outcome(sync, a)], len(read(b / "table"))
     writer.kill()
     return synced[0] != "ok" or kept == 8 * MIB, f"fsync of the file and of its directory gave {synced}, and {kept} of {8 * MIB} bytes are there"
@@ -142,11 +157,12 @@ def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, before_opening=lam
     def job():
         before_opening()
         files = [create(a / "new"), create(a / "old")]
-        sync(a), [os.write(file, b"n" * 8 * MIB) for file in files], there.send(None), there.recv(), before_reading()
+        sync(a), [fcntl.flock(file, fcntl.LOCK_EX) for file in files]
+        [os.write(file, b"n" * 8 * MIB) for file in files], there.send(None), there.recv(), before_reading()
         there.send([read_back(file) for file in files])
 
-    multiprocessing.Process(target=job, daemon=True).start(), here.recv(), time.sleep(0.5)
-    evict(cluster, cluster.mounts[a].pid), time.sleep(3), here.send(None)
+    multiprocessing.Process(target=job, daemon=True).start(), here.recv()
+    lose_locked_writes(cluster, cluster.mounts[a].pid, b / "old", b"nnn"), here.send(None)
     seen = here.recv()
     return set(seen) <= {b"nnn", "Input/output error"}, f"where it had written nnn, the job read {seen}"
 
@@ -154,10 +170,10 @@ def lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, before_opening=lam
 def safe_rows_outlast(look, cluster, a, b, begin_anew="echo header > table"):
     """A job's program adds to a table of safe rows, and stays. An eviction loses what it added. The script then begins the table anew, if a look at it fails."""
     (a / "table").write_text("row\n" * 1000), sync(a / "table")
-    program = "import os, time; os.pwrite(os.open('table', os.O_WRONLY), bytes(8 << 20), 4000); print(flush=True); time.sleep(600)"
+    program = "import fcntl, os, time; fcntl.flock(file := os.open('table', os.O_WRONLY), fcntl.LOCK_EX); os.pwrite(file, bytes(8 << 20), 4000); print(flush=True); time.sleep(600)"
     script = f'python3 -c "{program}" & read resumed; {look} || {begin_anew}'
     job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
-    job.stdout.readline(), evict(cluster, cluster.mounts[a].pid), time.sleep(3)
+    job.stdout.readline(), lose_locked_writes(cluster, cluster.mounts[a].pid, b / "table", bytes(3))
     job.stdin.write(b"\n"), job.wait(120), os.killpg(job.pid, signal.SIGKILL)
     rows = read(b / "table").count(b"row")
     return rows == 1000, f"the script ended with {job.returncode}, and {rows} of 1000 rows are left"
@@ -204,8 +220,9 @@ def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
     assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
     writer, reader = [library.rankfs_open(fs, b"/old", flags, 0) for flags in (os.O_WRONLY, os.O_RDONLY)]
     first_bytes = lambda: library.rankfs_read(fs, reader, room, ctypes.c_size_t(3), ctypes.c_int64(0))
+    assert library.rankfs_flock(fs, writer, fcntl.LOCK_EX) == 0
     assert library.rankfs_write(fs, writer, b"n" * 8 * MIB, ctypes.c_size_t(8 * MIB), ctypes.c_int64(0)) == 8 * MIB
-    time.sleep(0.5), evict(cluster, os.getpid()), time.sleep(3)
+    lose_locked_writes(cluster, os.getpid(), b / "old", b"nnn")
     count, text = first_bytes(), room.value
     end, stat = library.rankfs_lseek(fs, reader, ctypes.c_int64(0), os.SEEK_END), library.rankfs_fstat(fs, reader, room)
     size = int.from_bytes(room[48:56], sys.byteorder)
@@ -323,7 +340,8 @@ def sync_succeeds_after_a_full_store_lost_the_output(cluster, a, b):
         ballast.write(bytes(16 * MIB))
     status = shell("printf %0200000d 0 > new; sync new; mv new result; sync .", a, 60)
     left = read(b / "result")
-    return left == b"old" or len(left) == 200_000, f"the script ended with {status}, and the result has {len(left)} bytes"
+    assert len(left) < 200_000, "the pool had room"
+    return left == b"old", f"the script ended with {status}, and the result has {len(left)} bytes"
 
 
 @case("A7")

@@ -1,6 +1,7 @@
 """What programs see through a mount and the C library: contents, mappings, appends, times, locks and directories."""
 import ctypes, errno, fcntl, mmap, random, re, signal, struct
 
+from durable import lose_locked_writes
 from rig import *
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -397,10 +398,9 @@ def library_sync_hides_a_loss(cluster, a, b):
     """A program writes 8 MiB through the library, is evicted, and calls rankfs_sync. That must give -EIO unless the bytes are there."""
     library, fs = connect(cluster)
     file = library.rankfs_open(fs, b"/f", os.O_WRONLY | os.O_CREAT, 0o644)
+    assert library.rankfs_flock(fs, file, fcntl.LOCK_EX) == 0
     assert library.rankfs_write(fs, file, b"x" * 8 * MIB, ctypes.c_size_t(8 * MIB), ctypes.c_int64(0)) == 8 * MIB
-    time.sleep(0.5)
-    evict(cluster, os.getpid())
-    time.sleep(1)
+    lose_locked_writes(cluster, os.getpid(), b / "f", b"xxx")
     synced, kept = library.rankfs_sync(fs), (b / "f").read_bytes().count(b"x")
     return synced != 0 or kept == 8 * MIB, f"rankfs_sync gave {synced}, and {kept} of {8 * MIB} bytes are there"
 

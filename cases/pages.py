@@ -359,7 +359,7 @@ class Ring:
 def a_reused_iovec_sends_a_read_into_a_mapping(cluster, a, b):
     """A readv into a buffer is linked behind a timeout. Once it is submitted, its iovec is used again, for a writev from a mapping."""
     if not Ring.is_possible():
-        return True, "this machine has no io_uring"
+        raise AssertionError("this machine has no io_uring")
     (a / "input").write_bytes(b"i" * 100), (a / "output").write_bytes(b"o" * 100)
     source, buffer, mapping = os.open(a / "input", os.O_RDONLY), bytearray(100), mmap.mmap(create(a / "output"), 0)
     it, pause, vector = Ring(), (ctypes.c_long * 2)(0, 200_000_000), (ctypes.c_ulong * 2)(address_of(buffer), 100)
@@ -376,7 +376,7 @@ def a_reused_iovec_sends_a_read_into_a_mapping(cluster, a, b):
 def a_read_with_a_provided_buffer_repeats_an_old_read(cluster, a, b):
     """A program reads its input into a mapping, changes it there and syncs. It then reads the input again, into a buffer that the ring picks."""
     if not Ring.is_possible():
-        return True, "this machine has no io_uring"
+        raise AssertionError("this machine has no io_uring")
     (a / "input").write_bytes(b"i" * 100), (a / "output").write_bytes(b"-" * 100)
     source, buffer, mapping = os.open(a / "input", os.O_RDONLY), bytearray(100), mmap.mmap(create(a / "output"), 0)
     it = Ring()

@@ -221,7 +221,7 @@ def synced_appends_by_io_uring_are_not_in_their_files(cluster, a, b):
     """An event loop appends to several logs by io_uring, and waits in `read` meanwhile. Then it syncs them."""
     parameters = ctypes.create_string_buffer(120)
     if (ring := libc.syscall(425, 64, parameters)) < 0:
-        return True, "this machine has no io_uring"
+        raise AssertionError("this machine has no io_uring")
     tail, array = (struct.unpack_from("I", parameters, at)[0] for at in (44, 64))
     queue, entries = mmap.mmap(ring, array + 64 * 4), mmap.mmap(ring, 64 * 64, offset=0x10000000)
     logs, record, (inlet, outlet) = [appender(a / f"log{n}") for n in range(8)], ctypes.create_string_buffer(1000), os.pipe()
