@@ -21,15 +21,17 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::ending::STOPPED;
+use super::{ending::STOPPED, progress};
 use crate::{
     check::Promise,
-    history::{Event, Recorder},
+    history::{Event, History, Recorder, Time, now},
     layout::Seat,
 };
 
 /// For the last calls to be answered, once all is healed: an eviction, then a takeover.
 const FINISH_PATIENCE: Duration = Duration::from_secs(45 + 60);
+/// After that, while a long job goes on getting answers.
+const LOOK_FOR_A_HANG_EVERY: Duration = Duration::from_secs(15);
 pub const PROBE: &str = "probe";
 
 pub fn client_name(seat: Seat) -> String {
@@ -60,6 +62,7 @@ pub struct Clients {
 
 struct Member {
     name: String,
+    seated: Time,
     caller: Child,
     scheduler: Option<Scheduler>,
     mount: Option<Mount>,
@@ -112,7 +115,7 @@ impl Clients {
 
     /// Starts a client.
     pub async fn seat(&self, seat: Option<Seat>) -> Result<()> {
-        let name = seat.map_or(PROBE.into(), client_name);
+        let (name, seated) = (seat.map_or(PROBE.into(), client_name), now());
         let seed: u64 = self.seeds.lock().random();
         let mounted = seat.is_some_and(|seat| seat < self.setting.mounts);
         let mount = if mounted { Some(self.mount(&name, seed).await?) } else { None };
@@ -120,7 +123,7 @@ impl Clients {
         let caller = self.part("client", seat, seed, path)?.spawn()?;
         let has_jobs = seat.is_some_and(|seat| seat < self.setting.seats_with_jobs);
         let scheduler = has_jobs.then(|| self.scheduler(seat, seed, path)).transpose()?;
-        self.members.lock().insert(seat, Member { name, caller, scheduler, mount });
+        self.members.lock().insert(seat, Member { name, seated, caller, scheduler, mount });
         Ok(())
     }
 
@@ -192,7 +195,9 @@ impl Clients {
     /// Lets each client finish the calls that it has made, and close.
     pub async fn finish(&self, recorder: &Recorder) {
         let members = std::mem::take(&mut *self.members.lock());
-        let breaches = join_all(members.into_values().map(Member::finish)).await;
+        let breaches =
+            join_all(members.into_iter().map(|(seat, member)| member.finish(seat, &self.setting.history)))
+                .await;
         breaches.into_iter().flatten().for_each(|breach| recorder.record(breach));
         let stopped = std::mem::take(&mut *self.stopped_mounts.lock());
         join_all(stopped.into_iter().map(Mount::finish)).await;
@@ -239,18 +244,26 @@ impl Member {
         }
     }
 
-    async fn finish(mut self) -> Option<Event> {
+    async fn finish(mut self, seat: Option<Seat>, history: &Path) -> Option<Event> {
         let name = self.name;
-        // Waiting closes a process's standard input, which tells it to stop.
-        let callers = self.scheduler.iter_mut().map(|scheduler| &mut scheduler.0).chain([&mut self.caller]);
-        match timeout(FINISH_PATIENCE, try_join_all(callers.map(Child::wait))).await {
-            Ok(Ok(endings)) if endings.iter().all(|it| it.success() || is_of_a_stop(it)) => {}
-            Ok(ending) => {
-                return Some(Event::Broken(Promise::NoCrashes, format!("{name} ended with {ending:?}")));
+        let mut patience = FINISH_PATIENCE;
+        let ending = loop {
+            // Waiting closes a process's standard input, which tells it to stop.
+            let callers =
+                self.scheduler.iter_mut().map(|scheduler| &mut scheduler.0).chain([&mut self.caller]);
+            if let Ok(ending) = timeout(patience, try_join_all(callers.map(Child::wait))).await {
+                break ending;
             }
-            Err(_) => {
-                return Some(Event::Broken(Promise::Takeover, format!("{name} still waits for an answer")));
+            let asked = now();
+            let hang =
+                History::load(history).map(|history| progress::hang(&history, seat, self.seated, asked));
+            if let Some(what) = hang.unwrap_or_else(|error| Some(format!("has not ended: {error:#}"))) {
+                return Some(Event::Broken(Promise::Takeover, format!("{name} {what}")));
             }
+            patience = LOOK_FOR_A_HANG_EVERY;
+        };
+        if !ending.as_ref().is_ok_and(|endings| endings.iter().all(|it| it.success() || is_of_a_stop(it))) {
+            return Some(Event::Broken(Promise::NoCrashes, format!("{name} ended with {ending:?}")));
         }
         self.mount?.finish().await;
         None

@@ -9,6 +9,7 @@ pub mod ending;
 mod library;
 mod namespace;
 mod posix;
+mod progress;
 pub mod quotas;
 mod session;
 pub mod worker;
