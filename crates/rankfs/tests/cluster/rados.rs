@@ -1,6 +1,9 @@
 //! The same scenarios on RADOS. They share one cluster, because Ceph is slow to start. Its data pool is erasure-coded,
 //! which allows less than a replicated one.
 
+use std::panic::AssertUnwindSafe;
+
+use futures::FutureExt;
 use rankfs_testbed::{Plan, StoreChoice};
 
 use crate::{
@@ -9,19 +12,35 @@ use crate::{
     monitors, mount, packs, ranks, takeover,
 };
 
+/// A scenario that fails may leave anything behind, so those after it get a new cluster.
 macro_rules! one_after_another {
-    ($cluster:ident: $($scenario:path),+ $(,)?) => {$(
-        println!("{}", stringify!($scenario));
-        $scenario(&mut $cluster).await;
-        $cluster.heal().await;
-    )+};
+    ($($scenario:path),+ $(,)?) => {
+        let (mut kept, mut failed) = (None, Vec::new());
+        $(
+            println!("{}", stringify!($scenario));
+            let run = async {
+                let mut cluster = match kept.take() {
+                    Some(cluster) => cluster,
+                    None => start().await,
+                };
+                $scenario(&mut cluster).await;
+                cluster.heal().await;
+                cluster
+            };
+            kept = AssertUnwindSafe(Box::pin(run)).catch_unwind().await.ok();
+            failed.extend(kept.is_none().then_some(stringify!($scenario)));
+        )+
+        assert!(failed.is_empty(), "these failed: {failed:#?}");
+    };
+}
+
+async fn start() -> Harness {
+    Harness::start(Plan { store: StoreChoice::OwnCeph { erasure_coded: true }, ..small_plan() }).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_scenario() {
-    let mut cluster =
-        Harness::start(Plan { store: StoreChoice::OwnCeph { erasure_coded: true }, ..small_plan() }).await;
-    one_after_another!(cluster:
+    one_after_another!(
         access::ceph_keys::a_clients_ceph_key_reveals_nothing_and_writes_only_to_its_own_place,
         mount::c_interface::librados_has_stopped_before_exit_destroys_it,
         packs::small_files_share_packs_that_show_nothing_and_whose_damage_stays_small,
