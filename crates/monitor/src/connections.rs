@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rankfs_proto::{
     Identity, Instant, Message, Role,
-    control::{Action, AdminRequest, AdminResponse, Control, Lull, RankMap},
+    control::{Action, AdminRequest, AdminResponse, Control, Lull, PublicStatus, RankMap},
     machine::{Conn, Effect},
     mark,
 };
@@ -90,7 +90,7 @@ impl Monitor {
         let Some(asker) = self.accepted.get(&conn) else { return };
         let response = match request {
             AdminRequest::Status if asker.needs_tokens() => {
-                AdminResponse::Status(Box::new(self.status(now).without_paths()))
+                AdminResponse::Status(Box::new(PublicStatus::from(self.status(now)).into_inner()))
             }
             AdminRequest::Status => AdminResponse::Status(Box::new(self.status(now))),
             AdminRequest::Act(action) => match self.permit(asker, &action) {

@@ -12,7 +12,7 @@ use crate::{
     Core, Errno, Kind,
     acl::Who,
     attr::STICKY,
-    powers::{DAC_OVERRIDE, DAC_READ_SEARCH, FOWNER, FSETID},
+    powers::{DAC_OVERRIDE, DAC_READ_SEARCH, FOWNER, FSETID, OVER_FILES},
     token::OpenToken,
 };
 
@@ -197,6 +197,28 @@ impl Caller {
             groups: self.split_groups().0.iter().map(squash).chain(self.squashed_powers()).collect(),
             ..self.clone()
         }
+    }
+
+    /// A user other than root who has these rights to the inode, if there is any.
+    pub fn other_than_root_who_may(wanted: u16, core: &Core) -> Option<Caller> {
+        let user = |uid, gid| Caller { uid, gid, ..Caller::default() };
+        let all = std::slice::from_ref(&(0..NO_ID));
+        let named = core.acl_in_force().into_iter().flat_map(|list| list.entries()).filter_map(
+            |&(who, _)| match who {
+                Who::User(uid) => Some(user(uid, NOBODY)),
+                Who::Group(gid) => Some(user(NOBODY, gid)),
+                _ => None,
+            },
+        );
+        [
+            user(core.uid, core.gid).with_powers(OVER_FILES, all, all),
+            user(NOBODY, core.gid),
+            user(NOBODY, NOBODY),
+        ]
+        .into_iter()
+        .chain(named)
+        .map(|caller| caller.squashed())
+        .find(|caller| caller.may(wanted, core).is_ok())
     }
 
     pub fn in_group(&self, gid: u32) -> bool {

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, Ino, Timestamp};
+use crate::{Counts, Ino, Timestamp, token::OpenToken};
 
 /// In one message.
 pub const MAX_NOTES: usize = 256;
@@ -20,9 +20,15 @@ pub struct ReadNote {
     pub at: Timestamp,
     /// The time of access that the reader knew of. Any other has been set since, by hand or by another reader, and stays.
     pub replaces: Option<Timestamp>,
+    /// The client's state machine fills this in, as it does a caller's.
+    pub token: Option<OpenToken>,
 }
 
 impl ReadNote {
+    pub fn new(node: Ino, at: Timestamp, replaces: Option<Timestamp>) -> ReadNote {
+        ReadNote { node, at, replaces, token: None }
+    }
+
     /// Whether the read moves the time of access: if that is a day old, or no later than the last change. Unlike Linux, it
     /// leaves out a change that lies in the future, or every read would be due until then.
     pub fn is_due(&self, counts: &Counts) -> bool {
@@ -39,7 +45,7 @@ fn a_read_is_due_once_after_a_change_and_then_once_a_day() {
     let is_due = |[atime, mtime, ctime]: [i64; 3], at, replaces: Option<i64>| {
         let counts =
             Counts { atime: time(atime), mtime: time(mtime), ctime: time(ctime), ..Counts::default() };
-        ReadNote { node: Ino::ROOT, at: time(at), replaces: replaces.map(time) }.is_due(&counts)
+        ReadNote::new(Ino::ROOT, time(at), replaces.map(time)).is_due(&counts)
     };
     assert!(
         is_due([5, 5, 5], 6, None) && is_due([5, 1, 6], 7, Some(5)) && is_due([6, 5, 5], 6 + A_DAY, None)

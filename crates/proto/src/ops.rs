@@ -383,7 +383,7 @@ pub enum Change {
 }
 
 impl Query {
-    /// The inode that it is about, or the first of them.
+    /// The inode that it is about, or the first of them. A limited credential sends that one's token with it.
     pub fn subject(&self) -> Option<Ino> {
         use Query::*;
         match *self {
@@ -404,10 +404,20 @@ impl Query {
             | TestLock { file, .. }
             | TestOtherClients { file, .. }
             | QueueForLock { file, .. }
+            | AwaitLock { file, .. }
+            | Pages { file, .. }
             | IsRunning { file, .. } => Some(file),
             NoteReads(ref notes) => notes.first().map(|note| note.node),
             Layouts { ref files } => files.first().copied(),
-            _ => None,
+            Usage
+            | Rows { .. }
+            | Manage(_)
+            | Import(_)
+            | Writers { .. }
+            | Snapshots(_)
+            | ManageQuotas(_)
+            | Expire(_)
+            | Limit(_) => None,
         }
     }
 }

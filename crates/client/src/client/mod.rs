@@ -5,6 +5,7 @@ mod contents;
 mod data_pool;
 mod loans;
 mod lock_queue;
+mod own_reads;
 mod pacing;
 mod pages;
 pub(crate) mod programs;
@@ -139,13 +140,15 @@ impl Connector {
 
     /// Starts a new client on the current runtime, and returns once it has a rank map.
     pub async fn connect(&self) -> Result<Client, ConnectError> {
-        self.connect_to(self.0.options.snapshot, self.0.options.cache_entries).await
+        self.connect_to(self.0.options.snapshot, self.0.options.cache_entries, None).await
     }
 
+    /// With a `sibling` it waits for no monitor.
     async fn connect_to(
         &self,
         snapshot: Option<SnapshotId>,
         cache_entries: usize,
+        sibling: Option<&Client>,
     ) -> Result<Client, ConnectError> {
         let cluster = self.0.clone();
         let config = Config {
@@ -159,16 +162,16 @@ impl Connector {
             ..Config::new(cluster.monitors.clone(), rand::random())
         };
         let (mapped, has_map) = oneshot::channel();
-        let shell = Shell::new(
-            ClientMachine::new(config),
-            cluster.credential.clone(),
-            cluster.data_watch.clone(),
-            mapped,
-        );
+        let machine = match sibling {
+            Some(sibling) => sibling.machine(|machine| machine.sibling(config)),
+            None => ClientMachine::new(config),
+        };
+        let shell = Shell::new(machine, cluster.credential.clone(), cluster.data_watch.clone(), mapped);
         let (stopped, pacing) = (shell.stopped.clone(), shell.pacing.clone());
         let driver = Driver::start(shell, cluster.credential.clone(), None);
         tokio::select! {
             _ = has_map => {}
+            () = std::future::ready(()), if sibling.is_some() => {}
             error = refusal(&driver, &cluster.credential) => return Err(error),
             () = sleep(cluster.options.connect_timeout) => {
                 return Err(driver.last_refusal().map_or_else(|| ConnectError::NoMonitor(cluster.monitors.clone()), refused));
@@ -373,7 +376,7 @@ impl Client {
 
     /// Another client with the same credential and data store, and a small cache, which sees this snapshot.
     pub async fn connect_to_snapshot(&self, snapshot: SnapshotId) -> Result<Client, ConnectError> {
-        Connector(self.0.cluster.clone()).connect_to(Some(snapshot), SNAPSHOT_CACHE_ENTRIES).await
+        Connector(self.0.cluster.clone()).connect_to(Some(snapshot), SNAPSHOT_CACHE_ENTRIES, Some(self)).await
     }
 
     /// Whoever has this and the same credential can [have the client evicted](Client::report_death).

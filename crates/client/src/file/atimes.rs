@@ -128,7 +128,7 @@ impl Files {
 
     fn note_if_due(&self, node: Handle, at: Timestamp, counts: Option<Counts>, opener: Option<u32>) {
         let Shared { client, atimes, .. } = &*self.0;
-        let note = ReadNote { node: node.ino, at, replaces: counts.map(|counts| counts.atime) };
+        let note = ReadNote::new(node.ino, at, counts.map(|counts| counts.atime));
         if client.snapshot().is_some() || counts.is_some_and(|counts| !note.is_due(&counts)) {
             return;
         }

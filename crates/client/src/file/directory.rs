@@ -227,9 +227,7 @@ impl Directory {
         let limit =
             if self.share.used_bytes() < SHORT_PAGES_AT { MAX_PAGE_ENTRIES } else { SHORT_PAGE_ENTRIES };
         let listed = match self.client.list(&self.caller, self.handle, after, limit, attrs).await {
-            Err(Error::Errno(Errno::Denied)) => {
-                self.client.list(&Caller::root(), self.handle, after, limit, false).await
-            }
+            Err(Error::Errno(Errno::Denied)) => self.client.own_list(self.handle, after, limit).await,
             listed => listed,
         };
         match listed {

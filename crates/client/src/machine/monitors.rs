@@ -15,7 +15,10 @@ use rankfs_proto::{
     mark,
 };
 
-use super::env::{Env, Peer, backoff};
+use super::{
+    ClientMachine, Config,
+    env::{Env, Peer, backoff},
+};
 
 /// A monitor repeats the map more often than this.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -87,6 +90,17 @@ pub(super) struct Monitors {
     introductions: Vec<Control>,
     /// The client's serial number when it last took a map.
     map_taken: u64,
+}
+
+impl ClientMachine {
+    /// Another client, which starts from this one's rank map. The monitors may have left their configured addresses, or be
+    /// out of reach.
+    pub fn sibling(&self, config: Config) -> ClientMachine {
+        let list = self.monitors.list.clone();
+        let mut sibling = ClientMachine::new(Config { monitors: list.addresses().to_vec(), ..config });
+        (sibling.monitors.list, sibling.routes.map) = (list, self.routes.map.clone());
+        sibling
+    }
 }
 
 impl Monitors {

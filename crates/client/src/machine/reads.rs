@@ -165,14 +165,14 @@ impl ClientMachine {
 
     /// Sends the read's next query.
     pub(super) fn ask(&mut self, ticket: Ticket, mut open: OpenRead) {
-        let (handle, query) = open.query();
+        let (handle, mut query) = open.query();
         if let Err(errno) = open.caller.check().and(query.check()) {
             return self.env.finish(ticket, Err(errno.into()));
         }
         open.rank = self.routes.rank_of(handle);
         open.diverted |= (open.round == 0 || open.found.is_some()) && self.routes.is_diverted(handle);
         open.round += 1;
-        self.tokens.attach(&mut open.caller, handle.ino);
+        self.tokens.attach_to_query(&mut open.caller, &mut query);
         open.resume_at = None;
         let asked = Asked {
             ticket,

@@ -5,6 +5,7 @@
 
 use rankfs_proto::{
     Caller, Core, Ino, Kind,
+    ops::Query,
     token::{Access, OpenToken},
 };
 
@@ -57,6 +58,14 @@ impl Tokens {
 
     pub fn attach(&self, caller: &mut Caller, file: Ino) {
         caller.token = self.get(file);
+    }
+
+    /// It goes by the query itself, so that none can be sent without its tokens.
+    pub fn attach_to_query(&self, caller: &mut Caller, query: &mut Query) {
+        caller.token = query.subject().and_then(|node| self.get(node));
+        if let Query::NoteReads(notes) = query {
+            notes.iter_mut().for_each(|note| note.token = self.get(note.node));
+        }
     }
 
     pub fn get(&self, file: Ino) -> Option<OpenToken> {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use fuser::INodeNo;
 use futures::future::join_all;
 use rankfs_client::{Client, Step, machine::Loan};
-use rankfs_proto::{Caller, Core, Name, access::EXECUTE};
+use rankfs_proto::{Core, Name, access::EXECUTE};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::walks::Walk;
@@ -168,7 +168,7 @@ impl Book {
     pub fn ask_about(&self, ids: &[INodeNo]) -> impl Future<Output = Vec<()>> + use<> {
         let ask = |id| {
             let (client, loan) = (self.client.clone(), self.names[id].loan.clone());
-            async move { _ = client.step(&Caller::root(), loan.dir, &loan.name).await }
+            async move { _ = client.own_step(loan.dir, &loan.name).await }
         };
         join_all(ids.iter().take(MAX_ASKED_ABOUT).map(ask))
     }

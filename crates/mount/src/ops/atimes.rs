@@ -33,7 +33,7 @@ impl Call {
         if counts.is_none() && kernel.last_counts(id).links <= 1 {
             counts = client.getattr(&self.caller, file.handle()).await.ok().map(|attr| attr.counts);
         }
-        let read = ReadNote { node: file.handle().ino, at: clock::now().wall, replaces: None };
+        let read = ReadNote::new(file.handle().ino, clock::now().wall, None);
         !is_recent(kernel.last_read(id), counts, read.at) && counts.is_none_or(|counts| read.is_due(&counts))
     }
 

@@ -345,7 +345,7 @@ impl Shared {
     /// None if the kernel has forgotten it.
     async fn has_left(&self, id: INodeNo, position: &Position) -> Option<bool> {
         let (parent, name) = (self.kernel.handle(position.parent).ok()?, self.kernel.true_name(id)?);
-        Some(match self.client.step(&Caller::root(), parent, &name).await.map_err(Errno::from) {
+        Some(match self.client.own_step(parent, &name).await.map_err(Errno::from) {
             Ok(step) => step.entry.handle.ino != position.ino,
             Err(errno) => matches!(errno, Errno::NotFound | Errno::Stale),
         })
@@ -385,15 +385,14 @@ impl Shared {
     }
 
     async fn name_in(&self, parent: Handle, dir: Ino) -> Result<Name> {
-        let (client, root) = (&self.client, &Caller::root());
         if let Some(name) = self.kernel.last_name(dir)
-            && client.step(root, parent, &name).await.is_ok_and(|step| step.entry.handle.ino == dir)
+            && self.client.own_step(parent, &name).await.is_ok_and(|step| step.entry.handle.ino == dir)
         {
             return Ok(name);
         }
         let mut after = Name::default();
         loop {
-            let page = client.list(root, parent, &after, rankfs_proto::ops::MAX_PAGE_ENTRIES, false).await?;
+            let page = self.client.own_list(parent, &after, rankfs_proto::ops::MAX_PAGE_ENTRIES).await?;
             let mut directories = page.entries.into_iter().filter(|it| it.entry.kind == Kind::Directory);
             if let Some(found) = directories.find(|it| it.entry.handle.ino == dir) {
                 return Ok(found.name);

@@ -5,7 +5,7 @@ use std::time::Instant;
 use fuser::{INodeNo, RenameFlags};
 use rankfs_client::{Read, Step, Value};
 use rankfs_proto::{
-    Caller, Errno, Handle, Ino, Kind, Name,
+    Errno, Handle, Ino, Kind, Name,
     access::WRITE,
     ops::{Change, Expected, RenameMode},
 };
@@ -32,7 +32,7 @@ impl Call {
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
         let (handle, name) = (self.handle(dir)?, self.behind_alias(dir, &name).await?);
-        let found = self.mount.client.step(&Caller::root(), handle, &name).await;
+        let found = self.mount.client.own_step(handle, &name).await;
         let rmdir = |expected| Change::Rmdir { dir: handle, name: name.clone(), expected };
         let unlinked = self.unlinking((dir, &name), rmdir).await?;
         // The kernel may have it under an earlier parent too, where a job's `getcwd` would still find it.

@@ -4,7 +4,7 @@ use std::{ffi::OsStr, os::unix::ffi::OsStrExt, sync::Arc};
 
 use fuser::{FopenFlags, INodeNo, ReplyDirectory, ReplyDirectoryPlus, ReplyOpen};
 use rankfs_client::Page;
-use rankfs_proto::{Caller, Errno, Handle, Ino, Kind, Name, access::READ, ops::MAX_PAGE_ENTRIES};
+use rankfs_proto::{Errno, Ino, Kind, Name, access::READ};
 
 use super::NO_OPENING;
 use crate::{
@@ -42,7 +42,8 @@ impl Call {
             node.bookmarks.lock().range(..=wanted).next_back().map(|(at, after)| (*at, after.clone()));
         let (mut start, mut after) = nearest.unwrap_or_default();
         loop {
-            let Page { entries: listed, next } = self.page(dir, &after).await?;
+            // Permission was checked when the directory was opened, perhaps by somebody else.
+            let Page { entries: listed, next } = self.mount.client.own_sealed_list(dir, &after).await?;
             let end = start + listed.len() as u64;
             node.bookmarks.lock().extend(next.clone().map(|next| (end, next)));
             match next {
@@ -55,16 +56,6 @@ impl Call {
             }
             // The pages may all be cached, and other callers need this thread.
             tokio::task::yield_now().await;
-        }
-    }
-
-    /// Permission was checked when the directory was opened, perhaps by somebody else. Only a credential that squashes
-    /// root needs the second way.
-    async fn page(&self, dir: Handle, after: &Name) -> Result<Page> {
-        let client = &self.mount.client;
-        match client.sealed_list(&Caller::root(), dir, after).await.map_err(Errno::from) {
-            Err(Errno::Denied) => Ok(client.list(&self.caller, dir, after, MAX_PAGE_ENTRIES, false).await?),
-            listed => listed,
         }
     }
 }

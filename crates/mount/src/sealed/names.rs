@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use fuser::{INodeNo, ReplyAttr, ReplyEntry};
+use futures::TryFutureExt;
 use rankfs_client::Step;
 use rankfs_proto::{
     Attr, Core, Counts, Entry, Errno, Handle, Kind, Name,
-    access::{WRITE, is_searchable_by_all},
+    access::{EXECUTE, WRITE, is_searchable_by_all},
     seal::Seal,
 };
 
@@ -33,6 +34,22 @@ pub enum Lookup {
 impl Call {
     /// A look-up in any directory.
     pub async fn find(self, dir: INodeNo, name: Name) -> Result<Lookup> {
+        let is_squashed = self.mount.is_root_squashed && self.caller.is_root();
+        match self.clone().find_as_caller(dir, name.clone()).await {
+            Err(Errno::Denied) if is_squashed && self.mount.kernel.is_the_helper(self.pid) => {
+                Box::pin(self.find_for_the_mount(dir, name)).await
+            }
+            found => found,
+        }
+    }
+
+    /// The helper's walks are the mount's own.
+    async fn find_for_the_mount(&self, dir: INodeNo, name: Name) -> Result<Lookup> {
+        let find = |caller| Call { caller, ..self.clone() }.find_as_caller(dir, name.clone()).err_into();
+        Ok(self.mount.client.for_itself(self.handle(dir)?, EXECUTE, find).await?)
+    }
+
+    async fn find_as_caller(self, dir: INodeNo, name: Name) -> Result<Lookup> {
         if let Some(loans) = self.recall() {
             return Ok(loans
                 .answer_recalls_look_up(self.pid, (dir, name))
@@ -136,7 +153,7 @@ impl Call {
     }
 
     /// Whether the kernel wants these attributes to answer `access` for writing. Then this is our only chance to refuse.
-    async fn is_asked_to_write(&self, core: &Core) -> bool {
+    pub async fn is_asked_to_write(&self, core: &Core) -> bool {
         let caller = &self.caller;
         let may_be_allowed = caller.may(WRITE, core).is_ok()
             || caller.has_unknown_groups() && core.mode & WRITABLE_BY_OTHERS != 0;

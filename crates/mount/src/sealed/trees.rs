@@ -112,10 +112,7 @@ impl Shared {
     /// Holds the tree for as long as the kernel has this directory, if that is not where the kernel has it but in one of these.
     async fn adopt_if_inside(self: &Arc<Self>, id: INodeNo, removed: &[Ino]) -> Option<()> {
         let position = self.kernel.position(id)?;
-        let step = self
-            .client
-            .step(&Caller::root(), self.kernel.handle(position.parent).ok()?, &position.name)
-            .await;
+        let step = self.client.own_step(self.kernel.handle(position.parent).ok()?, &position.name).await;
         if step.is_ok_and(|step| step.entry.handle.ino == position.ino) {
             return None;
         }

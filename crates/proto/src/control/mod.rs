@@ -6,6 +6,7 @@ mod map;
 mod map_update;
 mod monitor_list;
 mod paths;
+mod public_status;
 mod rack;
 mod rank;
 mod status;
@@ -16,7 +17,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    admin::*, beacon::*, map::*, map_update::*, monitor_list::*, paths::*, rack::*, rank::*, status::*,
+    admin::*, beacon::*, map::*, map_update::*, monitor_list::*, paths::*, public_status::*, rack::*,
+    rank::*, status::*,
 };
 use crate::{Epoch, Instant, RankId};
 

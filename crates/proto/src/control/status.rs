@@ -128,15 +128,6 @@ impl ClusterStatus {
             .collect()
     }
 
-    /// For whoever may not see every directory.
-    pub fn without_paths(mut self) -> ClusterStatus {
-        self.ranks
-            .iter_mut()
-            .flat_map(|rank| &mut rank.status)
-            .for_each(|status| status.hot_subtrees.clear());
-        self
-    }
-
     /// The ranks that have not retired.
     pub fn living_ranks(&self) -> impl Iterator<Item = &RankInfo> {
         self.ranks.iter().filter(|rank| !rank.service.is_retired())

@@ -1,8 +1,8 @@
 //! Journaling the times of reads. See `rankfs_proto::atime`.
 
 use rankfs_database::ChangesRoom;
-use rankfs_namespace::{Obstacle, RemoteRows, Step, Stop, atime};
-use rankfs_proto::{Handle, atime::ReadNote, ops::Answer};
+use rankfs_namespace::{Obstacle, RemoteRows, Step, Stop, access::authority, atime};
+use rankfs_proto::{Caller, Handle, atime::ReadNote, ops::Answer};
 
 use super::Rank;
 use crate::{coherence::AtimeNews, host::Actor, tasks::QueryTask};
@@ -43,8 +43,10 @@ impl Rank {
         remote: &mut RemoteRows,
         news: &mut AtimeNews,
     ) -> Step<()> {
+        let mut caller = Caller { token: note.token, ..task.caller.clone() };
+        authority::vet(&task.identity, &self.cx.key, &mut caller);
         let (new, _) = self.operate(Actor::Session(task.session), remote, |view| {
-            atime::note_read(view, &task.identity, &task.caller, note)
+            atime::note_read(view, &task.identity, &caller, note)
         });
         if let Some(new) = new? {
             self.coherence.spread_atime(&mut self.cx, note.node, &new, news)?;

@@ -15,7 +15,7 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rankfs_admin::status::health::Overview;
-use rankfs_proto::control::ClusterStatus;
+use rankfs_proto::control::{ClusterStatus, PublicStatus};
 use tokio::{
     net::TcpListener,
     sync::Semaphore,
@@ -90,17 +90,17 @@ async fn listen(address: &str) -> TcpListener {
 
 struct Source {
     read: Box<dyn Fn() -> ClusterStatus + Send>,
-    latest: Option<(Instant, ClusterStatus)>,
+    latest: Option<(Instant, PublicStatus)>,
 }
 
 impl Source {
-    fn status(&mut self) -> &ClusterStatus {
+    fn status(&mut self) -> &PublicStatus {
         self.latest.take_if(|(taken, _)| taken.elapsed() > FRESH);
-        &self.latest.get_or_insert_with(|| (Instant::now(), (self.read)().without_paths())).1
+        &self.latest.get_or_insert_with(|| (Instant::now(), (self.read)().into())).1
     }
 }
 
-fn respond(request: &Request<Incoming>, status: &ClusterStatus) -> Response<String> {
+fn respond(request: &Request<Incoming>, status: &PublicStatus) -> Response<String> {
     let mut response = Response::builder();
     let (kind, body) = match (request.method(), request.uri().path()) {
         (&Method::GET, "/") => ("text/html", include_str!("page.html").into()),

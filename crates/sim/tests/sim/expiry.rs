@@ -192,7 +192,7 @@ impl Play {
             3 => scene.begin(job, link(file, top, &format!("link{chosen}"))),
             // A takeover may lose a time of access.
             4 | 5 if !self.has_faults => {
-                let query = Query::NoteReads(vec![ReadNote { node: file.ino, at, replaces: None }]);
+                let query = Query::NoteReads(vec![ReadNote::new(file.ino, at, None)]);
                 scene.begin_read(job, Read::Raw { rank: file.rank, query })
             }
             _ => scene.begin_open_by_core(job, Caller::root(), file),
