@@ -21,6 +21,10 @@ pub fn read_snapshot<T>(
     remote: &mut RemoteRows,
     operation: impl FnOnce(&mut View) -> Step<T>,
 ) -> Step<T> {
+    // The client may have heard sooner that a rank has retired to this one. It asks again, by the map that it has then.
+    if answers_for_no_part(cx, id) {
+        return Err(Stop::Moved(cx.id));
+    }
     let parts = cx.db.read_snapshot_parts(id).ok_or(Stop::Retry)?;
     require(!parts.is_empty(), Errno::Io)?;
     let mut host =
@@ -31,6 +35,13 @@ pub fn read_snapshot<T>(
         Err(Stop::Fail(Errno::Stale)) if cx.map.living().any(drains_here) => Err(Stop::Retry),
         result => result,
     }
+}
+
+/// Whether this rank is newer than the snapshot, and is not known to be the heir of any that is older.
+fn answers_for_no_part(cx: &Context, id: SnapshotId) -> bool {
+    let taken = cx.db.ledger().snapshots.taken.iter().find(|taken| taken.snapshot.id == id);
+    taken
+        .is_some_and(|taken| (0..taken.next_blocks.len()).all(|rank| cx.map.resolve(rank as RankId) != cx.id))
 }
 
 /// It shows the parts of retired ranks as if they had been drained before the snapshot.

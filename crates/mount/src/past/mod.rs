@@ -8,7 +8,9 @@
 mod clients;
 mod names;
 mod nodes;
+mod numbers;
 mod reads;
+mod top;
 
 use std::sync::Arc;
 
@@ -21,6 +23,7 @@ pub use self::nodes::is_past;
 use self::{
     clients::Clients,
     nodes::{Node, Nodes},
+    numbers::Numbers,
     reads::Opened,
 };
 use crate::{Options, handles::Handles, serve::Result};
@@ -33,6 +36,7 @@ pub struct Past {
     root: String,
     clients: Arc<Clients>,
     nodes: Mutex<Nodes>,
+    numbers: Mutex<Numbers>,
     opened: Handles<Opened>,
 }
 
@@ -43,6 +47,7 @@ impl Past {
             root: options.root.clone(),
             clients: Clients::new(present),
             nodes: Mutex::default(),
+            numbers: Mutex::default(),
             opened: Handles::new(),
         }
     }
@@ -64,6 +69,14 @@ impl Past {
 
     pub async fn close(&self) {
         self.clients.close_all().await
+    }
+
+    /// The inode number that programs see.
+    fn number_of(&self, node: &Node) -> INodeNo {
+        match node {
+            Node::Index(index) => numbers::of_index(index.dir),
+            Node::Inode(inode) => self.numbers.lock().of(inode.snapshot, inode.attr.handle.ino),
+        }
     }
 
     fn node(&self, id: INodeNo) -> Result<Node> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fuser::{INodeNo, ReplyEntry};
 use rankfs_client::Client;
 use rankfs_proto::{
-    Attr, Caller, Core, Errno, Kind, Name,
+    Attr, Core, Errno, Kind, Name,
     access::EXECUTE,
     ops::{self, Query},
     snapshot::{Snapshot, SnapshotId, SnapshotRequest},
@@ -16,7 +16,7 @@ use super::{
     nodes::{Index, Inode, Node, Way},
 };
 use crate::{
-    answer::{Answer, FOR_GOOD, GENERATION, NO_CACHING},
+    answer::{Answer, GENERATION, NO_CACHING},
     process,
     sealed::Lookup,
     serve::{Call, Result, Shared},
@@ -64,13 +64,18 @@ impl Call {
             return Err(Errno::NotFound);
         }
         self.learn_groups();
-        let index = self.mount.past.nodes.lock().index_in(dir, self.path_to(dir).ok_or(Errno::NotFound)?);
+        let (ino, path) = (self.handle(dir)?.ino, self.path_to(dir).ok_or(Errno::NotFound)?);
+        let index = self.mount.past.nodes.lock().index_in((dir, ino), path);
+        // One that is damaged must not hide the others.
+        let mut failure = Errno::NotFound;
         for snapshot in self.snapshots().await?.iter().rev() {
-            if self.can_reach(&index, snapshot.id).await {
-                return Ok(Found::Past(dir, Node::Index(index)));
+            match self.can_reach(&index, snapshot.id).await {
+                Ok(true) => return Ok(Found::Past(dir, Node::Index(index))),
+                Ok(false) => {}
+                Err(errno) => failure = errno,
             }
         }
-        Err(Errno::NotFound)
+        Err(failure)
     }
 
     fn path_to(&self, mut dir: INodeNo) -> Option<Vec<Name>> {
@@ -91,9 +96,16 @@ impl Call {
         }
     }
 
-    /// One that is just being removed, or is damaged there, must not hide the others.
-    pub(super) async fn can_reach(&self, index: &Index, snapshot: SnapshotId) -> bool {
-        self.top(index, snapshot).await.is_ok()
+    /// It fails if the snapshot is still there, and cannot be asked.
+    pub(super) async fn can_reach(&self, index: &Index, snapshot: SnapshotId) -> Result<bool> {
+        match self.top(index, snapshot).await {
+            Ok(_) => Ok(true),
+            Err(Errno::NotFound | Errno::Denied) => Ok(false),
+            Err(errno) => {
+                let is_removed = self.snapshots().await?.iter().all(|it| it.id != snapshot);
+                if is_removed { Ok(false) } else { Err(errno) }
+            }
+        }
     }
 
     /// The directory that a snapshot has at the index's path, if the caller could have reached it then.
@@ -115,7 +127,7 @@ impl Call {
     }
 
     async fn walk(&self, client: &Client, path: &[Name], through: &mut Vec<Core>) -> Result<Attr> {
-        let mut at = client.paths(Caller::root()).stat(&self.mount.past.root).await?;
+        let mut at = self.mount.top_in(client).await?;
         for name in path {
             through.extend(Some(at.core).filter(|core| core.kind == Kind::Directory));
             at = client.lookup(&self.caller, at.handle, name).await?;
@@ -130,7 +142,8 @@ impl Answer<Found> for ReplyEntry {
             Found::Present(pid, lookup) => self.answer(mount, (pid, *lookup)),
             Found::Past(dir, node) => {
                 let id = mount.past.nodes.lock().remember(dir, node.clone());
-                self.entry_with_ttls(&FOR_GOOD, &NO_CACHING, &node.attributes(id), GENERATION)
+                // This gives the node id as the inode number, so `stat` must ask.
+                self.entry(&NO_CACHING, &node.attributes(id), GENERATION)
             }
         }
     }

@@ -15,8 +15,6 @@ use crate::convert;
 
 /// The present's ids are below 2^53, or have the top bit.
 const FIRST_ID: u64 = 1 << 62;
-/// Programs see ids as inode numbers. So far apart, they still differ as doubles.
-const ID_STRIDE: u64 = 1 << 10;
 
 pub fn is_past(id: INodeNo) -> bool {
     id.0 >> 62 == 1
@@ -30,7 +28,9 @@ pub enum Node {
 
 /// A `.snap`.
 pub struct Index {
-    /// From the mount's top to the directory that it is in.
+    /// The directory that it is in.
+    pub dir: Ino,
+    /// From the mount's top to that.
     pub path: Vec<Name>,
     /// What snapshots have there, as far as anybody has looked.
     pub ways: Mutex<BTreeMap<SnapshotId, Arc<Way>>>,
@@ -76,16 +76,16 @@ impl Nodes {
         };
         let id = *self.ids.entry(identity.clone()).or_insert_with(|| {
             self.issued += 1;
-            INodeNo(FIRST_ID + self.issued * ID_STRIDE)
+            INodeNo(FIRST_ID + self.issued)
         });
         self.known.entry(id).or_insert((node, identity, 0)).2 += 1;
         id
     }
 
-    pub fn index_in(&self, dir: INodeNo, path: Vec<Name>) -> Arc<Index> {
+    pub fn index_in(&self, (dir, ino): (INodeNo, Ino), path: Vec<Name>) -> Arc<Index> {
         match self.ids.get(&Identity::Index(dir, path.clone())).and_then(|&id| self.get(id)) {
             Some(Node::Index(index)) => index,
-            _ => Arc::new(Index { path, ways: Mutex::default() }),
+            _ => Arc::new(Index { dir: ino, path, ways: Mutex::default() }),
         }
     }
 

@@ -15,7 +15,7 @@ use super::{
     nodes::{Inode, Node},
 };
 use crate::{
-    answer::{Answer, FOR_GOOD},
+    answer::{Answer, NO_CACHING},
     convert,
     ops::Xattr,
     serve::{Call, Result, Shared},
@@ -37,8 +37,14 @@ impl Call {
         Ok((self.mount.past.clients.of(inode.snapshot).await?, inode))
     }
 
+    /// A kernel that checks permissions answers `access` by the mode alone. So it keeps none, and is refused them for that.
     pub async fn past_attributes(self, id: INodeNo) -> Result<FileAttr> {
-        Ok(self.mount.past.node(id)?.attributes(id))
+        let node = self.mount.past.node(id)?;
+        let core = node.core();
+        if matches!(core.kind, Kind::File | Kind::Directory) && self.is_asked_to_write(&core).await {
+            return Err(Errno::ReadOnly);
+        }
+        Ok(node.attributes(self.mount.past.number_of(&node)))
     }
 
     pub async fn past_access(self, id: INodeNo, wanted: u16) -> Result<()> {
@@ -108,7 +114,8 @@ impl Call {
         let mut names = vec![Name::new("."), Name::new("..")];
         for snapshot in self.snapshots().await? {
             let name = Name::new(&snapshot.name);
-            if name.check().is_ok() && self.can_reach(&index, snapshot.id).await {
+            // One that cannot be asked is listed, and gives its error to whoever enters it.
+            if name.check().is_ok() && self.can_reach(&index, snapshot.id).await != Ok(false) {
                 names.push(name);
             }
         }
@@ -122,16 +129,22 @@ impl Call {
         offset: u64,
         attrs: bool,
     ) -> Result<Entries> {
-        Ok(Entries(match &*self.mount.past.opened.get(opening)? {
+        let past = &self.mount.past;
+        Ok(Entries(match &*past.opened.get(opening)? {
             Opened::Index(names) => {
-                let rest = (1..).zip(names).skip(offset as usize);
-                rest.map(|(next, name)| (id, next, Kind::Directory, name.clone())).collect()
+                let (rest, number) =
+                    ((1..).zip(names).skip(offset as usize), past.number_of(&past.node(id)?));
+                rest.map(|(next, name)| (number, next, Kind::Directory, name.clone())).collect()
             }
             Opened::Directory { directory, .. } => {
                 let listing = directory.lock().await.read(offset, attrs).await?;
-                let entries = listing.entries();
-                entries
-                    .map(|(next, name, it)| (convert::shown(it.handle.ino), next, it.kind, name.clone()))
+                let Node::Inode(dir) = past.node(id)? else { return Err(Errno::Io) };
+                let mut numbers = past.numbers.lock();
+                listing
+                    .entries()
+                    .map(|(next, name, it)| {
+                        (numbers.of(dir.snapshot, it.handle.ino), next, it.kind, name.clone())
+                    })
                     .collect()
             }
             Opened::File { .. } => return Err(Errno::NotDirectory),
@@ -141,7 +154,7 @@ impl Call {
 
 impl Answer<FileAttr> for ReplyAttr {
     fn answer(self, _: &Shared, attributes: FileAttr) {
-        self.attr(&FOR_GOOD, &attributes);
+        self.attr(&NO_CACHING, &attributes);
     }
 }
 

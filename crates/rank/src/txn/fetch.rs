@@ -91,8 +91,8 @@ impl Transactions {
         let (rows, mut depends_on) = match read.snapshot {
             None => operate((cx, coherence, &self.locks), Actor::Rank, remote, operation).0?,
             Some(snapshot) => match read_snapshot(cx, snapshot, remote, operation) {
-                // The peer asks again, until it too hears that the snapshot is gone.
-                Err(Stop::Fail(Errno::Io)) => {
+                // The peer asks again, until it too hears that the snapshot is gone, or this rank that it is an heir.
+                Err(Stop::Fail(Errno::Io) | Stop::Moved(_)) => {
                     (PeerMessage::Rows { id: read.id, values: Vec::new(), ancestors: Vec::new() }, 0)
                 }
                 found => found?,
