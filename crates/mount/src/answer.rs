@@ -137,9 +137,12 @@ impl Answer<Option<Bytes>> for ReplyData {
     }
 }
 
-impl Answer<u32> for ReplyWrite {
-    fn answer(self, _: &Shared, length: u32) {
-        self.written(length);
+impl Answer<Option<u32>> for ReplyWrite {
+    fn answer(self, _: &Shared, length: Option<u32>) {
+        match length {
+            Some(length) => self.written(length),
+            None => self.error(fuser::Errno::EINTR),
+        }
     }
 }
 
@@ -161,7 +164,11 @@ impl Answer<OpenFile> for ReplyOpen {
 
 impl Answer<(Found, OpenFile)> for ReplyCreate {
     fn answer(self, mount: &Shared, (found, mut file): (Found, OpenFile)) {
-        let attr = remember(mount, found);
+        let mut attr = remember(mount, found);
+        if file.may_be_for_a_core_dump() {
+            // With the spare link the kernel would leave it empty.
+            attr.nlink = 1;
+        }
         file.join_pages(mount);
         let flags = file.flags(mount);
         self.created(&NO_CACHING, &attr, GENERATION, mount.open_files.insert(file), flags);

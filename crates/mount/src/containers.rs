@@ -26,9 +26,13 @@ type IdMap = Vec<(u32, Range<u32>)>;
 
 static OWN_UIDS: LazyLock<IdMap> = LazyLock::new(|| id_map(std::process::id(), "uid_map"));
 
+/// One that is unknown maps nobody, and so gives no power over any file.
 fn id_map(pid: u32, file: &str) -> IdMap {
-    let numbers: Vec<u32> =
-        process::read(pid, file).split_whitespace().map_while(|it| it.parse().ok()).collect();
+    let numbers: Vec<u32> = process::read(pid, file)
+        .unwrap_or_default()
+        .split_whitespace()
+        .map_while(|it| it.parse().ok())
+        .collect();
     let lines = numbers.as_chunks().0.iter();
     lines.map(|&[inside, outside, count]| (inside, outside..outside.saturating_add(count))).collect()
 }
@@ -65,7 +69,8 @@ impl Call {
             return false;
         }
         let uids = id_map(pid, "uid_map");
-        let thread = (uids != *OWN_UIDS).then(|| process::membership(pid, uid, self.caller.gid)).flatten();
+        let thread =
+            (uids != *OWN_UIDS).then(|| process::membership(pid, uid, self.caller.gid).ok()?).flatten();
         let mut powers = thread.map_or(0, |thread| thread.capabilities as u32 & OVER_FILES);
         if self.mount.kernel_checks_permissions && self.is_under_an_overlay().await {
             let acts_as_its_root = uids.iter().any(|(inside, outside)| (*inside, outside.start) == (0, uid));

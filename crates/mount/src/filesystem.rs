@@ -362,7 +362,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.serve(req, reply, |call| async move {
             // For `syncfs` the kernel has sent the dirty pages by now. For `sync` it has only begun to.
             call.mount.kernel.write_all_back().await;
-            let hears = async { call.is_listening().await && !crate::process::syncs_the_machine(call.pid).await };
+            let hears = async { call.is_listening().await && crate::process::syncs_the_machine(call.pid).await != Ok(true) };
             call.mount.files.sync_as(&call.caller, hears).await
         });
     }

@@ -23,7 +23,7 @@ use rankfs_proto::{
 };
 
 use crate::{
-    process,
+    process::{self, Known, LOOK_AGAIN_AFTER, Unknown},
     serve::{Call, Result},
 };
 
@@ -55,23 +55,23 @@ impl RecentGroups {
         self.reads.load(Relaxed)
     }
 
-    fn caller(&self, pid: u32, uid: u32, gid: u32) -> Option<Caller> {
+    fn caller(&self, pid: u32, uid: u32, gid: u32) -> Known<Caller> {
         let (slot, now) = (&self.slots[pid as usize % SLOTS], Instant::now());
         if let Some(last) = &*slot.lock()
             && (last.pid, last.caller.uid, last.caller.gid) == (pid, uid, gid)
             && now < last.expires_at
         {
-            return Some(last.caller.clone());
+            return Ok(last.caller.clone());
         }
         self.reads.fetch_add(1, Relaxed);
-        let membership = process::membership(pid, uid, gid)?;
+        let membership = process::membership(pid, uid, gid)?.ok_or(Unknown::Hidden)?;
         let caller = Caller { uid, gid, groups: membership.groups.into(), ..Caller::root() };
         *slot.lock() = (!membership.can_change).then(|| Reading {
             pid,
             caller: caller.clone(),
             expires_at: now + KEPT_FOR,
         });
-        Some(caller)
+        Ok(caller)
     }
 }
 
@@ -110,7 +110,7 @@ impl Call {
         F: Future<Output = Result<T>>,
     {
         if self.caller.has_unknown_groups() && self.needs(groups) {
-            self.learn_groups();
+            self.await_groups().await;
         }
         let mut knows_powers = matches!(groups, Groups::Always);
         if knows_powers {
@@ -121,7 +121,7 @@ impl Call {
                 Err(refusal @ (Errno::Denied | Errno::NotPermitted)) => refusal,
                 outcome => return outcome,
             };
-            if !self.learn_groups()
+            if !self.await_groups().await
                 && (mem::replace(&mut knows_powers, true) || !Box::pin(self.learn_powers()).await)
             {
                 return Err(refusal);
@@ -131,13 +131,26 @@ impl Call {
 
     /// Says whether anything was learned.
     pub fn learn_groups(&mut self) -> bool {
+        self.look_at_groups() == Ok(true)
+    }
+
+    /// The same, but it waits while the mount is short of descriptors. A member would be refused otherwise.
+    async fn await_groups(&mut self) -> bool {
+        loop {
+            match self.look_at_groups() {
+                Err(Unknown::Failed) => Box::pin(tokio::time::sleep(LOOK_AGAIN_AFTER)).await,
+                learned => return learned == Ok(true),
+            }
+        }
+    }
+
+    fn look_at_groups(&mut self) -> Known<bool> {
         if !self.caller.has_unknown_groups() {
-            return false;
+            return Ok(false);
         }
-        if let Some(caller) = self.mount.recent_groups.caller(self.pid, self.caller.uid, self.caller.gid) {
-            self.caller.groups = caller.groups;
-        }
-        !self.caller.has_unknown_groups()
+        self.caller.groups =
+            self.mount.recent_groups.caller(self.pid, self.caller.uid, self.caller.gid)?.groups;
+        Ok(!self.caller.has_unknown_groups())
     }
 
     fn needs(&self, groups: Groups) -> bool {

@@ -21,7 +21,7 @@ use rankfs_proto::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::process::{self, UNSEEN};
+use crate::process::{self, Known, UNSEEN, Unknown};
 
 /// How long a thread's number is trusted to mean the same thread.
 const LINEAGE_KEPT: Duration = Duration::from_secs(1);
@@ -78,6 +78,11 @@ impl Process {
         self.descends_from(holder) || self.is_orphan_of(holder)
     }
 
+    /// The same, or else the mount cannot tell.
+    pub fn may_be_in_job_of(&self, holder: &Process) -> bool {
+        self.id().and(holder.id()).is_none() || self.is_in_job_of(holder)
+    }
+
     pub fn descends_from(&self, holder: &Process) -> bool {
         holder.id().map_or_else(|| self.is(holder), |id| self.has_in_lineage(id))
     }
@@ -98,15 +103,15 @@ impl Process {
     }
 }
 
-/// The living processes of these holders' job. None if the mount cannot see them. It may take long.
-pub fn members(holders: &[Process]) -> Option<FxHashSet<u32>> {
-    let mut ahead: Vec<_> = holders.iter().map(Process::id).collect::<Option<_>>()?;
+/// The living processes of these holders' job. It may take long.
+pub fn members(holders: &[Process]) -> Known<FxHashSet<u32>> {
+    let mut ahead: Vec<_> = holders.iter().map(Process::id).collect::<Option<_>>().ok_or(Unknown::Hidden)?;
     // An orphan is adopted by one of its ancestors.
     let adopters = holders
         .iter()
         .flat_map(|holder| holder.lineage.iter().filter(|it| it.group != holder.lineage[0].group));
     for parent in adopters.copied().collect::<FxHashSet<_>>() {
-        let children = process::children(parent.id)
+        let children = process::children(parent.id)?
             .into_iter()
             .map(|id| Generation { id, group: process::group_of(id) });
         let orphans =
@@ -116,10 +121,10 @@ pub fn members(holders: &[Process]) -> Option<FxHashSet<u32>> {
     let mut members = FxHashSet::default();
     while let Some(id) = ahead.pop() {
         if members.insert(id) {
-            ahead.extend(process::children(id));
+            ahead.extend(process::children(id)?);
         }
     }
-    Some(members)
+    Ok(members)
 }
 
 /// One owner's locks through one opening.
@@ -201,28 +206,36 @@ struct Lineages {
 }
 
 impl Jobs {
+    /// One that cannot be looked at just now is like one that the mount cannot see.
     pub fn process(&self, thread: u32, uid: u32) -> Process {
+        self.look_at(thread, uid).unwrap_or_else(|_| Process { uid, lineage: Arc::default() })
+    }
+
+    /// It fails only for as long as the mount is short of descriptors.
+    pub fn look_at(&self, thread: u32, uid: u32) -> Known<Process> {
         {
             let mut lineages = self.lineages.lock();
             if lineages.cleared_at.is_none_or(|at| at.elapsed() > LINEAGE_KEPT) {
                 *lineages = Lineages { cleared_at: Some(Instant::now()), ..Lineages::default() };
             }
         }
-        Process { uid, lineage: self.lineage(thread, MAX_ANCESTORS) }
+        Ok(Process { uid, lineage: self.lineage(thread, MAX_ANCESTORS)? })
     }
 
-    fn lineage(&self, thread: u32, ancestors: usize) -> Arc<[Generation]> {
+    fn lineage(&self, thread: u32, ancestors: usize) -> Known<Arc<[Generation]>> {
         if let Some(known) = self.lineages.lock().by_thread.get(&thread) {
-            return known.clone();
+            return Ok(known.clone());
         }
-        let Some((own, parent)) = (thread != UNSEEN).then(|| process::with_parent(thread)).flatten() else {
-            return Arc::default();
+        let (own, parent) = match (thread != UNSEEN).then(|| process::with_parent(thread)) {
+            Some(Ok(Some(found))) => found,
+            Some(Err(Unknown::Failed)) => return Err(Unknown::Failed),
+            None | Some(Ok(None) | Err(Unknown::Hidden)) => return Ok(Arc::default()),
         };
-        let above = ancestors.checked_sub(1).map(|fewer| self.lineage(parent, fewer)).unwrap_or_default();
+        let above = if ancestors > 0 { self.lineage(parent, ancestors - 1)? } else { Arc::default() };
         let own = Generation { id: own, group: process::group_of(own) };
         let lineage: Arc<[Generation]> = [own].iter().chain(&*above).copied().collect();
         self.lineages.lock().by_thread.insert(thread, lineage.clone());
-        lineage
+        Ok(lineage)
     }
 
     /// After the write is in its file's backlog, and before it is answered.
@@ -268,8 +281,8 @@ impl Jobs {
         self.change_tenures(file, &outlasts, |tenure| tenure.closed_at = Some(Instant::now()));
         let Some(id) = closer.id() else { return };
         let children: Vec<_> =
-            process::children(id).into_iter().map(|it| self.process(it, closer.uid)).collect();
-        let is_exiting = process::is_exiting(thread);
+            process::children(id).into_iter().flatten().map(|it| self.process(it, closer.uid)).collect();
+        let is_exiting = process::is_exiting(thread) == Ok(true);
         for tenure in self.tenures.lock().get_mut(&file).into_iter().flatten().filter(|it| outlasts(it)) {
             if tenure.lock.pid == id {
                 // It outlasts its taker's `close`, so it belongs to the opening.

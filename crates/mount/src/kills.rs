@@ -44,8 +44,9 @@ impl Kills {
         Kills { watched: Mutex::new(watched), turns: Semaphore::new(LOOKS_AT_ONCE) }
     }
 
+    /// A thread of which that is unknown is taken to live, and so is never let go before its answer.
     pub async fn is_dying(&self, pid: u32) -> bool {
-        process::is_dying(pid, false, &self.turns).await
+        process::is_dying(pid, false, &self.turns).await == Ok(true)
     }
 
     /// Returns only if the thread is being killed.
@@ -56,7 +57,7 @@ impl Kills {
             if look.due_at > Instant::now() {
                 sleep_until(look.due_at).await;
             }
-            let is_dying = process::is_dying(pid, look.was_dying, &self.turns).await;
+            let is_dying = process::is_dying(pid, look.was_dying, &self.turns).await == Ok(true);
             self.watched.lock().note_look(pid, Instant::now(), is_dying);
             if is_dying {
                 return;
@@ -78,7 +79,7 @@ pub async fn until_unmounters_are_dying(path: &Path) {
     }
     while !waiting.is_empty() {
         let are_dying = join_all(waiting.iter().map(|&pid| process::is_dying(pid, false, &turns))).await;
-        if !are_dying.contains(&false) {
+        if are_dying.iter().all(|&is_dying| is_dying == Ok(true)) {
             return;
         }
         sleep(LOOK_EVERY).await;

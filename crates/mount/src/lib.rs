@@ -76,6 +76,10 @@ pub enum Error {
     PrivateWay(String),
     #[error("cannot mount on {}: {}. It must be a directory that you may write to, FUSE (fuse3) must be installed, and you must be allowed to open /dev/fuse", .0.display(), .1.to_string().trim())]
     Mount(PathBuf, io::Error),
+    #[error(
+        "cannot mount, as /proc is not that of this PID namespace, and no other could be made: {0}. Mount one, as `unshare --mount-proc` does"
+    )]
+    ForeignProc(io::Error),
     #[error("the connection to the kernel failed: {0}")]
     Session(io::Error),
     #[error("some changes were lost before they were safe: {0}")]
@@ -95,6 +99,7 @@ pub struct Mount {
 
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
+        process::find_own_proc().map_err(Error::ForeignProc)?;
         let no_root = |error| Error::Root(options.root.clone(), error);
         let top = if options.sealed { Some(sealed::own_mount_top(&client, options).await?) } else { None };
         let root = match &top {

@@ -4,41 +4,45 @@
 //! `status` never blocks. The other files do while the process is in `execve`, which may be waiting for this mount,
 //! so they are never read by a thread that the mount cannot do without.
 
+mod calls;
 mod directories;
 mod family;
+mod files;
 mod paths;
 mod purposes;
 mod transfers;
 
-use std::{
-    fs::{self, File},
-    io::{ErrorKind, Read},
-    path::Path,
-    str::FromStr,
-    sync::LazyLock,
-    time::Duration,
-};
+use std::{fs, str::FromStr, sync::LazyLock, time::Duration};
 
 use nix::unistd::getpgid;
 use rankfs_proto::{Caller, Core, Kind};
 use rustix::thread::{CapabilitySet, capabilities};
 use tokio::{sync::Semaphore, time::sleep};
 
+use self::files::{field, numbers_in, read_aside};
 pub use self::{
+    calls::{SystemCall, waiting_call},
     directories::working_directories,
-    family::{Descriptor, Look, children, files_in_use, flock_in, mappings_of_program, threads, uses_of},
+    family::{
+        Descriptor, Look, children, files_in_use, flock_in, living_thread, mappings_of_program, threads,
+        uses_of,
+    },
+    files::{Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read},
     paths::{is_making, may_be_renaming_to, names_a_directory, unmounts},
-    purposes::{Purpose, Purposes, has_left},
+    purposes::{Purpose, has_left},
     transfers::{Mapping, Transfer, read_shared_mappings},
 };
 use crate::readers::spawn_blocking;
 
-/// The number of every thread that is in a namespace which the mount cannot see.
-pub const UNSEEN: u32 = 0;
 /// Fields of `/proc/PID/stat`, counted from the one after the name.
+const FLAGS: usize = 6;
 const EXIT_CODE: usize = 49;
 const LAST_CORE: usize = 36;
 const SCHEDULING_CLASS: usize = 38;
+/// Among those flags.
+const PF_IO_WORKER: u32 = 0x10;
+const PF_DUMPCORE: u32 = 0x200;
+const PF_KTHREAD: u32 = 0x20_0000;
 /// How many times to look, a millisecond apart, for a thread to go to sleep.
 const LOOKS_FOR_SLEEP: u32 = 1000;
 
@@ -54,8 +58,20 @@ pub struct Membership {
 
 /// None unless the thread is the user that the request names: it may be acting with credentials that the kernel
 /// keeps for someone else, as under overlayfs, and `/proc` shows only its own.
-pub fn membership(pid: u32, uid: u32, gid: u32) -> Option<Membership> {
-    membership_in(&read(pid, "status"), uid, gid)
+pub fn membership(pid: u32, uid: u32, gid: u32) -> Known<Option<Membership>> {
+    let status = read(pid, "status")?;
+    // A worker of io_uring acts for the thread that submitted the call, but shows the identity with which it began. A thread
+    // that takes such a name gains only what another in its own memory has.
+    let is_a_worker = |status: &str| field(status, "Name:").starts_with("iou-");
+    if is_a_worker(&status) {
+        for thread in threads(pid)? {
+            let other = read(thread, "status")?;
+            if let Some(membership) = membership_in(&other, uid, gid).filter(|_| !is_a_worker(&other)) {
+                return Ok(Some(membership));
+            }
+        }
+    }
+    Ok(membership_in(&status, uid, gid))
 }
 
 fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
@@ -78,28 +94,40 @@ pub fn may_override_modes(pid: u32) -> bool {
     })
 }
 
-/// The thread's process, and that one's parent.
-pub fn with_parent(pid: u32) -> Option<(u32, u32)> {
-    let status = read(pid, "status");
-    field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok())
+/// The thread's process, and that one's parent. None if it has gone.
+pub fn with_parent(pid: u32) -> Known<Option<(u32, u32)>> {
+    let status = read(pid, "status")?;
+    Ok(field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok()))
 }
 
 /// A thread gives up its memory before it closes its files. This may be one of several, but only the last closes any.
-pub fn is_exiting(pid: u32) -> bool {
-    !runs_a_program(pid)
+pub fn is_exiting(pid: u32) -> Known<bool> {
+    Ok(!runs_a_program(pid)?)
 }
 
-/// Whether the thread surely no longer has this descriptor of the file, which shows one of these inode numbers.
-pub async fn has_closed(pid: u32, descriptor: i32, inode: [u64; 2]) -> bool {
-    match spawn_blocking(move || std::fs::read_to_string(format!("/proc/{pid}/fdinfo/{descriptor}"))).await {
-        Ok(Ok(info)) => field(&info, "ino:").parse().is_ok_and(|other| !inode.contains(&other)),
-        Ok(Err(error)) => error.kind() == ErrorKind::NotFound,
-        Err(_) => false,
-    }
+/// Whether the thread no longer has this descriptor of the file, which shows one of these inode numbers.
+pub async fn has_closed(pid: u32, descriptor: i32, inode: [u64; 2]) -> Known<bool> {
+    let info = aside(move || read(pid, &format!("fdinfo/{descriptor}"))).await?;
+    Ok(info.is_empty() || field(&info, "ino:").parse().is_ok_and(|other| !inode.contains(&other)))
 }
 
-pub fn exists(pid: u32) -> bool {
-    Path::new(&format!("/proc/{pid}")).exists()
+/// Any user may see this, and the two below. They block while its process is in `execve`.
+pub fn is_a_ring_worker(pid: u32) -> Known<bool> {
+    has_any_flag(pid, PF_IO_WORKER)
+}
+
+pub fn dumps_core(pid: u32) -> Known<bool> {
+    has_any_flag(pid, PF_DUMPCORE)
+}
+
+/// Whether its writes are the kernel's own, as for a loop device or a core dump.
+pub fn writes_for_the_kernel(pid: u32) -> Known<bool> {
+    has_any_flag(pid, PF_DUMPCORE | PF_KTHREAD)
+}
+
+fn has_any_flag(pid: u32, wanted: u32) -> Known<bool> {
+    let flags: u32 = stat_field(&read(pid, &format!("task/{pid}/stat"))?, FLAGS).ok_or(Unknown::Hidden)?;
+    Ok(flags & wanted != 0)
 }
 
 /// The thread's process group. All the threads that the mount cannot see share [`UNSEEN`].
@@ -113,16 +141,16 @@ pub fn group_of(pid: u32) -> u32 {
 /// calls does, so no request may wait for this.
 pub fn scheduler_job(pid: u32) -> std::io::Result<Option<rankfs_proto::load::Tag>> {
     let mut environment = Vec::with_capacity(16 << 10);
-    std::io::Read::read_to_end(&mut std::fs::File::open(format!("/proc/{pid}/environ"))?, &mut environment)?;
+    std::io::Read::read_to_end(&mut fs::File::open(path(pid, "environ"))?, &mut environment)?;
     let variables: Vec<_> = environment.split(|&byte| byte == 0).collect();
     let value =
         |name: &str| variables.iter().find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="));
     Ok(rankfs_proto::load::Tag::of_job(value))
 }
 
-/// False for one of the kernel's own threads, such as an NFS server's, and for one that the mount cannot see.
-pub fn runs_a_program(pid: u32) -> bool {
-    has_memory(&read(pid, "status"))
+/// False for one of the kernel's own threads, such as an NFS server's.
+pub fn runs_a_program(pid: u32) -> Known<bool> {
+    Ok(has_memory(&read(pid, "status")?))
 }
 
 fn has_memory(status: &str) -> bool {
@@ -132,20 +160,24 @@ fn has_memory(status: &str) -> bool {
 /// Whether a signal is about to end the thread, or is ending its process. Such a thread repeats no call.
 /// `was_dying` says that it was a moment ago, so that we need only make sure that its number has not been reused.
 /// Thousands of threads may be waiting, so the others take `turns`, on threads that serve no requests.
-pub async fn is_dying(pid: u32, was_dying: bool, turns: &Semaphore) -> bool {
+pub async fn is_dying(pid: u32, was_dying: bool, turns: &Semaphore) -> Known<bool> {
     let status = if was_dying {
         read(pid, "status")
     } else {
         let _turn = turns.acquire().await;
         read_aside(pid, "status").await
-    };
+    }?;
     // A thread gives up its memory before it closes its files.
     let may_be_exiting = !status.is_empty() && !has_memory(&status);
     let is_fatal = |pending| has_fatal_signal(&status, pending);
     // When a program exits, Linux ends its other threads with a SIGKILL of their own, and the last one closes its
     // files. So what happened to that thread says nothing of whether the job was killed.
-    is_fatal("ShdPnd:")
-        || if may_be_exiting { exits_by_signal(&read_aside(pid, "stat").await) } else { is_fatal("SigPnd:") }
+    Ok(is_fatal("ShdPnd:")
+        || if may_be_exiting {
+            exits_by_signal(&read_aside(pid, "stat").await?)
+        } else {
+            is_fatal("SigPnd:")
+        })
 }
 
 /// `pending` names the field: the process's signals, or the thread's own.
@@ -170,29 +202,29 @@ fn exits_by_signal(stat: &str) -> bool {
 
 /// Whether the thread is surely exiting, with a status that is not 0.
 pub async fn exits_in_failure(pid: u32) -> bool {
-    is_exiting(pid)
-        && stat_field(&read_aside(pid, "stat").await, EXIT_CODE).is_some_and(|code: i32| code != 0)
+    let fails = |stat: String| stat_field(&stat, EXIT_CODE).is_some_and(|code: i32| code != 0);
+    is_exiting(pid) == Ok(true) && read_aside(pid, "stat").await.is_ok_and(fails)
 }
 
 /// The core on which the thread last ran. This blocks while its process is in `execve`.
 pub fn last_core(pid: u32) -> Option<usize> {
     // The process's own `stat` would add up the times of all its threads.
-    stat_field(&read(pid, &format!("task/{pid}/stat")), LAST_CORE)
+    stat_field(&read(pid, &format!("task/{pid}/stat")).ok()?, LAST_CORE)
 }
 
 /// Only for the mount's own threads, which are never in `execve`.
 pub fn scheduling_class(pid: u32) -> Option<i32> {
-    stat_field(&read(pid, "stat"), SCHEDULING_CLASS)
+    stat_field(&read(pid, "stat").ok()?, SCHEDULING_CLASS)
 }
 
 /// Whether the process has ended, though some of its other threads may be left.
-pub fn has_lost_its_first_thread(pid: u32) -> bool {
-    field(&read(pid, "status"), "State:").starts_with('Z')
+pub fn has_lost_its_first_thread(pid: u32) -> Known<bool> {
+    Ok(field(&read(pid, "status")?, "State:").starts_with('Z'))
 }
 
 /// Whether the thread has a core, or wants one.
-pub fn is_runnable(pid: u32) -> bool {
-    field(&read(pid, "status"), "State:").starts_with('R')
+pub fn is_runnable(pid: u32) -> Known<bool> {
+    Ok(field(&read(pid, "status")?, "State:").starts_with('R'))
 }
 
 pub enum Activity {
@@ -206,25 +238,25 @@ pub enum Activity {
 
 impl Activity {
     /// It never blocks.
-    pub fn of(pid: u32) -> Activity {
-        let status = read(pid, "status");
-        match field(&status, "State:").chars().next() {
+    pub fn of(pid: u32) -> Known<Activity> {
+        let status = read(pid, "status")?;
+        Ok(match field(&status, "State:").chars().next() {
             Some('R') => {
                 let nanoseconds =
-                    read(pid, "schedstat").split_whitespace().next().and_then(|it| it.parse().ok());
+                    read(pid, "schedstat")?.split_whitespace().next().and_then(|it| it.parse().ok());
                 let sleeps = field(&status, "voluntary_ctxt_switches:").parse().unwrap_or(0);
                 Activity::Runnable { sleeps, ran: Duration::from_nanos(nanoseconds.unwrap_or(0)) }
             }
             Some('D') => Activity::Blocked,
             _ => Activity::Idle,
-        }
+        })
     }
 }
 
 /// The processor time that the thread has had, in hundredths of a second.
-pub fn ticks_used(pid: u32) -> u64 {
-    let stat = read(pid, &format!("task/{pid}/stat"));
-    [11, 12].into_iter().filter_map(|index| stat_field::<u64>(&stat, index)).sum()
+pub fn ticks_used(pid: u32) -> Known<u64> {
+    let stat = read(pid, &format!("task/{pid}/stat"))?;
+    Ok([11, 12].into_iter().filter_map(|index| stat_field::<u64>(&stat, index)).sum())
 }
 
 fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {
@@ -234,29 +266,27 @@ fn stat_field<T: FromStr>(stat: &str, index: usize) -> Option<T> {
 /// The flags of the `open` or `openat` in which the thread waits, if it does and the mount may see it.
 /// The thread can hide or forge them.
 pub async fn open_flags(pid: u32) -> Option<i32> {
-    flags_of_open(&waiting_call(pid).await?)
+    SystemCall::of(pid).await.ok()?.open_flags()
 }
 
-/// The descriptor and the command of the `fcntl` in which it waits, likewise.
-pub async fn fcntl_arguments(pid: u32) -> Option<(i32, i32)> {
-    let call = waiting_call(pid).await?;
-    let mut words = call.split_whitespace();
-    words.next().filter(|number| number.parse() == Ok(libc::SYS_fcntl))?;
-    argument(words.next()?).zip(argument(words.next()?))
+/// The descriptor and the command of a thread that waits for a record lock. Only `fcntl` asks for one, so the call's number
+/// need not be known.
+pub async fn fcntl_arguments(pid: u32) -> Known<(i32, i32)> {
+    let call = waiting_call(pid).await.ok_or(Unknown::Hidden)?;
+    let mut arguments = call.split_whitespace().skip(1).map_while(calls::hexadecimal).map(|it| it as i32);
+    arguments.next().zip(arguments.next()).ok_or(Unknown::Hidden)
 }
 
-/// Whether it waits in a rename with `RENAME_NOREPLACE`, likewise.
-pub async fn renames_without_replacing(pid: u32) -> bool {
-    let call = waiting_call(pid).await.unwrap_or_default();
-    let mut words = call.split_whitespace();
-    words.next().is_some_and(|number| number.parse() == Ok(libc::SYS_renameat2))
-        && words.nth(4).and_then(argument) == Some(libc::RENAME_NOREPLACE as i32)
+/// Whether it waits in a rename with `RENAME_NOREPLACE`.
+pub async fn renames_without_replacing(pid: u32) -> Known<bool> {
+    let SystemCall { number, arguments } = SystemCall::of(pid).await?;
+    Ok(number == libc::SYS_renameat2 && arguments[4] as u32 == libc::RENAME_NOREPLACE)
 }
 
 /// The rights that its `access` or `chdir` needs, if it waits in the check of the path's end.
 pub async fn rights_asked_about(pid: u32) -> Option<u16> {
     // This is far cheaper to read than the stack, and rules most calls out.
-    let wanted = rights_wanted_by(&waiting_call(pid).await?)?;
+    let wanted = rights_wanted_by(SystemCall::of(pid).await.ok()?)?;
     let stack = stack(pid).await?;
     // An overlay that lies on this mount asks for other rights than its caller does.
     let is_for_something_else = stack.is_in_any(&["path_lookupat", "link_path_walk", "ovl_"]);
@@ -266,66 +296,52 @@ pub async fn rights_asked_about(pid: u32) -> Option<u16> {
 /// False if a first look shows that it waits in no such call. Any thread may take that look at one that waits for attributes,
 /// if the mount [can see every check](can_see_every_check).
 pub fn may_ask_about_rights(pid: u32) -> bool {
-    let call = read(pid, "syscall");
-    call.starts_with("running") || rights_wanted_by(&call).is_some()
+    let may_ask = |line: String| {
+        line.starts_with("running") || SystemCall::parse(&line).ok().and_then(rights_wanted_by).is_some()
+    };
+    read(pid, "syscall").is_ok_and(may_ask)
 }
 
-fn rights_wanted_by(call: &str) -> Option<u16> {
-    let mut words = call.split_whitespace();
-    let before_rights = match words.next()?.parse().ok()? {
-        libc::SYS_chdir | libc::SYS_fchdir => return Some(libc::X_OK as u16),
-        libc::SYS_faccessat | libc::SYS_faccessat2 => 2,
+fn rights_wanted_by(call: SystemCall) -> Option<u16> {
+    match call.number {
+        libc::SYS_chdir | libc::SYS_fchdir => Some(libc::X_OK as u16),
+        libc::SYS_faccessat | libc::SYS_faccessat2 => Some(call.arguments[2] as u16),
         #[cfg(target_arch = "x86_64")]
-        libc::SYS_access => 1,
-        _ => return None,
-    };
-    Some(argument(words.nth(before_rights)?)? as u16)
+        libc::SYS_access => Some(call.arguments[1] as u16),
+        _ => None,
+    }
 }
 
 /// Whether it waits in `sync`, which tells its caller of no error.
-pub async fn syncs_the_machine(pid: u32) -> bool {
-    let call = waiting_call(pid).await.unwrap_or_default();
-    call.split_whitespace().next().is_some_and(|number| number.parse() == Ok(libc::SYS_sync))
+pub async fn syncs_the_machine(pid: u32) -> Known<bool> {
+    Ok(SystemCall::of(pid).await?.number == libc::SYS_sync)
 }
 
 /// Whether it waits in `lseek`.
-pub async fn seeks(pid: u32) -> bool {
-    waiting_call_number(pid).await == Some(libc::SYS_lseek)
+pub async fn seeks(pid: u32) -> Known<bool> {
+    match SystemCall::of(pid).await {
+        Ok(call) => Ok(call.number == libc::SYS_lseek),
+        Err(_) => waits_in(pid, "lseek").await,
+    }
 }
 
-/// Whether it waits in `read`, `sendfile` or one of their like.
-pub async fn reads(pid: u32) -> bool {
-    use libc::{
-        SYS_copy_file_range, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv, SYS_sendfile,
-        SYS_splice,
-    };
-    let calls = [
-        SYS_read,
-        SYS_readv,
-        SYS_pread64,
-        SYS_preadv,
-        SYS_preadv2,
-        SYS_sendfile,
-        SYS_splice,
-        SYS_copy_file_range,
-    ];
-    waiting_call_number(pid).await.is_some_and(|number| calls.contains(&number))
+/// Whether it waits in a page fault, which an error would end with SIGBUS or EFAULT.
+pub async fn is_in_a_fault(pid: u32) -> Known<bool> {
+    use libc::*;
+    if let Ok(faults) = waits_in(pid, "_fault").await {
+        return Ok(faults);
+    }
+    let call = SystemCall::of(pid).await?;
+    let reads = call.is_any(&[SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2])
+        || call.is_any(&[SYS_sendfile, SYS_splice, SYS_copy_file_range]);
+    if reads || call.number == SystemCall::NONE { Ok(!reads) } else { Err(Unknown::Hidden) }
 }
 
-async fn waiting_call_number(pid: u32) -> Option<libc::c_long> {
-    waiting_call(pid).await?.split_whitespace().next()?.parse().ok()
-}
-
-/// Whether it waits in a call that writes. io_uring truncates only in its workers, and only their stacks tell what those do.
-pub async fn writes(pid: u32) -> bool {
-    use libc::{
-        SYS_io_submit, SYS_io_uring_enter, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev,
-    };
-    let calls =
-        [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_io_submit, SYS_io_uring_enter];
-    match waiting_call_number(pid).await {
-        Some(number) => calls.contains(&number),
-        None => waits_in(pid, "fuse_direct_IO").await,
+/// Whether it has asked for its truncation by descriptor. If not, that is the [kernel's own](crate::kernel), after a failed write.
+pub async fn truncates_to(pid: u32, size: u64) -> Known<bool> {
+    match SystemCall::of_writer(pid).await {
+        Ok(call) => Ok(call.number == libc::SYS_ftruncate && call.arguments[1] == size),
+        Err(_) => waits_in(pid, "notify_change").await,
     }
 }
 
@@ -334,21 +350,9 @@ pub async fn is_in_close(pid: u32) -> bool {
     is_in_call(pid, libc::SYS_close).await
 }
 
+/// Whether it surely does.
 pub async fn is_in_call(pid: u32, wanted: libc::c_long) -> bool {
-    let call = waiting_call(pid).await.unwrap_or_default();
-    call.split_whitespace().next().and_then(|number| number.parse().ok()) == Some(wanted)
-}
-
-/// The call's number, its arguments and its place in the program.
-pub async fn waiting_call(pid: u32) -> Option<String> {
-    for _ in 0..LOOKS_FOR_SLEEP {
-        // It says "running" until the thread has gone to sleep for the answer.
-        match read_aside(pid, "syscall").await {
-            call if call.starts_with("running") => sleep(Duration::from_millis(1)).await,
-            call => return Some(call).filter(|call| can_be_believed(call)),
-        }
-    }
-    None
+    SystemCall::of(pid).await.is_ok_and(|call| call.number == wanted)
 }
 
 /// What tells the call in which a thread waits from its later ones.
@@ -367,8 +371,8 @@ impl CallMark {
 
     pub async fn of(pid: u32) -> Option<CallMark> {
         let call = waiting_call(pid).await?;
-        let sleeps = field(&read(pid, "status"), "voluntary_ctxt_switches:").parse().ok()?;
-        Some(CallMark { call, sleeps, ticks: spawn_blocking(move || ticks_used(pid)).await.ok()? })
+        let sleeps = field(&read(pid, "status").ok()?, "voluntary_ctxt_switches:").parse().ok()?;
+        Some(CallMark { call, sleeps, ticks: aside(move || ticks_used(pid)).await.ok()? })
     }
 
     /// Whether the thread surely waits in some other call.
@@ -387,26 +391,17 @@ impl CallMark {
     }
 }
 
-/// A worker of io_uring has no stack, and shows for good the call that its program was in when it began.
-fn can_be_believed(call: &str) -> bool {
-    stack_of(call).is_some_and(|stack| stack != 0)
-}
-
-fn stack_of(call: &str) -> Option<u64> {
-    u64::from_str_radix(call.rsplit(' ').nth(1)?.strip_prefix("0x")?, 16).ok()
-}
-
 /// Whether the thread, which is waiting for this mount, does so within that function of the kernel. It cannot forge that.
-/// False if the mount [cannot see](can_see_stacks).
-pub async fn waits_in(pid: u32, function: &str) -> bool {
-    stack(pid).await.is_some_and(|stack| stack.0.contains(function))
+/// It is unknown if the mount [cannot see](can_see_stacks).
+pub async fn waits_in(pid: u32, function: &str) -> Known<bool> {
+    Ok(stack(pid).await.ok_or(Unknown::Hidden)?.0.contains(function))
 }
 
 /// The same for a thread that waits for a directory's attributes, on a mount that [can see every check](can_see_every_check).
 /// A look at that one never blocks, so it needs no other thread unless it has yet to go to sleep.
-pub async fn checker_waits_in(pid: u32, function: &str) -> bool {
-    let stack = read(pid, "stack");
-    if stack.contains("fuse_") { stack.contains(function) } else { waits_in(pid, function).await }
+pub async fn checker_waits_in(pid: u32, function: &str) -> Known<bool> {
+    let stack = read(pid, "stack")?;
+    if stack.contains("fuse_") { Ok(stack.contains(function)) } else { waits_in(pid, function).await }
 }
 
 /// The functions of the kernel in which a thread waits for this mount.
@@ -471,15 +466,16 @@ impl Stack {
     }
 }
 
+/// None if it is unknown.
 pub async fn stack(pid: u32) -> Option<Stack> {
     if pid == UNSEEN || !can_see_stacks() {
         return None;
     }
     for _ in 0..LOOKS_FOR_SLEEP {
-        match spawn_blocking(move || fs::read_to_string(format!("/proc/{pid}/stack"))).await {
-            Ok(Ok(stack)) if stack.contains("fuse_") => return Some(Stack(stack)),
-            // The thread has yet to go to sleep for the answer.
-            Ok(Ok(_)) => sleep(Duration::from_millis(1)).await,
+        match read_aside(pid, "stack").await {
+            Ok(stack) if stack.contains("fuse_") => return Some(Stack(stack)),
+            // The thread may have yet to go to sleep for the answer.
+            Ok(_) | Err(Unknown::Failed) if exists(pid) => sleep(Duration::from_millis(1)).await,
             _ => break,
         }
     }
@@ -488,17 +484,13 @@ pub async fn stack(pid: u32) -> Option<Stack> {
 
 /// Which of these threads, or of all that the mount can see, wait within that function of the kernel.
 pub async fn waiting_in(function: &'static str, among: Option<Vec<u32>>) -> Vec<u32> {
-    let numbers_in = |path: String| {
-        let entries = fs::read_dir(path).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
-    };
     let look = move || {
-        let all =
-            || numbers_in("/proc".into()).flat_map(|pid| numbers_in(format!("/proc/{pid}/task"))).collect();
+        let of_process = |pid| numbers_in(pid, "task").unwrap_or_default();
+        let all = || files::all_processes().into_iter().flatten().flat_map(of_process).collect();
+        let shows = |pid, file, word| read(pid, file).is_ok_and(|text| text.contains(word));
         let mut threads = among.unwrap_or_else(all);
         // Reading `wchan` costs little, and passes over most.
-        threads
-            .retain(|&pid| read(pid, "wchan").contains("request") && read(pid, "stack").contains(function));
+        threads.retain(|&pid| shows(pid, "wchan", "request") && shows(pid, "stack", function));
         threads
     };
     spawn_blocking(look).await.unwrap_or_default()
@@ -510,10 +502,7 @@ pub fn can_see_stacks() -> bool {
     static CAN: LazyLock<bool> = LazyLock::new(|| {
         let own = |file| fs::read_to_string(format!("/proc/thread-self/{file}")).unwrap_or_default();
         let capabilities = u64::from_str_radix(field(&own("status"), "CapEff:"), 16).unwrap_or(0);
-        // In the `/proc` of another namespace, a caller's number is some other thread's.
-        let is_our_proc =
-            fs::read_link("/proc/self").is_ok_and(|it| it == Path::new(&std::process::id().to_string()));
-        is_our_proc && capabilities & CAP_SYS_PTRACE != 0 && own("stack").contains("read")
+        capabilities & CAP_SYS_PTRACE != 0 && own("stack").contains("read")
     });
     *CAN
 }
@@ -526,45 +515,14 @@ pub fn can_see_every_check() -> bool {
 
 /// The kernel answers such a call by itself.
 fn is_statx_from_memory(call: &str) -> bool {
-    let mut words = call.split_whitespace();
-    words.next().is_some_and(|number| number.parse() == Ok(libc::SYS_statx))
-        && words.nth(2).and_then(argument).zip(words.next().and_then(argument)).is_some_and(
-            |(flags, mask)| {
-                flags & libc::AT_STATX_DONT_SYNC != 0 || mask as u32 & libc::STATX_BASIC_STATS == 0
-            },
-        )
+    SystemCall::parse(call).is_ok_and(|SystemCall { number, arguments: [_, _, flags, mask, ..] }| {
+        number == libc::SYS_statx
+            && (flags as i32 & libc::AT_STATX_DONT_SYNC != 0 || mask as u32 & libc::STATX_BASIC_STATS == 0)
+    })
 }
 
 pub fn flags_of_open(call: &str) -> Option<i32> {
-    let mut words = call.split_whitespace();
-    let before_flags = match words.next()?.parse().ok()? {
-        libc::SYS_openat => 2,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open => 1,
-        _ => return None,
-    };
-    argument(words.nth(before_flags)?)
-}
-
-fn argument(word: &str) -> Option<i32> {
-    u64::from_str_radix(word.strip_prefix("0x")?, 16).ok().map(|value| value as i32)
-}
-
-/// Empty if the thread is gone, or is in a namespace that the mount cannot see.
-pub fn read(pid: u32, file: &str) -> String {
-    let mut bytes = Vec::with_capacity(4096);
-    // Through `take`, because a file's own `read_to_end` first asks for its size and position.
-    let read = File::open(format!("/proc/{pid}/{file}"))
-        .and_then(|file| file.take(u64::MAX).read_to_end(&mut bytes));
-    read.map_or(String::new(), |_| String::from_utf8_lossy(&bytes).into_owned())
-}
-
-async fn read_aside(pid: u32, file: &'static str) -> String {
-    spawn_blocking(move || read(pid, file)).await.unwrap_or_default()
-}
-
-fn field<'a>(status: &'a str, name: &str) -> &'a str {
-    status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().trim()
+    SystemCall::parse(call).ok()?.open_flags()
 }
 
 #[cfg(test)]

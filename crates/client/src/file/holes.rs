@@ -1,6 +1,6 @@
 //! `SEEK_DATA` and `SEEK_HOLE`. A copier skips what these call a hole, so in any doubt they say data.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use rankfs_proto::{
@@ -56,6 +56,19 @@ impl File {
             };
             offset = end;
         }
+    }
+
+    /// Whether any committed byte lies in the range, be it a zero, in the file as it was at `core` or later.
+    pub async fn has_data_in(&self, range: Range<u64>, core: &Core) -> Result<bool> {
+        let mut chunk = Some(range.start / CHUNK_BYTES).filter(|_| range.start < core.size);
+        while let Some(first) = chunk.filter(|first| first * CHUNK_BYTES < range.end) {
+            let found = self.client().extents(&self.caller, self.handle(), first).await?;
+            if found.extents.iter().any(|it| it.offset < range.end && range.start < it.end()) {
+                return Ok(true);
+            }
+            chunk = found.next_chunk;
+        }
+        Ok(false)
     }
 
     /// Extents from this chunk on, of the file as it was at `core` or later.

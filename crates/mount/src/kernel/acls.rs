@@ -58,8 +58,10 @@ impl News {
 
     /// Whether no proof is on its way, as when all who were told are waiting for a list. A notice then has nothing to spoil.
     fn is_quiet(&self, asker: u32) -> bool {
+        let may_run =
+            |thread| matches!(process::is_runnable(thread), Ok(true) | Err(process::Unknown::Failed));
         self.last_told_at.elapsed() >= QUIET_AFTER
-            && !self.told_to.iter().any(|&thread| thread != asker && process::is_runnable(thread))
+            && !self.told_to.iter().any(|&thread| thread != asker && may_run(thread))
     }
 }
 

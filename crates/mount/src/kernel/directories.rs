@@ -7,7 +7,7 @@
 //!
 //! The kernel keeps a directory's `flock` by itself, with the node id. So a locked one keeps its id, at that risk.
 
-use std::{ffi::OsStr, fs, os::unix::ffi::OsStrExt, path::PathBuf};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use fuser::INodeNo;
 use rankfs_proto::{Ino, Name};
@@ -65,11 +65,12 @@ impl Kernel {
         Some(names.into_iter().rev().collect())
     }
 
-    /// Whether the directory that shows this inode number has an `flock`. It can take some milliseconds.
+    /// False only if the directory that shows this inode number is seen to have no `flock`. It can take some milliseconds.
     pub fn has_flock(&self, shown: INodeNo) -> bool {
-        let (name, locks) =
-            (self.name_in_locks(shown), fs::read_to_string("/proc/locks").unwrap_or_default());
-        locks.lines().any(|line| crate::process::flock_in(line, &name).is_some())
+        let name = self.name_in_locks(shown);
+        let has_none =
+            |locks: String| locks.lines().all(|line| crate::process::flock_in(line, &name).is_none());
+        !crate::process::all_locks().is_ok_and(has_none)
     }
 
     /// What the kernel's lists of locks call it.

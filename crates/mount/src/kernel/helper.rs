@@ -58,6 +58,7 @@ use tokio::sync::oneshot;
 use super::{Kernel, PATIENCE_UNDER_A_LOCK, Place, detached, links::with_spare_link, watchdog};
 use crate::{
     attach::canary::{self, CANARY, TWIN},
+    process,
     table::{self, Mounted},
 };
 
@@ -132,7 +133,7 @@ impl Kernel {
 
     pub fn is_the_helper(&self, thread: u32) -> bool {
         let pid = self.helper.running.lock().as_ref().map(|running| running.pid.as_raw_nonzero());
-        pid.is_some_and(|pid| Path::new(&format!("/proc/{pid}/task/{thread}")).exists())
+        pid.is_some_and(|pid| process::path(pid.get() as u32, &format!("task/{thread}")).exists())
     }
 
     /// Has the helper open a directory, and from there this name, for a [recall](crate::loans).
@@ -142,8 +143,7 @@ impl Kernel {
 
     pub fn is_opening_again(&self, thread: u32) -> bool {
         self.is_the_helper(thread)
-            && std::fs::read_to_string(format!("/proc/{thread}/comm"))
-                .is_ok_and(|name| name.trim() == OPEN_AGAIN)
+            && process::read(thread, "comm").is_ok_and(|name| name.trim() == OPEN_AGAIN)
     }
 
     pub fn is_helpers_opening(&self, thread: u32, flags: i32) -> bool {

@@ -86,7 +86,8 @@ impl Removal<'_> {
     /// The victim, if its count may fall to zero wrongly and the kernel would come again for a stand-in.
     pub async fn victim_in_doubt(&self) -> Option<INodeNo> {
         let victim = self.victim_with_one_link().filter(|_| !self.is_second_walk)?;
-        (!self.kernel.told_stale.has(self.pid).await && process::runs_a_program(self.pid)).then_some(victim)
+        (!self.kernel.told_stale.has(self.pid).await && process::runs_a_program(self.pid) == Ok(true))
+            .then_some(victim)
     }
 
     /// The victim, if the kernel may have no spare link for it.

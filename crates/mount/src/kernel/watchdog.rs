@@ -22,7 +22,7 @@ pub fn start(device: &str) {
     // It is opened now, since by then the number could be another file system's.
     let (Some(mut switch), Some(mount)) = (abort_switch(device), getppid()) else { return };
     _ = thread::Builder::new().spawn(move || {
-        while !process::has_lost_its_first_thread(mount.as_raw_pid() as u32) {
+        while process::has_lost_its_first_thread(mount.as_raw_pid() as u32) != Ok(true) {
             thread::sleep(LOOK_EVERY);
         }
         _ = switch.write_all(b"1");

@@ -24,7 +24,7 @@ use rankfs_proto::{Core, Name};
 use tokio::{sync::Notify, time::timeout};
 
 use self::{book::Book, recall::Errand};
-use crate::{kernel::Kernel, process::Purposes};
+use crate::{kernel::Kernel, process::Purpose};
 
 /// Mostly a lease has only lapsed, and asking is far cheaper than a recall. But the caller may have no need of that rank.
 const PATIENCE_WITH_A_RANK: Duration = Duration::from_millis(20);
@@ -32,7 +32,6 @@ const PATIENCE_WITH_A_RANK: Duration = Duration::from_millis(20);
 pub struct Loans {
     kernel: Arc<Kernel>,
     book: Mutex<Book>,
-    pub purposes: Purposes,
     errand: Mutex<Option<Errand>>,
     /// For one errand at a time.
     turn: tokio::sync::Mutex<()>,
@@ -44,7 +43,6 @@ impl Loans {
         Arc::new(Loans {
             book: Mutex::new(Book::new(client, kernel.clone())),
             kernel,
-            purposes: Purposes::new(),
             errand: Mutex::default(),
             turn: tokio::sync::Mutex::default(),
             recalled: Notify::new(),
@@ -119,7 +117,7 @@ impl Loans {
 
     /// Stands for both ends of a check, if its caller is not privileged. False if either has more to do.
     pub fn lets_pass(&self, thread: u32, id: INodeNo, is_within_a_walk: bool) -> bool {
-        if !self.purposes.surely_passes(thread) {
+        if !Purpose::surely_passes(thread) {
             return false;
         }
         let mut book = self.reviewed();

@@ -96,9 +96,9 @@ impl Loans {
 /// For a thread that an answer has woken. It takes that in before it sleeps again, or uses a tick.
 async fn until_it_has_run(thread: u32) {
     let mut first = None;
-    while process::is_runnable(thread) {
-        let ticks = spawn_blocking(move || process::ticks_used(thread)).await.unwrap_or(0);
-        if ticks > *first.get_or_insert(ticks) + 1 {
+    while matches!(process::is_runnable(thread), Ok(true) | Err(process::Unknown::Failed)) {
+        let ticks = process::aside(move || process::ticks_used(thread)).await;
+        if ticks.is_ok_and(|ticks| ticks > *first.get_or_insert(ticks) + 1) {
             return;
         }
         sleep(Duration::from_millis(1)).await;

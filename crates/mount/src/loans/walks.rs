@@ -39,7 +39,7 @@ impl Walk {
 impl Loans {
     /// The first thing for any request for a directory's attributes.
     pub async fn begin_check(self: &Arc<Self>, thread: u32, privileged: Option<Caller>, id: INodeNo) {
-        let (purpose, call) = match self.purposes.of(thread).await {
+        let (purpose, call) = match Purpose::of(thread).await {
             (Purpose::Stack, _) => return self.close().await,
             (Purpose::Pass, call) if privileged.is_none() => (Purpose::Pass, call),
             _ if self.kernel.is_the_helper(thread) => return,
@@ -79,7 +79,7 @@ impl Loans {
 
     /// An overlay asks this of each layer, even of a mount's top, which it reaches with no check.
     pub async fn note_statfs(self: &Arc<Self>, thread: u32) {
-        if thread == UNSEEN || self.purposes.of(thread).await.0 == Purpose::Stack {
+        if thread == UNSEEN || Purpose::of(thread).await.0 == Purpose::Stack {
             self.close().await;
         }
     }

@@ -13,12 +13,12 @@ use rankfs_proto::{
     access::WRITE,
     acl::Which,
     attr::{SET_GID, SET_UID},
-    ops::{SetAttr, XattrMode},
+    ops::{SetAttr, SetTime, XattrMode},
 };
 
 use super::{OpenFile, checks::CHECK, open_files::Group};
 use crate::{
-    process::{self, UNSEEN},
+    process::{self, SystemCall, UNSEEN},
     quotas::QUOTAS,
     sealed::control,
     serve::{Call, Result, Shared},
@@ -77,7 +77,7 @@ impl Call {
         // A check of permissions needs no size, and may hold the lock for which the helper waits.
         let is_only_a_check = async {
             tokio::time::sleep(PATIENCE_WITH_A_CHECK).await;
-            process::waits_in(self.pid, CHECK).await
+            process::waits_in(self.pid, CHECK).await == Ok(true)
         };
         tokio::select! {
             biased;
@@ -99,7 +99,7 @@ impl Call {
         // A program can itself make the look that marks a truncation as a caller's, and then write.
         if let Some(size) = set.size.filter(|_| set.opened && self.pid != UNSEEN)
             && self.mount.kernel.possible_sizes(id).contains(&size)
-            && process::writes(self.pid).await
+            && !self.asks_for_truncation(id, size).await?
         {
             return self.refuse_truncation(id, size).await;
         }
@@ -137,6 +137,24 @@ impl Call {
         Ok(Attr { core: self.mount.core_to_keep(attr.core), ..attr })
     }
 
+    /// For a truncation by descriptor, to a size that the kernel may have, by a thread that has looked for capabilities.
+    async fn asks_for_truncation(&self, id: INodeNo, size: u64) -> Result<bool> {
+        match process::truncates_to(self.pid, size).await {
+            Ok(asks) => Ok(asks),
+            Err(_) if !self.mount.kernel.may_have_had_since_look(id, size) => Ok(true),
+            // If it does, the file had that size during its call, and only the times are left to set.
+            Err(_) => {
+                let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
+                self.mount.files.setattr(&self.caller, self.handle(id)?, now).await.map(|_| false)
+            }
+        }
+    }
+
+    /// Whether `/proc` could not tell this caller's truncation from the kernel's own.
+    async fn may_hide_a_truncation(&self) -> bool {
+        self.pid == UNSEEN || !(process::can_see_stacks() || SystemCall::of_writer(self.pid).await.is_ok())
+    }
+
     fn own_writable_openings(&self, file: Ino) -> Vec<Arc<OpenFile>> {
         self.caller.job().map_or_else(Vec::new, |job| self.mount.open_files.all_in(Group::Writers(file, job)))
     }
@@ -145,9 +163,7 @@ impl Call {
     /// when an unseen caller looked, a caller has what it asked for: whatever else is there was written afterwards.
     pub async fn refuse_truncation(self, id: INodeNo, size: u64) -> Result<Attr> {
         let attr = self.mount.files.getattr(&self.caller, self.handle(id)?).await?;
-        if attr.core.size == size
-            || (self.pid == UNSEEN && self.mount.kernel.size_at_unseen_look(id) == Some(size))
-        {
+        if attr.core.size == size || self.mount.kernel.size_at_unseen_look(id) == Some(size) {
             let pages = self.pages(id);
             pages.answer_truncation(pages.begin_truncation(), self.pid, attr.core.size).await;
             Ok(self.mount.kernel.answer_setattr(id, attr))
@@ -199,7 +215,10 @@ impl Call {
         if self.is_sealed_without_xattrs(id) {
             return Err(Errno::NoAttribute);
         }
-        if (self.pid, &**name, room) == (UNSEEN, CAPABILITIES, 0) && self.mount.files.is_open(handle.ino) {
+        if (&**name, room) == (CAPABILITIES, 0)
+            && self.mount.files.is_open(handle.ino)
+            && self.may_hide_a_truncation().await
+        {
             self.pages(id).answer_unseen_look().await?;
         }
         match self.mount.files.getxattr(&self.caller, handle, name).await {

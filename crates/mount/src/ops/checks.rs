@@ -92,7 +92,7 @@ impl Call {
             if self.mount.kernel_checks_permissions
                 && kernel.has_new_permissions(id)
                 && self.mount.files.is_open(attr.handle.ino)
-                && process::waits_in(pid, CHECK).await
+                && process::waits_in(pid, CHECK).await == Ok(true)
             {
                 kernel.renew_permissions(id, &attr.core).await;
             }
@@ -108,7 +108,9 @@ impl Call {
         self.check_not_asked_to_write(&attr).await?;
         self.check_mode_is_not_wider(&attr.core).await?;
         self.check_squashed(&attr.core).await?;
-        if kernel.may_judge_by_old_permissions(id, pid).await && process::waits_in(pid, WALK).await {
+        if kernel.may_judge_by_old_permissions(id, pid).await
+            && process::waits_in(pid, WALK).await == Ok(true)
+        {
             kernel.note_second_walk(pid).await;
             return Ok(None);
         }
@@ -145,7 +147,7 @@ impl Call {
             Some(_) => process::checker_waits_in(self.pid, CHECK).await,
             None => process::waits_in(self.pid, CHECK).await,
         };
-        if is_a_check
+        if is_a_check == Ok(true)
             && let Ok(core) = client.core(&self.caller, node).await
             && let Some(attr) = kernel.answer_check(id, self.pid, core)
         {

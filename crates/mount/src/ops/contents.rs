@@ -10,6 +10,7 @@ use rankfs_proto::{Errno, Handle, Name, ops::NewNode};
 use super::{handover::Locking, writes::Writes};
 use crate::{
     kernel::{FMODE_EXEC, Found, Opening, PrivilegedProgram},
+    process::{self, SystemCall},
     serve::{Call, Result, Shared},
 };
 
@@ -28,6 +29,8 @@ pub struct How {
     pub appends: bool,
     /// It has `O_SYNC` or `O_DSYNC`.
     pub syncs: bool,
+    /// It has `O_DIRECT`.
+    pub is_direct: bool,
     /// The kernel has copied the bytes into its pages.
     pub is_cached: bool,
 }
@@ -42,6 +45,7 @@ impl Source {
         Source::Program(How {
             appends: has(libc::O_APPEND),
             syncs: has(libc::O_DSYNC),
+            is_direct: has(libc::O_DIRECT),
             is_cached: owner.is_none(),
         })
     }
@@ -56,6 +60,8 @@ pub struct OpenFile {
     pub(super) writes: tokio::sync::Mutex<Writes>,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
     syncs: bool,
+    /// It was opened for writing by a call that is seen to give an ordinary descriptor.
+    has_descriptor: bool,
     /// If it is being run, with rights of its own.
     program: Option<Arc<PrivilegedProgram>>,
     /// It was opened by a name in a sealed tree, so the kernel has nothing to renew.
@@ -75,6 +81,10 @@ impl OpenFile {
             pages: Opening::unwatched(),
             writes: Writes::default().into(),
             syncs: flags & libc::O_DSYNC != 0,
+            // A ring that opens a file on the submitter's own thread does so with `O_NONBLOCK`.
+            has_descriptor: access.write
+                && flags & libc::O_NONBLOCK == 0
+                && SystemCall::at_first_look(call.pid).is_ok_and(|call| call.open_flags().is_some()),
             program: None,
             is_sealed: false,
             locking: Locking::new(call, access),
@@ -105,6 +115,17 @@ impl OpenFile {
     /// Whether the kernel's pages or size matter to it, and can be out of date.
     pub(super) fn is_renewed_by_locks(&self) -> bool {
         !self.is_sealed && (self.access.read || self.flags & libc::O_APPEND == 0)
+    }
+
+    /// Whether the kernel will surely tell of a `close`, and wait for the answer.
+    pub(super) fn awaits_a_close(&self) -> bool {
+        self.has_descriptor && self.locking.closers.lock().is_empty()
+    }
+
+    /// Whether the kernel may have made the file to dump core in it.
+    pub fn may_be_for_a_core_dump(&self) -> bool {
+        const FLAGS: i32 = libc::O_EXCL | libc::O_NOFOLLOW;
+        self.flags & FLAGS == FLAGS && process::dumps_core(self.locking.opener_thread) != Ok(false)
     }
 
     /// Whether it can have a mapping whose stores go to the file.
@@ -222,15 +243,24 @@ impl Call {
         })
     }
 
-    /// For an append, `offset` is only where the kernel believes that the file ends.
-    pub async fn write(mut self, file: FileHandle, offset: u64, source: Source, data: Bytes) -> Result<u32> {
+    /// For an append, `offset` is only where the kernel believes that the file ends. None if the caller must try again.
+    pub async fn write(
+        mut self,
+        file: FileHandle,
+        offset: u64,
+        source: Source,
+        data: Bytes,
+    ) -> Result<Option<u32>> {
         let (open, length) = (self.mount.open_files.get(file)?, data.len());
         match source {
             Source::Program(how) => {
                 self.learn_groups_if_set_gid(open.id);
                 self.copy_directory_locks().await?;
                 self.name_process();
-                self.write_for_program(&open, offset, how, data).await?;
+                match self.write_for_program(&open, offset, how, data).await {
+                    Err(Errno::Again) if self.repeats_after_eintr(how).await => return Ok(None),
+                    written => written?,
+                }
                 self.mount.jobs.note_write(open.file.handle().ino, file, self.process());
                 // The kernel does this only for a write that goes through its cache.
                 if how.syncs && open.pages.is_direct {
@@ -242,7 +272,7 @@ impl Call {
             Source::Mapping => self.write_back(&open, offset, data).await?,
         }
         self.mount.kernel.note_write(open.id, self.pid);
-        Ok(length as u32)
+        Ok(Some(length as u32))
     }
 
     /// It refuses what cannot fit, but sets no space aside: blocks are never written in place.

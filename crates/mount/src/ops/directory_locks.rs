@@ -4,6 +4,8 @@
 //! whether the job has locked a directory that it has open. If so, the request waits until the mount has that lock from
 //! the rank too, and the mount keeps it for as long as the kernel's stands.
 //!
+//! If the mount may not see the job's descriptors, any lock that the kernel has on the directory counts as the job's.
+//!
 //! Looking is dear, so it leaves out the openings that are there to be listed.
 
 use std::{
@@ -25,8 +27,7 @@ use tokio::time::sleep;
 use super::OpenFile;
 use crate::{
     jobs::{self, Process, Tenure, Tie},
-    process::{Descriptor, Look, UNSEEN},
-    readers::spawn_blocking,
+    process::{self, Descriptor, Known, Look, UNSEEN, Unknown},
     serve::{Call, Result},
 };
 
@@ -157,16 +158,26 @@ impl Watched {
         ino: u64,
         name: &str,
         caller: u32,
-    ) -> Option<(Descriptor, LockMode)> {
+    ) -> Known<Option<(Descriptor, LockMode)>> {
         let mut descriptors = self.descriptors.lock().clone();
-        if descriptors.is_empty() || !descriptors.iter().all(|&it| look.leads_to(it, ino)) {
-            let mut found =
-                self.opener.id().into_iter().chain([caller]).map(|it| look.descriptors_of(it, ino));
-            descriptors = found.find(|found| !found.is_empty()).unwrap_or_default();
+        if descriptors.is_empty() || !descriptors.iter().all(|&it| look.leads_to(it, ino) == Ok(true)) {
+            descriptors = look.descriptors_of(self.opener.id().unwrap_or(caller), ino)?;
+            if descriptors.is_empty() {
+                descriptors = look.descriptors_of(caller, ino)?;
+            }
             self.descriptors.lock().clone_from(&descriptors);
         }
-        descriptors.into_iter().find_map(|it| Some((it, look.flock(it, name)?)))
+        Ok(locked_among(look, descriptors, name)?.first().copied())
     }
+}
+
+fn locked_among(
+    look: &mut Look,
+    descriptors: Vec<Descriptor>,
+    name: &str,
+) -> Known<Vec<(Descriptor, LockMode)>> {
+    let with_mode = |it| look.flock(it, name).map(|mode| Some((it, mode?))).transpose();
+    descriptors.into_iter().filter_map(with_mode).collect()
 }
 
 impl Call {
@@ -200,7 +211,12 @@ impl Call {
     }
 
     async fn copy_jobs_locks(&self) -> Result<()> {
-        let caller = self.process();
+        let caller = loop {
+            match self.mount.jobs.look_at(self.pid, self.caller.uid) {
+                Ok(caller) => break caller,
+                Err(_) => sleep(process::LOOK_AGAIN_AFTER).await,
+            }
+        };
         // A grant waits for the helper, and whoever started the mount may hold a lock.
         let Some(id) = caller.id().filter(|_| !caller.has_in_lineage(std::process::id())) else {
             return Ok(());
@@ -208,7 +224,10 @@ impl Call {
         let watched = self.mount.directory_locks.watched_for(&caller);
         let mut refused = None;
         loop {
-            let mut locks = self.find_locks(watched.clone(), id).await?;
+            let Ok(mut locks) = self.find_locks(watched.clone(), caller.clone(), id).await else {
+                sleep(process::LOOK_AGAIN_AFTER).await;
+                continue;
+            };
             locks.sort_by_key(|seen| (Some(seen.watched.dir.ino) != refused, seen.watched.dir.ino));
             refused = self.copy_all_or_none(&locks).await?;
             if refused.is_none() && self.mount.directory_locks.rely_on(&locks).await {
@@ -233,23 +252,26 @@ impl Call {
         Ok(None)
     }
 
-    async fn find_locks(&self, watched: Vec<Arc<Watched>>, id: u32) -> Result<Vec<Seen>> {
+    async fn find_locks(&self, watched: Vec<Arc<Watched>>, caller: Process, id: u32) -> Known<Vec<Seen>> {
         if watched.is_empty() {
             return Ok(Vec::new());
         }
-        let (mount, caller) = (self.mount.clone(), self.process());
-        let mut look = Look::default();
-        let find = move |watched: Arc<Watched>| {
+        let (mount, mut look) = (self.mount.clone(), Look::default());
+        let mut find = move |watched: Arc<Watched>| {
             let shown = mount.kernel.id(watched.dir.ino);
             let name = mount.kernel.name_in_locks(shown);
-            let (descriptor, mode) = watched.find_lock(&mut look, shown.0, &name, id)?;
+            let Some((descriptor, mode)) = watched.find_lock(&mut look, shown.0, &name, id)? else {
+                return Ok(None);
+            };
             watched.was_locked.store(true, SeqCst);
             // The jobs that one script has left in the background look like each other's orphans.
-            let is_callers = caller.descends_from(&watched.opener)
-                || look.descriptors_of(id, shown.0).into_iter().any(|it| look.flock(it, &name).is_some());
-            is_callers.then_some(Seen { watched, descriptor, mode })
+            let is_callers = caller.descends_from(&watched.opener) || {
+                let own = look.descriptors_of(id, shown.0)?;
+                !locked_among(&mut look, own, &name)?.is_empty()
+            };
+            Ok(is_callers.then_some(Seen { watched, descriptor, mode }))
         };
-        spawn_blocking(move || watched.into_iter().filter_map(find).collect()).await.map_err(|_| Errno::Io)
+        process::aside(move || watched.into_iter().filter_map(|it| find(it).transpose()).collect()).await
     }
 
     /// False if the rank has yet to grant it.
@@ -260,7 +282,7 @@ impl Call {
         match &*guard {
             Some(held) if held.covers(seen) => return Ok(true),
             // One job here has followed another, and those on other mounts should have their turn.
-            Some(held) if !self.shows_lock(watched.dir, held).await => self.end_copy(guard.take()).await,
+            Some(held) if !self.may_show_lock(watched.dir, held).await => self.end_copy(guard.take()).await,
             _ => {}
         }
         let held = guard.get_or_insert_with(|| {
@@ -284,11 +306,11 @@ impl Call {
         Ok(held.mode.is_some())
     }
 
-    async fn shows_lock(&self, dir: Handle, held: &Held) -> bool {
+    async fn may_show_lock(&self, dir: Handle, held: &Held) -> bool {
         let kernel = &self.mount.kernel;
         let (name, descriptors) = (kernel.name_in_locks(kernel.id(dir.ino)), held.descriptors.clone());
-        let is_locked = move |it| Look::default().flock(it, &name).is_some();
-        spawn_blocking(move || descriptors.into_iter().any(is_locked)).await.unwrap_or(false)
+        let is_unlocked = move |it| Look::default().flock(it, &name) == Ok(None);
+        process::aside(move || Ok(descriptors.into_iter().all(is_unlocked))).await != Ok(true)
     }
 
     /// Nothing tells the mount of an unlock either.
@@ -297,16 +319,17 @@ impl Call {
             sleep(LOOK_FOR_THE_END_EVERY).await;
             let mut guard = copy.lock().await;
             let Some(held) = guard.as_mut().filter(|held| held.opening == opening) else { return };
-            if self.shows_lock(dir, held).await {
+            if self.may_show_lock(dir, held).await {
                 continue;
             }
             let (call, is_open) =
                 (self.clone(), !self.mount.directory_locks.watched(Heading::Directory(dir.ino)).is_empty());
-            let look = move || is_open.then(|| call.find_heirs(dir.ino, opening)).flatten();
-            let Ok(Some(heirs)) = spawn_blocking(look).await else {
-                return self.end_copy(guard.take()).await;
-            };
-            held.descriptors = heirs;
+            let look = move || if is_open { call.find_heirs(dir.ino, opening) } else { Ok(None) };
+            match process::aside(look).await {
+                Ok(Some(heirs)) => held.descriptors = heirs,
+                Ok(None) => return self.end_copy(guard.take()).await,
+                Err(_) => {}
+            }
             drop(guard);
             // Reading all of the machine's locks holds up everybody's, and the job's descriptors may be many.
             sleep(10 * LOOK_FOR_THE_END_EVERY).await;
@@ -315,16 +338,21 @@ impl Call {
 
     /// For when the descriptors that had the kernel's lock have been moved, or left to other processes. None if it has
     /// ended. In a PID namespace, `/proc/locks` hides one whose taker has exited.
-    fn find_heirs(&self, dir: Ino, opening: FileHandle) -> Option<Vec<Descriptor>> {
+    fn find_heirs(&self, dir: Ino, opening: FileHandle) -> Known<Option<Vec<Descriptor>>> {
         let (kernel, tenures) =
             (&self.mount.kernel, self.mount.jobs.tenures(dir, |it| it.opening == opening));
         let (shown, holders) =
             (kernel.id(dir), tenures.iter().flat_map(Tenure::all_holders).collect::<Vec<_>>());
-        let (name, members) = (kernel.name_in_locks(shown), jobs::members(&holders).unwrap_or_default());
-        let mut look = Look::default();
-        let mut heirs: Vec<_> = members.into_iter().flat_map(|it| look.descriptors_of(it, shown.0)).collect();
-        heirs.retain(|&it| look.flock(it, &name).is_some());
-        (!heirs.is_empty() || kernel.has_flock(shown)).then_some(heirs)
+        let members = match jobs::members(&holders) {
+            Err(Unknown::Hidden) => Default::default(),
+            members => members?,
+        };
+        let (name, mut look, mut heirs) = (kernel.name_in_locks(shown), Look::default(), Vec::new());
+        for member in members {
+            let descriptors = look.descriptors_of(member, shown.0)?;
+            heirs.extend(locked_among(&mut look, descriptors, &name)?.into_iter().map(|(it, _)| it));
+        }
+        Ok((!heirs.is_empty() || kernel.has_flock(shown)).then_some(heirs))
     }
 
     async fn end_copy(&self, held: Option<Held>) {

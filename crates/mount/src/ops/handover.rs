@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     jobs::{self, Process, Tenure, Writing},
-    process,
+    process::{self, Known, Unknown},
     readers::spawn_blocking,
     serve::{Call, Result, Shared},
 };
@@ -166,7 +166,7 @@ impl Job for Leaving {
         // A scheduler with a lock of its own must not wait for what its tasks wrote before.
         let writings = mount.jobs.writings(|writing| {
             if is_under_lock(writing) {
-                holders.iter().any(|holder| writing.writer.is_in_job_of(holder))
+                holders.iter().any(|holder| writing.writer.may_be_in_job_of(holder))
             } else {
                 tenures.iter().flat_map(|it| &it.takers).chain(&caller).any(|it| writing.writer.is(it))
             }
@@ -235,7 +235,7 @@ impl Call {
             return;
         }
         let used = look_at_job(holders, LONG_PROC_PATIENCE, process::files_in_use).await;
-        let used: Option<FxHashSet<_>> = used.map(|files| files.into_iter().collect());
+        let used: Option<FxHashSet<_>> = used.ok().map(|files| files.into_iter().collect());
         let is_used = |it: &Renewal| used.as_ref().is_none_or(|used| it.open.is_among(used));
         renewals.extract_if(.., |it| !is_used(it)).for_each(Renewal::set_aside);
         untried.retain(is_used);
@@ -305,23 +305,24 @@ impl OpenFile {
     }
 }
 
-/// What `look` finds in each of the job's processes. None if that cannot be had from one of them in time, however many
-/// they are.
+/// What `look` finds in each of the job's processes. It is unknown if that cannot be had from one of them in time, however
+/// many they are.
 async fn look_at_job<T: Send + 'static>(
     holders: &[Process],
     patience: Duration,
-    look: impl Fn(u32) -> Option<Vec<T>> + Send + 'static,
-) -> Option<Vec<T>> {
+    look: impl Fn(u32) -> Known<Vec<T>> + Send + 'static,
+) -> Known<Vec<T>> {
     let holders = holders.to_vec();
     let (tell, mut told) = mpsc::unbounded_channel();
     let looking = spawn_blocking(move || {
-        jobs::members(&holders)?.into_iter().try_for_each(|pid| tell.send(look(pid)?).ok())
+        let look_at = |pid| tell.send(look(process::living_thread(pid)?)?).map_err(|_| Unknown::Failed);
+        jobs::members(&holders)?.into_iter().try_for_each(look_at)
     });
     let mut found = Vec::new();
-    while let Some(more) = timeout(patience, told.recv()).await.ok()? {
+    while let Some(more) = timeout(patience, told.recv()).await.map_err(|_| Unknown::Failed)? {
         found.extend(more);
     }
-    looking.await.ok()?.map(|()| found)
+    looking.await.map_err(|_| Unknown::Failed)?.map(|()| found)
 }
 
 impl Shared {
@@ -361,10 +362,10 @@ impl Shared {
         let openings = self.open_files.all_in(Group::File(open.file.handle().ino));
         let others = openings.iter().filter(|it| !Arc::ptr_eq(it, &open) && is_jobs(it)).count();
         let (device, shown) = (self.kernel.device().to_owned(), self.kernel.id(open.file.handle().ino).0);
-        let count = move |pid| Some(vec![process::uses_of(pid, &device, shown)?]);
+        let count = move |pid| Ok(vec![process::uses_of(pid, &device, shown)?]);
         let holders: Vec<_> = tenure.all_holders().collect();
-        let uses = timeout(PROC_PATIENCE, look_at_job(&holders, PROC_PATIENCE, count)).await.ok().flatten();
-        uses.into_iter().flatten().any(|uses| uses > others)
+        let uses = timeout(PROC_PATIENCE, look_at_job(&holders, PROC_PATIENCE, count)).await;
+        uses.into_iter().flatten().flatten().any(|uses| uses > others)
     }
 
     /// After `umount -f` every call fails, but a job can still read the pages that it has mapped. So its locks stay.
@@ -385,7 +386,7 @@ impl Shared {
 
     /// The numbers of this mount's files that the holders' job has a shared mapping of. None if that cannot be seen.
     async fn inodes_mapped_by(&self, holders: &[Process]) -> Option<FxHashSet<u64>> {
-        let mappings = look_at_job(holders, LONG_PROC_PATIENCE, process::mappings_of_program).await?;
+        let mappings = look_at_job(holders, LONG_PROC_PATIENCE, process::mappings_of_program).await.ok()?;
         Some(mappings.iter().filter(|it| it.device == self.kernel.device()).map(|it| it.ino).collect())
     }
 

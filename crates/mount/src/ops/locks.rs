@@ -118,9 +118,10 @@ impl LockWait<'_> {
         let (open, lock) = self.with(|it| (it.open.clone(), it.lock));
         let mark = WaitMark { began: convert::timestamp(SystemTime::now()), secret: rand::random() };
         sleep(SEND_MARK_EVERY).await;
-        // Linux looks for none among the locks of open file descriptions, which threads may share.
+        // Linux looks for none among the locks of open file descriptions, which threads may share. If it is unknown whose
+        // this is, EDEADLK loses nothing, while a process's wait would never end.
         if lock.family == LockFamily::Flock
-            || process::fcntl_arguments(pid).await.is_some_and(|(_, it)| it == libc::F_OFD_SETLKW)
+            || process::fcntl_arguments(pid).await.is_ok_and(|(_, it)| it == libc::F_OFD_SETLKW)
         {
             return pending().await;
         }
@@ -278,13 +279,14 @@ impl Call {
     }
 
     /// Whether another thread has closed the descriptor that this call came through. The kernel then fails the call,
-    /// and does not tell us to drop the lock. A copy that was closed is no reason to.
+    /// and does not tell us to drop the lock. A copy that was closed is no reason to, nor is a doubt.
     async fn has_closed_descriptor(&self, open: &OpenFile, owner: u64) -> bool {
         if !open.locking.closers.lock().has(owner) {
             return false;
         }
-        let Some((descriptor, _)) = process::fcntl_arguments(self.pid).await else { return false };
+        let Ok((descriptor, _)) = process::fcntl_arguments(self.pid).await else { return false };
         process::has_closed(self.pid, descriptor, [open.id.0, open.file.handle().ino.shown()]).await
+            == Ok(true)
     }
 }
 

@@ -51,7 +51,7 @@ impl Call {
             from => from,
         };
         // The kernel would say EEXIST by itself, though the old name has gone. If it finds nothing, it asks the rank.
-        if moved_from.is_some() && process::renames_without_replacing(self.pid).await {
+        if moved_from.is_some() && process::renames_without_replacing(self.pid).await == Ok(true) {
             // This may also be the old name, if the last look-up was for an earlier call. A kernel that checks
             // permissions has asked for attributes since. Any other must walk again, so that both are for this call.
             if !self.mount.kernel_checks_permissions && kernel.doubts_once(self.pid, (dir, &name)) {

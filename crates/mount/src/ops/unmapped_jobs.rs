@@ -100,12 +100,12 @@ impl Shared {
 impl Unmapped {
     /// With no `holders`, it is known to be alone.
     fn look(pid: u32, holders: Option<&[Process]>, device: &str) -> Option<Unmapped> {
-        let (counts, threads) = (Counts::of(pid)?, process::threads(pid)?);
+        let (counts, threads) = (Counts::of(pid)?, process::threads(pid).ok()?);
         let is_alone = threads.len() <= MOST_THREADS
-            && holders.is_none_or(|it| jobs::members(it).is_some_and(|job| job.len() == 1));
+            && holders.is_none_or(|it| jobs::members(it).is_ok_and(|job| job.len() == 1));
         // One that is read-only now may have been writable.
         let is_unmapped =
-            is_alone && process::read_shared_mappings(pid)?.iter().all(|it| it.device != device);
+            is_alone && process::read_shared_mappings(pid).ok()?.iter().all(|it| it.device != device);
         is_unmapped.then_some(Unmapped { pid, threads, counts })
     }
 
@@ -141,5 +141,5 @@ impl Counts {
 }
 
 fn read_once(pid: u32, file: &str, into: &mut [u8]) -> Option<usize> {
-    File::open(format!("/proc/{pid}/{file}")).ok()?.read_at(into, 0).ok()
+    File::open(process::path(pid, file)).ok()?.read_at(into, 0).ok()
 }

@@ -4,19 +4,20 @@
 //! `RWF_APPEND` and `RWF_NOAPPEND`, and the kernel cuts a call at 256 pages or buffers with no sign of that. So where
 //! any of this could matter, the mount looks at the [call itself](Transfer).
 //!
-//! io_uring's flags cannot be seen at all. Its write at the kernel's end is carried out only where an append and a plain write
-//! come to the same, and is otherwise refused.
+//! A write is plain only if its call is seen to be. Any other at the kernel's end, such as io_uring's, is carried out only where
+//! an append and a plain write come to the same, and is otherwise refused. Nor need a `close` follow such a write, since the
+//! kernel tells of none for a ring's own descriptors. So it is committed before it is answered, unless one is sure to come.
 
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use rankfs_client::Read;
+use rankfs_client::{Read, Value};
 use rankfs_proto::Errno;
 
 use super::{OpenFile, contents::How};
 use crate::{
     kernel::Placement,
-    process::{Transfer, UNSEEN},
+    process::{self, SystemCall, Transfer, UNSEEN, Unknown},
     serve::{Call, Result},
 };
 
@@ -29,10 +30,6 @@ const LOOK_FOR_THE_REST_EVERY: Duration = Duration::from_millis(100);
 /// What one opening's writes have shown so far.
 #[derive(Default)]
 pub struct Writes {
-    /// One of them was by a call that can have flags.
-    has_used_flags: bool,
-    /// The last that was looked at came from io_uring, with no `O_APPEND`.
-    may_hide_flag: bool,
     unfinished: Option<Unfinished>,
     /// Parts that were acknowledged could not be written after all.
     failure: Option<Errno>,
@@ -45,6 +42,17 @@ struct Unfinished {
     bytes: Vec<u8>,
     /// The offset that the kernel will give the next part.
     next: u64,
+}
+
+/// Where a write belongs.
+enum Intent {
+    AtOffset,
+    /// The same, but no `close` may come to commit it.
+    AtOffsetWithoutClose,
+    /// With its call, if that has been looked for and found.
+    Append(Option<Transfer>),
+    /// It is at the kernel's end, and its flags are unknown.
+    Either,
 }
 
 impl Call {
@@ -104,69 +112,87 @@ impl Call {
             return Ok(Placement::Appended { length: length as u64 });
         }
         self.finish_append(open, &mut writes).await?;
-        let (appends, call) = self.is_append(open, &mut writes, offset, how, &data).await;
-        if appends && call.is_none() && may_be_cut(offset, how, &data) {
-            self.pages(open.id).guard_append().await?;
+        let intent = self.intent(open, offset, how, &data).await;
+        match &intent {
+            Intent::Append(None) if may_be_cut(offset, how, &data) => {
+                self.pages(open.id).guard_append().await?
+            }
+            Intent::Append(Some(call))
+                if call.length() <= LONGEST_WHOLE_APPEND && call.goes_on(self.pid, data.len(), end).await =>
+            {
+                // If the whole would be refused, this part must be.
+                self.buffer(open, None, Bytes::new()).await?;
+                writes.unfinished =
+                    Some(Unfinished { pid: self.pid, call: call.clone(), bytes: data.to_vec(), next: end });
+                tokio::spawn(self.clone().watch_unfinished(open.clone()));
+                return Ok(Placement::Kept);
+            }
+            _ => {}
         }
-        if let Some(call) = call.filter(|call| appends && call.length() <= LONGEST_WHOLE_APPEND)
-            && call.goes_on(self.pid, data.len(), end).await
-        {
-            // If the whole would be refused, this part must be.
-            self.buffer(open, None, Bytes::new()).await?;
-            writes.unfinished = Some(Unfinished { pid: self.pid, call, bytes: data.to_vec(), next: end });
-            tokio::spawn(self.clone().watch_unfinished(open.clone()));
-            return Ok(Placement::Kept);
-        }
-        let may_hide_flag = mem::take(&mut writes.may_hide_flag);
         drop(writes);
-        if may_hide_flag {
-            return self.write_over_nothing(open, offset, data).await.map(|()| Placement::AtOffset);
+        match intent {
+            Intent::Append(_) => {
+                return self.buffer(open, None, data).await.map(|()| Placement::Appended { length });
+            }
+            Intent::Either => self.write_over_nothing(open, offset, data).await?,
+            Intent::AtOffset => self.buffer(open, Some(offset), data).await?,
+            Intent::AtOffsetWithoutClose => {
+                self.buffer(open, Some(offset), data).await?;
+                open.file.flush_or_hold().await?;
+            }
         }
-        self.buffer(open, (!appends).then_some(offset), data).await?;
-        Ok(if appends { Placement::Appended { length } } else { Placement::AtOffset })
+        Ok(Placement::AtOffset)
     }
 
-    /// Also returns the call, if it had to be looked at.
-    async fn is_append(
-        &self,
-        open: &OpenFile,
-        writes: &mut Writes,
-        offset: u64,
-        how @ How { appends: has_flag, .. }: How,
-        data: &Bytes,
-    ) -> (bool, Option<Transfer>) {
-        let possible_ends = self.mount.kernel.possible_sizes(open.id);
-        if offset < *possible_ends.start() || (!has_flag && offset > *possible_ends.end()) {
-            return (false, None);
+    async fn intent(&self, open: &OpenFile, offset: u64, how: How, data: &Bytes) -> Intent {
+        let (has_flag, ends) = (how.appends, self.mount.kernel.possible_sizes(open.id));
+        let may_be_at_the_end = offset >= *ends.start() && (has_flag || offset <= *ends.end());
+        if !may_be_at_the_end && open.awaits_a_close() {
+            return Intent::AtOffset;
         }
-        // A look at every write at the end would make all output several times slower. So none is made for one that
-        // follows bytes which have an offset and are not committed: those would cover another client's append anyway.
-        let file = open.file.handle();
-        let matters = if has_flag { may_be_cut(offset, how, data) } else { writes.has_used_flags };
-        // A shared log's core is seldom cached, and would only show that the kernel's end is out of date.
-        let is_cached = || self.mount.client.cached(&self.caller, &Read::Core { node: file }).is_some();
-        if !matters
-            && (!has_flag || is_cached())
-            && let Ok(core) = self.mount.client.core(&self.caller, file).await
-            && self.mount.files.core_with_own_writes(file.ino, core.clone()).size == offset
-            && (has_flag || core.size < offset)
-        {
-            return (has_flag, None);
-        }
-        // Every new file's first write gets here, and this look needs no other thread.
-        if !has_flag && self.mount.loans.as_ref().is_some_and(|loans| loans.purposes.writes_plainly(self.pid))
-        {
-            return (false, None);
+        if may_be_at_the_end && has_flag {
+            if !may_be_cut(offset, how, data) && self.is_known_to_end_at(open, offset) {
+                return Intent::Append(None);
+            }
+        } else if self.is_surely_plain(how).await {
+            return Intent::AtOffset;
         }
         let appends = move |flags: Option<i32>| {
             let has = |flag| flags.is_some_and(|flags| flags & flag != 0);
-            (has_flag && !has(RWF_NOAPPEND)) || has(libc::RWF_APPEND)
+            may_be_at_the_end && ((has_flag && !has(RWF_NOAPPEND)) || has(libc::RWF_APPEND))
         };
-        let call = Transfer::write_of(self.pid, (open.id.0, offset), data.clone(), appends).await;
-        let flags = call.as_ref().and_then(|call| call.flags);
-        writes.may_hide_flag = call.is_none() && !has_flag && Transfer::is_by_ring(self.pid).await;
-        writes.has_used_flags |= flags.is_some() || writes.may_hide_flag;
-        (appends(flags), call)
+        match Transfer::write_of(self.pid, (open.id.0, offset), data.clone(), how.is_direct, appends).await {
+            Ok(call) if appends(call.flags) => Intent::Append(Some(call)),
+            Ok(_) => Intent::AtOffset,
+            Err(_) if !may_be_at_the_end => Intent::AtOffsetWithoutClose,
+            Err(_) if has_flag => Intent::Append(None),
+            Err(_) => Intent::Either,
+        }
+    }
+
+    /// Then `RWF_NOAPPEND` would make no difference. A shared log's core is seldom cached, and would only show that the
+    /// kernel's end is out of date.
+    fn is_known_to_end_at(&self, open: &OpenFile, offset: u64) -> bool {
+        let node = open.file.handle();
+        matches!(self.mount.client.cached(&self.caller, &Read::Core { node }), Some(Ok(Value::Core(core)))
+            if self.mount.files.core_with_own_writes(node.ino, core.clone()).size == offset)
+    }
+
+    /// Every write that lengthens a file gets here, and this look mostly needs no other thread.
+    async fn is_surely_plain(&self, how: How) -> bool {
+        let (pid, call) = (self.pid, SystemCall::of_writer(self.pid).await);
+        if call.is_ok_and(|call| call.writes_plainly()) {
+            // With `O_DIRECT`, the request may be a ring's all the same.
+            return !how.is_direct;
+        }
+        pid != UNSEEN && process::aside(move || process::writes_for_the_kernel(pid)).await == Ok(true)
+    }
+
+    /// Whether a [refused](Self::write_over_nothing) write should give EINTR, after which most programs repeat it by themselves.
+    /// Those that write asynchronously look for EAGAIN.
+    pub(super) async fn repeats_after_eintr(&self, how: How) -> bool {
+        let pid = self.pid;
+        !how.is_direct && process::aside(move || process::is_a_ring_worker(pid)).await != Ok(true)
     }
 
     /// For a write at the kernel's end that may or may not be an append. It is committed at once, so that no other node's append
@@ -178,13 +204,10 @@ impl Call {
         loop {
             let basis = self.mount.client.core(&self.caller, open.file.handle()).await?;
             // Writers of separate regions leave a hole for each other.
-            if basis.size > offset
-                && (basis.holes == 0
-                    || open.file.read(offset, data.len()).await?.iter().any(|&byte| byte != 0))
-            {
+            if open.file.has_data_in(offset..offset + data.len() as u64, &basis).await? {
                 let path = self.mount.kernel.path(open.id);
                 tracing::warn!(
-                    "refused a write by io_uring at the end of {path}: another node has written there"
+                    "refused a write at the end of {path}, which may be an append: another node has written there"
                 );
                 return Err(Errno::Again);
             }
@@ -219,7 +242,9 @@ impl Call {
     pub(super) async fn settle_appends(&self, open: &OpenFile) -> Result<bool> {
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &writes.unfinished
-            && Transfer::all_of(unfinished.pid).await.contains(&unfinished.call)
+            && Transfer::all_of(unfinished.pid)
+                .await
+                .map_or_else(|why| why == Unknown::Failed, |calls| calls.contains(&unfinished.call))
         {
             return Ok(false);
         }

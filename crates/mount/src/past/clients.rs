@@ -1,10 +1,13 @@
 //! A client sees one snapshot, so there is one for each that is being read. An idle one is closed, to end its sessions.
+//!
+//! Each has connections of its own. Together they get only a share of the mount's descriptors, which all other jobs need too.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use rankfs_client::{Client, file::Files};
 use rankfs_proto::{Errno, snapshot::SnapshotId};
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep},
@@ -15,6 +18,11 @@ use crate::serve::Result;
 const IDLE: Duration = Duration::from_secs(5);
 /// It has nothing to lose.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
+/// They may have one in this many.
+const SHARE_OF_DESCRIPTORS: u64 = 3;
+/// How long a call waits for one to come free. The files that keep them in use may be its own program's.
+const PATIENCE_FOR_A_PLACE: Duration = Duration::from_secs(10);
+const LOOK_FOR_A_PLACE_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Reader {
     pub client: Client,
@@ -23,9 +31,11 @@ pub struct Reader {
 
 pub struct Clients {
     present: Client,
-    /// Each with the time of its last use.
-    readers: Mutex<BTreeMap<SnapshotId, (Arc<Reader>, Instant)>>,
+    readers: Mutex<Readers>,
 }
+
+/// Each with the time of its last use.
+type Readers = BTreeMap<SnapshotId, (Arc<Reader>, Instant)>;
 
 impl Clients {
     pub fn new(present: Client) -> Arc<Clients> {
@@ -34,11 +44,26 @@ impl Clients {
 
     /// It is not closed while the result is kept.
     pub async fn of(self: &Arc<Self>, snapshot: SnapshotId) -> Result<Arc<Reader>> {
-        let mut readers = self.readers.lock().await;
-        if let Some((reader, used_at)) = readers.get_mut(&snapshot) {
-            *used_at = Instant::now();
-            return Ok(reader.clone());
-        }
+        let began = Instant::now();
+        let mut readers = loop {
+            let mut readers = self.readers.lock().await;
+            if let Some((reader, used_at)) = readers.get_mut(&snapshot) {
+                *used_at = Instant::now();
+                return Ok(reader.clone());
+            }
+            if readers.len() < self.most() || close_the_idlest(&mut readers).await {
+                break readers;
+            }
+            if began.elapsed() > PATIENCE_FOR_A_PLACE {
+                tracing::warn!(
+                    "{} snapshots are in use, and more would need a higher `ulimit -n`",
+                    readers.len()
+                );
+                return Err(Errno::NoMemory);
+            }
+            drop(readers);
+            sleep(LOOK_FOR_A_PLACE_EVERY).await;
+        };
         // Connecting may start threads, so it goes on as a task, and not on a follower's thread.
         tokio::task::yield_now().await;
         let client = self.present.connect_to_snapshot(snapshot).await.map_err(|_| Errno::Io)?;
@@ -46,6 +71,13 @@ impl Clients {
         readers.insert(snapshot, (reader.clone(), Instant::now()));
         tokio::spawn(self.clone().close_when_idle(snapshot));
         Ok(reader)
+    }
+
+    fn most(&self) -> usize {
+        let map = self.present.map();
+        let connections = map.ranks.len() + map.standbys.len() + map.monitors.len();
+        let share = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / SHARE_OF_DESCRIPTORS;
+        (share as usize / connections.max(1)).max(1)
     }
 
     async fn close_when_idle(self: Arc<Self>, snapshot: SnapshotId) {
@@ -68,4 +100,13 @@ impl Clients {
         let readers = std::mem::take(&mut *self.readers.lock().await);
         join_all(readers.values().map(|(reader, _)| reader.client.close_within(CLOSE_PATIENCE))).await;
     }
+}
+
+/// False if all are in use.
+async fn close_the_idlest(readers: &mut Readers) -> bool {
+    let unused = readers.iter().filter(|(_, (reader, _))| Arc::strong_count(reader) == 1);
+    let idlest = unused.min_by_key(|(_, (_, used_at))| *used_at).map(|(&snapshot, _)| snapshot);
+    let Some((reader, _)) = idlest.and_then(|snapshot| readers.remove(&snapshot)) else { return false };
+    _ = reader.client.close_within(CLOSE_PATIENCE).await;
+    true
 }

@@ -1,9 +1,9 @@
 //! A process's children, and the files that it uses. All of this may block, or take long.
 
 use std::{
-    fs::{self, File},
-    io::ErrorKind,
+    fs::File,
     os::unix::fs::FileExt,
+    path::Path,
     sync::{Arc, LazyLock},
 };
 
@@ -11,41 +11,62 @@ use parking_lot::Mutex;
 use rankfs_proto::lock::LockMode;
 use rustc_hash::FxHashMap;
 
-use super::{Mapping, field, read, read_shared_mappings};
+use super::{
+    Known, Mapping, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in, path, read,
+    read_shared_mappings,
+};
 
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
 const MAX_KEPT: usize = 256;
 
-pub fn threads(pid: u32) -> Option<Vec<u32>> {
+pub fn threads(pid: u32) -> Known<Vec<u32>> {
     numbers_in(pid, "task")
 }
 
+/// One through which to look at the process. Once its first thread has ended, that shows no memory and no descriptors.
+pub fn living_thread(pid: u32) -> Known<u32> {
+    if !has_lost_its_first_thread(pid)? {
+        return Ok(pid);
+    }
+    Ok(threads(pid)?.into_iter().find(|&thread| thread != pid).unwrap_or(pid))
+}
+
 /// Those of all its threads.
-pub fn children(pid: u32) -> Vec<u32> {
-    let threads = numbers_in(pid, "task").unwrap_or_default();
-    let lists: Vec<_> = threads.iter().map(|thread| read(pid, &format!("task/{thread}/children"))).collect();
-    lists.iter().flat_map(|list| list.split_whitespace()).filter_map(|child| child.parse().ok()).collect()
+pub fn children(pid: u32) -> Known<Vec<u32>> {
+    // It takes a kernel with `CONFIG_PROC_CHILDREN`.
+    static ARE_LISTED: LazyLock<bool> = LazyLock::new(|| Path::new("/proc/thread-self/children").exists());
+    if !*ARE_LISTED {
+        return Err(Unknown::Hidden);
+    }
+    let lists = threads(pid)?.into_iter().map(|thread| read(pid, &format!("task/{thread}/children")));
+    let lists = lists.collect::<Known<Vec<_>>>()?;
+    Ok(lists.iter().flat_map(|list| list.split_whitespace()).filter_map(|child| child.parse().ok()).collect())
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Descriptor {
     pid: u32,
-    number: u32,
+    /// None stands for any that the process may have, if the mount cannot see them.
+    number: Option<u32>,
 }
 
 impl Descriptor {
+    fn file(self) -> Known<String> {
+        Ok(format!("fdinfo/{}", self.number.ok_or(Unknown::Hidden)?))
+    }
+
     /// Empty if it has been closed.
-    fn info(self) -> String {
-        read(self.pid, &format!("fdinfo/{}", self.number))
+    fn info(self) -> Known<String> {
+        read(self.pid, &self.file()?)
     }
 
     /// The same, for one that is read again and again. Opening its file costs several times as much as reading that, so
     /// the file is kept. It shows whatever has this number at the time, and fails once the process has gone.
-    fn info_again(self) -> String {
+    fn info_again(self) -> Known<String> {
         static KEPT: LazyLock<Mutex<FxHashMap<Descriptor, Arc<File>>>> = LazyLock::new(Mutex::default);
         let known = KEPT.lock().get(&self).cloned();
-        let open = || File::open(format!("/proc/{}/fdinfo/{}", self.pid, self.number)).ok().map(Arc::new);
-        let Some(file) = known.clone().or_else(open) else { return String::new() };
+        let open = || File::open(path(self.pid, &self.file().ok()?)).ok().map(Arc::new);
+        let Some(file) = known.clone().or_else(open) else { return self.info() };
         let mut bytes = [0; 512];
         let Some(length) = file.read_at(&mut bytes, 0).ok().filter(|&length| length < bytes.len()) else {
             KEPT.lock().remove(&self);
@@ -58,52 +79,68 @@ impl Descriptor {
             }
             kept.insert(self, file);
         }
-        String::from_utf8_lossy(&bytes[..length]).into_owned()
+        Ok(String::from_utf8_lossy(&bytes[..length]).into_owned())
     }
 }
 
 /// One look at descriptors, which reads each at most once however many questions it answers.
 #[derive(Default)]
 pub struct Look {
-    tables: FxHashMap<u32, Vec<Descriptor>>,
-    /// Each one's inode number, and its lines about locks.
-    infos: FxHashMap<Descriptor, (Option<u64>, Vec<String>)>,
+    tables: FxHashMap<u32, Known<Vec<Descriptor>>>,
+    infos: FxHashMap<Descriptor, Known<String>>,
+    all_locks: Option<Known<String>>,
 }
 
 impl Look {
     /// On any file system.
-    pub fn leads_to(&mut self, descriptor: Descriptor, ino: u64) -> bool {
-        self.info(descriptor).0 == Some(ino)
+    pub fn leads_to(&mut self, descriptor: Descriptor, ino: u64) -> Known<bool> {
+        Ok(ino_in(self.info(descriptor)?) == Some(ino))
     }
 
-    /// The `flock` that the kernel keeps for it, if that is on the file which has this `name` in lists of locks.
-    pub fn flock(&mut self, descriptor: Descriptor, name: &str) -> Option<LockMode> {
-        self.info(descriptor).1.iter().find_map(|line| flock_in(line, name))
+    /// The `flock` that the kernel keeps for it, if that is on the file which has this `name` in lists of locks. One that the
+    /// mount cannot see may have any `flock` that the file has.
+    pub fn flock(&mut self, descriptor: Descriptor, name: &str) -> Known<Option<LockMode>> {
+        let find = |list: &str| list.lines().find_map(|line| flock_in(line, name));
+        match self.info(descriptor).map(find) {
+            Err(Unknown::Hidden) if !super::exists(descriptor.pid) => Ok(None),
+            Err(Unknown::Hidden) => borrowed(self.all_locks.get_or_insert_with(all_locks)).map(find),
+            found => found,
+        }
     }
 
-    pub fn descriptors_of(&mut self, pid: u32, ino: u64) -> Vec<Descriptor> {
-        let all = self.tables.entry(pid).or_insert_with(|| descriptors(pid).into_iter().flatten().collect());
-        all.clone().into_iter().filter(|&it| self.leads_to(it, ino)).collect()
+    pub fn descriptors_of(&mut self, pid: u32, ino: u64) -> Known<Vec<Descriptor>> {
+        let all = self.tables.entry(pid).or_insert_with(|| descriptors(living_thread(pid)?)).clone();
+        let found = all.and_then(|all| {
+            all.into_iter()
+                .filter_map(|it| self.leads_to(it, ino).map(|does| does.then_some(it)).transpose())
+                .collect()
+        });
+        if found == Err(Unknown::Hidden) { Ok(vec![Descriptor { pid, number: None }]) } else { found }
     }
 
-    fn info(&mut self, descriptor: Descriptor) -> &(Option<u64>, Vec<String>) {
-        self.infos.entry(descriptor).or_insert_with(|| {
-            let info = descriptor.info_again();
-            let locks = info.lines().filter_map(|line| line.strip_prefix("lock:"));
-            (ino_in(&info), locks.map(str::to_owned).collect())
-        })
+    fn info(&mut self, descriptor: Descriptor) -> Known<&str> {
+        borrowed(self.infos.entry(descriptor).or_insert_with(|| descriptor.info_again()))
     }
 }
 
-/// For a line of a list of locks.
+fn borrowed(text: &Known<String>) -> Known<&str> {
+    text.as_deref().map_err(|&why| why)
+}
+
+/// For a line of a list of locks. One with an arrow is only a waiter's.
 pub fn flock_in(line: &str, name: &str) -> Option<LockMode> {
     let has = |wanted| line.split_whitespace().any(|word| word == wanted);
-    (has("FLOCK") && has(name)).then(|| if has("WRITE") { LockMode::Exclusive } else { LockMode::Shared })
+    let mode = || if has("WRITE") { LockMode::Exclusive } else { LockMode::Shared };
+    (has("FLOCK") && has(name) && !has("->")).then(mode)
 }
 
-/// None if we may not see them.
-fn descriptors(pid: u32) -> Option<impl Iterator<Item = Descriptor>> {
-    Some(numbers_in(pid, "fd")?.into_iter().map(move |number| Descriptor { pid, number }))
+fn descriptors(pid: u32) -> Known<Vec<Descriptor>> {
+    Ok(numbers_in(pid, "fd")?.into_iter().map(|number| Descriptor { pid, number: Some(number) }).collect())
+}
+
+/// Those of its descriptors that are still open when it comes to them.
+fn infos(pid: u32) -> Known<Vec<String>> {
+    descriptors(pid)?.into_iter().map(Descriptor::info).filter(|info| info.as_deref() != Ok("")).collect()
 }
 
 /// Linux has shown it since 5.14.
@@ -111,40 +148,33 @@ fn ino_in(info: &str) -> Option<u64> {
     field(info, "ino:").parse().ok()
 }
 
-/// The inode numbers of all that it has open or mapped, on any file system. None if we may not see them.
-pub fn files_in_use(pid: u32) -> Option<Vec<u64>> {
-    let open = descriptors(pid)?.map(Descriptor::info).filter(|info| !info.is_empty());
-    let mut files: Vec<_> = open.map(|info| ino_in(&info)).collect::<Option<_>>()?;
-    let maps = read(pid, "maps");
+/// The inode numbers of all that it has open or mapped, on any file system.
+pub fn files_in_use(pid: u32) -> Known<Vec<u64>> {
+    let open = infos(pid)?.into_iter().map(|info| ino_in(&info).ok_or(Unknown::Hidden));
+    let (mut files, maps) = (open.collect::<Known<Vec<_>>>()?, read(pid, "maps")?);
     files.extend(maps.lines().filter_map(|line| line.split_whitespace().nth(4)?.parse::<u64>().ok()));
-    Some(files)
+    Ok(files)
 }
 
 /// Its shared ones. They cannot be read while `execve` closes its descriptors, which may be waiting for us. But by then
 /// it has none, and no code either.
-pub fn mappings_of_program(pid: u32) -> Option<Vec<Mapping>> {
-    let has_no_code = read(pid, "statm").split_whitespace().nth(3) == Some("0");
-    if has_no_code { Some(Vec::new()) } else { read_shared_mappings(pid) }
+pub fn mappings_of_program(pid: u32) -> Known<Vec<Mapping>> {
+    let has_no_code = read(pid, "statm")?.split_whitespace().nth(3) == Some("0");
+    if has_no_code { Ok(Vec::new()) } else { read_shared_mappings(pid) }
 }
 
-/// How many descriptors of a file it has, or 1 if it only has that mapped. None if we may not see them.
-pub fn uses_of(pid: u32, device: &str, ino: u64) -> Option<usize> {
-    let of_inode = descriptors(pid)?.map(Descriptor::info).filter(|info| ino_in(info) == Some(ino));
-    let is_on_device = |info: &String| {
-        let (mounts, id) = (read(pid, "mountinfo"), field(info, "mnt_id:"));
+/// How many descriptors of a file it has, or 1 if it only has that mapped.
+pub fn uses_of(pid: u32, device: &str, ino: u64) -> Known<usize> {
+    let mut open = infos(pid)?;
+    open.retain(|info| ino_in(info) == Some(ino));
+    let mounts = if open.is_empty() { String::new() } else { read(pid, "mountinfo")? };
+    open.retain(|info| {
         let mut lines = mounts.lines().map(|line| line.split(' ').take(3).collect::<Vec<_>>());
+        let id = field(info, "mnt_id:");
         !lines.any(|words| matches!(words[..], [mount, _, other] if mount == id && other != device))
-    };
+    });
     let is_mapped = read_shared_mappings(pid)?.iter().any(|it| (&*it.device, it.ino) == (device, ino));
-    Some(of_inode.filter(is_on_device).count().max(is_mapped.into()))
-}
-
-/// A process that has gone has none.
-fn numbers_in(pid: u32, folder: &str) -> Option<Vec<u32>> {
-    match fs::read_dir(format!("/proc/{pid}/{folder}")) {
-        Ok(names) => Some(names.filter_map(|name| name.ok()?.file_name().to_str()?.parse().ok()).collect()),
-        Err(error) => (error.kind() != ErrorKind::PermissionDenied).then(Vec::new),
-    }
+    Ok(open.len().max(is_mapped.into()))
 }
 
 #[test]
@@ -152,8 +182,8 @@ fn a_descriptor_that_is_read_again_shows_its_present_lock_and_file() {
     use std::os::fd::{AsRawFd, OwnedFd};
     let new = || File::from(rustix::fs::memfd_create("test", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
     let (first, other) = (new(), new());
-    let descriptor = Descriptor { pid: std::process::id(), number: first.as_raw_fd() as u32 };
-    let is_locked = || descriptor.info_again().contains("FLOCK");
+    let descriptor = Descriptor { pid: std::process::id(), number: Some(first.as_raw_fd() as u32) };
+    let is_locked = || descriptor.info_again().unwrap().contains("FLOCK");
     assert!(!is_locked());
     first.lock().unwrap();
     assert!(is_locked());

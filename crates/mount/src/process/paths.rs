@@ -9,7 +9,7 @@ use std::{
     path::Path,
 };
 
-use super::{stack_of, waiting_call};
+use super::{SystemCall, files};
 use crate::readers::spawn_blocking;
 
 /// Whether it waits in an unmount that names this path, in our own mount namespace.
@@ -18,8 +18,8 @@ pub async fn unmounts(pid: u32, path: &Path) -> bool {
     let (Some(named), wanted) = (path_at(pid, arguments[0]).await, path.to_owned()) else { return false };
     let look = move || {
         let is_here =
-            fs::read_link(format!("/proc/{pid}/ns/mnt")).ok()? == fs::read_link("/proc/self/ns/mnt").ok()?;
-        let from = fs::read_link(format!("/proc/{pid}/cwd")).ok()?;
+            fs::read_link(files::path(pid, "ns/mnt")).ok()? == fs::read_link("/proc/self/ns/mnt").ok()?;
+        let from = fs::read_link(files::path(pid, "cwd")).ok()?;
         Some(is_here && from.join(OsStr::from_bytes(&named)) == wanted)
     };
     matches!(spawn_blocking(look).await, Ok(Some(true)))
@@ -72,32 +72,16 @@ pub async fn names_a_directory(pid: u32) -> bool {
     path.is_some_and(|path| path.ends_with(b"/"))
 }
 
-/// Its number and arguments. None for a program of 32 bits, which has other numbers.
-async fn call_of(pid: u32) -> Option<(libc::c_long, [u64; 4])> {
-    parse_call(&waiting_call(pid).await?)
-}
-
-pub(super) fn parse_call(call: &str) -> Option<(libc::c_long, [u64; 4])> {
-    let (number, mut arguments) = number_of(call)?;
-    let mut next = || arguments.next()?;
-    Some((number, [next()?, next()?, next()?, next()?]))
-}
-
-/// The same, but it reads only the arguments that are asked for.
-pub(super) fn number_of(call: &str) -> Option<(libc::c_long, impl Iterator<Item = Option<u64>>)> {
-    stack_of(call).filter(|&stack| stack > u32::MAX.into())?;
-    let mut words = call.split(' ');
-    Some((
-        words.next()?.parse().ok()?,
-        words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()),
-    ))
+/// Its number and arguments. None if they are unknown.
+async fn call_of(pid: u32) -> Option<(libc::c_long, [u64; 6])> {
+    SystemCall::of(pid).await.ok().map(|call| (call.number, call.arguments))
 }
 
 pub(super) async fn path_at(pid: u32, address: u64) -> Option<Vec<u8>> {
     let read = move || {
         // The read ends early at memory that is not there.
         let mut bytes = vec![0; libc::PATH_MAX as usize];
-        File::open(format!("/proc/{pid}/mem")).ok()?.read_at(&mut bytes, address).ok()?;
+        File::open(files::path(pid, "mem")).ok()?.read_at(&mut bytes, address).ok()?;
         Some(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes().to_owned())
     };
     spawn_blocking(read).await.ok()?

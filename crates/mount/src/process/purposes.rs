@@ -1,25 +1,16 @@
 //! What a thread is walking along a path for, from the system call in which it waits.
 
-use std::{
-    ffi::OsStr,
-    fs::File,
-    os::unix::{ffi::OsStrExt, fs::FileExt},
-    path::Path,
-};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
 
 use libc::*;
-use parking_lot::Mutex;
 use rankfs_proto::Name;
 
 use super::{
-    can_be_believed,
-    paths::{number_of, parse_call, path_at},
+    SystemCall,
+    calls::{can_be_believed, line_if_asleep},
+    paths::path_at,
     read_aside, waiting_call,
 };
-
-const SLOTS: usize = 128;
-/// A reader may have taken the core from its caller, just before that would have gone to sleep.
-const YIELDS: u32 = 4;
 
 // New calls have one number on all machines.
 const SYS_FCHMODAT2: c_long = 452;
@@ -62,65 +53,29 @@ pub enum Purpose {
     Unknown,
 }
 
-/// Open files of `/proc`, for a few threads. Opening one costs several times as much as reading it.
-pub struct Purposes(Box<[Slot]>);
-
-type Slot = Mutex<Option<(u32, File)>>;
-
-impl Purposes {
-    pub fn new() -> Purposes {
-        Purposes((0..SLOTS).map(|_| Mutex::default()).collect())
-    }
-
+impl Purpose {
     /// Also gives the text of the call. The mount must be able to [see every check](super::can_see_every_check).
-    pub async fn of(&self, pid: u32) -> (Purpose, Option<String>) {
-        let call = match self.call_if_asleep(pid) {
+    pub async fn of(pid: u32) -> (Purpose, Option<String>) {
+        let call = match line_if_asleep(pid) {
             None => waiting_call(pid).await,
             call => call.filter(|call| can_be_believed(call)),
         };
-        let purpose = match call.as_deref().and_then(parse_call) {
-            Some((number, arguments)) => purpose(pid, number, arguments).await,
-            None => None,
+        let purpose = match call.as_deref().map(SystemCall::parse) {
+            Some(Ok(SystemCall { number, arguments })) => purpose(pid, number, arguments).await,
+            _ => None,
         };
         (purpose.unwrap_or(Purpose::Unknown), call)
     }
 
     /// Whether a first look shows that it does no more than pass.
-    pub fn surely_passes(&self, pid: u32) -> bool {
-        let call = self.call_if_asleep(pid);
-        call.as_deref().and_then(number_of).is_some_and(|(number, _)| only_passes(number))
-    }
-
-    /// Whether it surely waits in a write that can have no flags.
-    pub fn writes_plainly(&self, pid: u32) -> bool {
-        let call = self.call_if_asleep(pid).filter(|call| can_be_believed(call));
-        call.as_deref()
-            .and_then(parse_call)
-            .is_some_and(|(number, _)| [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev].contains(&number))
-    }
-
-    fn call_if_asleep(&self, pid: u32) -> Option<String> {
-        let (mut slot, mut line) = (self.0[pid as usize % SLOTS].try_lock()?, [0; 256]);
-        let file = match slot.take().filter(|(owner, _)| *owner == pid) {
-            Some((_, file)) => file,
-            None => File::open(format!("/proc/{pid}/syscall")).ok()?,
-        };
-        for _ in 0..YIELDS {
-            let length = file.read_at(&mut line, 0).ok()?;
-            if !line.starts_with(b"running") {
-                *slot = Some((pid, file));
-                return Some(str::from_utf8(&line[..length]).ok()?.to_owned());
-            }
-            std::thread::yield_now();
-        }
-        *slot = Some((pid, file));
-        None
+    pub fn surely_passes(pid: u32) -> bool {
+        SystemCall::at_first_look(pid).is_ok_and(|call| only_passes(call.number))
     }
 }
 
 /// Whether the thread has gone, or surely waits in another call than this.
 pub async fn has_left(pid: u32, call: Option<&str>) -> bool {
-    let now = read_aside(pid, "syscall").await;
+    let now = read_aside(pid, "syscall").await.unwrap_or_default();
     !super::exists(pid)
         || call.is_some_and(|call| !now.is_empty() && !now.starts_with("running") && now != call)
 }
@@ -130,7 +85,7 @@ fn only_passes(number: c_long) -> bool {
 }
 
 #[allow(non_upper_case_globals, reason = "the C library's names")]
-async fn purpose(pid: u32, number: c_long, arguments: [u64; 4]) -> Option<Purpose> {
+async fn purpose(pid: u32, number: c_long, arguments: [u64; 6]) -> Option<Purpose> {
     let path = async |index: usize| path_at(pid, arguments[index]).await;
     let name = async |index| {
         let path = path(index).await?;

@@ -4,14 +4,7 @@
 //! the call has. The mount sees these only in threads that it could trace, and not for io_uring. A thread can
 //! forge them, and so misplace only what it may write anyway.
 
-use std::{
-    fs::File,
-    io::{ErrorKind, IoSliceMut},
-    ops::Range,
-    os::unix::fs::FileExt,
-    thread,
-    time::Duration,
-};
+use std::{fs::File, io::IoSliceMut, ops::Range, os::unix::fs::FileExt, thread, time::Duration};
 
 use bytes::Bytes;
 use nix::{
@@ -21,8 +14,8 @@ use nix::{
 };
 use rustc_hash::FxHashMap;
 
-use super::{LOOKS_FOR_SLEEP, field, read};
-use crate::readers::spawn_blocking;
+use super::{Known, LOOKS_FOR_SLEEP, SystemCall, Unknown, aside, field, path, read};
+use crate::{filesystem::MAX_TRANSFER_BYTES, readers::spawn_blocking};
 
 /// The kernel refuses a call with more.
 const MAX_BUFFERS: u64 = 1024;
@@ -56,58 +49,67 @@ pub struct Mapping {
 
 impl Transfer {
     /// The one in which the thread waits, or all those of its `io_submit`. The kernel runs them in turn, within that call.
-    pub async fn all_of(pid: u32) -> Vec<Transfer> {
-        spawn_blocking(move || transfers(pid)).await.unwrap_or_default()
+    pub async fn all_of(pid: u32) -> Known<Vec<Transfer>> {
+        aside(move || transfers(pid)).await
     }
 
     /// The one that a request to write these bytes to that file is a part of. `appends` says whether a transfer with
     /// these flags takes its offset from the kernel's size.
+    ///
+    /// If the request `may_be_a_rings`, its thread can be in any other call, so the file and the bytes must match.
     pub async fn write_of(
         pid: u32,
         (ino, offset): (u64, u64),
         data: Bytes,
+        may_be_a_rings: bool,
         appends: impl Fn(Option<i32>) -> bool + Send + 'static,
-    ) -> Option<Transfer> {
+    ) -> Known<Transfer> {
         let find = move || {
-            let mut calls = writes_of_file(pid, ino);
+            let mut calls = transfers(pid)?;
+            calls.retain(|call| call.writes);
+            if calls.len() > 1 || may_be_a_rings {
+                let mut positions = FxHashMap::default();
+                calls.retain(|call| {
+                    let position =
+                        positions.entry(call.descriptor).or_insert_with(|| call.position_in(pid, ino));
+                    let Some(position) = *position else { return false };
+                    if appends(call.flags) {
+                        // Nothing says where a long one began.
+                        return call.has_at(pid, 0, &data) || call.length() > MAX_TRANSFER_BYTES.into();
+                    }
+                    let skip = offset.checked_sub(call.offset.unwrap_or(position));
+                    skip.is_some_and(|skip| call.has_at(pid, skip, &data))
+                });
+            }
             if calls.len() > 1 {
-                let reaches = |call: &Transfer| {
-                    call.offset
-                        .and_then(|start| offset.checked_sub(start))
-                        .is_some_and(|skip| skip < call.length())
-                };
-                calls.retain(|call| appends(call.flags) || reaches(call));
-                // A later part of a long call begins like none of them.
                 calls.sort_by_cached_key(|call| {
-                    let is_alike = call.begins_with(pid, &data);
+                    let is_alike = call.has_at(pid, 0, &data);
                     (is_alike, is_alike && call.length() == data.len() as u64, call.length())
                 });
             }
-            calls.pop()
+            calls.pop().ok_or(Unknown::Hidden)
         };
-        spawn_blocking(find).await.ok()?
+        aside(find).await
     }
 
-    /// Whether the thread makes io_uring's transfers, which no call shows. Any user may see that of a
-    /// worker. With `O_DIRECT` the thread that submits them may make them itself.
-    pub async fn is_by_ring(pid: u32) -> bool {
-        const PF_IO_WORKER: u32 = 0x10;
-        let stat = read(pid, &format!("task/{pid}/stat"));
-        let flags = stat.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(6)?.parse::<u32>().ok());
-        if flags.is_some_and(|flags| flags & PF_IO_WORKER != 0) {
-            return true;
+    /// Its descriptor's, as it was when the call began. None unless that is seen to be of this file.
+    fn position_in(&self, pid: u32, ino: u64) -> Option<u64> {
+        let info = read(pid, &format!("fdinfo/{}", self.descriptor as u32)).ok()?;
+        field(&info, "pos:").parse().ok().filter(|_| field(&info, "ino:").parse() == Ok(ino))
+    }
+
+    /// Whether its bytes from `skip` on begin as these do.
+    fn has_at(&self, pid: u32, mut skip: u64, data: &[u8]) -> bool {
+        for buffer in &self.buffers {
+            let length = buffer.end - buffer.start;
+            if skip < length {
+                let compared = (length - skip).min(data.len().min(COMPARED_BYTES) as u64);
+                return memory(pid, buffer.start + skip, compared)
+                    .is_some_and(|bytes| data.starts_with(&bytes));
+            }
+            skip -= length;
         }
-        // A call shows only once its thread sleeps. One that does not come to that may be anything.
-        let call = super::waiting_call(pid).await.unwrap_or_else(|| read(pid, "syscall"));
-        call.starts_with("running")
-            || call.split(' ').next().and_then(|it| it.parse().ok()) == Some(libc::SYS_io_uring_enter)
-    }
-
-    fn begins_with(&self, pid: u32, data: &[u8]) -> bool {
-        self.buffers.iter().find(|buffer| !buffer.is_empty()).is_some_and(|buffer| {
-            let length = (buffer.end - buffer.start).min(data.len().min(COMPARED_BYTES) as u64);
-            memory(pid, buffer.start, length).is_some_and(|bytes| data.starts_with(&bytes))
-        })
+        false
     }
 
     pub fn length(&self) -> u64 {
@@ -119,7 +121,7 @@ impl Transfer {
     pub async fn goes_on(&self, pid: u32, sent: usize, end: u64) -> bool {
         let Some(next) = self.buffers.iter().cloned().flatten().nth(sent) else { return false };
         let goes_on = move || {
-            let limits = read(pid, "limits");
+            let Ok(limits) = read(pid, "limits") else { return false };
             let limit =
                 field(&limits, "Max file size").split_whitespace().next().and_then(|it| it.parse().ok());
             let (pid, byte) = (Pid::from_raw(pid as i32), RemoteIoVec { base: next as usize, len: 1 });
@@ -130,50 +132,31 @@ impl Transfer {
     }
 }
 
-/// Those on any file system. None if we may not see them.
-pub fn read_shared_mappings(pid: u32) -> Option<Vec<Mapping>> {
-    let maps = match std::fs::read(format!("/proc/{pid}/maps")) {
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => return None,
-        // A process that has gone has written its pages back.
-        read => read.unwrap_or_default(),
-    };
-    Some(String::from_utf8_lossy(&maps).lines().filter_map(parse_mapping).collect())
+/// Those on any file system.
+pub fn read_shared_mappings(pid: u32) -> Known<Vec<Mapping>> {
+    Ok(read(pid, "maps")?.lines().filter_map(parse_mapping).collect())
 }
 
 /// It says "running" until the thread has gone to sleep for the answer.
-fn sleeping_call(pid: u32) -> Option<String> {
-    let call = (0..LOOKS_FOR_SLEEP).find_map(|look| {
+fn sleeping_call(pid: u32) -> Known<SystemCall> {
+    for look in 0..LOOKS_FOR_SLEEP {
         thread::sleep(Duration::from_micros(u64::from(look) * 20));
-        Some(read(pid, "syscall")).filter(|call| !call.starts_with("running"))
-    });
-    call.filter(|call| super::can_be_believed(call))
+        let line = read(pid, "syscall")?;
+        if !line.starts_with("running") {
+            return SystemCall::parse(&line);
+        }
+    }
+    Err(Unknown::Hidden)
 }
 
-fn transfers(pid: u32) -> Vec<Transfer> {
-    let call = sleeping_call(pid).unwrap_or_default();
-    let mut words = call.split_whitespace();
-    let Some(number) = words.next().and_then(|number| number.parse().ok()) else { return Vec::new() };
-    let arguments: Vec<_> = words.take(6).filter_map(|word| hex(word.strip_prefix("0x")?)).collect();
-    match (number, &arguments[..]) {
-        (libc::SYS_io_submit, &[_, count, at, ..]) => {
-            let blocks = words_at(pid, at, count.min(MAX_SUBMITTED)).unwrap_or_default();
+fn transfers(pid: u32) -> Known<Vec<Transfer>> {
+    Ok(match sleeping_call(pid)? {
+        SystemCall { number: libc::SYS_io_submit, arguments: [_, count, at, ..] } => {
+            let blocks = words_at(pid, at, count.min(MAX_SUBMITTED)).ok_or(Unknown::Hidden)?;
             blocks.into_iter().filter_map(|block| parse_block(pid, block)).collect()
         }
-        _ => parse_call(pid, number, &arguments).into_iter().collect(),
-    }
-}
-
-fn writes_of_file(pid: u32, ino: u64) -> Vec<Transfer> {
-    let mut calls = transfers(pid);
-    if calls.len() > 1 {
-        let mut known = FxHashMap::default();
-        let is_of_file =
-            |descriptor| field(&read(pid, &format!("fdinfo/{descriptor}")), "ino:").parse() == Ok(ino);
-        calls.retain(|call| {
-            call.writes && *known.entry(call.descriptor).or_insert_with(|| is_of_file(call.descriptor))
-        });
-    }
-    calls
+        call => parse_call(pid, call).into_iter().collect(),
+    })
 }
 
 /// For a `struct iocb`, as a little-endian machine lays it out.
@@ -200,10 +183,10 @@ fn parse_block(pid: u32, at: u64) -> Option<Transfer> {
     })
 }
 
-fn parse_call(pid: u32, number: libc::c_long, arguments: &[u64]) -> Option<Transfer> {
+fn parse_call(pid: u32, call: SystemCall) -> Option<Transfer> {
     use libc::*;
-    let &[descriptor, at, count, offset, _, flags] = arguments else { return None };
-    let is_any = |numbers: &[c_long]| numbers.contains(&number);
+    let [descriptor, at, count, offset, _, flags] = call.arguments;
+    let is_any = |numbers: &[c_long]| call.is_any(numbers);
     let buffers = if is_any(&[SYS_read, SYS_write, SYS_pread64, SYS_pwrite64]) {
         std::iter::once(at..at.checked_add(count)?).collect()
     } else if is_any(&[SYS_readv, SYS_writev, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2]) {
@@ -228,7 +211,7 @@ fn words_at(pid: u32, at: u64, count: u64) -> Option<Vec<u64>> {
 
 pub(super) fn memory(pid: u32, at: u64, length: u64) -> Option<Vec<u8>> {
     let mut bytes = vec![0; length as usize];
-    File::open(format!("/proc/{pid}/mem")).ok()?.read_exact_at(&mut bytes, at).ok()?;
+    File::open(path(pid, "mem")).ok()?.read_exact_at(&mut bytes, at).ok()?;
     Some(bytes)
 }
 

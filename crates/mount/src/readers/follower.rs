@@ -141,7 +141,7 @@ impl Follower {
         let caller = self.caller.0.load(SeqCst);
         let was_following = caller != UNSEEN;
         if was_following {
-            self.was_starved.store(!process::is_runnable(caller), SeqCst);
+            self.was_starved.store(process::is_runnable(caller) != Ok(true), SeqCst);
             self.caller.0.store(UNSEEN, SeqCst);
         }
         cores.evict(thread, self.core.load(SeqCst));

@@ -124,7 +124,9 @@ impl Pages {
                     match self.shrink_below(end).await {
                         Shrinking::Done => {}
                         // An error unlocks the pages too. But it would kill a caller that has the file mapped.
-                        Shrinking::Deadlocked if process::reads(thread).await => return Ok(None),
+                        Shrinking::Deadlocked if process::is_in_a_fault(thread).await != Ok(true) => {
+                            return Ok(None);
+                        }
                         Shrinking::Deadlocked | Shrinking::Impossible => may_shrink = false,
                     }
                 }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 
 use super::{Guard, PATIENCE_UNDER_A_LOCK, Pages};
-use crate::process::{self, Activity, UNSEEN};
+use crate::process::{self, Activity, UNSEEN, Unknown};
 
 /// Thousands of times what the two steps take, since a thread is also charged for interrupts.
 const ENOUGH_RUNNING: Duration = Duration::from_micros(500);
@@ -100,21 +100,25 @@ impl Pages {
         for (thread, answered_at) in readers {
             let has_woken = answered_at.elapsed() > WOKEN_AFTER;
             match Activity::of(thread) {
-                Activity::Runnable { sleeps, ran } => runnable.push((thread, sleeps, ran)),
+                Ok(Activity::Runnable { sleeps, ran }) => runnable.push((thread, Some((sleeps, ran)))),
+                Err(Unknown::Failed) => runnable.push((thread, None)),
                 // Within a `read`, only a request is awaited like this, and we would then hear of that.
-                Activity::Idle if has_woken => self.with(|state| {
+                Ok(Activity::Idle) if has_woken => self.with(|state| {
                     let reader = state.grace.readers.get_mut(&thread);
                     _ = reader.map(|it| it.answered_at.take_if(|at| *at == answered_at));
                 }),
-                Activity::Idle | Activity::Blocked => {}
+                Ok(Activity::Idle | Activity::Blocked) | Err(Unknown::Hidden) => {}
             }
         }
         let all_have_moved = async {
             while !runnable.is_empty() {
                 sleep(LOOK_EVERY).await;
-                runnable.retain(|&(thread, slept, had_run)| {
-                    matches!(Activity::of(thread), Activity::Runnable { sleeps, ran }
-                        if sleeps == slept && ran < had_run + ENOUGH_RUNNING)
+                runnable.retain_mut(|(thread, first)| match Activity::of(*thread) {
+                    Ok(Activity::Runnable { sleeps, ran }) => {
+                        let &mut (slept, had_run) = first.get_or_insert((sleeps, ran));
+                        sleeps == slept && ran < had_run + ENOUGH_RUNNING
+                    }
+                    other => matches!(other, Err(Unknown::Failed)),
                 });
             }
         };

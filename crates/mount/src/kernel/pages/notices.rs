@@ -3,12 +3,8 @@
 //! The page may belong to a request that is waiting for the notice. Nothing says so, but the thread then sleeps in the kernel.
 
 use std::{
-    fs::File,
     ops::Range,
-    os::{
-        fd::{AsRawFd, OwnedFd},
-        unix::fs::FileExt,
-    },
+    os::fd::{AsRawFd, OwnedFd},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -17,19 +13,16 @@ use fuser::{INodeNo, Notifier};
 use tokio::task::JoinHandle;
 
 use super::{Kernel, sweeps::ALL};
+use crate::process;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const LOOKS_AT_A_SLEEPER: u32 = 3;
 
-thread_local! {
-    static OWN_STATUS: Arc<Option<File>> = Arc::new(File::open("/proc/thread-self/stat").ok());
-}
-
 /// It goes on if this is dropped.
 pub(super) struct Notice {
     sending: JoinHandle<()>,
-    /// That of its thread, once it has one.
-    status: Arc<OnceLock<Arc<Option<File>>>>,
+    /// Once it has one.
+    thread: Arc<OnceLock<u32>>,
     looks_asleep: u32,
 }
 
@@ -50,13 +43,13 @@ impl Notice {
     }
 
     fn send(send: impl FnOnce() + Send + 'static) -> Notice {
-        let status = Arc::new(OnceLock::new());
-        let own_status = status.clone();
+        let thread = Arc::new(OnceLock::new());
+        let own_thread = thread.clone();
         let sending = crate::readers::spawn_blocking(move || {
-            own_status.get_or_init(|| OWN_STATUS.with(Arc::clone));
+            own_thread.get_or_init(|| rustix::thread::gettid().as_raw_pid() as u32);
             send();
         });
-        Notice { sending, status, looks_asleep: 0 }
+        Notice { sending, thread, looks_asleep: 0 }
     }
 
     pub async fn done(self) {
@@ -72,15 +65,10 @@ impl Notice {
     pub async fn done_or_blocked(mut self, explains: impl Fn() -> bool) {
         while self.looks_asleep < LOOKS_AT_A_SLEEPER && !self.is_done_soon().await {
             let is_asleep =
-                self.status.get().is_some_and(|status| !status.as_ref().as_ref().is_some_and(is_runnable));
+                self.thread.get().is_some_and(|&thread| process::is_runnable(thread) == Ok(false));
             self.looks_asleep = if is_asleep && !explains() { self.looks_asleep + 1 } else { 0 };
         }
     }
-}
-
-fn is_runnable(status: &File) -> bool {
-    let mut line = [0; 64];
-    status.read_at(&mut line, 0).is_ok() && line.windows(3).any(|it| it == b") R")
 }
 
 /// It waits for write-backs and for reads of those pages, which the runtime must answer. It fails only if the kernel has

@@ -495,7 +495,7 @@ impl Pages {
         })
     }
 
-    /// For the look of a thread that the mount cannot see. It gives the kernel the file's size with no fence, since that thread
+    /// For the look of a thread whose calls the mount cannot see. It gives the kernel the file's size with no fence, since that thread
     /// may hold the file's lock.
     pub async fn answer_unseen_look(&self) -> Result<()> {
         let seen = self.look_at_size().await?;
@@ -526,7 +526,7 @@ impl Kernel {
     }
 
     /// Whether the kernel may have had this size since the last look of a thread that the mount cannot see.
-    pub(in crate::kernel) fn may_have_had_since_look(&self, id: INodeNo, size: u64) -> bool {
+    pub fn may_have_had_since_look(&self, id: INodeNo, size: u64) -> bool {
         self.inodes.with(id, |known| known.pages.size.since_look.contains(&size))
     }
 
@@ -680,7 +680,7 @@ impl Size {
 async fn unless_locked_by<T>(thread: u32, errand: impl Future<Output = T>) -> Option<T> {
     let has_lock = async {
         tokio::time::sleep(LOOK_AT_CALLER_AFTER).await;
-        process::seeks(thread).await
+        process::seeks(thread).await == Ok(true)
     };
     let patience = if thread == UNSEEN { PATIENCE_FOR_THE_UNSEEN } else { PATIENCE_UNDER_A_LOCK };
     tokio::select! {
