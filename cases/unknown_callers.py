@@ -46,17 +46,23 @@ def an_append_whose_flag_is_unknown_overwrites_nothing(cluster, a, b):
     """Each appender has an old size, and repeats its call after EINTR."""
     program = program_of_32_bits(cluster.folder / "program", APPEND_BY_FLAG)
     unseeing, logs = mount_by(cluster, "c", UNSEEING), {}
-    ways = {
-        "32 bits": (a, b"", lambda file: subprocess.run([program], stdout=file, check=True)),
-        "unseen": (unseeing, b"", append_by_flag),
-        "after a plain write": (a, b"heading\n", append_by_flag),
-    }
-    for name, (mount, heading, append) in ways.items():
-        os.write(file := os.open(mount / name, os.O_WRONLY | os.O_CREAT), heading)
-        sync_at(b / name, len(heading), b"theirs\n")
+    ways = {"32 bits": (a, lambda file: subprocess.run([program], stdout=file, check=True)), "unseen": (unseeing, append_by_flag)}
+    for name, (mount, append) in ways.items():
+        file = os.open(mount / name, os.O_WRONLY | os.O_CREAT)
+        sync_at(b / name, 0, b"theirs\n")
         append(file), os.close(file)
-        logs[name] = (b / name).read_bytes().removeprefix(heading)
+        logs[name] = (b / name).read_bytes()
     return set(logs.values()) == {b"theirs\nours\n"}, f"the logs hold {logs}"
+
+
+@case("B5")
+def an_append_by_flag_after_a_plain_write_takes_its_place_at_once(cluster, a, b):
+    os.write(file := os.open(a / "log", os.O_WRONLY | os.O_CREAT), b"heading\n"), append_by_flag(file)
+    with open(b / "log", "ab", 0) as other:
+        other.write(b"theirs\n"), os.fsync(other)
+    os.close(file)
+    log = (b / "log").read_bytes()
+    return log == b"heading\nours\ntheirs\n", f"the log holds {log}"
 
 
 @case("B5")
