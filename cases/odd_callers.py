@@ -1,8 +1,12 @@
 """Callers of which `/proc` shows little, or the wrong thing: rings, programs of 32 bits, and mounts that may not look."""
-import ctypes, mmap, struct
+
+import ctypes
+import mmap
+import os
+import struct
+import subprocess
 
 from full import soon
-from rig import *
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 UNSEEING = ["unshare", "--pid", "--fork", "--kill-child"]
@@ -29,7 +33,11 @@ def program_of_32_bits(path, body):
 
 def mount_by(cluster, name, wrapper, *options):
     (path := cluster.folder / name).mkdir()
-    cluster.mounts[path] = subprocess.Popen([*wrapper, *cluster.command, "mount", "--foreground", path, *options], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    cluster.mounts[path] = subprocess.Popen(
+        [*wrapper, *cluster.command, "mount", "--foreground", path, *options],
+        stderr=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+    )
     assert soon(path.is_mount, 120), "the mount did not start"
     return path
 
@@ -42,6 +50,7 @@ def system_call(number, *arguments):
 
 class FullRing:
     """An io_uring that can link its operations, and has descriptors of its own."""
+
     OPENAT, READ, WRITE = 18, 22, 23
 
     def __init__(self):
@@ -54,7 +63,25 @@ class FullRing:
 
     def add(self, operation, fd, buffer, length=0, offset=0, flags=0, is_own=False, slot=0, links=False):
         index, address = self.added % 8, ctypes.addressof(buffer)
-        struct.pack_into("BBHiQQIIQHHIQQ", self.entries, 64 * index, operation, is_own | links << 2, 0, fd, offset, address, length, flags, 0, 0, 0, slot, 0, 0)
+        struct.pack_into(
+            "BBHiQQIIQHHIQQ",
+            self.entries,
+            64 * index,
+            operation,
+            is_own | links << 2,
+            0,
+            fd,
+            offset,
+            address,
+            length,
+            flags,
+            0,
+            0,
+            0,
+            slot,
+            0,
+            0,
+        )
         struct.pack_into("I", self.rings, self.sq[6] + 4 * index, index)
         self.added += 1
         struct.pack_into("I", self.rings, self.sq[1], self.added)

@@ -1,9 +1,24 @@
 """What `/proc` does not prove is unknown, and must take the safe way."""
-import errno, fcntl, resource, select, sys, threading
 
+import ctypes
+import errno
+import fcntl
+import mmap
+import multiprocessing
+import os
+import resource
+import select
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+from full import soon
 from locks import end, outcome, start, within
-from odd_callers import *
+from odd_callers import LIBC, UNSEEING, UNTRACING, FullRing, mount_by, program_of_32_bits
 from pages import submit_a_bad_buffer
+from rig import MIB, as_user, become, case
 
 APPEND_BY_FLAG = r"""
 long part[2] = {(long)"ours\n", 5}, done;
@@ -46,7 +61,10 @@ def an_append_whose_flag_is_unknown_overwrites_nothing(cluster, a, b):
     """Each appender has an old size, and repeats its call after EINTR."""
     program = program_of_32_bits(cluster.folder / "program", APPEND_BY_FLAG)
     unseeing, logs = mount_by(cluster, "c", UNSEEING), {}
-    ways = {"32 bits": (a, lambda file: subprocess.run([program], stdout=file, check=True)), "unseen": (unseeing, append_by_flag)}
+    ways = {
+        "32 bits": (a, lambda file: subprocess.run([program], stdout=file, check=True)),
+        "unseen": (unseeing, append_by_flag),
+    }
     for name, (mount, append) in ways.items():
         file = os.open(mount / name, os.O_WRONLY | os.O_CREAT)
         sync_at(b / name, 0, b"theirs\n")
@@ -84,7 +102,7 @@ def a_lone_writer_is_never_refused_for_being_unknown(cluster, a, b):
         for step in range(150):
             offset, data = max(0, len(model) - step % 3 * 700), bytes([step]) * 700
             refused += LIBC.pwrite(file, data, ctypes.c_size_t(700), ctypes.c_long(offset)) != 700
-            model[offset:offset + 700] = data
+            model[offset : offset + 700] = data
             if step % 7 == 0:
                 (unseeing / name).read_bytes()
             if step % 20 == 19:
@@ -98,11 +116,23 @@ def a_lone_writer_is_never_refused_for_being_unknown(cluster, a, b):
 @case("B86")
 def a_failed_write_in_an_unknown_call_truncates_nothing(cluster, a, b):
     """The same callers' true truncations, to the size that their kernel has, must work."""
-    programs = {name: program_of_32_bits(cluster.folder / name, body) for name, body in [("fails", LOOK_AND_FAIL), ("empties", "return -call3(FTRUNCATE, 1, 0, 0);")]}
-    calls = {"fails": lambda file: (LIBC.fgetxattr(file, b"security.capability", None, ctypes.c_size_t(0)), submit_a_bad_buffer(file)), "empties": lambda file: os.ftruncate(file, 0)}
+    programs = {
+        name: program_of_32_bits(cluster.folder / name, body)
+        for name, body in [("fails", LOOK_AND_FAIL), ("empties", "return -call3(FTRUNCATE, 1, 0, 0);")]
+    }
+    calls = {
+        "fails": lambda file: (
+            LIBC.fgetxattr(file, b"security.capability", None, ctypes.c_size_t(0)),
+            submit_a_bad_buffer(file),
+        ),
+        "empties": lambda file: os.ftruncate(file, 0),
+    }
     ways = {
         "32 bits": (a, lambda what, file: subprocess.run([programs[what]], stdout=file, check=True)),
-        "untraced": (mount_by(cluster, "c", UNTRACING, "-o", "nodefault_permissions"), lambda what, file: as_user(calls[what], file).join()),
+        "untraced": (
+            mount_by(cluster, "c", UNTRACING, "-o", "nodefault_permissions"),
+            lambda what, file: as_user(calls[what], file).join(),
+        ),
     }
     sizes = {}
     for name, (mount, run) in ways.items():
@@ -116,14 +146,21 @@ def a_failed_write_in_an_unknown_call_truncates_nothing(cluster, a, b):
 
 def link_a_write(log, flags, wait):
     """Returns a function that lets the write of 4 KiB run, and gives its result. The ring's thread is in wait(ring) by then."""
-    ring, records, buffer, is_sent = FullRing(), os.pipe(), (ctypes.c_char * 4096).from_buffer(mmap.mmap(-1, 4096)), threading.Event()
+    ring, records, buffer, is_sent = (
+        FullRing(),
+        os.pipe(),
+        (ctypes.c_char * 4096).from_buffer(mmap.mmap(-1, 4096)),
+        threading.Event(),
+    )
 
     def logger():
         ring.add(ring.READ, records[0], buffer, 4096, links=True), ring.add(ring.WRITE, log, buffer, 4096, flags=flags)
         ring.enter(2, 0), is_sent.set(), wait(ring), time.sleep(600)
 
     (thread := threading.Thread(target=logger, daemon=True)).start()
-    assert is_sent.wait(120) and soon(lambda: Path(f"/proc/{thread.native_id}/syscall").read_text().split()[0] in ("0", "23", "270"))
+    assert is_sent.wait(120) and soon(
+        lambda: Path(f"/proc/{thread.native_id}/syscall").read_text().split()[0] in ("0", "23", "270")
+    )
     return lambda: (os.write(records[1], b"o" * 4096), ring.take(), ring.take())[2]
 
 
@@ -185,7 +222,10 @@ def an_untraced_jobs_lock_on_a_directory_excludes_other_nodes(cluster, a, b):
 def a_mount_without_descriptors_waits_or_refuses(cluster, a, b):
     mount, log = cluster.mounts[a].pid, os.open(a / "log", os.O_WRONLY | os.O_CREAT)
     (b / "group").mkdir(0o750), os.chown(b / "group", 0, 77), sync_at(b / "log", 0, b"theirs\n")
-    limits, member = resource.prlimit(mount, resource.RLIMIT_NOFILE), multiprocessing.Process(target=lambda: (become(1234, [77]), os.listdir(a / "group")))
+    limits, member = (
+        resource.prlimit(mount, resource.RLIMIT_NOFILE),
+        multiprocessing.Process(target=lambda: (become(1234, [77]), os.listdir(a / "group"))),
+    )
     appender = multiprocessing.Process(target=append_by_flag, args=[log])
 
     def begin():
@@ -196,7 +236,11 @@ def a_mount_without_descriptors_waits_or_refuses(cluster, a, b):
     seen = under_anothers_lock(b, begin, lambda: resource.prlimit(mount, resource.RLIMIT_NOFILE, limits))
     member.join(120), appender.join(120), os.close(log)
     found = seen, member.exitcode, (b / "log").read_bytes()
-    return found == ((["holder"], ["holder", "rival"]), 0, b"theirs\nours\n"), f"the directory, the member's status and the log: {found}"
+    return found == (
+        (["holder"], ["holder", "rival"]),
+        0,
+        b"theirs\nours\n",
+    ), f"the directory, the member's status and the log: {found}"
 
 
 @case("C1003")
@@ -209,14 +253,27 @@ def reading_many_snapshots_leaves_a_mount_its_descriptors(cluster, a, b):
     count = lambda: len(os.listdir(f"/proc/{cluster.mounts[limited].pid}/fd"))
     before, reads = count(), [(outcome((limited / f"d/.snap/s{number}/f").read_text), count()) for number in range(60)]
     taken, outcomes = max(it for _, it in reads) - before, {it for it, _ in reads}
-    return taken <= 120 and outcomes == {"ok"}, f"the snapshots took {taken} of 240 descriptors, and the reads gave {outcomes}"
+    return taken <= 120 and outcomes == {
+        "ok"
+    }, f"the snapshots took {taken} of 240 descriptors, and the reads gave {outcomes}"
 
 
 @case("C1005")
 def a_mount_under_another_namespaces_proc_knows_its_callers(cluster, a, b):
-    (b / "group").mkdir(0o750), os.chown(b / "group", 0, 77), (b / "group/f").touch(), (mount := cluster.folder / "c").mkdir()
+    (
+        (b / "group").mkdir(0o750),
+        os.chown(b / "group", 0, 77),
+        (b / "group/f").touch(),
+        (mount := cluster.folder / "c").mkdir(),
+    )
     script = f'"$@" mount {mount} >/dev/null 2>&1 && echo mounted && setpriv --reuid 1234 --regid 1234 --groups 77 ls {mount}/group'
-    done = subprocess.run([*UNSEEING, "--mount", "sh", "-c", f"{script}; umount {mount}", "sh", *cluster.command], capture_output=True, text=True, timeout=300)
+    done = subprocess.run(
+        [*UNSEEING, "--mount", "sh", "-c", f"{script}; umount {mount}", "sh", *cluster.command],
+        capture_output=True,
+        check=False,
+        text=True,
+        timeout=300,
+    )
     assert "mounted" in done.stdout
     return done.stdout.split() == ["mounted", "f"], f"the group's member got {done.stderr.strip() or 'its listing'}"
 
@@ -239,7 +296,9 @@ def a_ring_goes_by_the_groups_of_its_program(cluster, a, b):
 @case("C1007")
 def descriptions_locks_of_32_bits_give_no_deadlock(cluster, a, b):
     (a / "f").touch()
-    status = subprocess.run([program_of_32_bits(cluster.folder / "program", LOCK_CROSSWISE)], cwd=a, timeout=300).returncode
+    status = subprocess.run(
+        [program_of_32_bits(cluster.folder / "program", LOCK_CROSSWISE)], cwd=a, timeout=300, check=False
+    ).returncode
     assert status != 100
     return status == 0, f"the locks gave {errno.errorcode.get(status, 'no error')}"
 
@@ -248,7 +307,9 @@ def descriptions_locks_of_32_bits_give_no_deadlock(cluster, a, b):
 def a_core_dump_is_whole_without_default_permissions(cluster, a, b):
     def dump_in(directory):
         directory.mkdir()
-        subprocess.run(["prlimit", "--core=unlimited", sys.executable, "-c", "import os; os.abort()"], cwd=directory)
+        subprocess.run(
+            ["prlimit", "--core=unlimited", sys.executable, "-c", "import os; os.abort()"], cwd=directory, check=False
+        )
         return sum(path.stat().st_size for path in directory.iterdir())
 
     assert dump_in(cluster.folder / "local"), "this machine's core_pattern names no file in the working directory"
