@@ -46,8 +46,11 @@ class Cluster:
         self.binary, self.folder, self.mounts, self.undo = binary, Path(folder), {}, []
         self.folder.chmod(0o755)
         self.command = [binary, "--cluster", self.folder / "cluster"]
+        # Those of `conditions.py` change these.
+        self.adapt_mount, self.top = lambda words: words, ""
 
     def run(self, *words, timeout=120):
+        words = [self.top + word if isinstance(word, str) and word.startswith("/") else word for word in words]
         return subprocess.run([*self.command, *map(str, words)], capture_output=True, text=True, timeout=timeout)
 
     def status(self):
@@ -59,7 +62,7 @@ class Cluster:
     def mount(self, name):
         path = self.folder / name
         path.mkdir()
-        self.mounts[path] = subprocess.Popen([*self.command, "mount", "--foreground", path], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+        self.mounts[path] = subprocess.Popen(self.adapt_mount([*self.command, "mount", "--foreground", path]), stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
         while not path.is_mount():
             assert self.mounts[path].poll() is None, "the mount did not start"
             time.sleep(0.05)
