@@ -1,0 +1,120 @@
+"""Which jobs the health check in `deploy/slurm` touches, under a real Slurm. Each case runs the check itself, so none waits for it."""
+
+import os
+import socket
+import subprocess
+
+from rig import case, expected_to_fail
+from slurm import CHECK, slurm, until
+
+PATIENCE = 120
+
+
+class Site:
+    """Two nodes, of which only `broken` has the mount. The check is that one's epilog."""
+
+    def __init__(self, cluster, mount, options="_netdev"):
+        self.cluster, self.mount, self.folder = cluster, mount, cluster.folder / "slurm"
+        (folder := self.folder).mkdir(), socket.sethostname("localhost")
+        (folder / "fstab").write_text(f"{cluster.folder}/cluster {mount} rankfs {options} 0 0\n")
+        subprocess.run(["mount", "--bind", folder / "fstab", "/etc/fstab"], check=True)
+        subprocess.run(["ip", "address", "add", "127.0.0.2/8", "dev", "lo"], check=True)
+        (folder / "check").write_text(
+            '#!/bin/sh\n[ "$SLURMD_NODENAME" = broken ] || exit 0\n'
+            f"SLURM_CONF={folder}/conf RANKFS={cluster.binary} exec {CHECK} >>{folder}/check.log 2>&1\n"
+        )
+        (folder / "check").chmod(0o755)
+        lines = f"""ClusterName=case SlurmctldHost=localhost(127.0.0.1) SlurmUser=root AuthType=auth/none CredType=cred/none
+            StateSaveLocation={folder}/state SlurmdSpoolDir={folder}/spool.%n ProctrackType=proctrack/linuxproc
+            SlurmctldPidFile={folder}/slurmctld.pid SlurmdPidFile={folder}/%n.pid MailProg=/bin/true MessageTimeout=60
+            SlurmctldLogFile={folder}/slurmctld.log SlurmdLogFile={folder}/%n.log Epilog={folder}/check
+            SchedulerParameters=sched_interval=1,batch_sched_delay=0,bf_interval=1 SlurmdParameters=config_overrides
+            """.split()
+        for port, node in enumerate(("healthy", "broken"), 17001):
+            lines.append(f"NodeName={node} NodeHostname=localhost NodeAddr=127.0.0.1 Port={port} Weight={port}")
+        (folder / "conf").write_text("\n".join([*lines, "PartitionName=all Nodes=ALL Default=YES", ""]))
+        os.environ["SLURM_CONF"] = str(folder / "conf")
+        for command in (["slurmctld"], ["slurmd", "-N", "healthy"], ["slurmd", "-N", "broken"]):
+            subprocess.run(command, check=True)
+        assert until(lambda: slurm("sinfo", "-h", "-o", "%t") == "idle", PATIENCE), self.logs()
+
+    def logs(self):
+        return "".join(path.read_text()[-1000:] for path in self.folder.glob("*.log"))
+
+    def submit(self, *words, script=""):
+        """Returns once a part of it runs on the broken node."""
+        script += "\ntouch $SLURMD_NODENAME.began; until [ -e fail ]; do sleep 0.1; done; exit 1"
+        job = slurm("sbatch", "--parsable", "--chdir", self.folder, "--wrap", script, *words)
+        assert until((self.folder / "broken.began").exists, PATIENCE), self.logs()
+        return job
+
+    def kill_mount(self):
+        self.cluster.mounts[self.mount].kill(), self.cluster.mounts[self.mount].wait()
+
+    def check(self):
+        subprocess.run([self.folder / "check"], env={"SLURMD_NODENAME": "broken"}, check=False)
+
+    def jobs(self):
+        """The state of each, and how often it has been requeued, once the broken node has none."""
+        assert until(lambda: not slurm("squeue", "-h", "-w", "broken"), PATIENCE), self.logs()
+        rows = map(str.split, slurm("squeue", "-hr", "-t", "all", "-O", "JobArrayID,State,RestartCnt").splitlines())
+        return {job: "requeued" if count != "0" else state for job, state, count in rows}
+
+    def state(self):
+        return slurm("sinfo", "-h", "-n", "broken", "-o", "%E")
+
+
+@case("A1300")
+def only_the_broken_nodes_task_of_an_array_is_run_again(cluster, a, _):
+    site = Site(cluster, a)
+    slurm("scontrol", "update", "NodeName=broken", "State=DRAIN", "Reason=staging")
+    # The first has finished, and the second is running, when the last gets the broken node.
+    script = "case $SLURM_ARRAY_TASK_ID in 1) exit;; 2) scontrol update NodeName=broken State=RESUME;; esac"
+    site.submit("--array=1-3", script=script)
+    site.kill_mount(), site.check()
+    jobs = site.jobs()
+    return jobs == {"1_1": "COMPLETED", "1_2": "RUNNING", "1_3": "requeued"}, str(jobs)
+
+
+def cancel_beside_a_dead_mount(cluster, mount, script):
+    site = Site(cluster, mount)
+    job = site.submit("-w", "broken", script=script)
+    site.kill_mount(), slurm("scancel", job)
+    jobs = site.jobs()
+    assert site.state().startswith("rankfs stopped"), site.logs()
+    return jobs == {job: "CANCELLED"}, str(jobs)
+
+
+@case("E1301")
+def a_cancelled_job_stays_cancelled(cluster, a, _):
+    return cancel_beside_a_dead_mount(cluster, a, "")
+
+
+@case("E1301")
+@expected_to_fail
+def a_cancelled_job_that_exits_with_0_stays_cancelled(cluster, a, _):
+    return cancel_beside_a_dead_mount(cluster, a, "trap 'exit 0' TERM")
+
+
+@case("E1301")
+def a_job_that_fails_by_itself_beside_a_dead_mount_is_run_again(cluster, a, _):
+    site = Site(cluster, a)
+    job = site.submit("-w", "broken")
+    site.kill_mount(), (site.folder / "fail").touch()
+    jobs = site.jobs()
+    return jobs == {job: "requeued"}, str(jobs)
+
+
+@case("A1302")
+def a_mount_that_sigterm_has_detached_comes_back_with_its_options(cluster, a, _):
+    site = Site(cluster, a, "_netdev,user,noatime")
+    job = site.submit("-w", "broken")
+    cluster.mounts[a].terminate(), cluster.mounts[a].wait()
+    site.check()
+    if site.state() == "none":
+        return False, "the node was not drained"
+    jobs = site.jobs()
+    site.check()
+    options = subprocess.run(["findmnt", "-no", "OPTIONS", a], capture_output=True, text=True, check=False).stdout
+    is_well = jobs == {job: "requeued"} and {"noexec", "noatime"} <= set(options.split(",")) and site.state() == "none"
+    return is_well, f"{jobs}, and it is mounted with {options!r}"
