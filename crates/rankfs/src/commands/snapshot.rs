@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use jiff::{SignedDuration, SpanRelativeTo};
+use jiff::SignedDuration;
 use rankfs_admin::{
     output::{say, table},
     snapshots,
@@ -101,9 +101,7 @@ async fn schedule(client: &Client, every: Option<u64>, keep: Option<u16>, format
 }
 
 fn seconds(interval: &str) -> Result<u64> {
-    let duration = interval.parse::<jiff::Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?;
-    u64::try_from(duration.as_secs())
-        .ok()
+    Some(super::values::duration(interval)?.as_secs())
         .filter(|seconds| *seconds > 0)
         .context("it must be a second at least")
 }

@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, fmt::Write, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use jiff::SpanRelativeTo;
 use nix::unistd::{Group, User};
 
@@ -17,16 +17,45 @@ pub fn group(name: &str) -> Result<u32> {
         .or_else(|_| Ok(Group::from_name(name)?.context("this machine has no such group")?.gid.as_raw()))
 }
 
+/// Refuses what means different numbers in different countries. A wrong guess could make a purge's age a thousand times too short.
+fn unambiguous(text: &str) -> Result<&str> {
+    let text = text.trim();
+    ensure!(!text.contains(','), "write it without a comma, which could mean thousands or a fraction");
+    for (at, mark) in text.match_indices(['.', ' ']) {
+        let before = text[..at].rsplit(|letter: char| !letter.is_ascii_digit()).next().unwrap_or_default();
+        let digits_after = text[at + 1..].bytes().take_while(u8::is_ascii_digit).count();
+        if mark == " " {
+            ensure!(before.is_empty() || digits_after == 0, "write the number without spaces");
+        } else {
+            let may_be_thousands = (1..=3).contains(&before.len()) && before != "0" && digits_after == 3;
+            ensure!(
+                !may_be_thousands,
+                "its point could mean thousands or a fraction: leave it out, or add a 0"
+            );
+        }
+    }
+    Ok(text)
+}
+
 /// As for `du`, 1K is 1,024.
 pub fn size(size: &str) -> Result<u64> {
-    let parsed = parse_size::Config::new().with_binary().parse_size(size);
+    let parsed = parse_size::Config::new().with_binary().parse_size(whole_unless_scaled(size)?);
     parsed.map_err(|_| anyhow!("give a number of bytes below 16E, such as 4096, 500M or 1.5T"))
 }
 
 /// 1k is 1,000.
 pub fn count(number: &str) -> Result<u64> {
-    let parsed = parse_size::Config::new().with_byte_suffix(parse_size::ByteSuffix::Deny).parse_size(number);
-    parsed.map_err(|_| anyhow!("give a number, such as 5000, 200k or 1.5M"))
+    let config = parse_size::Config::new().with_byte_suffix(parse_size::ByteSuffix::Deny);
+    config
+        .parse_size(whole_unless_scaled(number)?)
+        .map_err(|_| anyhow!("give a number, such as 5000, 200k or 1.5M"))
+}
+
+/// Whoever gives 1.5 has forgotten the unit, and does not mean 2.
+fn whole_unless_scaled(text: &str) -> Result<&str> {
+    let text = unambiguous(text)?;
+    ensure!(!text.contains('.') || text.contains(char::is_alphabetic), "a fraction needs a unit, as in 1.5G");
+    Ok(text)
 }
 
 /// The number, if this machine has no name for it.
@@ -39,6 +68,7 @@ pub fn group_name(gid: u32) -> String {
 }
 
 pub fn duration(text: &str) -> Result<Duration> {
+    let text = unambiguous(text)?;
     let parse = || {
         anyhow::Ok(text.parse::<jiff::Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?.try_into()?)
     };
@@ -83,4 +113,15 @@ fn an_odd_path_is_one_line_that_no_other_path_shares() {
 fn an_age_that_could_be_misread_is_refused() {
     assert_eq!(duration("2w").unwrap(), Duration::from_secs(14 * 86_400));
     assert!(["30", "-30d", "30d ago", "6M", "6mo", "1y", ""].iter().all(|text| duration(text).is_err()));
+}
+
+#[test]
+fn a_number_that_countries_read_differently_is_refused() {
+    for number in ["1,000", "1,5", "1.000", "12.500", "1 000", "1'000", "1\u{a0}000", "1.000.000"] {
+        assert!(duration(&format!("{number}h")).is_err(), "{number}");
+        assert!(size(&format!("{number}G")).is_err() && count(number).is_err(), "{number}");
+    }
+    assert!(size("1.5").is_err());
+    assert_eq!([" 1.5h\r", "1h 30m", "90 minutes"].map(|text| duration(text).unwrap().as_secs()), [5400; 3]);
+    assert_eq!(["0.125K", "128 ", "0.125 KiB"].map(|text| size(text).unwrap()), [128; 3]);
 }
