@@ -103,14 +103,25 @@ fn as_table(survey: Survey<ClientInfo>) -> String {
     table(["CLIENT", "ON", "CREDENTIAL", "RANK", "STATE", "SILENT", "CAPABILITIES", "GRANTS"], rows)
 }
 
-/// A scheduler often knows a host only by the first part of its name.
-fn is_called(client: &ClientInfo, name: &str) -> bool {
-    let host = client.label.rsplit_once(", pid ").map(|(host, _)| host);
-    let is_its_host = |host: &str| {
-        host.eq_ignore_ascii_case(name)
-            || host.split_once('.').is_some_and(|(short, _)| short.eq_ignore_ascii_case(name))
+fn host_of(client: &ClientInfo) -> Option<String> {
+    client.label.rsplit_once(", pid ").map(|(host, _)| host.to_ascii_lowercase())
+}
+
+/// A scheduler often knows a host only by the first part of its name. That will do if it can mean only one.
+fn clients_called(all: &[AtRank<ClientInfo>], name: &str) -> Result<BTreeSet<u64>> {
+    let name = name.to_ascii_lowercase();
+    let mut hosts: BTreeSet<_> = all.iter().filter_map(|at| host_of(&at.item)).collect();
+    let is_whole = hosts.contains(&name);
+    hosts.retain(|host| if is_whole { *host == name } else { host.split('.').next() == Some(&name) });
+    ensure!(
+        hosts.len() <= 1,
+        "nobody was evicted, since {name} could be any of {hosts:?}: give the whole name"
+    );
+    let is_meant = |it: &&ClientInfo| {
+        u64::from_str_radix(&name, 16) == Ok(it.client)
+            || host_of(it).is_some_and(|host| hosts.contains(&host))
     };
-    u64::from_str_radix(name, 16) == Ok(client.client) || host.is_some_and(is_its_host)
+    Ok(all.iter().map(|at| &at.item).filter(is_meant).map(|it| it.client).collect())
 }
 
 async fn evict(
@@ -120,16 +131,19 @@ async fn evict(
     missing_ok: bool,
 ) -> Result<()> {
     let own_label = rankfs_client::label();
-    survey
-        .found
-        .retain(|at| at.item.label != own_label && names.iter().any(|name| is_called(&at.item, name)));
-    for name in names.iter().filter(|_| !missing_ok) {
-        let is_known = survey.found.iter().any(|at| is_called(&at.item, name));
-        ensure!(is_known, "no rank knows a client or host {name}: see `rankfs client list`");
+    survey.found.retain(|at| at.item.label != own_label);
+    let mut doomed = BTreeSet::new();
+    for name in names {
+        let meant = clients_called(&survey.found, name)?;
+        ensure!(
+            missing_ok || !meant.is_empty(),
+            "no rank knows a client or host {name}: see `rankfs client list`"
+        );
+        doomed.extend(meant);
     }
+    survey.found.retain(|at| doomed.contains(&at.item.client));
     let map = admin.map();
     let ranks: Vec<_> = map.living().filter(|rank| !survey.silent_ranks.contains(rank)).collect();
-    let doomed: BTreeSet<_> = survey.found.iter().map(|at| at.item.client).collect();
     try_join_all(doomed.into_iter().map(|client| evict_everywhere(admin, &ranks, client))).await?;
     for AtRank { rank, item } in &survey.found {
         say(format_args!("client {} is evicted from rank {rank}", show_id(item.client)))?;
