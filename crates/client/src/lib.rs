@@ -21,6 +21,6 @@ pub use machine::{
     Casualty, Ending, Extents, Loss, Page, PageEntry, Read, SessionEnd, SessionId, Stats, Step, Ticket,
     Usage, Value,
 };
-pub use paths::{MAX_SYMLINKS_FOLLOWED, Paths};
+pub use paths::{MAX_SYMLINKS_FOLLOWED, Paths, UntrustedLink, is_roots_link};
 pub use sealing::{SealError, SealProgress};
 pub use user::current_user;

@@ -1,9 +1,12 @@
 //! Operations by path.
 
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Entry, Errno, Handle, Ino, Kind, Name,
     access::EXECUTE,
+    attr::STICKY,
     name::first_component,
     ops::{Change, NewNode, RenameMode, SetAttr},
 };
@@ -20,6 +23,18 @@ pub struct Paths {
     client: Client,
     caller: Caller,
     working_dir: Handle,
+    /// If it distrusts links: the first that it has refused to follow.
+    refused_link: Option<Arc<OnceLock<UntrustedLink>>>,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0:?} is a symbolic link that a user may have put there: give the path that it should lead to")]
+pub struct UntrustedLink(pub Name);
+
+/// Whether only root can have given a symbolic link its name. Whoever may write to its directory could have moved it there,
+/// unless that is sticky and they could have made only a second name for it.
+pub fn is_roots_link((owner, links): (u32, u64), (dir_owner, dir_mode): (u32, u16)) -> bool {
+    owner == 0 && dir_owner == 0 && (dir_mode & 0o022 == 0 || (dir_mode & STICKY != 0 && links == 1))
 }
 
 /// A path, resolved up to its last component.
@@ -40,7 +55,17 @@ impl Place<'_> {
 
 impl Paths {
     pub(crate) fn new(client: Client, caller: Caller) -> Paths {
-        Paths { client, caller, working_dir: Handle::ROOT }
+        Paths { client, caller, working_dir: Handle::ROOT, refused_link: None }
+    }
+
+    /// As root it then follows only [root's own links](is_roots_link). By any other, a user could aim a command at
+    /// somebody else's tree, so that gives `Denied`.
+    pub fn distrusting_links(self) -> Paths {
+        Paths { refused_link: (self.caller.uid == 0).then(Arc::default), ..self }
+    }
+
+    pub fn refused_link(&self) -> Option<UntrustedLink> {
+        self.refused_link.as_ref()?.get().cloned()
     }
 
     /// With `dir` as the working directory.
@@ -227,11 +252,23 @@ impl Paths {
             if followed > MAX_SYMLINKS_FOLLOWED {
                 return Err(Errno::Loop.into());
             }
+            if let Some(refused) = &self.refused_link
+                && !self.is_roots_link(dir, found.handle).await?
+            {
+                refused.get_or_init(|| UntrustedLink(Name::new(name)));
+                return Err(Errno::Denied.into());
+            }
             let target = gone_if_stale(self.client.readlink(&self.caller, found.handle).await)?;
             spliced = [checked(&target)?, rest].concat();
             (at, rest) = (directory_entry(start_of(&spliced, dir)), &spliced);
         }
         Ok(at)
+    }
+
+    async fn is_roots_link(&self, dir: Handle, link: Handle) -> Result<bool> {
+        let link = gone_if_stale(self.client.getattr(&self.caller, link).await)?;
+        let dir = gone_if_stale(self.client.core(&self.caller, dir).await)?;
+        Ok(is_roots_link((link.core.uid, link.counts.links.into()), (dir.uid, dir.mode)))
     }
 
     async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {

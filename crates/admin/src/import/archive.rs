@@ -167,7 +167,7 @@ impl Archive {
             nanos: more as u32 % 1_000_000_000,
         };
         let core = Core { uid: owner, gid: 100 + owner % 20, size, ..Core::new(level.kind(), mode) };
-        Attributes { core, mtime, target: Default::default() }
+        Attributes { core, mtime, target: Default::default(), narrowed: None }
     }
 
     fn member(&self, level: Level, index: u64, [first_above, first]: [u64; 2]) -> Member {

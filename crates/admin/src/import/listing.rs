@@ -39,7 +39,8 @@ pub struct Found {
     pub shared: Option<[u64; 2]>,
 }
 
-pub fn parse(file: &Path) -> Result<impl Iterator<Item = Result<Found>>> {
+/// `has_no_acls` says that no file of the source has an access control list.
+pub fn parse(file: &Path, has_no_acls: bool) -> Result<impl Iterator<Item = Result<Found>>> {
     let mut input: Box<dyn BufRead> = if file == Path::new("-") {
         Box::new(io::stdin().lock())
     } else {
@@ -47,11 +48,11 @@ pub fn parse(file: &Path) -> Result<impl Iterator<Item = Result<Found>>> {
     };
     Ok((1u64..).map_while(move |number| {
         let wrong = || format!("record {number} is not what `find DIR -printf '{FIND_FORMAT}'` prints");
-        next_record(&mut input).with_context(wrong).transpose()
+        next_record(&mut input, has_no_acls).with_context(wrong).transpose()
     }))
 }
 
-fn next_record(input: &mut dyn BufRead) -> Result<Option<Found>> {
+fn next_record(input: &mut dyn BufRead, has_no_acls: bool) -> Result<Option<Found>> {
     if input.fill_buf()?.is_empty() {
         return Ok(None);
     }
@@ -62,7 +63,7 @@ fn next_record(input: &mut dyn BufRead) -> Result<Option<Found>> {
     };
     let &(kind, _) = KINDS.iter().find(|(_, letter)| *letter == kind).context("its type is unknown")?;
     let mode = u16::from_str_radix(&String::from_utf8_lossy(mode), 8).ok().filter(|mode| *mode <= 0o7777);
-    let core = Core {
+    let mut core = Core {
         uid: number(uid, "owner")?,
         gid: number(gid, "group")?,
         size: number(size, "size")?,
@@ -70,9 +71,13 @@ fn next_record(input: &mut dyn BufRead) -> Result<Option<Found>> {
     };
     ensure!(core.uid != NO_ID && core.gid != NO_ID, "its owner or group is -1");
     let identity = [number(device, "device")?, number(inode, "inode")?];
+    // Beside a list, the group's bits are only its mask, and the group itself may have no rights at all.
+    let only_the_groups = if has_no_acls { 0 } else { core.mode & 0o070 & !(core.mode << 3) };
+    core.mode &= !only_the_groups;
+    let narrowed = (kind == Kind::Directory && only_the_groups != 0).then_some(identity[1]);
     Ok(Some(Found {
         path: line.slice_ref(path),
-        attributes: Attributes { core, mtime: timestamp(time)?, target },
+        attributes: Attributes { core, mtime: timestamp(time)?, target, narrowed },
         shared: (number::<u64>(links, "link count")? > 1).then_some(identity),
     }))
 }

@@ -45,7 +45,10 @@ const SEALED: &str = "nothing can be imported into a sealed tree";
 
 pub enum Source {
     /// In [`FIND_FORMAT`]. `-` is standard input.
-    Listing(PathBuf),
+    Listing {
+        file: PathBuf,
+        has_no_acls: bool,
+    },
     Generated(Archive),
 }
 
@@ -111,7 +114,9 @@ fn check_serves(client: &Client, rank: RankId) -> Result<()> {
 
 fn read(source: Source) -> Result<Box<dyn Tree>> {
     Ok(match source {
-        Source::Listing(file) => Box::new(sorted::Sorted::new(listing::parse(&file)?)?),
+        Source::Listing { file, has_no_acls } => {
+            Box::new(sorted::Sorted::new(listing::parse(&file, has_no_acls)?)?)
+        }
         Source::Generated(archive) => Box::new(archive),
     })
 }

@@ -1,11 +1,15 @@
 //! From names and attributes to the rows that a rank would have written for them.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use bytes::Bytes;
 use rankfs_database::{Key as RawKey, Value};
-use rankfs_namespace::rows::{Arrival, Directory, Inode, Key, Place, StoredCounts, encode};
+use rankfs_namespace::rows::{Arrival, Directory, Inode, Key, ORIGIN_XATTR, Place, StoredCounts, encode};
 use rankfs_proto::{Core, Counts, Entry, Handle, Ino, Kind, Name, RankId, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use super::tree::note_for_listed;
 
 /// An entry, an inode and its counts.
 pub const PER_INODE: u64 = 3;
@@ -27,6 +31,8 @@ pub struct Attributes {
     pub mtime: Timestamp,
     /// Empty except for a symlink.
     pub target: Bytes,
+    /// Its number at the source, for a directory whose group has lost rights on the way.
+    pub narrowed: Option<u64>,
 }
 
 /// An inode, with its place in the tree.
@@ -46,7 +52,7 @@ pub struct Site {
     pub parent: Handle,
     pub name: Name,
     pub pinned: bool,
-    /// No ctime is later than this.
+    /// Every ctime. An older one would let a purge by `--unchanged-for` take what has only just arrived.
     pub begun: Timestamp,
 }
 
@@ -64,7 +70,8 @@ impl Site {
 
     pub fn inode(&self, member: Member, sink: Sink) -> Result<()> {
         let Member { number, parent, name, links, entries, attributes } = member;
-        let Attributes { core, mtime, target } = attributes;
+        let Attributes { mut core, mtime, target, narrowed } = attributes;
+        core.has_xattrs = narrowed.is_some();
         let (parent, name, pinned) = match number {
             0 => (self.parent, self.name.clone(), self.pinned),
             _ => (self.handle(parent), name, false),
@@ -72,12 +79,16 @@ impl Site {
         let directory =
             (core.kind == Kind::Directory).then(|| Directory { name, pinned, ..Directory::default() });
         let inode = Inode::new(core.clone(), parent, directory);
-        let counts = Counts { links, entries, atime: mtime, mtime, ctime: mtime.min(self.begun) };
+        let counts = Counts { links, entries, atime: mtime, mtime, ctime: self.begun };
         let ino = self.handle(number).ino;
         sink((Key::Inode(ino).encode(), encode(&Place::Here(inode))))?;
         sink((Key::Counts(ino).encode(), encode(&StoredCounts::from(counts))))?;
         if core.kind == Kind::Symlink {
             sink((Key::Target(ino).encode(), encode(&target)))?;
+        }
+        if let Some(number) = narrowed {
+            let xattrs = BTreeMap::from([(Name::new(ORIGIN_XATTR), note_for_listed(number, self.begun)?)]);
+            sink((Key::Xattrs(ino).encode(), encode(&xattrs)))?;
         }
         Ok(())
     }

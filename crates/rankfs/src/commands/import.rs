@@ -46,6 +46,11 @@ pub struct Args {
     /// Take only names and attributes, from this listing, or with - from standard input
     #[arg(long, group = "source", value_name = "FILE")]
     listing: Option<PathBuf>,
+    // Off by default. It gains no speed. It is off because a listing cannot show a list, and the mode alone would then open a
+    // file to its whole group. Turn it on if the source uses no lists. See journal bug-H1311.
+    /// The listed files have no access control lists, so give each group all its rights, and not just those that everyone has
+    #[arg(long, conflicts_with_all = ["tree", "generate"])]
+    no_acls: bool,
     /// Make up a sequencing archive of this many files
     #[arg(long, group = "source", value_name = "FILES", value_parser = clap::value_parser!(u64).range(1..=MAX_INODES))]
     generate: Option<u64>,
@@ -75,7 +80,8 @@ pub struct Args {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let generated = args.generate.map(|files| Source::Generated(Archive { files, seed: args.seed }));
-    let imported = match args.listing.clone().map(Source::Listing).or(generated) {
+    let listed = args.listing.clone().map(|file| Source::Listing { file, has_no_acls: args.no_acls });
+    let imported = match listed.or(generated) {
         Some(source) => load(dir, source, &args).await,
         None => copy(dir, args.tree.clone().expect("clap requires one of the three"), &args).await,
     };

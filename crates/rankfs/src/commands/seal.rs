@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use rankfs_admin::subtree::directory;
+use rankfs_admin::{local_paths, subtree::directory};
 use rankfs_client::{Paths, SealProgress, current_user};
 use rankfs_proto::Errno;
 
@@ -67,6 +67,8 @@ async fn seal(paths: &Paths, path: &Path) -> Result<()> {
 }
 
 async fn seal_through_mount(path: &Path) -> Result<()> {
+    let opened = local_paths::open(path)?;
+    let path = &local_paths::path_of(&opened);
     let (top, report) = (path.to_owned(), || rankfs_mount::seal_report(path));
     tokio::select! {
         sealed = tokio::task::spawn_blocking(move || rankfs_mount::seal(&top)) => {
@@ -99,7 +101,10 @@ async fn remove_tree(paths: &Paths, path: &Path) -> Result<()> {
 }
 
 fn remove_through_mount(path: &Path) -> Result<()> {
-    rankfs_mount::remove_sealed(path)
+    let path = std::path::absolute(path)?;
+    let (dir, name) = path.parent().zip(path.file_name()).context("it is not the top of a sealed tree")?;
+    let dir = local_paths::open(dir)?;
+    rankfs_mount::remove_sealed(&local_paths::path_of(&dir).join(name))
         .map_err(|error| why_not_removed(error.raw_os_error().unwrap_or_default(), error))
 }
 

@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use rankfs_client::{Client, Options, Paths};
 use rankfs_proto::Caller;
 use tokio::{select, signal::ctrl_c, time::sleep};
@@ -35,11 +35,15 @@ async fn run_until(
     let options =
         Options { credential: credential.to_owned(), connect_timeout: HINT_AFTER, ..Options::default() };
     let client = Client::connect(dir, options).await?;
-    let paths = client.paths(caller);
+    let paths = client.paths(caller).distrusting_links();
     let result = select! {
         result = async { work(&paths).await.and(client.sync().await.map_err(Into::into)) } => result,
         _ = interruption => Err(anyhow!("interrupted; a change that was under way may still take effect")),
         () = hint_when_stuck(&client) => unreachable!(),
+    };
+    let result = match paths.refused_link() {
+        Some(link) => result.context(link),
+        None => result,
     };
     result.and(client.close_within(CLOSE_PATIENCE).await.map_err(Into::into))
 }

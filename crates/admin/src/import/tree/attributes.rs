@@ -47,9 +47,28 @@ impl XattrFilter {
     }
 }
 
-pub fn times_of(original: &Original) -> SetAttr {
-    let (atime, mtime) = (Some(SetTime::To(original.atime())), Some(SetTime::To(original.mtime())));
-    SetAttr { atime, mtime, ..SetAttr::default() }
+/// A copy has been read whenever its original has, or what was `found` in its place, and a purge goes by that.
+pub fn times_of(original: &Original, found: Option<&Attr>) -> SetAttr {
+    let atime = found.map_or(original.atime(), |found| found.counts.atime.max(original.atime()));
+    SetAttr {
+        atime: Some(SetTime::To(atime)),
+        mtime: Some(SetTime::To(original.mtime())),
+        ..SetAttr::default()
+    }
+}
+
+/// For a copy that needs no other time. That does not count as an update, since a read is no change.
+pub async fn pass_on_read(client: &Client, original: &Original, found: &Attr) -> Result<()> {
+    // The importer's own reading of a symlink moves that one's time.
+    if found.counts.atime < original.atime() && found.core.kind != Kind::Symlink {
+        let read = SetAttr { atime: Some(SetTime::To(original.atime())), ..SetAttr::default() };
+        match client.setattr(&Caller::root(), found.handle, read).await {
+            // It has been sealed, so no purge takes it.
+            Err(error) if error.errno() == Errno::NotPermitted => {}
+            set => _ = set.context("cannot set its time of access")?,
+        }
+    }
+    Ok(())
 }
 
 /// `times`, and a stamp among them, go with the last change. Returns the new attributes, if it has changed any.

@@ -11,7 +11,7 @@ use rankfs_proto::{
 
 use super::{
     Importer,
-    attributes::{self, times_of},
+    attributes::{self, pass_on_read, times_of},
     contents,
     links::Shared,
     origins::may_let_more_in,
@@ -70,8 +70,12 @@ impl Importer {
             && self.has_contents_of(original, found, place.stamp).await?
             && self.links.may_keep(found, original)
         {
-            let times =
-                if found.counts.mtime == original.mtime() { SetAttr::default() } else { times_of(original) };
+            let times = if found.counts.mtime == original.mtime() {
+                pass_on_read(&self.client, original, found).await?;
+                SetAttr::default()
+            } else {
+                times_of(original, Some(found))
+            };
             let found_xattrs = self.xattrs.found_at(&self.client, found.handle).await?;
             let applied =
                 attributes::apply(&self.client, (found, &found_xattrs), (&original.core, &xattrs), times);
@@ -82,7 +86,7 @@ impl Importer {
         }
         let (replaced, staged) = (self.make_way(place).await?, self.stage.new_name());
         let copied = async {
-            let whole = self.copy_to_stage(original, &xattrs, &staged, place.stamp).await?;
+            let whole = self.copy_to_stage(original, &xattrs, &staged, place).await?;
             self.stage
                 .publish(&self.client, (staged.clone(), &whole), (place.dir, place.name.clone()), replaced)
                 .await?;
@@ -101,7 +105,7 @@ impl Importer {
         original: &Arc<Original>,
         xattrs: &Xattrs,
         name: &[u8],
-        stamp: Stamp,
+        place: &Place,
     ) -> Result<Attr> {
         let (root, stage, core) = (&Caller::root(), self.stage.dir, &original.core);
         let made = if core.size > 0 {
@@ -113,7 +117,8 @@ impl Importer {
             let node = NewNode { kind: core.kind, mode: 0, rdev: core.rdev, target: original.target.clone() };
             self.client.make(root, stage, name, node).await?.outcome
         };
-        let (none, last) = (Xattrs::new(), SetAttr { min_version: stamp.version(), ..times_of(original) });
+        let times = times_of(original, place.found.as_ref().filter(|found| !found.core.lacks_contents()));
+        let (none, last) = (Xattrs::new(), SetAttr { min_version: place.stamp.version(), ..times });
         let applied = attributes::apply(&self.client, (&made, &none), (core, xattrs), last);
         Ok(applied.await?.unwrap_or(made))
     }

@@ -10,6 +10,7 @@ mod contents;
 mod files;
 mod links;
 mod origins;
+mod review;
 mod source;
 mod stage;
 mod stamps;
@@ -23,10 +24,12 @@ use rankfs_client::{Client, Paths, file::Files};
 use rankfs_proto::{Attr, Caller, Errno, Handle, Kind, Name, RankId};
 use tokio::{select, sync::Semaphore, task::spawn_blocking};
 
+pub(super) use self::origins::note_for_listed;
 pub use self::tally::Totals;
 use self::{
     attributes::XattrFilter,
     links::Links,
+    review::Listed,
     source::Original,
     stage::Stage,
     stamps::Stamp,
@@ -52,6 +55,7 @@ struct Importer {
     xattrs: XattrFilter,
     stage: Stage,
     links: Links,
+    listed: Listed,
     tally: Tally,
     name_turns: Arc<Semaphore>,
     directory_turns: Arc<Semaphore>,
@@ -76,6 +80,7 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
         xattrs,
         stage: Stage::replace_all_in(client, top.handle).await?,
         links: Links::default(),
+        listed: Listed::default(),
         tally: Tally::new(top.handle.rank),
         name_turns: Semaphore::new(NAMES_AT_ONCE).into(),
         directory_turns: Semaphore::new(DIRECTORIES_AT_ONCE).into(),
@@ -83,7 +88,12 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
     let dir = Arc::new(Directory { original, copy: top.handle, is_new, path: shown, stamp: Stamp::of(path) });
     let fill = async {
         let was_guarded_anew = importer.guard(&dir.original, &top).await?;
-        importer.fill(&dir).await.map(|()| was_guarded_anew)
+        importer.fill(&dir).await?;
+        if !importer.tally.has_given_up() {
+            let (importer, top) = (importer.clone(), dir.clone());
+            spawn_blocking(move || importer.listed.review(&top, &importer.tally)).await?;
+        }
+        anyhow::Ok(was_guarded_anew)
     };
     let filled = select! {
         filled = fill => filled,

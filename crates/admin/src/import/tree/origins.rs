@@ -45,9 +45,14 @@ pub async fn adopt(client: &Client, options: &Options, original: &Original, copy
     noted.map(drop).context("cannot note its origin")
 }
 
+/// For a directory that a listing makes with less than its source's mode, so that a later run may give it the rest.
+pub fn note_for_listed(number: u64, since: Timestamp) -> Result<Bytes> {
+    Ok(postcard::to_stdvec(&Origin { original: Birth::listed(number), since })?.into())
+}
+
 async fn is_copy_of(client: &Client, original: &Original, copy: Handle) -> Result<bool> {
     let origin = postcard::from_bytes::<Origin>(&note_of(client, copy).await?);
-    Ok(origin.is_ok_and(|origin| origin.original == original.birth()))
+    Ok(origin.is_ok_and(|origin| origin.original.fits(original)))
 }
 
 /// Empty if no import has made one.

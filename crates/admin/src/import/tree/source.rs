@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     fs::{File, Metadata},
     os::{
-        fd::{AsRawFd, OwnedFd},
+        fd::OwnedFd,
         unix::fs::{FileExt, MetadataExt},
     },
     path::Path,
@@ -26,7 +26,10 @@ use rustix::{
     io::Errno,
 };
 
-use crate::import::listing::KINDS;
+use crate::{
+    import::listing::KINDS,
+    local_paths::{self, path_of},
+};
 
 /// Linux's limit, on a value and on a list of names.
 const MAX_XATTR_BYTES: usize = 64 << 10;
@@ -59,10 +62,23 @@ pub struct Identity([u64; 3], Timestamp);
 #[derive(PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Birth(u64, Option<Duration>);
 
+impl Birth {
+    /// A listing has only the number.
+    pub fn listed(number: u64) -> Birth {
+        Birth(number, None)
+    }
+
+    pub fn fits(&self, original: &Original) -> bool {
+        let Birth(number, time) = original.birth();
+        self.0 == number && (self.1.is_none() || self.1 == time)
+    }
+}
+
 impl Original {
-    /// It follows a symlink.
     pub fn top(path: &Path) -> Result<Original> {
-        Original::new(fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
+        let top = Original::new(local_paths::open(path)?.into())?;
+        ensure!(top.core.kind == Kind::Directory, Errno::NOTDIR);
+        Ok(top)
     }
 
     /// None if the name has gone.
@@ -142,11 +158,7 @@ impl Original {
     }
 }
 
-fn path_of(inode: &File) -> String {
-    format!("/proc/self/fd/{}", inode.as_raw_fd())
-}
-
-fn read_xattrs(path: &str) -> Result<Xattrs> {
+fn read_xattrs(path: &Path) -> Result<Xattrs> {
     // Most inodes have none, and the kernel allocates as much room as it is offered.
     if matches!(fs::listxattr_query(path), Ok(0) | Err(Errno::NOTSUP)) {
         return Ok(Xattrs::new());

@@ -24,7 +24,7 @@ const NOTE_BYTES: usize = size_of::<u64>();
 const MOST_NOTED_NAMES: usize = 512;
 
 /// A hash of a path in the file system. It is stored, so it must not change.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Stamp(u64);
 
 impl Stamp {

@@ -13,9 +13,10 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{
     Importer,
-    attributes::{self, times_of},
+    attributes::{self, pass_on_read, times_of},
     files::Place,
     origins,
+    review::Names,
     source::{Changed, Original},
     stamps::Stamp,
     tally::Done,
@@ -66,10 +67,12 @@ impl Importer {
     /// For a directory that has been filled. Returns whether they were wrong.
     pub(super) async fn restore_times(&self, dir: &Directory) -> Result<bool> {
         let root = &Caller::root();
-        let are_wrong =
-            dir.is_new || self.client.getattr(root, dir.copy).await?.counts.mtime != dir.original.mtime();
+        let found = if dir.is_new { None } else { Some(self.client.getattr(root, dir.copy).await?) };
+        let are_wrong = found.as_ref().is_none_or(|found| found.counts.mtime != dir.original.mtime());
         if are_wrong {
-            self.client.setattr(root, dir.copy, times_of(&dir.original)).await?;
+            self.client.setattr(root, dir.copy, times_of(&dir.original, found.as_ref())).await?;
+        } else if let Some(found) = &found {
+            pass_on_read(&self.client, &dir.original, found).await?;
         }
         Ok(are_wrong)
     }
@@ -83,7 +86,7 @@ impl Importer {
     }
 
     async fn start_all_in(self: &Arc<Self>, dir: &Arc<Directory>, tasks: &mut JoinSet<()>) -> Result<()> {
-        let (mut names, mut has_more) = (None, true);
+        let (mut names, mut has_more, mut met) = (None, true, Names::default());
         while has_more && !self.tally.has_given_up() {
             let (original, stage) = (dir.original.clone(), self.stage.name.clone());
             let next = spawn_blocking(move || {
@@ -104,6 +107,9 @@ impl Importer {
             let (rest, batch) = next.await?.context("cannot list it")?;
             (names, has_more) = (Some(rest), batch.len() == BATCH);
             for (child, name) in batch {
+                if !matches!(child, Ok(None)) {
+                    met.add(&name);
+                }
                 match child {
                     Ok(Some(child)) => self.start(dir, name, Arc::new(child), tasks).await?,
                     Ok(None) => {}
@@ -114,6 +120,7 @@ impl Importer {
                 }
             }
         }
+        self.listed.note(dir, met);
         Ok(())
     }
 

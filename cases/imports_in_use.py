@@ -1,0 +1,126 @@
+"""Imports and other commands of root's, while users are at work on both sides."""
+
+import os
+import signal
+import socket
+import subprocess
+import time
+
+from repairs import run
+from rig import case
+from slurm import until
+
+LONG_AGO = 10**9
+LISTING = r"%y %m %U %G %s %T@ %n %D %i %P\0%l\0"
+
+
+def source_in(cluster):
+    (source := cluster.folder / "source").mkdir()
+    return source
+
+
+def list_and_import(cluster, source, path, *more):
+    (listing := cluster.folder / "listing").write_bytes(subprocess.check_output(["find", source, "-printf", LISTING]))
+    run(cluster, "import", path, "--listing", listing, *more)
+
+
+@case("A1305")
+def a_second_import_brings_later_times_of_access(cluster, a, _):
+    source, names = source_in(cluster), ("read there", "read here", "unread")
+    for name in names:
+        (source / name).write_text("genome"), os.utime(source / name, (LONG_AGO, LONG_AGO))
+    run(cluster, "import", "/lab", "--tree", source)
+    for path in (source / "read there", a / "lab/read here"):
+        os.utime(path, (time.time(), LONG_AGO))
+    run(cluster, "import", "/lab", "--tree", source)
+    found = run(cluster, "find", "/lab", "--unused-for", "30d").splitlines()
+    return found == ["/lab/unread"], f"a purge would take {found}"
+
+
+@case("A1306")
+def what_a_listing_has_just_brought_is_not_unchanged_for_a_month(cluster, *_):
+    (file := source_in(cluster) / "__init__.py").touch(), os.utime(file, (LONG_AGO, LONG_AGO))
+    list_and_import(cluster, file.parent, "/lab")
+    found = run(cluster, "find", "/lab", "--unchanged-for", "30d").split()
+    return not found, f"a purge would take {found}"
+
+
+@case("E1308")
+def an_import_that_may_have_missed_a_renamed_directory_says_so(cluster, a, _):
+    """It is held up in one directory, whose rank is stopped, until it has finished the top."""
+    source = source_in(cluster)
+    (source / "slow/run").mkdir(parents=True), (source / "slow/run/data").touch(), (source / "quick").touch()
+    (a / "lab/slow").mkdir(parents=True), run(cluster, "pin", "/lab/slow", 1)
+    status = cluster.status()
+    sleepers = [server["pid"] for server in (*status["standbys"], status["ranks"][1])]
+    for pid in sleepers:
+        os.kill(pid, signal.SIGSTOP)
+    job = subprocess.Popen([*cluster.command, "import", "/lab", "--tree", source], stderr=subprocess.PIPE, text=True)
+    assert until((a / "lab/quick").exists, 120)
+    (source / "slow/run").rename(source / "done")
+    for pid in sleepers:
+        os.kill(pid, signal.SIGCONT)
+    said = job.communicate()[1]
+    has_arrived = any(files == ["data"] for _, _, files in os.walk(a / "lab"))
+    return has_arrived or "changed meanwhile" in said, f"arrived: {has_arrived}; it gave {job.returncode}: {said!r}"
+
+
+@case("H1310")
+def no_command_of_roots_follows_a_users_link(cluster, a, _):
+    source = source_in(cluster)
+    (source / "keys").touch()
+    for top in (a, cluster.folder):
+        (top / "bob/ssh").mkdir(parents=True), (top / "alice").mkdir(), os.chown(top / "alice", 1234, 1234)
+        (top / "alice/data").symlink_to("../bob/ssh"), (top / "alice/up").symlink_to("../bob")
+        os.lchown(top / "alice/data", 1234, 1234)
+    commands = [
+        ("import", "/alice/data", "--tree", source),
+        ("import", "/alice/up/ssh", "--tree", source),
+        ("import", "/alice/up/new", "--generate", 1),
+        ("import", "/copy", "--tree", cluster.folder / "alice/data"),
+        ("import", "/copy", "--tree", cluster.folder / "alice/up/ssh"),
+        ("quota", "set", "/alice/data", "--files", 100),
+        ("pin", "/alice/data", 1),
+        ("fs", "touch", "/alice/data/file"),
+        ("seal", "/alice/data"),
+        ("seal", a / "alice/data"),
+        ("seal", "--remove", a / "alice/up/ssh"),
+    ]
+    followed = [words for words in commands if "a user may have put there" not in cluster.run(*words).stderr]
+    a.chmod(0o755), (a / "own").symlink_to("alice"), (cluster.folder / "own").symlink_to("source")
+    run(cluster, "import", "/own/new", "--tree", cluster.folder / "own")
+    return not followed and not os.listdir(a / "bob/ssh"), f"these followed it: {followed}"
+
+
+@case("H1311")
+def a_listing_opens_nothing_to_a_group_that_a_list_shut_out(cluster, a, _):
+    source, names = source_in(cluster), ("closed", "closed/file")
+    (source / "closed").mkdir(0o700), (source / "closed/file").touch(0o600)
+    subprocess.run(["setfacl", "-Rm", "u:1234:rwX", source / "closed"], check=True)
+
+    def modes(top):
+        return [f"{(top / name).stat().st_mode & 0o777:o}" for name in names]
+
+    list_and_import(cluster, source, "/lab")
+    if modes(a / "lab") != ["700", "600"]:
+        return False, f"a listing gave them {modes(a / 'lab')}"
+    run(cluster, "check"), run(cluster, "import", "/lab", "--tree", source)
+    list_and_import(cluster, source, "/plain", "--no-acls")
+    seen = [modes(a / "lab"), modes(a / "plain")]
+    return seen == [modes(source)] * 2, f"after --tree, and with --no-acls: {seen}"
+
+
+@case("E1303")
+def a_short_name_evicts_no_namesake_in_another_domain(cluster, *_):
+    def hosts_left():
+        listed = run(cluster, "client", "list")
+        return [host for host in hosts if f"{host}, pid" in listed]
+
+    hosts = ["c1", "c1.physics", "c2.physics", "c2.biology", "c3.physics"]
+    for host in hosts:
+        socket.sethostname(host)
+        os.listdir(mount := cluster.mount(host))
+        cluster.mounts[mount].kill()
+    socket.sethostname("admin")
+    statuses = [cluster.run("client", "evict", name).returncode for name in ("c1", "c2", "c3")]
+    return (statuses, hosts_left()) == ([0, 1, 0], hosts[1:4]), f"it gave {statuses}, and left {hosts_left()}"

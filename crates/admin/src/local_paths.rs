@@ -1,0 +1,52 @@
+//! Paths of the machine that a command runs on, for a root who must not follow a user's symbolic link.
+
+use std::{
+    ffi::OsStr,
+    fs::File,
+    os::{
+        fd::AsRawFd,
+        unix::{ffi::OsStrExt, fs::MetadataExt},
+    },
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use rankfs_client::{MAX_SYMLINKS_FOLLOWED, UntrustedLink, is_roots_link};
+use rankfs_proto::{Errno, Name};
+use rustix::fs::{CWD, Mode, OFlags, openat, readlinkat};
+
+const FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+
+/// Opens it with `O_PATH`, a name at a time, so that nothing can be exchanged between its check and its use.
+pub fn open(path: &Path) -> Result<File> {
+    let mut links_left = MAX_SYMLINKS_FOLLOWED;
+    ensure!(!path.as_os_str().is_empty(), Errno::NotFound);
+    let start = if path.is_absolute() { "/" } else { "." };
+    open_from(openat(CWD, start, FLAGS, Mode::empty())?.into(), path, &mut links_left)
+}
+
+fn open_from(mut at: File, path: &Path, links_left: &mut usize) -> Result<File> {
+    for name in path {
+        // Only a call that asks for a directory sets off an automounter.
+        let as_directory = openat(&at, name, FLAGS | OFlags::DIRECTORY, Mode::empty());
+        let next = File::from(as_directory.or_else(|_| openat(&at, name, FLAGS, Mode::empty()))?);
+        let link = next.metadata()?;
+        if !link.is_symlink() {
+            at = next;
+            continue;
+        }
+        let dir = at.metadata()?;
+        let is_trusted = !rustix::process::geteuid().is_root()
+            || is_roots_link((link.uid(), link.nlink()), (dir.uid(), dir.mode() as u16));
+        ensure!(is_trusted, UntrustedLink(Name::new(name.as_bytes())));
+        *links_left = links_left.checked_sub(1).ok_or(Errno::Loop)?;
+        let target = readlinkat(&next, "", Vec::new())?;
+        at = open_from(at, OsStr::from_bytes(target.as_bytes()).as_ref(), links_left)?;
+    }
+    Ok(at)
+}
+
+/// It leads to just this inode, for as long as that stays open.
+pub fn path_of(inode: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", inode.as_raw_fd()).into()
+}
