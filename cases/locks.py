@@ -614,7 +614,6 @@ def killed_jobs_unfinished_append_lands_after_its_reruns(cluster, a, b):
 
 
 @case("A45")
-@expected_to_fail
 @on(own_network)
 def killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns(cluster, a, b):
     """The same, but a moment before, the job was appending in a race with another node."""

@@ -40,6 +40,9 @@ pub enum Error {
     /// The client has been closed. Nothing was done.
     #[error("the client is closed")]
     Closed,
+    /// Nothing was done.
+    #[error("the call was abandoned")]
+    Abandoned,
     /// The data pool failed.
     #[error("the data store failed: {0}")]
     Store(String),
@@ -56,6 +59,7 @@ impl Error {
             | Error::Restored
             | Error::Stopped
             | Error::Closed
+            | Error::Abandoned
             | Error::Store(_) => Errno::Io,
         }
     }

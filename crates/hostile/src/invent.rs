@@ -260,6 +260,7 @@ impl Inventor {
             token: self.one_of(&[own, own.or(altered), other, None]),
             process_group: None,
             process: None,
+            must_confirm: false,
             thread: <_>::default(),
         }
     }

@@ -231,9 +231,11 @@ impl Session {
                 )
             }
             _ if env.rng.random_bool(0.5) => match (self.deposit(env), env.rng.random_range(0..4)) {
-                (steps, 0) if !steps.replies.is_empty() => {
-                    ToRank::Carrying { request: Box::new(steps.replies[0].0.clone()), steps: vec![steps] }
-                }
+                (steps, 0) if !steps.replies.is_empty() => ToRank::Carrying {
+                    request: Box::new(steps.replies[0].0.clone()),
+                    steps: vec![steps],
+                    terms: <_>::default(),
+                },
                 (steps, 1) if env.rng.random_bool(env.mood.garble) => ToRank::Carried(vec![steps]),
                 (deposit, _) => ToRank::Deposit(deposit),
             },

@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod callers;
 mod carrying;
 mod commit;
 mod deposits;

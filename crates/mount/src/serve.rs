@@ -54,7 +54,7 @@ pub enum IfKilled {
     /// are being written back must stay, or they could land on top of what its rerun writes.
     Finish,
     /// The caller is let go and the operation is dropped, which tells the client to let nothing of it land on top of
-    /// what others write later. A change of names happens only if a rank has it already.
+    /// what others write later. If it has sent a change, the caller stays until that is answered or can no longer be made.
     Abandon,
 }
 
@@ -323,7 +323,7 @@ impl Shared {
         reply: R,
         mut work: Pin<Box<impl Future<Output = Result<T>>>>,
     ) {
-        tokio::select! {
+        let errno = tokio::select! {
             biased;
             result = &mut work => {
                 if matches!(result, Err(Errno::Stale)) {
@@ -332,12 +332,13 @@ impl Shared {
                 return self.finish(pid, reply, result);
             }
             // It may hold a lock in the kernel, behind which later calls would wait and not fail.
-            () = self.client.until_stopped(), if R::IS_AWAITED => return reply.fail(fuser::Errno::EIO),
-            () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => {}
-        }
+            () = self.client.until_stopped(), if R::IS_AWAITED => fuser::Errno::EIO,
+            () = self.kills.until_dying(pid), if if_killed == IfKilled::Abandon => R::IF_KILLED,
+        };
         // First, because the job may be run again as soon as it has gone.
         drop(work);
-        reply.fail(R::IF_KILLED);
+        self.client.outwait_changes_of(Thread(pid)).await;
+        reply.fail(errno);
     }
 
     fn finish<T>(&self, pid: u32, reply: impl Answer<T>, result: Result<T>) {

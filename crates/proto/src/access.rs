@@ -140,6 +140,10 @@ pub struct Caller {
     /// It is never sent.
     #[serde(skip)]
     pub thread: crate::load::Thread,
+    /// Its change has lost a race, and comes again without its condition. In place of that, the rank must learn that the caller is
+    /// still alive, and let no later change go first. It is sent in the request's [terms](crate::session::Terms).
+    #[serde(skip)]
+    pub must_confirm: bool,
 }
 
 /// One user's processes in one process group. A file's failed commit is reported once to each job that wrote it.

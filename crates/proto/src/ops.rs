@@ -658,3 +658,10 @@ pub enum Outcome {
         complete: bool,
     },
 }
+
+impl Outcome {
+    /// Whether nothing was done.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Outcome::Error(_) | Outcome::Moved(_))
+    }
+}

@@ -12,6 +12,9 @@
 //! only once it is safe. Early replies become safe, and are replayed, in the order of their arrival.
 //! Each replay gets a safe `Reply` of its own, before the `Welcome`.
 //!
+//! **A change whose caller may be killed** has [`Terms`]. Where those keep the rank from making it, the rank asks whether it is
+//! `StillWanted`, and the client answers `Wanted` or `Withdraw`.
+//!
 //! **Capabilities** count only while the cache lease runs. Every `Answer` renews it, from when its query was sent, as do
 //! `Welcome` and `Renewed`. So a cache that is not in use costs nothing, and one that is costs a miss a second at most.
 //! A lapse does not empty the cache. The client handles a `Revoke` before anything that follows on the connection, and
@@ -195,6 +198,17 @@ pub enum Proviso {
     Holds(Box<[FileLock]>),
 }
 
+/// What goes with one sending of a request. None of it is stored, or holds for a replay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// By the holder's [clock](ToClient::Clock). From then on the change is not made, unless its client gives a later one.
+    pub deadline: Option<Instant>,
+    /// See [`Caller::must_confirm`].
+    pub must_confirm: bool,
+    /// A sync is expected to follow, so that an early reply would be wasted.
+    pub is_before_sync: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRank {
     // New variants go last, since `cases/access.py` knows these by their places.
@@ -291,6 +305,7 @@ pub enum ToRank {
     Carrying {
         steps: Vec<Deposit>,
         request: Box<Request>,
+        terms: Terms,
     },
     /// What the `Replay` just before this was carrying when it was answered.
     Carried(Vec<Deposit>),
@@ -302,15 +317,20 @@ pub enum ToRank {
         parts: PartsMask,
     },
     Load(crate::load::LoadReport),
-    /// A `Change` that a sync is expected to follow, so that an early reply would be wasted.
-    ChangeBeforeSync(Request),
+    ChangeOn(Terms, Request),
+    /// Answers a `StillWanted`: the change's caller was alive when that came.
+    Wanted {
+        id: RequestId,
+        question: u32,
+        deadline: Option<Instant>,
+    },
 }
 
 impl ToRank {
     /// The new change that it asks for.
     pub fn request(&self) -> Option<&Request> {
         match self {
-            ToRank::Change(request) | ToRank::ChangeBeforeSync(request) => Some(request),
+            ToRank::Change(request) | ToRank::ChangeOn(_, request) => Some(request),
             ToRank::Carrying { request, .. } => Some(request),
             _ => None,
         }
@@ -436,6 +456,14 @@ pub enum ToClient {
     },
     /// One for each limit, in place of all earlier ones. It also answers each `Load` that any limit concerns, or did.
     Allowances(Arc<[crate::load::Allowance]>),
+    /// The holder's monotonic clock. It comes before each `Welcome`.
+    Clock(Instant),
+    /// This change is next, but for its [`Terms`]. Answer with `Wanted` or `Withdraw`.
+    StillWanted {
+        id: RequestId,
+        question: u32,
+        clock: Instant,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

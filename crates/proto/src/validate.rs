@@ -60,14 +60,14 @@ impl ToRank {
     pub fn check(&self) -> Checked {
         match self {
             ToRank::Hello(hello) => at_most(hello.label.as_bytes(), MAX_LABEL_BYTES, Errno::TooBig),
-            ToRank::Change(request) | ToRank::ChangeBeforeSync(request) | ToRank::Replay { request, .. } => {
+            ToRank::Change(request) | ToRank::ChangeOn(_, request) | ToRank::Replay { request, .. } => {
                 request.check()
             }
             ToRank::Deposit(deposit) => {
                 let own = at_most(&deposit.replies, WINDOW as usize, Errno::TooBig)?;
                 Ok(own + deposit.replies.iter().map(|(request, ..)| request.check()).sum::<Checked>()?)
             }
-            ToRank::Carrying { steps, request } => Ok(Deposit::check_carried(steps)? + request.check()?),
+            ToRank::Carrying { steps, request, .. } => Ok(Deposit::check_carried(steps)? + request.check()?),
             ToRank::Load(report) if report.tallies.iter().flat_map(|it| &it.1).any(|job| !job.is_sound()) => {
                 Err(Errno::Invalid)
             }
@@ -93,6 +93,7 @@ impl ToRank {
             | ToRank::LockGivenUp { .. }
             | ToRank::WaitsNoMore { .. }
             | ToRank::Withdraw(_)
+            | ToRank::Wanted { .. }
             | ToRank::Uses { .. }
             | ToRank::UsesNoMore(..)
             | ToRank::Goodbye

@@ -20,6 +20,7 @@
 //! | `tasks` | what there is to do, and what each task waits for |
 //! | `outbox` | connections, and messages that wait to leave |
 //! | `context` | those of the above that every part works with |
+//! | `callers` | asking whether a change's caller is still alive |
 //! | `lock_holders` | asking a file lock's holder before another is refused, and telling it who waits |
 //! | `coherence` | clients' caches, and who may see what is not yet durable |
 //! | `host`, `snapshot_host` | the rank, and a snapshot of it, as the namespace's operations see them |
@@ -34,6 +35,7 @@
 
 mod accounts;
 mod background;
+mod callers;
 mod coherence;
 mod collector;
 mod context;

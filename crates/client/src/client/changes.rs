@@ -1,11 +1,12 @@
 //! Changes, by handle. Each returns at its first reply, which may be early.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Errno, Handle, Kind, Name, RankId,
     block::{BlockId, BlockName},
+    load::Thread,
     lock::FileLock,
     ops::{Change, Expected, NewNode, Outcome, RenameMode, SetAttr, Write, XattrMode},
 };
@@ -13,8 +14,7 @@ use rankfs_proto::{
 use super::{Client, Reply};
 use crate::{Result, SessionId, Value, machine::Call};
 
-/// A name that changes hands this often during one call holds nobody's final result, and the call must not starve.
-const TRIES_AS_FOUND: usize = 8;
+const LOOK_AT_ABANDONED_CHANGES_EVERY: Duration = Duration::from_millis(20);
 
 impl Client {
     /// Any change. The file system's own errors come as the reply's outcome.
@@ -95,35 +95,39 @@ impl Client {
         self.change(caller, change).await?.done()
     }
 
-    /// Makes a removal or a rename apply only to what its names hold now, and looks again if the rank finds anything
-    /// else. So once its caller has been killed, a request that is still on its way cannot take what a rerun has made.
+    /// Makes a removal or a rename apply only to what its names hold now. If the rank finds anything else, it is made once the
+    /// rank has confirmed that its caller is alive. So a killed caller's request cannot take what a rerun has made.
     ///
     /// If `change` itself says what the name that it removes or replaces must hold, it is tried once, and may fail with `Again`.
     pub async fn change_as_found(&self, caller: &Caller, change: Change) -> Result<Reply<()>> {
-        for _ in 0..TRIES_AS_FOUND {
-            let mut guarded = change.clone();
-            let (dir, name, expected) = match &mut guarded {
-                Change::Unlink { dir, name, expected } | Change::Rmdir { dir, name, expected } => {
-                    (dir, name, expected)
-                }
-                Change::Rename {
-                    from_dir, from_name, to_dir, to_name, expected: [source, target], ..
-                } => {
-                    *source = self.found_at(caller, *from_dir, from_name).await;
-                    (to_dir, to_name, target)
-                }
-                _ => break,
-            };
-            let may_look_again = *expected == Expected::Anything;
-            if may_look_again {
-                *expected = self.found_at(caller, *dir, name).await;
+        let mut guarded = change.clone();
+        let (dir, name, expected) = match &mut guarded {
+            Change::Unlink { dir, name, expected } | Change::Rmdir { dir, name, expected } => {
+                (dir, name, expected)
             }
-            match self.change(caller, guarded).await?.done() {
-                Err(error) if error.errno() == Errno::Again && may_look_again => {}
-                outcome => return outcome,
+            Change::Rename { from_dir, from_name, to_dir, to_name, expected: [source, target], .. } => {
+                *source = self.found_at(caller, *from_dir, from_name).await;
+                (to_dir, to_name, target)
             }
+            _ => return self.change(caller, change).await?.done(),
+        };
+        let takes_anything = *expected == Expected::Anything;
+        if takes_anything {
+            *expected = self.found_at(caller, *dir, name).await;
         }
-        self.change(caller, change).await?.done()
+        match self.change(caller, guarded).await?.done() {
+            Err(error) if error.errno() == Errno::Again && takes_anything => {
+                self.change(&Caller { must_confirm: true, ..caller.clone() }, change).await?.done()
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Returns once no rank can make any change whose call this thread has dropped. That takes about 2 s at most.
+    pub async fn outwait_changes_of(&self, thread: Thread) {
+        while self.0.driver.read(|shell, now| shell.machine.may_still_change_for(now.instant, thread)) {
+            tokio::time::sleep(LOOK_AT_ABANDONED_CHANGES_EVERY).await;
+        }
     }
 
     /// Whatever fails the look-up will fail the change too, and the rank knows which error comes first.

@@ -58,6 +58,7 @@ impl ContentsShell {
                     }
                 }
                 Output::Call { ticket, call } => client.submit(now, call, ticket, out),
+                Output::Abandon(ticket) => client.abandon(ticket),
                 Output::Transfer(transfer) => {
                     let runtime = if transfer.is_light() { &self.runtime } else { TRANSFERS.get().next() };
                     runtime.spawn(run(self.client.clone(), transfer));
@@ -165,7 +166,7 @@ impl Drop for Waiting<'_> {
         if let Some(op) = self.op {
             self.client.0.driver.with(|shell, _, _| {
                 shell.contents.waiters.remove(&op);
-                shell.contents.machine.abandon(&mut shell.machine, op);
+                shell.contents.machine.abandon(op);
             });
         }
     }

@@ -2,8 +2,8 @@
 //!
 //! A file has one commit with the rank at a time. It says which version of the file its writer last knew of, and
 //! the rank refuses it if somebody has changed the same bytes since. If the writer is still there, its `close` has
-//! yet to return, so it may go on top: the commit is sent again with the newer version. If the writer has gone,
-//! the other change may be its rerun's, and the commit is *late*: the rank lays it beneath. Deciding only after
+//! yet to return, so it may go on top: the commit is sent again with no version, and the rank asks whether the writer
+//! is still there when its turn has come. If the writer has gone, the other change may be its rerun's, and the commit is *late*: the rank lays it beneath. Deciding only after
 //! a refusal is what covers a commit that was already on its way when the job was killed.
 //!
 //! An append cannot go beneath anything. So any change overtakes it, and if its writer has gone before it was
@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
-    Errno, Ino,
+    Caller, Errno, Ino,
     content::{CHUNK_BYTES, Extent},
     mark,
     ops::{Change, Seen, SetTime, Write, WriteKind},
@@ -28,9 +28,12 @@ use super::{
     ops::Running,
     outbox::{Purpose, new_attr},
 };
-use crate::{Error, Lost, Read, Value, machine::ClientMachine};
+use crate::{
+    Error, Lost, Read, Value,
+    machine::{Call, ClientMachine},
+};
 
-/// For so long after a refusal, appends are not checked. Or one node could lose to the others for ever.
+/// For so long after a refusal, a commit that named a version would likely be refused too.
 const SHARED_FOR: Duration = Duration::from_secs(1);
 
 impl Contents {
@@ -40,8 +43,16 @@ impl Contents {
         if !Breach::LateOnTop.planted() {
             file.backlog.make_late(writer, Seen { late: true, ..file.seen() });
         }
+        self.abandon_unconditional_commit(ino);
         // Somebody may wait for room only on that writer's behalf.
         self.wake_waiters(ino);
+    }
+
+    /// It was built for writers that were all there. Unless the rank has been told so already, it comes back to be built anew.
+    pub(super) fn abandon_unconditional_commit(&mut self, ino: Ino) {
+        if let Some(ticket) = self.woken(ino).unconditional_commit.take() {
+            self.outbox.push(Output::Abandon(ticket));
+        }
     }
 
     /// Sends the file's next commit, if it is time.
@@ -81,8 +92,10 @@ impl Contents {
             Box::new(rider.times)
         });
         let seen = commit.late.unwrap_or(file.seen());
-        let must_be_next = commit.appends()
-            && commit.late.map_or(self.now.instant >= file.is_shared_until, |seen| !seen.late);
+        // Stores must be cut where another client has truncated the file, which only a refusal shows.
+        let must_confirm =
+            commit.late.is_none() && self.now.instant < file.is_shared_until && !file.backlog.has_stores();
+        let must_be_next = !must_confirm && (then_times.is_some() || (commit.appends() && !seen.late));
         let kind = match file.backlog.changed_by_commit() {
             _ if commit.appends() => WriteKind::Append,
             Some(changed) => WriteKind::Rewrite { changed },
@@ -90,13 +103,13 @@ impl Contents {
         };
         let write = Write {
             // A killed job's times must not land on what its rerun has written, at whatever offset.
-            if_version: (then_times.is_some() || must_be_next).then_some(seen.version),
+            if_version: must_be_next.then_some(seen.version),
             then_times,
             extents,
             is_rough: kind == WriteKind::Place && commit.late.is_some_and(|seen| !seen.late),
             kind,
             mtime: Some(SetTime::To(time)),
-            seen: Some(seen),
+            seen: (!must_confirm).then_some(seen),
             superseded: file.backlog.superseded(&commit),
             is_awaited: file.waiting.iter().any(|op| self.ops.get(op).is_some_and(Running::syncs)),
             must_be_exact: !file.is_inexact,
@@ -105,7 +118,10 @@ impl Contents {
             ..Write::default()
         };
         let change = Change::Write { file: file.handle, write };
-        self.outbox.change(Purpose::Commit(ino), &file.writer, change, commit.session);
+        let caller = Caller { must_confirm, ..file.writer.clone() };
+        let ticket =
+            self.outbox.call(Purpose::Commit(ino), Call::Change { caller, change, session: commit.session });
+        file.unconditional_commit = must_confirm.then_some(ticket);
         file.committer = Committer::Sent(commit, file.seen());
     }
 
@@ -120,6 +136,7 @@ impl Contents {
         let Committer::Sent(commit, _) = std::mem::replace(&mut file.committer, Committer::Idle) else {
             return;
         };
+        file.unconditional_commit = None;
         let rider = file.rider.take_if(|rider| rider.is_sent);
         // It may have landed, so it cannot be sent again.
         if answer == Err(Error::Lost(Lost::Unknown)) {

@@ -14,6 +14,7 @@ use super::{
     full::Hold,
     shares::Share,
 };
+use crate::Ticket;
 
 /// The openings that wrote some bytes, and must hear if they are lost.
 pub type Writers = BTreeSet<OpeningId>;
@@ -53,8 +54,10 @@ pub struct File {
     pub compactor: Compactor,
     /// The serial of the last piece of a rewrite that was overtaken.
     pub last_withdrawn: u64,
-    /// Until then its appends name no version, since one was overtaken.
+    /// Until then its commits name no version and [are confirmed](Caller::must_confirm), since one was overtaken.
     pub is_shared_until: Instant,
+    /// The call of the commit that is with the rank, if it is one of those and none of its writers has gone.
+    pub unconditional_commit: Option<Ticket>,
     /// The operations that wait for one of the above.
     pub waiting: BTreeSet<OpId>,
     /// The newest version and size that this client knows of.
@@ -113,6 +116,7 @@ impl File {
             compactor: Compactor::default(),
             last_withdrawn: 0,
             is_shared_until: Instant(0),
+            unconditional_commit: None,
             waiting: BTreeSet::new(),
             seen: Seen::default(),
             charged: None,

@@ -244,10 +244,10 @@ impl Contents {
 
     /// The caller has gone, and its job may be run again elsewhere. What the operation has not sent yet, it never
     /// will. If it was a flush, its process's writes through that opening go beneath whatever others commit from now on.
-    pub fn abandon(&mut self, client: &mut ClientMachine, id: OpId) {
+    pub fn abandon(&mut self, id: OpId) {
         let Some(running) = self.ops.remove(&id) else { return };
         if running.is_change() {
-            self.outbox.call_of(id).into_iter().for_each(|ticket| client.abandon(ticket));
+            self.outbox.call_of(id).into_iter().for_each(|ticket| self.outbox.push(Output::Abandon(ticket)));
         }
         if let Some(ino) = running.ino().filter(|ino| self.files.contains_key(ino)) {
             let file = self.woken(ino);
@@ -255,6 +255,9 @@ impl Contents {
             file.rider.take_if(|rider| rider.op == id && !rider.is_sent);
             if let Some(serial) = running.unplaced_append() {
                 file.backlog.make_conditional(serial..=serial, file.seen());
+            }
+            if file.rider.as_ref().is_some_and(|rider| rider.op == id) {
+                self.abandon_unconditional_commit(ino);
             }
             if let Some(writer) = running.flushes() {
                 self.make_late(ino, Some(writer));

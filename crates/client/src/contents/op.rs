@@ -119,6 +119,8 @@ pub enum Output {
         ticket: Ticket,
         call: Call,
     },
+    /// [Abandon](crate::machine::ClientMachine::abandon) that call. It is still answered.
+    Abandon(Ticket),
     /// Run this, and pass its result to [`Contents::on_transferred`](super::Contents::on_transferred).
     Transfer(Transfer),
 }

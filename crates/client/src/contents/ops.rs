@@ -56,7 +56,8 @@ pub struct Running {
     /// It has a call open, or waits in a line, and nothing else may wake it.
     pub parked: bool,
     progress: Progress,
-    overtaken: u32,
+    tries: u32,
+    has_lost_a_race: bool,
     losses_before: u64,
     pub reading: Reading,
     /// The last piece of an append or a rewrite, and where in the file the rank has put an append's end.
@@ -114,7 +115,8 @@ impl Running {
             answer: None,
             parked: false,
             progress: Progress::Begun,
-            overtaken: 0,
+            tries: 0,
+            has_lost_a_race: false,
             losses_before,
             reading: Reading::default(),
             last_piece: None,
@@ -543,11 +545,8 @@ impl Contents {
                     return Err(errno.into());
                 }
             }
-            let (file, room, kind) = (
-                run.file(),
-                self.settings.room_for(false, run.overtaken > 0),
-                WriteKind::Erase(zero.clone()),
-            );
+            let (file, room, kind) =
+                (run.file(), self.settings.room_for(false, run.tries > 0), WriteKind::Erase(zero.clone()));
             let write = Write { kind, min_size, mtime: Some(SetTime::Now), room, ..Write::default() };
             let change = |if_version| Change::Write { file, write: Write { if_version, ..write.clone() } };
             match self.change_unless_overtaken(client, run, true, change) {
@@ -613,7 +612,7 @@ impl Contents {
     }
 
     /// A change of bytes or length names the version that it is meant for. So if its caller is killed while it is
-    /// on its way, it cannot land on what a rerun has written.
+    /// on its way, it cannot land on what a rerun has written. Once it has been overtaken, it [is confirmed](Caller::must_confirm) instead.
     fn change_unless_overtaken(
         &mut self,
         client: &mut ClientMachine,
@@ -622,15 +621,21 @@ impl Contents {
         change: impl Fn(Option<u64>) -> Change,
     ) -> Step<Attr> {
         loop {
-            let version = if alters_contents { Some(self.core(client, run)?.version) } else { None };
+            let caller =
+                Caller { must_confirm: alters_contents && run.has_lost_a_race, ..run.caller().clone() };
+            let version = if alters_contents && !caller.must_confirm {
+                Some(self.core(client, run)?.version)
+            } else {
+                None
+            };
             run.progress = Progress::Sent;
-            let call = Call::Change { caller: run.caller().clone(), change: change(version), session: None };
+            let call = Call::Change { caller, change: change(version), session: None };
             let outcome = new_attr(self.ask(run, call)?);
-            (run.progress, run.core, run.overtaken) =
-                (Progress::Begun, None, run.overtaken.saturating_add(1));
+            (run.progress, run.core, run.tries) = (Progress::Begun, None, run.tries.saturating_add(1));
             if outcome != Err(Errno::Again) {
                 return Ok(outcome?);
             }
+            run.has_lost_a_race = true;
         }
     }
 

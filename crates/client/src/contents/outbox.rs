@@ -45,11 +45,12 @@ impl Outbox {
         self.outputs.pop_front()
     }
 
-    pub fn call(&mut self, purpose: Purpose, call: Call) {
+    pub fn call(&mut self, purpose: Purpose, call: Call) -> Ticket {
         let ticket = FIRST_TICKET + self.calls;
         self.calls += 1;
         self.open.insert(ticket, (purpose, file_of(&call)));
         self.push(Output::Call { ticket, call });
+        ticket
     }
 
     pub fn read(&mut self, purpose: Purpose, caller: &Caller, read: Read) {
@@ -99,7 +100,7 @@ pub fn is_stale(answer: &Result<Value, Error>) -> bool {
 
 /// What a change to a file made of it. `Again` says that it did nothing, and must be built anew.
 pub fn new_attr(answer: Result<Value, Error>) -> Result<Attr, Errno> {
-    if matches!(answer, Err(Error::SessionEnded | Error::Lost(Lost::Discarded))) {
+    if matches!(answer, Err(Error::SessionEnded | Error::Abandoned | Error::Lost(Lost::Discarded))) {
         return Err(Errno::Again);
     }
     match answer? {

@@ -50,7 +50,7 @@ impl Contents {
     /// that has a new holder, or from a file that has lost its last change.
     pub(super) fn on_stopped(&mut self, client: &mut ClientMachine) {
         for id in self.ops.keys().copied().collect::<Vec<_>>() {
-            self.abandon(client, id);
+            self.abandon(id);
             self.outbox.push(Output::Done { op: id, result: Err(Errno::Io) });
         }
         for ino in self.written.clone() {

@@ -24,7 +24,7 @@ impl ClientMachine {
     /// Gives a change that is open at no rank to the right session.
     pub(super) fn place(&mut self, mut order: Order) {
         if order.is_abandoned {
-            return self.env.finish(order.ticket, Err(Error::Closed));
+            return self.env.finish(order.ticket, Err(Error::Abandoned));
         }
         if self.has_stopped() {
             return self.env.finish(order.ticket, Err(Error::Stopped));
@@ -77,7 +77,7 @@ impl ClientMachine {
     /// Says whether the change was open at no rank, and so is gone.
     pub(super) fn abandon_change(&mut self, ticket: Ticket) -> bool {
         self.resting.iter_mut().for_each(|(_, order)| order.is_abandoned |= order.can_abandon(ticket));
-        self.sessions.values_mut().any(|session| session.window.abandon(ticket))
+        self.sessions.values_mut().any(|session| session.window.abandon(ticket, &session.link, &mut self.env))
     }
 
     pub(super) fn on_reply(

@@ -14,6 +14,7 @@ use rankfs_proto::{
 
 use super::{
     appeals::APPEAL_AFTER,
+    deadlines::HoldersClock,
     env::{Env, Peer, backoff},
 };
 
@@ -36,6 +37,8 @@ const LONGEST_DIAL: Duration = Duration::from_secs(5);
 pub(super) struct Link {
     conn: Option<Conn>,
     welcomed: bool,
+    /// Of this connection's holder, from before its welcome on.
+    pub clock: Option<HoldersClock>,
     /// The newest seen.
     epoch: Epoch,
     /// When this connection was dialed, or taken from the spares. Its hello was sent then.
@@ -189,6 +192,10 @@ impl Link {
         self.unanswered_since = None;
     }
 
+    pub fn on_clock(&mut self, shown: Instant, env: &Env) {
+        self.clock = Some(HoldersClock { shown, heard_at: env.now });
+    }
+
     pub fn on_welcome(&mut self) {
         self.welcomed = true;
         self.on_lease();
@@ -212,7 +219,7 @@ impl Link {
         if let Some(rest) = self.may_rest.take() {
             self.heard_at = self.heard_at.max((self.heard_at + rest).min(now.minus(FIRST_REDIAL)));
         }
-        self.is_resting = false;
+        (self.is_resting, self.clock) = (false, None);
         (self.welcomed, self.blind_renewals_left) = (false, 0);
         self.conn.take()
     }

@@ -15,6 +15,7 @@
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
 //! | `scans` | fetches directories ahead of a program that goes through many |
 //! | `changes`, `syncs`, `sync_habit` | changes, from routing to safety |
+//! | `deadlines` | bounds how long after its caller's death a change can be made |
 //! | `stop` | fails every call, once an eviction has robbed the client of something |
 //! | `sequences`, `deposits` | keep the client's steps in their order across ranks, even past a dead one |
 //! | `versions` | keeps a change from naming a version of a file that an eviction may yet take back |
@@ -31,6 +32,7 @@ mod cache;
 mod call;
 mod censuses;
 mod changes;
+mod deadlines;
 mod deferrals;
 mod deposits;
 mod endings;
@@ -246,10 +248,10 @@ impl ClientMachine {
     }
 
     /// For a call whose caller has gone. A read ends, so that killed jobs leave nothing behind while a rank is down.
-    /// A change of names, attributes or length happens only if a rank has it already, lest it undo what a rerun has done.
+    /// A change of names, attributes or length happens only if a rank makes it before its deadline, lest it undo what a rerun has done.
     pub fn abandon(&mut self, ticket: Ticket) {
         if self.reads.remove(&ticket).is_some() || self.abandon_sync(ticket) || self.abandon_change(ticket) {
-            self.env.finish(ticket, Err(Error::Closed));
+            self.env.finish(ticket, Err(Error::Abandoned));
         }
     }
 
@@ -462,6 +464,11 @@ impl ClientMachine {
                 self.learn_from_reply(rank, id, &outcome, cacheable, directory);
                 self.on_reply(rank, id, outcome, early, hurried);
                 self.trim_cache();
+            }
+            ToClient::Clock(clock) => session.link.on_clock(clock, env),
+            ToClient::StillWanted { id, question, clock } => {
+                session.link.on_clock(clock, env);
+                self.on_still_wanted(rank, id, question);
             }
             ToClient::Tokens(tokens) => tokens.into_iter().for_each(|token| self.tokens.learn(token)),
             ToClient::Busy(request) => session.deferrals.add(request, env),

@@ -55,6 +55,7 @@ impl Seen {
             | SizeUnleased(_)
             | PagesRefused(_) => {}
             Outline { .. } | Candidates(_) | Census(_) | WriterCensus(_) | MoreWriters { .. } => {}
+            Clock(_) | StillWanted { .. } => {}
             LockWanted { .. } | LockAwaited { .. } | LockFree { .. } | ProgramWanted(..) => {}
         }
     }

@@ -135,7 +135,7 @@ impl ClientMachine {
         let Some(Sent { order, early: None, .. }) = session.and_then(|it| it.window.get(id)) else { return };
         let ranks = self.ranks_of_steps_before(order, at.rank, 0);
         let has_waited = ranks.is_empty();
-        if !(has_waited || order.is_abandoned || order.is_withdrawn) {
+        if !has_waited && order.is_wanted() {
             self.hasten(ranks, at.rank, order.ticket);
             self.env.wake_by(self.env.now + LOOK_EVERY);
             return self.uncarried.push((at, id));
@@ -145,7 +145,7 @@ impl ClientMachine {
         let sent = session.window.get_mut(id).expect("it was just there");
         sent.order.has_waited = has_waited;
         if session.link.is_welcomed() {
-            session.link.send(sent.message(id, acked), env);
+            session.link.send(sent.message(id, acked, &session.link, env), env);
         }
     }
 

@@ -205,7 +205,7 @@ impl Session {
             }
             Deferred::Change(id) => {
                 if let Some(sent) = self.window.get_mut(id).filter(|sent| sent.early.is_none()) {
-                    self.link.send(sent.message(id, acked), env);
+                    self.link.send(sent.message(id, acked, &self.link, env), env);
                     env.stats.requests_sent += 1;
                 }
             }
@@ -247,7 +247,7 @@ impl Session {
         for (id, sent) in self.window.unanswered() {
             mark!("client: resent an unanswered change");
             sent.stamp = self.cache.stamp();
-            self.link.send(sent.message(id, acked.clone()), env);
+            self.link.send(sent.message(id, acked.clone(), &self.link, env), env);
             env.stats.requests_sent += 1;
         }
         self.send_changes(env);
@@ -298,15 +298,22 @@ impl Session {
     pub fn send_changes(&mut self, env: &mut Env) {
         let mut prepare = |order: Order| {
             let touched = self.cache.release_for(&order.change);
-            Sent { order, touched, stamp: self.cache.stamp(), early: None }
+            Sent {
+                order,
+                touched,
+                stamp: self.cache.stamp(),
+                early: None,
+                last_chance: Instant(0),
+                confirmed_at: None,
+            }
         };
         while self.link.is_welcomed()
-            && let Some(message) = self.window.open_next(&mut prepare)
+            && let Some(message) = self.window.open_next(&mut prepare, &self.link, env)
         {
             let is_lock = message.request().is_some_and(|it| matches!(it.change, Change::Lock { .. }));
             self.link.on_change(is_lock, env);
             message.request().inspect(|request| self.meter.count_change(&request.caller, env));
-            self.link.send(env.sync_habit.mark(message), env);
+            self.link.send(message, env);
             env.stats.requests_sent += 1;
         }
     }

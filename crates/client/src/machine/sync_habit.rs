@@ -3,7 +3,7 @@
 //! It waits for the journal each time anyway. So its changes of names ask for one safe reply, and spare both ends the early one,
 //! the witness and a second packet. A wrong guess makes one change wait for a commit. See journal 262.
 
-use rankfs_proto::{ops::Change, session::ToRank};
+use rankfs_proto::ops::Change;
 
 const SYNCS_THAT_MAKE_A_HABIT: u32 = 16;
 
@@ -28,19 +28,9 @@ impl SyncHabit {
     }
 
     /// Other changes keep their early replies, since only those lease the attributes that the next write will need.
-    pub fn mark(&self, message: ToRank) -> ToRank {
+    pub fn expects_sync_after(&self, change: &Change) -> bool {
         use Change::{Link, Make, Rename, Rmdir, Unlink};
-        match message {
-            ToRank::Change(request)
-                if self.streak >= SYNCS_THAT_MAKE_A_HABIT
-                    && matches!(
-                        request.change,
-                        Make { .. } | Link { .. } | Unlink { .. } | Rmdir { .. } | Rename { .. }
-                    ) =>
-            {
-                ToRank::ChangeBeforeSync(request)
-            }
-            other => other,
-        }
+        self.streak >= SYNCS_THAT_MAKE_A_HABIT
+            && matches!(change, Make { .. } | Link { .. } | Unlink { .. } | Rmdir { .. } | Rename { .. })
     }
 }

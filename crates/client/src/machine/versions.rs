@@ -26,6 +26,7 @@ fn versioned_file(change: &Change) -> Option<Ino> {
     match change {
         Change::Write { file, write: Write { if_version: Some(_), .. } | Write { seen: Some(_), .. } }
         | Change::SetAttr { node: file, set: SetAttr { if_version: Some(_), .. } } => Some(file.ino),
+        Change::Write { file, write } if !write.superseded.is_empty() => Some(file.ino),
         _ => None,
     }
 }

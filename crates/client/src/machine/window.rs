@@ -6,13 +6,15 @@ use rankfs_proto::{
     Caller, Ino, Instant,
     lock::FileLock,
     ops::{Change, Outcome, Write, WriteKind},
-    session::{Acked, Deposit, Proviso, Request, RequestId, ToRank, WINDOW},
+    session::{Acked, Deposit, Proviso, Request, RequestId, Terms, ToRank, WINDOW},
     token::Receipt,
 };
 
 use super::{
     SessionId, Ticket,
     cache::{Stamp, Touched},
+    env::Env,
+    link::Link,
     shares::{Placed, Shares},
 };
 
@@ -78,22 +80,30 @@ impl Order {
         )
     }
 
+    pub fn is_wanted(&self) -> bool {
+        !self.is_abandoned && !self.is_withdrawn
+    }
+
     /// Whether it is this call's, and may be left undone. Locks and blocks have state here that rests on the answer.
     pub fn can_abandon(&self, ticket: Ticket) -> bool {
-        use Change::{Link, Make, Rename, Rmdir, SetAttr, SetXattr, Unlink};
         let is_bare_write = matches!(&self.change, Change::Write { write, .. } if write.extents.is_empty());
-        self.ticket == ticket
-            && (is_bare_write
-                || matches!(
-                    self.change,
-                    Make { .. }
-                        | Link { .. }
-                        | Unlink { .. }
-                        | Rmdir { .. }
-                        | Rename { .. }
-                        | SetAttr { .. }
-                        | SetXattr { .. }
-                ))
+        self.ticket == ticket && (is_bare_write || self.expires() || self.caller.must_confirm)
+    }
+
+    /// Whether it has a [deadline](super::deadlines). A commit has none, since its bytes may have been acknowledged.
+    pub fn expires(&self) -> bool {
+        use Change::{Link, Make, Rename, Rmdir, SetAttr, SetXattr, Unlink};
+        matches!(
+            self.change,
+            Make { .. }
+                | Link { .. }
+                | Unlink { .. }
+                | Rmdir { .. }
+                | Rename { .. }
+                | SetAttr { .. }
+                | SetXattr { .. }
+                | Change::Write { write: Write { kind: WriteKind::Erase(_), .. }, .. }
+        )
     }
 }
 
@@ -104,6 +114,10 @@ pub(super) struct Sent {
     /// Of its latest sending.
     pub stamp: Stamp,
     pub early: Option<Early>,
+    /// By now every deadline that it has been given has passed.
+    pub last_chance: Instant,
+    /// When its rank was last told that it is still wanted.
+    pub confirmed_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -125,12 +139,17 @@ impl Sent {
     }
 
     /// For one that has had no answer.
-    pub fn message(&self, id: RequestId, acked: Acked) -> ToRank {
+    pub fn message(&mut self, id: RequestId, acked: Acked, link: &Link, env: &Env) -> ToRank {
         let request = self.request(id, acked);
-        if self.order.carried.is_empty() || self.order.has_waited || request.proviso == Proviso::Abandoned {
-            ToRank::Change(request)
+        let is_before_sync = env.sync_habit.expects_sync_after(&request.change);
+        let terms = self.next_terms(link.clock, env.now);
+        if !(self.order.carried.is_empty() || self.order.has_waited || request.proviso == Proviso::Abandoned)
+        {
+            ToRank::Carrying { steps: self.order.carried.clone(), request: Box::new(request), terms }
+        } else if is_before_sync || terms != Terms::default() {
+            ToRank::ChangeOn(Terms { is_before_sync, ..terms }, request)
         } else {
-            ToRank::Carrying { steps: self.order.carried.clone(), request: Box::new(request) }
+            ToRank::Change(request)
         }
     }
 
@@ -138,7 +157,7 @@ impl Sent {
         let Order { caller, change, .. } = &self.order;
         let proviso = match &self.order.grounds {
             _ if self.early.is_some() => Proviso::None,
-            _ if self.order.is_abandoned || self.order.is_withdrawn => Proviso::Abandoned,
+            _ if !self.order.is_wanted() => Proviso::Abandoned,
             locks if locks.is_empty() => Proviso::None,
             locks => Proviso::Holds(locks.clone()),
         };
@@ -195,17 +214,28 @@ impl Window {
     }
 
     /// Numbers the next change that has a place, if there is one.
-    pub fn open_next(&mut self, prepare: impl FnOnce(Order) -> Sent) -> Option<ToRank> {
-        let (sent, id) = (prepare(self.unsent.pop()?), self.next_id);
-        let message = sent.message(id, self.acked());
+    pub fn open_next(
+        &mut self,
+        prepare: impl FnOnce(Order) -> Sent,
+        link: &Link,
+        env: &Env,
+    ) -> Option<ToRank> {
+        let (mut sent, id) = (prepare(self.unsent.pop()?), self.next_id);
+        let message = sent.message(id, self.acked(), link, env);
         self.sent.insert(id, sent);
         self.next_id += 1;
         Some(message)
     }
 
     /// Says whether the call's change had not been sent, and so is gone.
-    pub fn abandon(&mut self, ticket: Ticket) -> bool {
-        self.unanswered().for_each(|(_, sent)| sent.order.is_abandoned |= sent.order.can_abandon(ticket));
+    pub fn abandon(&mut self, ticket: Ticket, link: &Link, env: &mut Env) -> bool {
+        for (id, sent) in self.unanswered().filter(|(_, sent)| sent.order.can_abandon(ticket)) {
+            sent.order.is_abandoned = true;
+            // On a new connection, its proviso says the same.
+            if link.is_welcomed() {
+                link.send(ToRank::Withdraw(id), env);
+            }
+        }
         self.unsent.retain(|order| !order.can_abandon(ticket))
     }
 

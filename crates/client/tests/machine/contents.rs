@@ -121,7 +121,7 @@ impl Jobs {
                     let commit = self.stage.call(call);
                     let request_in = |message| match message {
                         ToRank::Change(request) => request,
-                        ToRank::Carrying { steps, request } => {
+                        ToRank::Carrying { steps, request, .. } => {
                             self.carried.extend(steps);
                             *request
                         }
@@ -132,6 +132,7 @@ impl Jobs {
                     self.stage.reply_early(1, sent.pop()?.id, Outcome::Node(self.attr.clone()));
                     (ticket, self.stage.result(commit).unwrap())
                 }
+                Output::Abandon(_) => unreachable!("no job is killed"),
                 Output::Transfer(_) => unreachable!("so few bytes go with their commit"),
             };
             self.contents.on_notice(&mut self.stage.machine, &Notice::Done { ticket, result });
@@ -172,9 +173,9 @@ fn no_buffered_write_is_committed_once_its_client_has_lost_a_change() {
     }
 }
 
-/// If it did not, and its job were killed just then, it could land on what a rerun has written.
+/// If neither held, and its job were killed just then, it could land on what a rerun has written.
 #[test]
-fn a_change_names_its_version_however_often_it_is_overtaken() {
+fn a_change_names_its_version_or_is_confirmed_however_often_it_is_overtaken() {
     let (mut stage, attr, now, caller) = (Stage::new(1), file(5, 0), Now::default(), Caller::root());
     let mut contents = Contents::new(Settings::default(), [0; 32]);
     let opening = contents.open(&mut stage.machine, caller.clone(), attr.handle);
@@ -192,14 +193,14 @@ fn a_change_names_its_version_however_often_it_is_overtaken() {
             contents.poll(now, &mut stage.machine);
             let Some(Output::Call { ticket, call }) = contents.next_output() else { continue };
             let result = match call {
-                Call::Change { change: Change::SetAttr { set, .. }, .. } => {
+                Call::Change { change: Change::SetAttr { set, .. }, caller, .. } => {
                     tries[0] += 1;
-                    assert!(set.if_version.is_some(), "truncation {}", tries[0]);
+                    assert!(set.if_version.is_some() != caller.must_confirm, "truncation {}", tries[0]);
                     Err(Errno::Again.into())
                 }
-                Call::Change { change: Change::Write { write, .. }, .. } => {
+                Call::Change { change: Change::Write { write, .. }, caller, .. } => {
                     tries[1] += 1;
-                    assert!(write.seen.is_some(), "commit {}", tries[1]);
+                    assert!(write.seen.is_some() != caller.must_confirm, "commit {}", tries[1]);
                     Err(Errno::Again.into())
                 }
                 _ => Ok(Value::Core(attr.core.clone())),

@@ -91,6 +91,7 @@ impl Node {
                 Some(Output::Call { ticket, call }) => self.stage.call_as(ticket, call),
                 Some(Output::Done { result, .. }) => self.results.push(result.map(drop)),
                 Some(Output::Transfer(_)) => {}
+                Some(Output::Abandon(ticket)) => self.stage.machine.abandon(ticket),
                 None => return,
             }
         }
@@ -168,7 +169,8 @@ fn a_killed_jobs_truncation_or_hole_happens_only_if_a_rank_has_it_already() {
         });
         node.show(out);
         assert_eq!(node.stage.request(0).proviso, Proviso::None);
-        node.contents.abandon(&mut node.stage.machine, node.last_op);
+        node.contents.abandon(node.last_op);
+        node.settle();
         node.stage.take_over(0);
         node.stage.welcome(0);
         assert_eq!(node.stage.request(0).proviso, Proviso::Abandoned);
@@ -186,7 +188,7 @@ fn a_killed_process_does_not_make_late_what_another_wrote_through_their_descript
         node.show(out.clone());
     }
     node.submit(Op::FlushBy { opening, process: Some(2), if_held: IfHeld::Fail });
-    node.contents.abandon(&mut node.stage.machine, node.last_op);
+    node.contents.abandon(node.last_op);
     let id = node.stage.request(0).id;
     node.stage.reply(0, id, Outcome::Error(Errno::Again));
     node.settle();
@@ -194,7 +196,8 @@ fn a_killed_process_does_not_make_late_what_another_wrote_through_their_descript
     for is_late in [false, true] {
         let request = node.stage.request(0);
         let Change::Write { write, .. } = request.change else { panic!("{request:?}") };
-        assert_eq!((write.extents.len(), write.seen.unwrap().late), (1, is_late));
+        assert_eq!((write.extents.len(), write.seen.is_some_and(|seen| seen.late)), (1, is_late));
+        assert_eq!(request.caller.must_confirm, !is_late);
         node.stage.reply(0, request.id, Outcome::Node(out.clone()));
         node.settle();
     }
@@ -249,7 +252,7 @@ fn an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone() {
         let (id, if_version) = next_commit(&mut node).unwrap();
         assert_eq!(if_version, Some(0));
         if is_killed {
-            node.contents.abandon(&mut node.stage.machine, node.last_op);
+            node.contents.abandon(node.last_op);
         }
         let (id, if_version) = overtake(&mut node, id, &mut log).unwrap();
         assert_eq!(if_version, is_killed.then_some(0));

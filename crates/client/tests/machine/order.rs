@@ -25,7 +25,7 @@ impl Stage {
     /// The ids of the steps that the rank has been sent, and of the one change that carries them.
     pub fn carrying(&mut self, rank: RankId) -> (Vec<u64>, u64) {
         match &self.sent(rank)[..] {
-            [ToRank::Carrying { steps, request }] => (steps.iter().flat_map(ids).collect(), request.id),
+            [ToRank::Carrying { steps, request, .. }] => (steps.iter().flat_map(ids).collect(), request.id),
             other => panic!("{other:?}"),
         }
     }

@@ -210,8 +210,14 @@ impl Stage {
 
     pub fn requests(&mut self, rank: RankId) -> Vec<Request> {
         let sent = self.sent(rank).into_iter();
-        sent.map(|sent| if let ToRank::Change(request) = sent { request } else { panic!("{sent:?}") })
-            .collect()
+        sent.map(|sent| {
+            if let ToRank::Change(request) | ToRank::ChangeOn(_, request) = sent {
+                request
+            } else {
+                panic!("{sent:?}")
+            }
+        })
+        .collect()
     }
 
     pub fn request(&mut self, rank: RankId) -> Request {

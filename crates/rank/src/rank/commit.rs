@@ -3,7 +3,7 @@
 use rankfs_database::Seq;
 use rankfs_namespace::{Plan, Rows, rows::SessionNo};
 use rankfs_proto::{
-    Ino, Kind, RankId,
+    Ino, Kind, RankId, TxnId,
     machine::Conn,
     ops::{Change, Outcome},
     probe::Breach,
@@ -13,20 +13,16 @@ use rankfs_proto::{
 use super::Rank;
 use crate::{
     coherence::{Late, tokens},
-    context::Proposal,
+    context::{Context, Proposal},
     ledger::{Edit, Edits},
     outbox::Held,
-    tasks::{ChangeTask, Goal, Task, Wait, Work},
+    tasks::{ChangeTask, Goal, Progress, Task, Wait, Work},
 };
 
 impl Rank {
     pub(super) fn propose(&mut self, task: Task, mut proposal: Proposal) {
         let crosses_ranks = !proposal.plan.remote.is_empty();
-        let is_replay = matches!(&task.goal, Goal::Change(change) if change.replay.is_some());
-        if !is_replay
-            && let Err(interrupt) =
-                self.txns.give_way(&mut self.cx, &proposal.plan, crosses_ranks.then_some(task.born))
-        {
+        if let Err(interrupt) = self.await_turn(&task, &proposal) {
             return self.suspend(task, interrupt);
         }
         if crosses_ranks {
@@ -36,6 +32,38 @@ impl Rank {
             Ok(rows) => _ = self.conclude(task.goal, proposal, rows),
             Err(cold) => self.suspend(task, cold.into()),
         }
+    }
+
+    fn await_turn(&mut self, task: &Task, Proposal { plan, outcome, .. }: &Proposal) -> Progress<()> {
+        let Rank { cx, txns, callers, sessions, .. } = self;
+        if matches!(&task.goal, Goal::Change(change) if change.replay.is_some()) {
+            return Ok(());
+        }
+        txns.give_way(cx, plan, (!plan.remote.is_empty()).then_some(task.born))?;
+        match &task.goal {
+            Goal::Change(_) if outcome.is_refusal() => Ok(()),
+            Goal::Change(change) => {
+                callers.admit(cx, (change, sessions.welcomed_conn(change.session)), task.began, plan)
+            }
+            _ => callers.give_way(cx, task.began, plan),
+        }
+    }
+
+    /// For a transaction that has all its votes.
+    pub(super) fn decide(&mut self, txn: TxnId) -> Progress<()> {
+        let Rank { cx, txns, callers, sessions, .. } = self;
+        let is_wanted = |cx: &mut Context, change: &ChangeTask, began, outcome: &Outcome| {
+            if sessions.is_withdrawn(change) || sessions.may_be_withdrawn(change, began, cx.now.instant) {
+                return Ok(false);
+            }
+            let conn = sessions.welcomed_conn(change.session);
+            Ok(outcome.is_refusal() || callers.admit_commit(cx, (change, conn), txn)?)
+        };
+        if let Some((goal, proposal, rows)) = txns.decide(cx, txn, is_wanted)? {
+            let seq = self.conclude(goal, proposal, rows);
+            self.cx.hold(seq, Held::Decided(txn));
+        }
+        Ok(())
     }
 
     /// Writes the one record that holds a change's effects and its result.
@@ -78,18 +106,19 @@ impl Rank {
 
     fn conclude_change(&mut self, task: ChangeTask, proposal: Proposal, rows: Rows) -> Seq {
         let (
-            ChangeTask { session: no, identity, request, replay, mut charge, .. },
+            ChangeTask { session: no, identity, request, terms, replay, mut charge, .. },
             Proposal { plan, mut edits, outcome, .. },
         ) = (task, proposal);
         let id = request.id;
         let conn = self.sessions.change_ended(no, id);
+        self.callers.end(&mut self.cx, (no, id));
         let made_directory = directory_made_at(self.cx.id, &request.change, outcome.clone());
         let planned = (&request.change, &plan);
         let uncovered = self.coherence.use_intents(&mut self.cx, self.txns.locks(), no, planned);
         let has_its_range = self.sessions.range_journaled(no, id) <= self.cx.db.durable();
         let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
         let late = late.or((!has_its_range).then_some(Late::NoIntent));
-        let late = late.or_else(|| self.sessions.expects_sync_after(no, id).then_some(Late::ByKind));
+        let late = late.or(terms.is_before_sync.then_some(Late::ByKind));
         let early = conn.is_some() && late.is_none();
         if let Some(late) = late {
             self.count_late(late);

@@ -17,6 +17,7 @@ use crate::{
     background::Heard,
     outbox::Link,
     sessions::Violation,
+    tasks::Wait,
     txn::{PeerMessage, SnapshotMessage},
 };
 
@@ -141,7 +142,11 @@ impl Rank {
             sessions.set_resting(no, false);
         }
         match message {
-            ToRank::Query { .. } | ToRank::Change(_) | ToRank::Carrying { .. } | ToRank::Deposit(_)
+            ToRank::Query { .. }
+            | ToRank::Change(_)
+            | ToRank::ChangeOn(..)
+            | ToRank::Carrying { .. }
+            | ToRank::Deposit(_)
                 if !welcomed =>
             {
                 return Err(Violation("a request before the welcome"));
@@ -154,11 +159,10 @@ impl Rank {
                     sessions.accept_query(cx, (no, conn), id, caller, (query, snapshot), charge)?;
                 }
             }
-            ToRank::ChangeBeforeSync(request) => {
-                sessions.expect_sync_after(no, request.id);
-                self.client_message(no, conn, ToRank::Change(request), bytes)?;
-            }
             ToRank::Change(request) => {
+                self.client_message(no, conn, ToRank::ChangeOn(<_>::default(), request), bytes)?;
+            }
+            ToRank::ChangeOn(terms, request) => {
                 if let Some(charge) = sessions.charge_or_defer(
                     cx,
                     no,
@@ -166,18 +170,18 @@ impl Rank {
                     Deferred::Change(request.id),
                     Cost::of_change(bytes),
                 ) {
-                    sessions.accept_change(cx, (no, conn), request, None, charge)?;
+                    sessions.accept_change(cx, (no, conn), (request, terms), None, charge)?;
                 }
             }
             ToRank::Replay { request, outcome, receipt } => {
                 sessions.queue_replay(cx, no, request, *outcome, receipt, bytes)?
             }
-            ToRank::Carrying { steps, request } if sessions.may_carry(cx, no, &steps) => {
+            ToRank::Carrying { steps, request, terms } if sessions.may_carry(cx, no, &steps) => {
                 sessions.carry(cx, no, &steps)?;
                 let own_bytes = request.check().unwrap_or(bytes);
-                self.client_message(no, conn, ToRank::Change(*request), own_bytes)?;
+                self.client_message(no, conn, ToRank::ChangeOn(terms, *request), own_bytes)?;
             }
-            ToRank::Carrying { steps, request } => {
+            ToRank::Carrying { steps, request, .. } => {
                 cx.send_without_lease(conn, ToClient::NotCarried(request.id));
                 steps.iter().for_each(|deposit| self.ask_source(deposit.rank));
             }
@@ -236,7 +240,11 @@ impl Rank {
             ToRank::WaitsNoMore { file, lock } => self.leave_lock_queue(file, no, lock),
             ToRank::Uses { file, how, token } => self.programs.add(cx, sessions, no, (file, how), token),
             ToRank::UsesNoMore(file, how) => self.programs.remove(no, (file, how)),
-            ToRank::Withdraw(request) => sessions.withdraw(no, request),
+            ToRank::Withdraw(request) => {
+                sessions.withdraw(no, request);
+                cx.tasks.wake(Wait::caller(no, request));
+            }
+            ToRank::Wanted { id, question, deadline } => self.callers.hear(cx, (no, id), question, deadline),
             ToRank::Flush => sessions.hurry(cx, no),
             ToRank::Goodbye => {
                 takeover.reconnected(no);

@@ -43,6 +43,7 @@ use rankfs_witness::{Cover, Streams};
 use crate::{
     accounts::{Accounts, MemoryLimits},
     background::Background,
+    callers::Callers,
     coherence::Coherence,
     context::Context,
     deposits::Deposits,
@@ -116,6 +117,7 @@ pub struct Rank {
     background: Background,
     ready_pages: Arc<ReadyPages>,
     overtaken: overtaken::Overtaken,
+    callers: Callers,
     lock_holders: LockHolders,
     lock_waiters: LockWaiters,
     programs: Programs,
@@ -198,6 +200,7 @@ impl Rank {
             ready_pages: coherence.ready_pages(),
             may_be_out_of_reach: false,
             overtaken: <_>::default(),
+            callers: Callers::default(),
             upkeep: <_>::default(),
             map_changed: true,
             is_store_full: false,
@@ -336,6 +339,7 @@ impl Rank {
         self.coherence.lapse_revokes(&mut self.cx);
         self.coherence.lapse_recalls(&mut self.cx);
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
+        self.callers.sweep(&mut self.cx, |no, id| self.sessions.is_running(no, id));
         self.txns.tick(&mut self.cx);
         self.tick_carrying();
         self.tick_quotas();

@@ -7,7 +7,6 @@ use super::Rank;
 use crate::{
     context::Proposal,
     host::{Actor, operate},
-    outbox::Held,
     tasks::{Goal, Interrupt, Progress, Task, Wait, Work},
 };
 
@@ -103,18 +102,9 @@ impl Rank {
                 if txns.brings_names(txn) && !cx.db.throttled() {
                     background.reopen_for_migration();
                 }
-                txns.prepare(cx, coherence, txn, background.is_closed())?;
+                txns.prepare((cx, coherence, &mut self.callers), txn, background.is_closed())?;
             }
-            Goal::Commit(txn) => {
-                let now = cx.now.instant;
-                let is_unwanted = |change: &_, began| {
-                    sessions.is_withdrawn(change) || sessions.may_be_withdrawn(change, began, now)
-                };
-                if let Some((goal, proposal, rows)) = txns.decide(cx, txn, is_unwanted)? {
-                    let seq = self.conclude(goal, proposal, rows);
-                    self.cx.hold(seq, Held::Decided(txn));
-                }
-            }
+            Goal::Commit(txn) => self.decide(txn)?,
             Goal::Finish { txn, commit } => txns.finish(cx, coherence, txn, commit, serving)?,
             Goal::Acknowledge(txn) => txns.acknowledge(cx, txn),
         }

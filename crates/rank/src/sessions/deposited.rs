@@ -137,7 +137,7 @@ impl Sessions {
         if session.conn.is_none() {
             session.identity = Arc::new(identity);
         }
-        let accepted = self.accept_change(cx, (no, NOWHERE), request, Some(time), charge);
+        let accepted = self.accept_change(cx, (no, NOWHERE), (request, <_>::default()), Some(time), charge);
         Some(if accepted.is_ok() { Replayed::Some } else { Replayed::All })
     }
 }

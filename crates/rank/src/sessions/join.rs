@@ -244,8 +244,8 @@ impl Sessions {
             // Only the early replies in an abandoned tail can be missing from the results.
             let replay = time.filter(|_| cx.db.ledger().owe_replays.contains(&no));
             let carried = self.carry(cx, no, if replay.is_some() && !done { &carried } else { &[] });
-            if let Err(violation) =
-                carried.and_then(|()| self.accept_change(cx, (no, conn), request, replay, charge))
+            if let Err(violation) = carried
+                .and_then(|()| self.accept_change(cx, (no, conn), (request, <_>::default()), replay, charge))
             {
                 violation.report(cx.id, conn);
                 return self.close(cx, coherence, conn);
@@ -278,6 +278,7 @@ impl Sessions {
             return false;
         };
         session.stage = Stage::Welcomed;
+        cx.outbox.send_as_of(Some(settled), conn, ToClient::Clock(cx.now.instant));
         cx.outbox.send_as_of(Some(settled), conn, ToClient::Welcome);
         true
     }

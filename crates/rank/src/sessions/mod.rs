@@ -79,8 +79,6 @@ struct Session {
     running: HashMap<RequestId, Conn>,
     /// Those of them that the client has taken back.
     withdrawn: HashSet<RequestId>,
-    /// Its latest change for which it wants no early reply.
-    before_sync: Option<RequestId>,
     open_queries: u64,
     /// The latest records that gave it inode numbers, each with the first request that may rest on it.
     numbers_issued: Vec<(RequestId, Seq)>,
@@ -130,7 +128,6 @@ impl Session {
             inherited_silence: None,
             running: HashMap::default(),
             withdrawn: HashSet::default(),
-            before_sync: None,
             open_queries: 0,
             numbers_issued: Vec::new(),
             last_early: 0,

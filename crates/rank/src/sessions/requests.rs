@@ -11,7 +11,7 @@ use rankfs_proto::{
     mark,
     ops::Query,
     probe::Breach,
-    session::{Deferred, Proviso, Request, RequestId, ToClient, WINDOW},
+    session::{Deferred, Proviso, Request, RequestId, Terms, ToClient, WINDOW},
     snapshot::SnapshotId,
     time::EVICT_AFTER,
 };
@@ -87,7 +87,7 @@ impl Sessions {
         &mut self,
         cx: &mut Context,
         (no, conn): (SessionNo, Conn),
-        mut request: Request,
+        (mut request, terms): (Request, Terms),
         replay: Option<Timestamp>,
         charge: Charge,
     ) -> Result<(), Violation> {
@@ -141,6 +141,7 @@ impl Sessions {
                 session: no,
                 identity,
                 request,
+                terms,
                 replay,
                 met_damage: false,
                 met_lock_at: None,
@@ -171,6 +172,10 @@ impl Sessions {
         self.sessions
             .entry(no)
             .and_modify(|session| session.open_queries = session.open_queries.saturating_sub(1));
+    }
+
+    pub fn is_running(&self, no: SessionNo, id: RequestId) -> bool {
+        self.sessions.get(&no).is_some_and(|session| session.running.contains_key(&id))
     }
 
     pub fn withdraw(&mut self, no: SessionNo, id: RequestId) {
@@ -219,14 +224,6 @@ impl Sessions {
     pub fn range_journaled(&self, no: SessionNo, id: RequestId) -> Seq {
         let issued = self.sessions.get(&no).into_iter().flat_map(|session| &session.numbers_issued);
         issued.filter(|(first, _)| *first <= id).map(|&(_, seq)| seq).max().unwrap_or(0)
-    }
-
-    pub fn expect_sync_after(&mut self, no: SessionNo, id: RequestId) {
-        self.sessions.entry(no).and_modify(|session| session.before_sync = Some(id));
-    }
-
-    pub fn expects_sync_after(&self, no: SessionNo, id: RequestId) -> bool {
-        self.sessions.get(&no).is_some_and(|session| session.before_sync == Some(id))
     }
 
     pub fn replied_early(&mut self, no: SessionNo, seq: Seq) {

@@ -7,7 +7,10 @@ use rankfs_namespace::{
     rows::{Key, SessionNo},
 };
 use rankfs_proto::{
-    Caller, Identity, Instant, Timestamp, TxnId, machine::Conn, ops::Query, session::Request,
+    Caller, Identity, Instant, Timestamp, TxnId,
+    machine::Conn,
+    ops::Query,
+    session::{Request, Terms},
     snapshot::SnapshotId,
 };
 
@@ -46,6 +49,7 @@ pub struct ChangeTask {
     pub session: SessionNo,
     pub identity: Arc<Identity>,
     pub request: Request,
+    pub terms: Terms,
     /// The time in the early reply that a predecessor gave.
     pub replay: Option<Timestamp>,
     /// An earlier attempt needed a row that cannot be read, or it has been set aside, so the next one ends it.

@@ -155,7 +155,8 @@ impl Tasks {
         }
         let woken = self.parked.remove(&wait).into_iter().flatten();
         if let Wait::Unlock(_) = wait {
-            // In the order in which they came, or a stream of peers would always get the lock first.
+            // In the order in which they came, or a stream of peers would always get the lock first. And a change that went
+            // through the queue again could be late again.
             // A limited credential could make thousands wait for one lock, so only the oldest few of those go first.
             let mut limited = 0;
             let (first, rest): (Vec<_>, Vec<_>) = woken.partition(|task| {

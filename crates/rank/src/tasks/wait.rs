@@ -4,7 +4,7 @@ use std::hash::Hash;
 
 use rankfs_database::{Cold, Miss};
 use rankfs_namespace::{Obstacle, Stop, Writer, rows::SessionNo};
-use rankfs_proto::{Ino, Instant, RankId, Resource};
+use rankfs_proto::{Ino, Instant, RankId, Resource, session::RequestId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Wait {
@@ -33,6 +33,13 @@ pub enum Wait {
     /// For the journal to have room for more of files' bytes.
     RoomForContents,
     Until(Instant),
+}
+
+impl Wait {
+    /// For a client to say that this change is still wanted, or for the change to be out of the way.
+    pub fn caller(session: SessionNo, request: RequestId) -> Wait {
+        Wait::Unlock(Resource::part(Ino(request), &session.to_le_bytes()))
+    }
 }
 
 impl From<Obstacle> for Wait {

@@ -134,7 +134,7 @@ impl Transactions {
         &mut self,
         cx: &mut Context,
         txn: TxnId,
-        is_unwanted: impl Fn(&ChangeTask, Instant) -> bool,
+        is_wanted: impl FnOnce(&mut Context, &ChangeTask, Instant, &Outcome) -> Progress<bool>,
     ) -> Progress<Option<(Goal, Proposal, Rows)>> {
         let Some(undecided) = self.undecided.get_mut(&txn) else { return Ok(None) };
         if matches!(&undecided.task.goal, Goal::Change(change) if !cx.db.ledger().sessions.contains_key(&change.session))
@@ -143,9 +143,11 @@ impl Transactions {
             self.abort(cx, txn);
             return Ok(None);
         }
-        if matches!(&undecided.task.goal, Goal::Change(change) if is_unwanted(change, undecided.task.began))
-            || !has_its_blocks(&undecided.proposal, cx.db.ledger())
-        {
+        let is_wanted = match &undecided.task.goal {
+            Goal::Change(change) => is_wanted(cx, change, undecided.task.began, &undecided.proposal.outcome)?,
+            _ => true,
+        };
+        if !is_wanted || !has_its_blocks(&undecided.proposal, cx.db.ledger()) {
             self.abort(cx, txn);
             return Ok(None);
         }

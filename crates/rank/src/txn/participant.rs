@@ -13,6 +13,7 @@ use rankfs_proto::{
 
 use super::{PeerMessage, Transactions, early};
 use crate::{
+    callers::Callers,
     coherence::{Cause, Coherence},
     context::Context,
     host::{Actor, operate},
@@ -28,6 +29,7 @@ pub struct Incoming {
     born: Timestamp,
     share: Share,
     is_of_names: bool,
+    arrived: Instant,
     give_up_at: Instant,
 }
 
@@ -39,7 +41,14 @@ fn doubts(prepared: &Prepared) -> Vec<(Resource, Mode)> {
 
 impl Incoming {
     pub fn new(cx: &Context, conn: Conn, born: Timestamp, share: Share, is_of_names: bool) -> Incoming {
-        Incoming { conn, born, share, is_of_names, give_up_at: cx.now.instant + PATIENCE }
+        Incoming {
+            conn,
+            born,
+            share,
+            is_of_names,
+            arrived: cx.now.instant,
+            give_up_at: cx.now.instant + PATIENCE,
+        }
     }
 }
 
@@ -54,13 +63,12 @@ impl Transactions {
     /// A rank that is `closed` takes on nothing new.
     pub fn prepare(
         &mut self,
-        cx: &mut Context,
-        coherence: &mut Coherence,
+        (cx, coherence, callers): (&mut Context, &mut Coherence, &mut Callers),
         txn: TxnId,
         closed: bool,
     ) -> Progress<()> {
         let Some(mut incoming) = self.incoming.remove(&txn) else { return Ok(()) };
-        match self.try_prepare(cx, coherence, txn, &incoming, closed) {
+        match self.try_prepare((cx, coherence, callers), txn, &incoming, closed) {
             Ok(()) => return Ok(()),
             Err(Interrupt::Wait(Wait::Unlock(resource)))
                 if self.locks.has_older_holder(resource, (incoming.born, txn)) =>
@@ -88,8 +96,7 @@ impl Transactions {
 
     fn try_prepare(
         &mut self,
-        cx: &mut Context,
-        coherence: &mut Coherence,
+        (cx, coherence, callers): (&mut Context, &mut Coherence, &mut Callers),
         txn: TxnId,
         incoming: &Incoming,
         closed: bool,
@@ -125,6 +132,14 @@ impl Transactions {
             return Err(Wait::Unlock(resource).into());
         }
         self.give_way(cx, &plan, Some(incoming.born))?;
+        if part
+            .reads
+            .keys()
+            .any(|key| self.priorities.is_held_for(key.resource(), incoming.born, cx.now.instant))
+        {
+            callers.overtake(cx, &plan);
+        }
+        callers.give_way(cx, incoming.arrived, &plan)?;
         let revoked = coherence.clear_caches(cx, &plan, None, false, &[]);
         coherence.recall_pages(cx, &plan, Cause::Transaction, revoked)?;
         for key in part.reads.keys() {

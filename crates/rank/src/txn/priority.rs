@@ -44,6 +44,10 @@ impl Priorities {
         }
     }
 
+    pub fn is_held_for(&self, resource: Resource, born: Timestamp, now: Instant) -> bool {
+        self.0.get(&resource).is_some_and(|loser| loser.born == born && now < loser.held_until)
+    }
+
     /// Says whether the resource was being held for this operation, whose locks now do that.
     pub fn won(&mut self, resource: Resource, born: Timestamp) -> bool {
         self.0.get(&resource).is_some_and(|loser| loser.born == born) && self.0.remove(&resource).is_some()

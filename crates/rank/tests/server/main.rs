@@ -3,6 +3,7 @@
 mod censuses;
 mod crowding;
 mod crowds;
+mod deadlines;
 mod programs;
 mod rig;
 

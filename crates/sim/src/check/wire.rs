@@ -157,7 +157,7 @@ impl Watcher for Wiretap {
     fn arrived(&mut self, time: Instant, route: Route, message: &Message) {
         self.note_signs_of_life(time, route, message);
         match message {
-            Message::ToRank(ToRank::Change(_) | ToRank::ChangeBeforeSync(_)) => {
+            Message::ToRank(ToRank::Change(_) | ToRank::ChangeOn(..)) => {
                 self.cue(CueKind::ChangeArrives, route)
             }
             Message::ToRank(ToRank::Replay { .. }) => self.cue(CueKind::ReplayArrives, route),

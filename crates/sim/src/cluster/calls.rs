@@ -64,6 +64,14 @@ impl Cluster {
         id
     }
 
+    /// Its caller has been killed.
+    pub fn abandon(&mut self, id: CallId) {
+        let client = self.history.records[id].client;
+        self.world
+            .with(self.clients[client], |machine: &mut ClientMachine, _, _| machine.abandon(id as Ticket));
+        self.collect_notices(client);
+    }
+
     /// Reads from the client's cache and loans alone, even while its network thread stands still.
     pub fn peek(&mut self, client: ClientId, caller: &Caller, read: &Read) -> Option<CallId> {
         let (node, now) = (self.clients[client], self.world.clock(self.clients[client]).instant);

@@ -248,7 +248,7 @@ impl Clients {
         let client = self.record.client_of(&self.record.calls[call]);
         if self.record.calls[call].result.is_none() {
             cluster.world.note(cluster.clients[client], format_args!("JOB {call} is abandoned"));
-            self.with(cluster, client, |contents, machine, _| contents.abandon(machine, call as u64));
+            self.with(cluster, client, |contents, _, _| contents.abandon(call as u64));
         }
     }
 
@@ -385,6 +385,10 @@ impl Clients {
             }
             Output::Call { ticket, call } => {
                 _ = self.client(id).calls.insert(cluster.submit(id, call), (ticket, tick))
+            }
+            Output::Abandon(ticket) => {
+                let call = self.client(id).calls.iter().rfind(|(_, (own, _))| *own == ticket);
+                cluster.abandon(*call.expect("it has been submitted").0);
             }
             Output::Transfer(transfer) if transfer.is_upload() && self.client(id).failing_uploads > 0 => {
                 self.note_trouble(id);

@@ -237,7 +237,7 @@ impl Plan {
         self.blows = vec![(Blow::Client(ToClient::MissesTheSuccessor), 1)];
         (self.shape.standbys, self.shape.witnesses) = (0, 0);
         self.calls.push((Kind::Mkdir, 200));
-        Plan { most_blows_at_once: 1, private: 0.5, read_back: 0.2, ..self }
+        Plan { jobs: Jobs::Appeals, most_blows_at_once: 1, private: 0.5, read_back: 0.2, ..self }
     }
 
     fn zombies(mut self) -> Plan {

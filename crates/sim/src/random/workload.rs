@@ -44,6 +44,8 @@ pub struct Workload {
     workers: Vec<Worker>,
     clients: BTreeMap<ClientId, Client>,
     wakeups: Agenda<usize>,
+    /// The calls whose deposited directories another client has been sent into.
+    entered: std::collections::BTreeSet<CallId>,
 }
 
 struct Worker {
@@ -105,6 +107,7 @@ impl Workload {
             workers,
             clients,
             wakeups: Agenda::default(),
+            entered: <_>::default(),
         };
         let set = SetAttr { mode: Some(0o777), ..SetAttr::default() };
         cluster.by(0).change(Change::SetAttr { node: Handle::ROOT, set });
@@ -113,7 +116,7 @@ impl Workload {
             let dir = cluster.by(0).mkdir_on(parent, &char::from(b'a' + rank as u8).to_string(), rank);
             let file = cluster.by(0).make(dir, "hot", NodeKind::File);
             workload.shared.keep(dir, Some(file));
-            if plan.jobs == Jobs::Order {
+            if matches!(plan.jobs, Jobs::Order | Jobs::Appeals) {
                 workload.workers.iter_mut().for_each(|worker| worker.own.keep(dir, None));
             }
             parent = workload.dice.one_of(&[Handle::ROOT, parent, dir]);
@@ -166,6 +169,9 @@ impl Workload {
         {
             self.look_at_unsafe_changes(cluster);
         }
+        if self.plan.jobs == Jobs::Appeals {
+            self.enter_deposited_directories(cluster);
+        }
         while let Some((_, index)) = self.wakeups.take(cluster.now()) {
             self.workers[index].state = self.call(cluster, index);
         }
@@ -188,7 +194,7 @@ impl Workload {
         }
         let (id, client) = (worker.client, clients.entry(worker.client).or_default());
         let uid = if dice.chance(plan.unprivileged) { dice.within(1..=2) as u32 } else { 0 };
-        let process_group = (plan.jobs == Jobs::Order).then_some(index as u32);
+        let process_group = matches!(plan.jobs, Jobs::Order | Jobs::Appeals).then_some(index as u32);
         let caller = Caller { uid, gid: uid, process_group, ..Caller::root() };
         let wants_private = dice.chance(plan.private);
         let private = wants_private && !worker.own.is_empty();
@@ -293,6 +299,24 @@ impl Workload {
         for &client in self.clients.keys() {
             if let Some(node) = self.dice.pick(&changed) {
                 cluster.submit(client, Call::Read { caller: Caller::root(), read: Read::GetAttr { node } });
+            }
+        }
+    }
+
+    /// Workers use only inodes whose makers know them to be safe. But others can find these while their makers are cut off.
+    fn enter_deposited_directories(&mut self, cluster: &mut Cluster) {
+        for id in cluster.history.unfinished().to_vec() {
+            let record = &cluster.history.records[id];
+            if record.is_deposited
+                && let (Call::Change { change: Change::Make { .. }, .. }, Some(Outcome::Node(made))) =
+                    (&record.call, record.outcome())
+                && made.core.kind == NodeKind::Directory
+                && let Some(&other) = self.clients.keys().find(|&&other| other != record.client)
+                && self.entered.insert(id)
+            {
+                let look = Read::Lookup { dir: made.handle, name: rankfs_proto::Name::new("done") };
+                self.clients.entry(record.client).or_default().watch(&Caller::root(), &look);
+                cluster.submit(other, change(make(made.handle, "done", NodeKind::File)));
             }
         }
     }

@@ -75,6 +75,18 @@ fn unheeded_replayed_grant() {
 }
 
 #[test]
+fn no_deadline() {
+    let script = crate::callers::a_change_that_is_held_up_on_its_way_is_not_made_after_its_job_has_gone;
+    is_noticed_by_script(Breach::NoDeadline, script);
+}
+
+#[test]
+fn unguarded_question() {
+    let script = crate::callers::a_confirmation_does_not_count_once_a_later_change_has_gone_first;
+    is_noticed_by_script(Breach::UnguardedQuestion, script);
+}
+
+#[test]
 fn uncollected_steps() {
     is_noticed_by_script(Breach::UncollectedSteps, crate::carrying::die_after_a_carried_step);
     is_noticed_by_chance(Breach::UncollectedSteps, Jobs::Order, "outlived the one before it");

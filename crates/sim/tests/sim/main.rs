@@ -7,6 +7,7 @@ mod bounds;
 mod breaches;
 mod broken_paths;
 mod cache_leases;
+mod callers;
 mod carrying;
 mod censuses;
 mod checker;

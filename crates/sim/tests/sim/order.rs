@@ -202,6 +202,7 @@ pub fn cache_a_directory_that_a_deposit_makes() {
     scene.lift(apart);
     scene.finish(made);
     assert!(!scene.history.was_ever_evicted(A));
+    scene.exists(A, own, "renews the lease");
     promise!(scene.exists(A, task, "done"), "a client that was cut off does not see a synced name");
     scene.end();
 }

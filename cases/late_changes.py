@@ -1,0 +1,92 @@
+"""A killed job's change undoes nothing that came after it, and living jobs do not pay for that with a flood of tries."""
+
+import ctypes
+import multiprocessing
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Barrier
+
+from full import soon
+from locks import firewall, mount_in_group, start
+from rig import case, sync
+
+GROUP = 7000
+NODES = 100
+
+
+def changes_taken(cluster):
+    """By rank 0, once its reports have caught up."""
+    counts = [None]
+
+    def is_steady():
+        time.sleep(1)
+        counts.append(cluster.status()["ranks"][0]["status"]["counters"]["changes_total"])
+        return counts[-1] == counts[-2]
+
+    assert soon(is_steady)
+    return counts[-1]
+
+
+@case("A11")
+def a_killed_jobs_truncation_spares_a_file_whose_directory_was_published(cluster, _, b):
+    """Its request waits in the connection. Nothing that the publisher does changes the file."""
+    node = mount_in_group(cluster, "node", GROUP)
+    (b / "work").mkdir()
+    (b / "work/out").write_bytes(b"x" * 100)
+    is_cut, is_calling = multiprocessing.Event(), multiprocessing.Event()
+
+    def truncate():
+        file = os.open(node / "work/out", os.O_WRONLY)
+        # With a lease that runs, the truncation is the first thing that it sends.
+        time.sleep(1.2)
+        os.fstat(file)
+        is_calling.set()
+        is_cut.wait()
+        os.ftruncate(file, 0)
+
+    job = start(truncate)
+    assert is_calling.wait(120)
+    firewall(f"meta skgid {GROUP} meta l4proto tcp drop")
+    is_cut.set()
+    assert soon(lambda: "futex" not in Path(f"/proc/{job.pid}/wchan").read_text())
+    time.sleep(0.3)
+    assert job.is_alive(), "the truncation did not wait"
+    job.kill()
+    job.join(120)
+    assert not job.is_alive(), "the job stayed for as long as its node was cut off"
+    sync(b / "work/out")
+    (b / "work").rename(b / "done")
+    firewall()
+    # This follows the truncation on its connection.
+    (node / "back").mkdir()
+    size = (b / "done/out").stat().st_size
+    return size == 100, f"100 bytes were published, and {size} are left"
+
+
+@case("G1100")
+def nodes_that_rewrite_one_file_send_a_few_changes_each(cluster, a, _):
+    (a / "status").touch()
+    library, ready = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), Barrier(NODES)
+    before = changes_taken(cluster)
+
+    def echo(fs, path):
+        file = library.rankfs_open(fs, path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
+        assert library.rankfs_write(fs, file, b"done\n", ctypes.c_size_t(5), ctypes.c_int64(-1)) == 5
+        assert library.rankfs_close(fs, file) == 0
+
+    def node(number):
+        fs = ctypes.c_void_p()
+        assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
+        echo(fs, b"/%d" % number)
+        ready.wait(300)
+        echo(fs, b"/status")
+        ready.wait(300)
+        assert library.rankfs_rename(fs, b"/%d" % number, b"/status", 0) == 0
+
+    with ThreadPoolExecutor(NODES) as nodes:
+        list(nodes.map(node, range(NODES)))
+    each = (changes_taken(cluster) - before) / NODES
+    assert each >= 4, "the rank has not reported all the changes"
+    return each <= 15 and (a / "status").read_bytes() == b"done\n", f"each node sent {each} changes"

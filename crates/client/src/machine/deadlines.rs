@@ -1,0 +1,71 @@
+//! How long a change can still be made once its caller has been killed.
+//!
+//! Each sending of a change that can be abandoned has a deadline on its holder's clock. If the rank comes to the change later, it
+//! asks for another, and gets one only while the caller lives. So an owner that keeps a killed caller until its
+//! [last chance](ClientMachine::may_still_change_for) has passed knows that nothing of it happens after it has gone.
+
+use std::time::Duration;
+
+use rankfs_proto::{
+    Instant, RankId,
+    load::Thread,
+    session::{RequestId, Terms, ToRank},
+    time::{DRIFT_PERCENT, outwait},
+};
+
+use super::{ClientMachine, window::Sent};
+
+/// A killed job stays for up to this long, and a change that waits for longer costs one more trip.
+const LIFETIME: Duration = Duration::from_secs(2);
+/// A rank that is further away than half of this has its connections broken anyway.
+const LONGEST_LIFETIME: Duration = Duration::from_secs(32);
+
+/// What a holder's clock has shown, and when we heard that.
+#[derive(Clone, Copy)]
+pub(super) struct HoldersClock {
+    pub shown: Instant,
+    pub heard_at: Instant,
+}
+
+impl HoldersClock {
+    fn at_least(self, now: Instant) -> Instant {
+        self.shown + (now - self.heard_at) * (100 - DRIFT_PERCENT) / 100
+    }
+}
+
+impl Sent {
+    /// For a sending at this time.
+    pub fn next_terms(&mut self, clock: Option<HoldersClock>, now: Instant) -> Terms {
+        let deadline = self.extend(clock, now, LIFETIME);
+        Terms { deadline, must_confirm: self.order.caller.must_confirm, is_before_sync: false }
+    }
+
+    /// One that is sent only to be refused needs no deadline.
+    fn extend(&mut self, clock: Option<HoldersClock>, now: Instant, lifetime: Duration) -> Option<Instant> {
+        let clock = clock.filter(|_| self.order.expires() && self.order.is_wanted())?;
+        self.last_chance = self.last_chance.max(now + outwait(lifetime));
+        Some(clock.at_least(now) + lifetime)
+    }
+}
+
+impl ClientMachine {
+    /// Whether a rank may yet make a change that this thread has abandoned.
+    pub fn may_still_change_for(&mut self, now: Instant, thread: Thread) -> bool {
+        let mut open = self.sessions.values_mut().flat_map(|session| session.window.unanswered());
+        open.any(|(_, sent)| now < sent.last_chance && sent.order.caller.thread.0 == thread.0)
+    }
+
+    pub(super) fn on_still_wanted(&mut self, rank: RankId, id: RequestId, question: u32) {
+        self.review_doubt();
+        let (session, env) = self.session(rank);
+        let Some(sent) = session.window.get_mut(id) else { return };
+        if !sent.order.is_wanted() {
+            return session.link.send(ToRank::Withdraw(id), env);
+        }
+        // If the last answer came too late, as it does over a slow link, this one must not.
+        let since_last = sent.confirmed_at.replace(env.now).map_or(Duration::ZERO, |last| env.now - last);
+        let deadline =
+            sent.extend(session.link.clock, env.now, (2 * since_last).clamp(LIFETIME, LONGEST_LIFETIME));
+        session.link.send(ToRank::Wanted { id, question, deadline }, env);
+    }
+}

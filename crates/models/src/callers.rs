@@ -1,0 +1,166 @@
+//! A job is killed while its change, which has no condition, is on its way or waits at its rank.
+//!
+//! Messages take any time. The rank makes the change only before its deadline, and only if its client has said that the caller
+//! lives, with no other change since the question. A mount keeps a killed caller until every deadline has passed. A program of
+//! the library goes at once, and takes its client along. Clocks run at one rate here, and the simulator lets them drift.
+
+use stateright::{Model, Property};
+
+use crate::{breaks, holds};
+
+type Time = u8;
+
+const TICKS: Time = 7;
+const LIFETIME: Time = 2;
+
+const NOT_AFTER_ITS_JOB: &str = "on a mount, no change is made once its job has gone";
+const NOT_OVER_A_RERUN: &str = "no change is made after that of its job's rerun";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    JudgesOnArrival,
+    CountsFromArrival,
+    LetsTheCallerGoAtOnce,
+    WaitsOnlyForTheFirstDeadline,
+    AnswersForAKilledCaller,
+    KeepsAnOvertakenQuestion,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Job {
+    #[default]
+    Alive,
+    Killed,
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Question {
+    is_answered: bool,
+    is_overtaken: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    now: Time,
+    is_on_a_mount: bool,
+    job: Job,
+    last_chance: Time,
+    /// The deadline in the request, or in an answer.
+    to_rank: Option<Time>,
+    /// The rank's clock, in a question.
+    to_client: Option<Time>,
+    /// Of the change, while it waits at the rank.
+    deadline: Option<Time>,
+    question: Option<Question>,
+    has_rerun: bool,
+    /// What had become of the job when the change was made, and whether it had been run again.
+    made: Option<(Job, bool)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Tick,
+    Kill,
+    Go,
+    Rerun,
+    Arrive,
+    Ask,
+    Answer,
+    Make,
+}
+
+#[derive(Debug)]
+struct Callers(Option<Flaw>);
+
+impl Model for Callers {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let sent = State { last_chance: LIFETIME, to_rank: Some(LIFETIME), ..State::default() };
+        vec![State { is_on_a_mount: true, ..sent.clone() }, sent]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Step>) {
+        use Step::*;
+        actions.extend([Tick, Kill, Go, Rerun, Arrive, Ask, Answer, Make]);
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let (mut state, now, has) = (before.clone(), before.now, |flaw| self.0 == Some(flaw));
+        let may_go = !state.is_on_a_mount || now >= state.last_chance || has(Flaw::LetsTheCallerGoAtOnce);
+        let is_wanted = state.question == Some(Question { is_answered: true, is_overtaken: false });
+        match step {
+            Step::Tick if now < TICKS => state.now += 1,
+            Step::Kill if state.job == Job::Alive => state.job = Job::Killed,
+            Step::Go if state.job == Job::Killed && may_go => state.job = Job::Gone,
+            // It has waited for the answer as long as it will.
+            Step::Rerun if state.job == Job::Gone => {
+                state.has_rerun = true;
+                state
+                    .question
+                    .iter_mut()
+                    .for_each(|it| it.is_overtaken = !has(Flaw::KeepsAnOvertakenQuestion));
+            }
+            Step::Arrive => {
+                state.deadline = Some(match state.to_rank.take()? {
+                    deadline if has(Flaw::JudgesOnArrival) && now < deadline => Time::MAX,
+                    _ if has(Flaw::CountsFromArrival) => now + LIFETIME,
+                    deadline => deadline,
+                });
+                state.question.iter_mut().for_each(|question| question.is_answered = true);
+            }
+            Step::Ask if state.deadline.is_some() && state.question.is_none_or(|it| it.is_answered) => {
+                state.question = Some(Question { is_answered: false, is_overtaken: false });
+                state.to_client = Some(now);
+            }
+            Step::Answer if state.job == Job::Alive || has(Flaw::AnswersForAKilledCaller) => {
+                state.to_rank = Some(state.to_client.take()? + LIFETIME);
+                if !has(Flaw::WaitsOnlyForTheFirstDeadline) {
+                    state.last_chance = now + LIFETIME;
+                }
+            }
+            Step::Make if is_wanted && now < state.deadline? => {
+                (state.deadline, state.made) = (None, Some((state.job, state.has_rerun)));
+            }
+            _ => return None,
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOT_AFTER_ITS_JOB, |_, state: &State| {
+                !(state.is_on_a_mount && matches!(state.made, Some((Job::Gone, _))))
+            }),
+            Property::always(NOT_OVER_A_RERUN, |_, state: &State| !matches!(state.made, Some((_, true)))),
+            Property::sometimes("it is made after its first deadline", |_, state: &State| {
+                state.made.is_some() && state.last_chance > 2 * LIFETIME
+            }),
+            Property::sometimes("a library's is made after its job has gone", |_, state: &State| {
+                state.made == Some((Job::Gone, false))
+            }),
+        ]
+    }
+}
+
+#[test]
+fn the_rules_hold() {
+    holds(Callers(None));
+}
+
+#[test]
+fn each_flaw_lets_a_change_come_too_late() {
+    for flaw in [
+        Flaw::JudgesOnArrival,
+        Flaw::CountsFromArrival,
+        Flaw::LetsTheCallerGoAtOnce,
+        Flaw::WaitsOnlyForTheFirstDeadline,
+    ] {
+        breaks(Callers(Some(flaw)), NOT_AFTER_ITS_JOB);
+    }
+    for flaw in [Flaw::AnswersForAKilledCaller, Flaw::KeepsAnOvertakenQuestion] {
+        breaks(Callers(Some(flaw)), NOT_OVER_A_RERUN);
+    }
+}

@@ -1,0 +1,175 @@
+//! A change whose caller has been killed undoes nothing that came after it, and no living caller starves for that.
+
+use rankfs_client::machine::{Call, ClientMachine, Read, Value};
+use rankfs_proto::{
+    Caller, Handle, Kind,
+    load::Thread,
+    ops::{Change, Outcome, SetAttr},
+};
+use rankfs_sim::{
+    check::history::{CallId, ClientId},
+    cluster::Fault,
+    dice::{millis, seconds},
+    promise,
+};
+
+use crate::scene::*;
+
+const THREAD: Thread = Thread(7);
+
+fn resize(node: Handle, size: u64) -> Change {
+    Change::SetAttr { node, set: SetAttr { size: Some(size), ..SetAttr::default() } }
+}
+
+fn begin_as_job(scene: &mut Scene, client: ClientId, change: Change, must_confirm: bool) -> CallId {
+    let caller = Caller { thread: THREAD, must_confirm, ..Caller::root() };
+    scene.submit(client, Call::Change { caller, change, session: None })
+}
+
+/// As a mount does it. Returns once the job has gone.
+fn kill(scene: &mut Scene, call: CallId) {
+    scene.abandon(call);
+    let (node, killed_at) = (scene.clients[A], scene.now());
+    loop {
+        let now = scene.world.clock(node).instant;
+        if !scene.world.machine_mut::<ClientMachine>(node).unwrap().may_still_change_for(now, THREAD) {
+            return assert!(scene.now() - killed_at < millis(2400), "the job stayed too long");
+        }
+        scene.run_for(millis(5));
+    }
+}
+
+fn size_of(scene: &mut Scene, node: Handle) -> u64 {
+    let Ok(Value::Attr(attr)) = scene.by(B).read(Read::GetAttr { node }) else { panic!("it is gone") };
+    attr.core.size
+}
+
+fn has_succeeded(scene: &Scene, call: CallId) -> bool {
+    matches!(scene.history.records[call].outcome(), Some(Outcome::Done | Outcome::Node(_)))
+}
+
+/// `d0/out` has 100 bytes, and `A` has its sessions.
+fn with_an_output() -> (Scene, Handle) {
+    let mut scene = Scene::new(2, 1);
+    let dirs = scene.dirs.clone();
+    let file = scene.by(B).make(dirs[0], "out", Kind::File);
+    scene.by(B).change(resize(file, 100));
+    dirs.into_iter().for_each(|dir| _ = scene.exists(A, dir, "opens the session"));
+    (scene, file)
+}
+
+/// Whoever comes after it only looks, so no condition could tell.
+#[test]
+pub fn a_change_that_is_held_up_on_its_way_is_not_made_after_its_job_has_gone() {
+    for kind in 0..3 {
+        let (mut scene, file) = with_an_output();
+        let (d0, d1, node, holder) = (scene.dirs[0], scene.dirs[1], scene.clients[A], scene.server(0));
+        let change = [resize(file, 0), unlink(d0, "out"), rename((d0, "out"), (d1, "old"))][kind].clone();
+        let cut = scene.block(node, &[holder]);
+        let call = begin_as_job(&mut scene, A, change, false);
+        kill(&mut scene, call);
+        scene.lift(cut);
+        scene.finish(call);
+        let is_whole = scene.exists(B, d0, "out") && size_of(&mut scene, file) == 100;
+        promise!(is_whole, "a change was made after its job had gone: {}", scene.history.describe(call));
+    }
+}
+
+#[test]
+fn nor_is_one_that_waits_at_its_rank_for_another_rank() {
+    for has_fetched in [false, true] {
+        let (mut scene, _) = with_an_output();
+        let (d0, d1, servers) = (scene.dirs[0], scene.dirs[1], [0, 1].map(|rank| scene.server(rank)));
+        let slow = match has_fetched {
+            true => scene.inflict(Fault::StoreSlow(seconds(4))),
+            false => scene.block(servers[0], &servers[1..]),
+        };
+        let call = begin_as_job(&mut scene, A, rename((d0, "out"), (d1, "old")), false);
+        scene.run_for(millis(50));
+        let away = scene.cut_off(A);
+        kill(&mut scene, call);
+        scene.lift(slow);
+        scene.run_for(seconds(4));
+        assert!(scene.exists(B, d0, "out"), "{has_fetched}");
+        scene.lift(away);
+        scene.finish(call);
+        assert!(!has_succeeded(&scene, call), "{has_fetched}");
+    }
+}
+
+#[test]
+fn a_living_callers_change_is_made_however_late_it_comes() {
+    let (mut scene, file) = with_an_output();
+    let (d0, d1, node, holder) = (scene.dirs[0], scene.dirs[1], scene.clients[A], scene.server(0));
+    let cut = scene.block(node, &[holder]);
+    let call = scene.begin(A, resize(file, 1));
+    scene.run_for(seconds(5));
+    scene.lift(cut);
+    scene.finish(call);
+    assert!(has_succeeded(&scene, call));
+
+    // By now its idea of the holder's clock is far behind.
+    scene.run_for(seconds(200));
+    scene.promptly(A, resize(file, 2), millis(100));
+
+    // Every vote comes after the first deadline.
+    let slow = scene.inflict(Fault::StoreSlow(seconds(3)));
+    scene.promptly(A, rename((d0, "out"), (d1, "old")), seconds(30));
+    scene.lift(slow);
+    scene.end();
+}
+
+/// Its program goes at once, as one of the library does, and its answer is still on its way when the rerun writes.
+#[test]
+pub fn a_confirmation_does_not_count_once_a_later_change_has_gone_first() {
+    for kind in 0..2 {
+        at_every_step(1, |step| {
+            let (mut scene, file) = with_an_output();
+            let (dir, node, holder) = (scene.dirs[0], scene.clients[A], scene.server(0));
+            let deaf = scene.block(holder, &[node]);
+            let call = begin_as_job(&mut scene, A, [resize(file, 0), unlink(dir, "out")][kind].clone(), true);
+            scene.run_for(millis(20));
+            let mute = scene.block(node, &[holder]);
+            scene.lift(deaf);
+            scene.run_for(millis(100 * step as u64 + 50));
+            scene.inflict(Fault::Pause(node));
+            scene.by(B).change(resize(file, 200));
+            scene.lift(mute);
+            scene.run_for(seconds(10));
+            let is_whole = scene.exists(B, dir, "out") && size_of(&mut scene, file) == 200;
+            promise!(is_whole, "a change was made after its rerun's: {}", scene.history.describe(call));
+            step < 8
+        });
+    }
+}
+
+#[test]
+fn confirmed_changes_get_past_busy_writers_at_their_own_rank_and_at_another() {
+    let (mut scene, file) = with_an_output();
+    let (d0, d1) = (scene.dirs[0], scene.dirs[1]);
+    scene.by(B).change(link(file, d1, "link"));
+    for change in [resize(file, 0), rename((d0, "out"), (d0, "old")), unlink(d1, "link")] {
+        let (call, began) = (begin_as_job(&mut scene, A, change, true), scene.now());
+        while !scene.is_answered(call) {
+            assert!(scene.now() - began < seconds(2), "it starves: {}", scene.history.describe(call));
+            let rivals = [false, true].map(|confirms| begin_as_job(&mut scene, C, resize(file, 5), confirms));
+            rivals.into_iter().for_each(|rival| _ = scene.answer(rival));
+        }
+        assert!(has_succeeded(&scene, call));
+    }
+}
+
+/// Nothing keeps such a program, and its rank cannot tell its last request from a living one's.
+#[test]
+#[should_panic(expected = "A1103 is open")]
+fn a_killed_library_programs_change_is_not_made_after_it_has_gone() {
+    let (mut scene, file) = with_an_output();
+    let (node, holder) = (scene.clients[A], scene.server(0));
+    let cut = scene.block(node, &[holder]);
+    scene.begin(A, resize(file, 0));
+    scene.inflict(Fault::Pause(node));
+    assert_eq!(size_of(&mut scene, file), 100);
+    scene.lift(cut);
+    scene.run_for(seconds(3));
+    assert!(size_of(&mut scene, file) == 100, "A1103 is open");
+}
