@@ -138,7 +138,6 @@ def bound_file_vanishes_on_an_older_kernel(cluster, a, b):
 
 
 @case("A29")
-@expected_to_fail
 def file_that_is_held_by_its_path_vanishes_on_an_older_kernel(cluster, a, b):
     """The same, for a file that a job has opened with `O_PATH`."""
     data, held = stored(b / "config"), os.open(mount_on_an_older_kernel(cluster) / "config", os.O_PATH)

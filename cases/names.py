@@ -1,7 +1,7 @@
 """Names and attributes through a mount and the C library: what the kernel decides between a look-up and its change, and what it does after an error."""
 import collections, contextlib, ctypes, errno, fcntl, itertools, random, signal
 
-from access import issue, mount_with
+from access import environment_for, issue, mount_with
 from rig import *
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -286,7 +286,7 @@ def loser_of_a_rename_gets_eexist_where_the_kernel_checks_nothing(cluster, a, b)
 def mount_apart(cluster, name, *options):
     """A mount in a PID namespace of its own."""
     (path := cluster.folder / name).mkdir()
-    cluster.mounts[path] = subprocess.Popen(["unshare", "--pid", "--kill-child", *cluster.command, "mount", "--foreground", *options, path], stderr=subprocess.DEVNULL)
+    cluster.mounts[path] = subprocess.Popen(["unshare", "--pid", "--kill-child", *cluster.command, "mount", "--foreground", *options, path], env=environment_for(options), stderr=subprocess.DEVNULL)
     while not path.is_mount():
         assert cluster.mounts[path].poll() is None, "the mount did not start"
         time.sleep(0.05)

@@ -16,7 +16,9 @@ State: partly mended
 That costs one more round for each removed file that the kernel has, and a search of `/proc` for each such round. Other removed files of the same name stay too, until the kernel forgets them.
 No such kernel was at hand. The case `bound_file_vanishes_on_an_older_kernel` gives the mount an older version.
 
-**What is left.** There, an `O_PATH` descriptor keeps nothing: `file_that_is_held_by_its_path_vanishes_on_an_older_kernel` is expected to fail. By reading, nor does a bind that the mount cannot see, or whose file was last found under another name.
+It also searches all processes' descriptors for those with `O_PATH`, and keeps their files. A search that fails keeps them all. The case `file_that_is_held_by_its_path_vanishes_on_an_older_kernel` fails without that.
+
+**What is left.** By reading: a descriptor or a bind that the mount cannot see, and a bind whose file was last found under another name.
 
 **Review.** The case passed, and failed with the old program. The mend let a stuck mount be evicted: see [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md).
 

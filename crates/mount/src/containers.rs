@@ -9,17 +9,30 @@
 use std::{
     ops::Range,
     sync::{LazyLock, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
+use fuser::INodeNo;
 use rankfs_proto::{
-    Errno,
-    powers::{OF_AN_OVERLAY, OVER_FILES},
+    Caller, Errno,
+    powers::{FSETID, OF_AN_OVERLAY, OVER_FILES},
 };
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    process,
+    process::{self, SystemCall},
     serve::{Call, Result},
 };
+
+const PATIENCE_WITH_A_MODE: Duration = Duration::from_secs(60);
+const SHOW_AGAIN_AFTER: Duration = Duration::from_millis(2);
+
+/// A thread as it is by itself, whatever an overlay makes of it.
+pub struct Thread {
+    pub user: Caller,
+    /// It has `CAP_FSETID`, and not only within a container.
+    pub may_keep_set_id: bool,
+}
 
 /// For each range of a namespace's ids: its first, and what they are outside.
 type IdMap = Vec<(u32, Range<u32>)>;
@@ -60,6 +73,75 @@ impl Call {
         }
         self.mount.has_made_a_whiteout.store(true, Relaxed);
         Ok(())
+    }
+
+    /// For any `statfs`, which an overlay asks of each layer as it is mounted.
+    ///
+    /// It lets every user in, under its mounter's name, and judges them by the modes that the kernel has. Those are old, and lack
+    /// the sticky bit, unless the kernel checks permissions.
+    pub async fn allow_layer(&self) -> Result<()> {
+        let may_be_an_overlay = match process::stack(self.pid).await {
+            Some(stack) if stack.is_under_an_overlay() && !self.mount.kernel_checks_permissions => {
+                tracing::warn!(
+                    "refused an overlay, which would not keep users apart: mount with -o default_permissions"
+                );
+                return Err(Errno::Invalid);
+            }
+            Some(stack) => stack.is_under_an_overlay(),
+            None => !SystemCall::of(self.pid)
+                .await
+                .is_ok_and(|call| call.is_any(&[libc::SYS_statfs, libc::SYS_fstatfs])),
+        };
+        self.mount.sealed.may_be_a_layer.fetch_or(may_be_an_overlay, Relaxed);
+        Ok(())
+    }
+
+    /// After a change of an access list, which sets the mode too. Its answer has no attributes, yet an overlay then copies the
+    /// kernel's mode, and judges its users by that copy. So the call does not succeed until the kernel has the new one.
+    pub async fn show_mode_to_overlay(&self, id: INodeNo) -> Result<()> {
+        if !self.mount.has_made_a_whiteout.load(Relaxed)
+            || process::stack(self.pid).await.is_some_and(|stack| !stack.is_under_an_overlay())
+        {
+            return Ok(());
+        }
+        let showing = async {
+            loop {
+                let mode = self.mount.client.core(&self.caller, self.handle(id).ok()?).await.ok()?.mode;
+                if self.mount.kernel.renew_mode(id).await.ok()? == mode {
+                    return Some(());
+                }
+                sleep(SHOW_AGAIN_AFTER).await;
+            }
+        };
+        timeout(PATIENCE_WITH_A_MODE, Box::pin(showing)).await.ok().flatten().ok_or_else(|| {
+            let path = self.mount.kernel.path(id);
+            tracing::warn!("an overlay may still go by the old mode of {path}: set it with chmod");
+            Errno::Io
+        })
+    }
+
+    /// None if it cannot be seen.
+    pub fn thread(&self) -> Option<Thread> {
+        let (uid, gid) = process::own_ids(self.pid).ok()?;
+        let own = process::membership(self.pid, uid, gid).ok()??;
+        Some(Thread {
+            user: Caller { uid, gid, groups: own.groups.into(), ..self.caller.clone() },
+            may_keep_set_id: own.capabilities as u32 & FSETID != 0
+                && id_map(self.pid, "uid_map") == *OWN_UIDS,
+        })
+    }
+
+    /// In a set-gid directory, an overlay asks in the name of that directory's group. Then the caller becomes the thread
+    /// itself, with its true groups. Says whether it has.
+    pub async fn undo_overlays_group(&mut self) -> bool {
+        if !self.is_under_a_writable_overlay().await {
+            return false;
+        }
+        let is_regrouped = |it: &Thread| it.user.uid == self.caller.uid && it.user.gid != self.caller.gid;
+        let Some(thread) = self.thread().filter(is_regrouped) else { return false };
+        self.caller = thread.user;
+        self.learn_powers().await;
+        true
     }
 
     /// Says whether the caller has any.

@@ -123,6 +123,7 @@ impl Call {
             };
             if !self.await_groups().await
                 && (mem::replace(&mut knows_powers, true) || !Box::pin(self.learn_powers()).await)
+                && !Box::pin(self.undo_overlays_group()).await
             {
                 return Err(refusal);
             }

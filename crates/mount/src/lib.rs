@@ -80,6 +80,10 @@ pub enum Error {
         "cannot mount, as /proc is not that of this PID namespace, and no other could be made: {0}. Mount one, as `unshare --mount-proc` does"
     )]
     ForeignProc(io::Error),
+    #[error(
+        "a mount that lets other users in needs the kernel's checks of permissions: give -o default_permissions, or -o noallow_other. With those checks, each path waits for every rank along it unless the mount has CAP_SYS_ADMIN and CAP_SYS_PTRACE"
+    )]
+    OpenToStrangers,
     #[error("the connection to the kernel failed: {0}")]
     Session(io::Error),
     #[error("some changes were lost before they were safe: {0}")]
@@ -100,6 +104,11 @@ pub struct Mount {
 impl Mount {
     pub async fn new(client: Client, path: &Path, options: &Options) -> Result<Mount, Error> {
         process::find_own_proc().map_err(Error::ForeignProc)?;
+        if options.is_open_to_strangers() {
+            return Err(Error::OpenToStrangers);
+        } else if options.ignores_nodefault_permissions() {
+            tracing::warn!("nodefault_permissions has no effect beside allow_other, dev or sealed");
+        }
         let no_root = |error| Error::Root(options.root.clone(), error);
         let top = if options.sealed { Some(sealed::own_mount_top(&client, options).await?) } else { None };
         let root = match &top {
@@ -129,7 +138,7 @@ impl Mount {
         tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
         if options.kernel_checks_permissions() && !options.sealed && !process::can_see_stacks() {
             tracing::warn!(
-                "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o nodefault_permissions"
+                "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o noallow_other"
             );
         }
         shared.kernel.note_read_only(is_read_only);

@@ -1,13 +1,15 @@
 //! Where other things are mounted inside this mount, and what is bound from it, in any namespace that has a process which the mount can see.
 
 use std::{
-    fs,
+    fs, io,
     os::unix::ffi::OsStrExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use parking_lot::RwLock;
+use rankfs_proto::Ino;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::Mutex, time::timeout};
 
@@ -15,72 +17,164 @@ use crate::{readers::spawn_blocking, table::unescape};
 
 /// A search looks at every process, so its result is kept for this many times as long as it took.
 const KEPT_FOR_SEARCHES: u32 = 20;
-/// A process that is in `execve` can hold a search up. Nor is a result kept for longer.
-const PATIENCE: Duration = Duration::from_secs(2);
+const LONGEST_KEPT: Duration = Duration::from_secs(2);
+/// A process that is in `execve` can hold a search up.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct MountPoints(Mutex<(Arc<Vec<PathBuf>>, Option<Instant>)>);
+pub struct MountPoints {
+    last_search: Mutex<Option<Search>>,
+    pub lost: RwLock<Vec<LostBind>>,
+}
 
-impl MountPoints {
-    /// Has the next caller search again.
-    pub async fn forget(&self) {
-        self.0.lock().await.1 = None;
-    }
+/// What is left of a mount whose file another client has renamed.
+#[derive(Clone)]
+pub struct LostBind {
+    pub file: Ino,
+    pub allowed: Allowed,
+    pub namespace: Arc<Namespace>,
+}
 
-    /// Paths from the top of the file system that has this device.
-    pub async fn within(&self, device: &str) -> Arc<Vec<PathBuf>> {
-        let (points, kept_until) = &mut *self.0.lock().await;
-        let (began, device) = (Instant::now(), device.to_owned());
-        if *kept_until < Some(began) {
-            if let Ok(Ok(found)) = timeout(PATIENCE, spawn_blocking(move || search(&device))).await {
-                *points = Arc::new(found);
-            }
-            *kept_until = Some(Instant::now() + PATIENCE.min(began.elapsed() * KEPT_FOR_SEARCHES));
-        }
-        points.clone()
+struct Search {
+    began: Instant,
+    kept_until: Instant,
+    found: Option<Arc<[Point]>>,
+}
+
+pub struct Point {
+    /// From the top of the file system.
+    pub path: PathBuf,
+    pub allowed: Allowed,
+    pub namespace: Arc<Namespace>,
+}
+
+/// What can still be done with the file or directory that a mount lies on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Allowed {
+    /// That is bound onto itself.
+    All,
+    /// Likewise, but read-only.
+    Reading,
+    Nothing,
+}
+
+pub struct Namespace {
+    /// As the link `ns/mnt` gives it.
+    pub name: PathBuf,
+    /// The directories in `/proc` of those that it had at the search.
+    processes: Vec<PathBuf>,
+}
+
+impl Namespace {
+    /// Its name can then go to another at once.
+    pub fn has_ended(&self) -> bool {
+        let has_left =
+            |process: &PathBuf| namespace_of(process).is_ok_and(|now| now.as_ref() != Some(&self.name));
+        self.processes.iter().all(has_left)
     }
 }
 
-fn search(device: &str) -> Vec<PathBuf> {
-    tables().flat_map(|table| points_in(&table, device)).collect()
+impl MountPoints {
+    /// In the file system that has this device, by a recent search that began no earlier than `since`. None if that failed.
+    pub async fn within(&self, device: &str, since: Option<Instant>) -> Option<Arc<[Point]>> {
+        let mut last = self.last_search.lock().await;
+        let (began, device) = (Instant::now(), device.to_owned());
+        if let Some(last) = last.as_ref().filter(|last| Some(last.began) >= since && began < last.kept_until)
+        {
+            return last.found.clone();
+        }
+        let found = match timeout(PATIENCE, spawn_blocking(move || search(&device))).await {
+            Ok(Ok(Ok(found))) => Some(found),
+            _ => None,
+        };
+        let kept_until = Instant::now() + LONGEST_KEPT.min(began.elapsed() * KEPT_FOR_SEARCHES);
+        last.insert(Search { began, kept_until, found }).found.clone()
+    }
+}
+
+fn search(device: &str) -> io::Result<Arc<[Point]>> {
+    let points_of = |(namespace, table): (Namespace, Vec<u8>)| {
+        let namespace = Arc::new(namespace);
+        points_in(&table, device).into_iter().map(move |(path, allowed)| Point {
+            path,
+            allowed,
+            namespace: namespace.clone(),
+        })
+    };
+    Ok(tables()?.into_iter().flat_map(points_of).collect())
 }
 
 /// The last names of whatever is bound from the file system that has this device. It may take long.
-pub fn bound_names(device: &str) -> FxHashSet<Vec<u8>> {
-    tables().flat_map(|table| names_in(&table, device)).collect()
+pub fn bound_names(device: &str) -> io::Result<FxHashSet<Vec<u8>>> {
+    Ok(tables()?.iter().flat_map(|(_, table)| names_in(table, device)).collect())
 }
 
-/// One for each namespace.
-fn tables() -> impl Iterator<Item = Vec<u8>> {
-    let mut namespaces = FxHashSet::default();
-    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |process| {
-        let is_new = namespaces.insert(fs::read_link(process.path().join("ns/mnt")).ok()?);
-        is_new.then(|| fs::read(process.path().join("mountinfo")).unwrap_or_default())
-    })
+fn tables() -> io::Result<Vec<(Namespace, Vec<u8>)>> {
+    let mut all = FxHashMap::default();
+    for process in processes()? {
+        let Some(name) = namespace_of(&process)? else { continue };
+        let (namespace, table) = all
+            .entry(name.clone())
+            .or_insert_with(|| (Namespace { name, processes: Vec::new() }, Vec::new()));
+        if table.is_empty() {
+            *table = unless_gone(fs::read(process.join("mountinfo")))?.unwrap_or_default();
+        }
+        namespace.processes.push(process);
+    }
+    Ok(all.into_values().collect())
 }
 
-/// Each mount's id, its parent's, its device, its root and its path.
-fn mounts_in(table: &[u8]) -> Vec<[&[u8]; 5]> {
-    let fields = |line| <[u8]>::split(line, |&byte| byte == b' ').take(5).collect::<Vec<_>>().try_into().ok();
+/// Their directories in `/proc`.
+pub fn processes() -> io::Result<Vec<PathBuf>> {
+    let entries: Vec<_> = fs::read_dir("/proc")?.collect::<io::Result<_>>()?;
+    let is_a_number = |entry: &&fs::DirEntry| entry.file_name().as_bytes().iter().all(u8::is_ascii_digit);
+    Ok(entries.iter().filter(is_a_number).map(fs::DirEntry::path).collect())
+}
+
+/// Of the process that has this directory in `/proc`.
+pub fn namespace_of(process: &Path) -> io::Result<Option<PathBuf>> {
+    unless_gone(fs::read_link(process.join("ns/mnt")))
+}
+
+/// None for a process that has gone, or that this mount may never look at.
+pub fn unless_gone<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    use libc::{EACCES, EINVAL, ENOENT, EPERM, ESRCH};
+    match read {
+        Err(error) if matches!(error.raw_os_error(), Some(ENOENT | ESRCH | EINVAL | EACCES | EPERM)) => {
+            Ok(None)
+        }
+        read => read.map(Some),
+    }
+}
+
+/// Each mount's id, its parent's, its device, its root, its path and its options.
+fn mounts_in(table: &[u8]) -> Vec<[&[u8]; 6]> {
+    let fields = |line| <[u8]>::split(line, |&byte| byte == b' ').take(6).collect::<Vec<_>>().try_into().ok();
     table.split(|&byte| byte == b'\n').filter_map(fields).collect()
 }
 
 fn names_in(table: &[u8], device: &str) -> Vec<Vec<u8>> {
     let ours = mounts_in(table).into_iter().filter(|[_, _, its, ..]| *its == device.as_bytes());
-    let name = |[_, _, _, root, _]: [&[u8]; 5]| {
+    let name = |[_, _, _, root, ..]: [&[u8]; 6]| {
         Some(unescape(root.strip_suffix(b"//deleted").unwrap_or(root)).file_name()?.as_bytes().to_vec())
     };
     ours.filter_map(name).collect()
 }
 
-fn points_in(table: &[u8], device: &str) -> Vec<PathBuf> {
+fn points_in(table: &[u8], device: &str) -> Vec<(PathBuf, Allowed)> {
     let mounts = mounts_in(table);
     let ours: FxHashMap<_, _> = (mounts.iter().filter(|[_, _, its, ..]| *its == device.as_bytes()))
-        .map(|&[id, _, _, root, path]| (id, (unescape(root), unescape(path))))
+        .map(|&[id, _, _, root, path, _]| (id, (unescape(root), unescape(path))))
         .collect();
-    let inside = |&[_, parent, _, _, path]: &[&[u8]; 5]| {
+    let inside = |&[id, parent, _, _, path, options]: &[&[u8]; 6]| {
         let (root, top) = ours.get(parent)?;
-        Some(root.strip_prefix("/").ok()?.join(unescape(path).strip_prefix(top).ok()?))
+        let point = root.join(unescape(path).strip_prefix(top).ok()?);
+        let allowed = match ours.get(id).is_some_and(|(source, _)| *source == point) {
+            true if options.starts_with(b"ro") => Allowed::Reading,
+            true => Allowed::All,
+            false => Allowed::Nothing,
+        };
+        Some((point.strip_prefix("/").ok()?.to_owned(), allowed))
     };
     mounts.iter().filter_map(inside).collect()
 }
@@ -89,7 +183,7 @@ fn points_in(table: &[u8], device: &str) -> Vec<PathBuf> {
 fn a_mount_point_is_named_from_the_top_of_the_file_system_through_any_bind() {
     let table = b"41 1 0:52 /my\\040job /work rw - fuse.rankfs x rw\n\
         42 41 0:52 /ref /work/ref ro - fuse.rankfs x rw\n43 1 0:9 / /workshop rw - tmpfs x rw\n";
-    assert_eq!(points_in(table, "0:52"), [PathBuf::from("my job/ref")]);
+    assert_eq!(points_in(table, "0:52"), [(PathBuf::from("my job/ref"), Allowed::Nothing)]);
 }
 
 #[test]

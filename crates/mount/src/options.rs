@@ -1,6 +1,7 @@
 //! How to mount.
 
 use fuser::{MountOption, SessionACL};
+use rankfs_proto::probe::Breach;
 
 use crate::Readers;
 
@@ -21,8 +22,8 @@ pub struct Options {
     /// The directory of the file system that appears at the mount point.
     pub root: String,
     // Off unless root mounts. It lets all the node's users share one mount, and has no gain in speed to measure. It
-    // is off because an ordinary user's mount would then be open to everybody, without the kernel's checks. Turn it
-    // on to share such a mount, along with `default_permissions`. See journal bug-H7.
+    // is off because it needs the kernel's checks, with which an ordinary user's mount waits for every rank along a
+    // path. Turn it on, along with `default_permissions`, to share such a mount. See journal bug-H7.
     /// Lets every user in, each with their own permissions.
     pub allow_other: bool,
     // Off by default. The kernel then asks nothing about what it has read before: a warm start of Python took 105
@@ -48,12 +49,9 @@ pub struct Options {
     // journal 286.
     /// Shows the snapshots under `.snap`.
     pub snap: bool,
-    // `nodefault_permissions` is off by default. It saves a trip for each step of a path: in a user's own tree,
-    // five starts of Python took 1.54 s against 2.20, and `tar -x` 2.88 against 3.48, in an early build. It is off
-    // because a stranger can then watch a closed directory, or write to a pipe that it may only read. Turn it on
-    // for a node with one user. `default_permissions` itself is off where the mount has one user, who gains nothing
-    // from it, or was made by an ordinary user, whose helper the kernel would refuse. Turn it on if such a mount is
-    // shared. See journals 95 and bug-H7.
+    // `default_permissions` is off where the mount has one user, who gains nothing from it. It costs a trip for each
+    // step of a path: five starts of Python took 2.20 s against 1.54, in an early build. Turn it on to put an overlay
+    // on such a mount. A shared mount always has it. See journals 95 and bug-H1411.
     /// `default_permissions` or its opposite, if either was given.
     default_permissions: Option<bool>,
     // `noacl` is off by default. It saves a trip for each step of a path through a directory that is not the caller's
@@ -115,11 +113,25 @@ impl Options {
         Ok(())
     }
 
-    /// The kernel opens devices and does much else without asking, so only its own checks keep users apart. With them
-    /// only root's helper can touch other users' files, so an ordinary user's mount has to ask for them.
+    /// The kernel opens devices and does much else without asking, so only its own checks keep users apart.
+    ///
+    /// With them a mount that cannot read stacks waits for every rank along a path, and only root's helper can touch
+    /// other users' files. So they are not forced on such a mount, which [is refused](Self::is_open_to_strangers) instead.
     pub(crate) fn kernel_checks_permissions(&self) -> bool {
         let is_shared = self.allow_other && rustix::process::geteuid().is_root();
-        self.sealed || self.flags.contains(&MountOption::Dev) || self.default_permissions.unwrap_or(is_shared)
+        let is_forced = is_shared && crate::process::can_see_stacks() && !Breach::NoKernelChecks.planted();
+        self.sealed
+            || self.flags.contains(&MountOption::Dev)
+            || is_forced
+            || self.default_permissions.unwrap_or(is_shared)
+    }
+
+    pub(crate) fn is_open_to_strangers(&self) -> bool {
+        self.allow_other && !self.kernel_checks_permissions() && !Breach::NoKernelChecks.planted()
+    }
+
+    pub(crate) fn ignores_nodefault_permissions(&self) -> bool {
+        self.default_permissions == Some(false) && self.kernel_checks_permissions()
     }
 
     pub(crate) fn lends(&self) -> bool {

@@ -22,7 +22,7 @@ use tokio::{sync::Semaphore, time::sleep};
 use self::files::{field, numbers_in, read_aside};
 pub use self::{
     calls::{SystemCall, waiting_call},
-    directories::working_directories,
+    directories::{held_by_path, unopened_directories},
     family::{
         Descriptor, Look, children, files_in_use, flock_in, living_thread, mappings_of_program, threads,
         uses_of,
@@ -84,6 +84,13 @@ fn membership_in(status: &str, uid: u32, gid: u32) -> Option<Membership> {
         can_change: permitted & CAP_SETGID != 0,
         capabilities: u64::from_str_radix(field(status, "CapEff:"), 16).unwrap_or(0),
     })
+}
+
+/// The user and group by which the thread itself uses files.
+pub fn own_ids(pid: u32) -> Known<(u32, u32)> {
+    let status = read(pid, "status")?;
+    let id = |name| field(&status, name).split_whitespace().last()?.parse().ok();
+    id("Uid:").zip(id("Gid:")).ok_or(Unknown::Hidden)
 }
 
 /// Whether the kernel may let the thread through a directory whatever its mode.

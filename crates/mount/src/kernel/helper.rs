@@ -72,6 +72,8 @@ const OUTWAIT: &str = "outwait";
 const NO_ATTRIBUTE: &str = "system.rankfs.none";
 const FSYNC: &str = "fsync";
 const WALK: &str = "walk";
+/// A walk whose outcome is the mode that the kernel has at its end.
+const MODE: &str = "mode";
 /// Also the name of the thread that does it.
 const OPEN_AGAIN: &str = "open-again";
 const DIRTY: &str = "dirty";
@@ -196,6 +198,18 @@ impl Kernel {
     pub(super) async fn look_up_anew(&self, id: INodeNo) -> io::Result<u64> {
         self.drop_pending_answers(id);
         self.helper.look_up(id, 0).await
+    }
+
+    /// Has the kernel ask for the mode of an inode whose lock may be held, and gives the mode that it then has.
+    pub async fn renew_mode(&self, id: INodeNo) -> io::Result<u16> {
+        let path = if self.directory(id).is_some() {
+            // The last step has the kernel check the directory.
+            self.directory_path(id).ok_or(io::ErrorKind::NotFound)?.join(".")
+        } else {
+            self.look_up_anew(id).await?;
+            Path::new(&self.helper.directory_name).join(format!("{UNHEEDED}{}", id.0))
+        };
+        self.helper.send(MODE, &hexadecimal(&path)).await.map(|mode| mode as u16 & 0o7777)
     }
 
     /// The attributes with which to answer a touch.
@@ -443,6 +457,11 @@ fn kernels_size(path: &Path, flags: AtFlags) -> rustix::io::Result<i64> {
     statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).map(|found| found.stx_size as i64)
 }
 
+fn kernels_mode(node: &OwnedFd) -> rustix::io::Result<i64> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    statx(node, "", flags, StatxFlags::MODE).map(|found| found.stx_mode.into())
+}
+
 /// All that the helper process does. It returns when the mount has ended.
 pub fn run_helper(mount_point: &Path) -> io::Result<()> {
     let mut lines = io::stdin().lines();
@@ -465,7 +484,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let number = id.trim_start_matches(UNHEEDED).to_owned();
         let (outwaits, dirties, syncs) = (errand == OUTWAIT, errand == DIRTY, errand == SYNC);
         let fsyncs = errand == FSYNC;
-        let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
+        let asks_mode = errand == MODE;
+        let walk = (errand == WALK || asks_mode).then(|| path_from_hexadecimal(id));
         let (own_times, own_device, open_number) = (times.clone(), device.clone(), number.parse().ok());
         let asks_size = errand == LOOK_UP && id.starts_with(UNHEEDED);
         let run_detached = move || {
@@ -487,8 +507,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             }
             if let Some(path) = &walk {
                 let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-                return openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS)
-                    .map(|_| 0);
+                let end = openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS)?;
+                return if asks_mode { kernels_mode(&end) } else { Ok(0) };
             }
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
             if (fsyncs || write_back_from.is_some()) && may_be_leased(&number) {

@@ -150,6 +150,10 @@ impl Kernel {
                 if node == Node::Shared { self.id(handle.ino) } else { directories.spare_id() }
             }
         };
+        let is_a_files_entry = node == Node::Shared && core.kind != Kind::Directory;
+        if dir != helper::DIRECTORY && !matches!(node, Node::Departed(_)) {
+            self.file_entries.note(&found_as, is_a_files_entry.then_some(id));
+        }
         let counts = if node == Node::StandIn {
             Counts::default()
         } else {
@@ -175,6 +179,7 @@ impl Kernel {
         let [forth, back] = [&from, &to]
             .map(|place| self.last_lookups.given_at(pid, place).or_else(|| self.inodes.directory_at(place)));
         let mut directories = self.inodes.directories.lock();
+        self.file_entries.rename(&from, &to, exchange);
         for (id, old, place) in
             [(forth, &from, &to)].into_iter().chain(exchange.then_some((back, &to, &from)))
         {
@@ -202,6 +207,7 @@ impl Kernel {
             if known.get().lookups == 0 && id != INodeNo::ROOT {
                 shard.weight -= known.remove().weight;
                 directories.forget(id);
+                self.file_entries.forget(id);
             }
         }
     }

@@ -14,6 +14,7 @@
 //! | An access control list | `fgetxattr` shows the old one | [`acls`] |
 //! | An entry, while it is renamed | ENOENT from `getcwd`, or an open file that seems deleted | [`departures`] |
 //! | One place for each directory | An old `..`, a refused `rename`, or mounts that are detached | [`directories`] and [`moves`] |
+//! | An entry for each name of a file | A bind that is detached, or ESTALE in an overlay | [`file_entries`] |
 //! | A name that it has just looked up | ESTALE for a file that was replaced meanwhile | [`stale`] |
 //! | A file that it uses without opening it | ESTALE once that has been replaced and purged | [`unlinked`] |
 //! | The names of a sealed tree | Space that its removal does not free | [`sealed`] |
@@ -24,6 +25,7 @@ mod acls;
 mod departures;
 mod detached;
 mod directories;
+mod file_entries;
 mod helper;
 mod inodes;
 mod links;
@@ -56,6 +58,7 @@ use rankfs_proto::{Attr, Core, Counts, Handle, Name};
 
 use self::{
     departures::{Departures, LastOccupants},
+    file_entries::FileEntries,
     helper::Helper,
     inodes::Inodes,
     lookups::LastLookups,
@@ -77,6 +80,7 @@ pub use self::{
 
 pub struct Kernel {
     inodes: Inodes,
+    file_entries: FileEntries,
     last_lookups: LastLookups,
     stand_ins: StandIns,
     /// Shared by the [probes](unseen) that are under way.
@@ -94,6 +98,7 @@ pub struct Kernel {
     /// The names of what is bound from this mount.
     binds: Arc<unlinked::Search<Vec<u8>>>,
     working_directories: Arc<unlinked::Search<u64>>,
+    held_by_path: Arc<unlinked::Search<u64>>,
     helper: Helper,
     originals: Arc<Mutex<Originals>>,
     notifier: OnceLock<Notifier>,
@@ -149,6 +154,7 @@ impl Kernel {
     pub fn new(root: Handle, mount_point: PathBuf) -> Kernel {
         Kernel {
             inodes: Inodes::new(root),
+            file_entries: FileEntries::default(),
             last_lookups: LastLookups::new(),
             waited_in_vain_at: Mutex::default(),
             stand_ins: StandIns::default(),
@@ -162,6 +168,7 @@ impl Kernel {
             cannot_forget: CannotForget::default(),
             binds: Arc::default(),
             working_directories: Arc::default(),
+            held_by_path: Arc::default(),
             helper: Helper::new(mount_point),
             originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
             notifier: OnceLock::new(),

@@ -10,7 +10,7 @@
 
 use std::{
     hash::Hash,
-    mem,
+    io, mem,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -52,6 +52,10 @@ pub(super) fn ask_to_forget(notifier: &Notifier, ids: &[INodeNo]) -> bool {
     !notifier
         .prune(ids)
         .is_err_and(|error| matches!(error.raw_os_error(), Some(libc::ENOTSUP | libc::EINVAL)))
+}
+
+fn number(known: &Known) -> u64 {
+    convert::shown(known.attr.handle.ino).0
 }
 
 impl Kernel {
@@ -101,9 +105,8 @@ impl Kernel {
             .copied()
             .filter(has_xattrs)
             .partition(|&ino| self.inodes.directories.lock().is_open(ino));
-        let number = |known: &Known| convert::shown(known.attr.handle.ino).0;
         let entered =
-            self.found_among(closed, &self.working_directories, process::working_directories, number);
+            self.found_among(closed, &self.working_directories, process::unopened_directories, number);
         [directories, open, entered, self.unlinked_files_in_use(others.into_iter())].concat()
     }
 
@@ -116,10 +119,13 @@ impl Kernel {
         };
         let known: Vec<_> = unlinked.filter(is_known).collect();
         if cannot_forget.load(Relaxed) {
-            // Such a kernel's inodes are kept only if a bind mount has their name.
-            return self.found_among(known, &self.binds, mount_points::bound_names, |known| {
-                known.found_as.1.to_vec()
-            });
+            // Such a kernel's inodes are kept only if a descriptor names them, or a bind mount has their name.
+            let mut kept = self.found_among(known.clone(), &self.held_by_path, process::held_by_path, number);
+            let name = |known: &Known| known.found_as.1.to_vec();
+            kept.extend(self.found_among(known, &self.binds, mount_points::bound_names, name));
+            kept.sort_unstable();
+            kept.dedup();
+            return kept;
         }
         let ids: Vec<_> = known.iter().map(|&ino| self.id(ino)).collect();
         let has_stayed = |&&id: &&INodeNo| {
@@ -138,12 +144,12 @@ impl Kernel {
         known
     }
 
-    /// Each counts as found until a search that began after its first census has ended.
+    /// Each counts as found until a search that began after its first census has succeeded.
     fn found_among<T: Clone + Eq + Hash + Send + 'static>(
         &self,
         mut unlinked: Vec<Ino>,
         search: &Arc<Search<T>>,
-        look: fn(&str) -> FxHashSet<T>,
+        look: fn(&str) -> io::Result<FxHashSet<T>>,
         key: impl Fn(&Known) -> T,
     ) -> Vec<Ino> {
         let (now, (began, found)) = (Instant::now(), search.found.lock().clone());
@@ -155,8 +161,9 @@ impl Kernel {
         if !unlinked.is_empty() && !search.is_searching.swap(true, Relaxed) {
             let (search, device) = (search.clone(), self.device().to_owned());
             crate::readers::spawn_blocking(move || {
-                let found = look(&device);
-                *search.found.lock() = (Some(now), found);
+                if let Ok(found) = look(&device) {
+                    *search.found.lock() = (Some(now), found);
+                }
                 search.is_searching.store(false, Relaxed);
             });
         }

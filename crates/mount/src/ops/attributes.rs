@@ -113,6 +113,10 @@ impl Call {
             return kernel.answer_touch(id, core).ok_or(Errno::Stale);
         }
         kernel.check_not_misled(self.pid, id).await?;
+        if !set.opened {
+            self.check_lost_binds(id, true).await?;
+        }
+        self.clear_set_id_before_setattr(id, &set).await?;
         if set.atime.is_some() {
             kernel.set_last_read(id, None);
         }
@@ -185,6 +189,7 @@ impl Call {
     pub async fn statfs(self, id: INodeNo) -> Result<StatFs> {
         // This may connect to the data pool, which starts threads. So it goes on as a task, and not on a follower's thread.
         tokio::task::yield_now().await;
+        self.allow_layer().await?;
         if let Some(loans) = &self.mount.loans {
             loans.note_statfs(self.pid).await;
         }
@@ -269,6 +274,7 @@ impl Call {
             _ => XattrMode::Any,
         };
         let handle = self.handle(id)?;
+        self.check_lost_binds(id, true).await?;
         // The kernel has seen the privilege. An overlay uses its own for these, under its caller's ids.
         if name.starts_with(b"trusted.overlay.") {
             self.caller.uid = 0;
@@ -283,6 +289,7 @@ impl Call {
             // The kernel tries this in the caller's name before a write, a truncation or a chown, even one that will be
             // refused. The rank takes them with the change itself, and this is the only error that lets it go on.
             Err(Errno::NotPermitted) if takes_capabilities => Err(Errno::Unsupported),
+            Ok(()) if Which::named(&name) == Some(Which::Access) => self.show_mode_to_overlay(id).await,
             changed => changed,
         }
     }

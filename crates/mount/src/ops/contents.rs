@@ -175,6 +175,7 @@ impl Call {
     /// The kernel leaves `O_TRUNC` out of the flags, and truncates the file afterwards.
     pub async fn open(self, id: INodeNo, flags: i32) -> Result<OpenFile> {
         let access = Access { execute: flags & FMODE_EXEC != 0, ..Access::from_flags(flags) };
+        self.check_lost_binds(id, access.write || access.truncate).await?;
         if let Some(node) = self.mount.kernel.sealed(id) {
             let file = self.open_sealed(&node, access)?;
             return Ok(OpenFile { id, is_sealed: true, ..OpenFile::new(&self, file, flags) });
@@ -255,6 +256,7 @@ impl Call {
         match source {
             Source::Program(how) => {
                 self.learn_groups_if_set_gid(open.id);
+                self.clear_set_id_before_write(open.id).await?;
                 self.copy_directory_locks().await?;
                 self.name_process();
                 match self.write_for_program(&open, offset, how, data).await {
@@ -290,6 +292,7 @@ impl Call {
         let zero = if flags.intersects(zeroing) { range.clone() } else { 0..0 };
         let open = self.mount.open_files.get(file)?;
         self.learn_groups_if_set_gid(open.id);
+        self.clear_set_id_before_write(open.id).await?;
         self.mount.kernel.use_look_for_capabilities(open.id, self.pid);
         if !flags.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
             open.file.check_room_for(range).await?;

@@ -3,6 +3,7 @@
 mod acls;
 mod atimes;
 mod attributes;
+mod bound_files;
 mod checks;
 mod contents;
 mod directories;
@@ -17,6 +18,7 @@ mod names;
 mod open_files;
 mod removals;
 mod repeats;
+mod set_id;
 mod shared_memory;
 mod unmapped_jobs;
 mod writes;

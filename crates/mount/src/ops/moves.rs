@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     kernel::{Found, Node, Place, Position, alias_of},
+    mount_points::Point,
     process::{self, Stack, UNSEEN},
     readers::spawn_blocking,
     serve::{Call, Result, Shared},
@@ -181,15 +182,18 @@ impl Call {
         let (Some(attr), Some(position)) = (kernel.directory(id), kernel.position(id)) else {
             return OldName::Truth;
         };
-        if !self.mount.has_mounts_inside(id).await {
+        if self.mount.is_surely_deleted(id).await || !self.mount.has_mounts_inside(id).await {
             return OldName::Truth;
         }
         let stack = process::stack(self.pid).await;
         if (position.parent, &*position.name) == (dir, name) {
-            // A disk too detaches what is mounted in a directory that is removed.
             if self.mount.path_to(attr.handle).await.is_err_and(|errno| errno != Errno::Again)
                 || kernel.first_asked_by_old_name(id, Instant::now()).elapsed() > MOUNTS_KEPT_FOR
             {
+                let path = kernel.path(id);
+                tracing::warn!(
+                    "another node has taken {path} away, and what is mounted inside cannot follow"
+                );
                 return OldName::Truth;
             }
             let following = tokio::spawn(self.mount.clone().follow(id, position));
@@ -227,10 +231,9 @@ impl Call {
         // The kernel may move its entry at any moment, and an older search may have neither of these paths.
         let mut paths = kernel.directory_paths(id);
         paths.extend(kernel.directory_path(dir).map(|path| path.join(OsStr::from_bytes(name))));
-        mount_points.forget().await;
-        let points = mount_points.within(kernel.device()).await;
+        let points = mount_points.within(kernel.device(), Some(Instant::now())).await;
         paths.extend(kernel.directory_paths(id));
-        let has_mounts = is_any_below(&points, &paths);
+        let has_mounts = may_have_any_below(points.as_deref(), &paths);
         if !has_mounts {
             kernel.note_dropping(self.pid, id);
         }
@@ -401,13 +404,16 @@ impl Shared {
         }
     }
 
+    /// Also if that cannot be found out.
     async fn has_mounts_inside(&self, id: INodeNo) -> bool {
-        let paths = self.kernel.directory_paths(id);
-        let points = self.mount_points.within(self.kernel.device()).await;
-        is_any_below(&points, &paths)
+        let mut paths = self.kernel.directory_paths(id);
+        let points = self.mount_points.within(self.kernel.device(), Some(Instant::now())).await;
+        paths.extend(self.kernel.directory_paths(id));
+        may_have_any_below(points.as_deref(), &paths)
     }
 }
 
-fn is_any_below(points: &[PathBuf], paths: &[PathBuf]) -> bool {
-    points.iter().any(|point| paths.iter().any(|path| point.starts_with(path)))
+fn may_have_any_below(points: Option<&[Point]>, paths: &[PathBuf]) -> bool {
+    points
+        .is_none_or(|points| points.iter().any(|point| paths.iter().any(|path| point.path.starts_with(path))))
 }

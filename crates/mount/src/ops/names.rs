@@ -236,6 +236,7 @@ impl Call {
 
     pub async fn link(self, id: INodeNo, dir: INodeNo, name: Name) -> Result<Found> {
         let file = self.handle(id)?;
+        self.check_lost_binds(id, true).await?;
         if self.is_under_a_writable_overlay().await {
             let core = self.mount.client.core(&self.caller, file).await?;
             if !(core.is_unnamed() || core.is_whiteout()) {

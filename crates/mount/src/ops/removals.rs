@@ -25,9 +25,14 @@ pub enum Unlinked {
 
 impl Call {
     pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
-        let handle = self.handle(dir)?;
-        self.unlinking((dir, &name), |expected| Change::Unlink { dir: handle, name: name.clone(), expected })
-            .await
+        let (handle, place) = (self.handle(dir)?, (dir, name.clone()));
+        self.check_lost_binds_at(&place).await?;
+        let unlink = |expected| Change::Unlink { dir: handle, name: name.clone(), expected };
+        let unlinked = self.unlinking((dir, &name), unlink).await?;
+        if unlinked == Unlinked::Yes {
+            self.mount.kernel.note_no_file_at(&place);
+        }
+        Ok(unlinked)
     }
 
     pub async fn rmdir(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
@@ -61,6 +66,8 @@ impl Call {
         if let Some(loans) = &self.mount.loans {
             loans.check_not_lent(&from).and(loans.check_not_lent(&to))?;
         }
+        self.check_lost_binds_at(&from).await?;
+        self.check_lost_binds_at(&to).await?;
         self.mount.kernel.note_no_rename_into(from.0);
         self.mount.kernel.note_no_rename_into(to.0);
         let (from_name, to_name) =

@@ -1,32 +1,52 @@
-//! The directories that processes use, as far as `/proc` shows them. The kernel tells a mount nothing of most.
+//! What processes use without opening it, as far as `/proc` shows that. The kernel tells a mount nothing of it.
+//!
+//! Each search gives inode numbers on one device. It may take long.
 
 use std::{
-    fs,
+    fs, io,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use rustc_hash::FxHashSet;
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-/// The inode numbers of all threads' working and root directories on this device. It may take long.
-pub fn working_directories(device: &str) -> FxHashSet<u64> {
-    directories_on(device, all_threads().flat_map(|thread| ["cwd", "root"].map(|link| thread.join(link))))
+use crate::mount_points::{processes, unless_gone};
+
+/// All threads' working and root directories, and whatever is [held by its path](held_by_path).
+pub fn unopened_directories(device: &str) -> io::Result<FxHashSet<u64>> {
+    let mut found = held_by_path(device)?;
+    for process in processes()? {
+        for thread in entries(&process.join("task"))? {
+            found.extend(["cwd", "root"].iter().filter_map(|link| number_on(device, &thread.join(link))));
+        }
+    }
+    Ok(found)
 }
 
-/// Their directories in `/proc`.
-fn all_threads() -> impl Iterator<Item = PathBuf> {
-    entries("/proc".as_ref()).flat_map(|process| entries(&process.join("task")))
+/// Whatever has a descriptor with `O_PATH`.
+pub fn held_by_path(device: &str) -> io::Result<FxHashSet<u64>> {
+    // The link's mode says whether its descriptor can read or write.
+    let only_names =
+        |link: &&PathBuf| link.symlink_metadata().is_ok_and(|it| it.permissions().mode() & 0o777 == 0);
+    let mut found = FxHashSet::default();
+    for process in processes()? {
+        found.extend(
+            entries(&process.join("fd"))?
+                .iter()
+                .filter(only_names)
+                .filter_map(|link| number_on(device, link)),
+        );
+    }
+    Ok(found)
 }
 
-fn directories_on(device: &str, links: impl Iterator<Item = PathBuf>) -> FxHashSet<u64> {
-    links
-        .filter_map(|link| statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok())
-        .filter(|found| FileType::from_raw_mode(found.stx_mode.into()) == FileType::Directory)
-        .filter(|found| format!("{}:{}", found.stx_dev_major, found.stx_dev_minor) == device)
-        .map(|found| found.stx_ino)
-        .collect()
+fn number_on(device: &str, link: &Path) -> Option<u64> {
+    let found = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+    (format!("{}:{}", found.stx_dev_major, found.stx_dev_minor) == device).then_some(found.stx_ino)
 }
 
-fn entries(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
+fn entries(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let listed = fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    Ok(unless_gone(listed)?.unwrap_or_default())
 }

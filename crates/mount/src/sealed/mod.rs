@@ -15,7 +15,7 @@ mod names;
 mod trees;
 
 pub use names::Lookup;
-use std::sync::OnceLock;
+use std::sync::{OnceLock, atomic::AtomicBool};
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
@@ -36,6 +36,8 @@ pub struct Sealed {
     pub kernel_decides: bool,
     /// The kernel answers `access` by the mode alone. So it must ask for the attributes each time, and that request is refused.
     pub guards_access: bool,
+    /// An overlay may have, or have had, a layer on this mount.
+    pub may_be_a_layer: AtomicBool,
     trees: Trees,
     held_root: OnceLock<Held>,
     above_root: Mutex<AboveRoot>,

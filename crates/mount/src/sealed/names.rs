@@ -1,6 +1,9 @@
 //! Look-ups and attributes, and how long the kernel may keep each.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use fuser::{INodeNo, ReplyAttr, ReplyEntry};
 use futures::TryFutureExt;
@@ -14,7 +17,7 @@ use rankfs_proto::{
 use crate::{
     answer::{Answer, FOR_GOOD, GENERATION, NO_CACHING, remember},
     convert,
-    kernel::{Found, Node, Role, SealedNode},
+    kernel::{Found, HELPER_DIRECTORY, Node, Role, SealedNode},
     ops::OldName,
     process,
     serve::{Call, Result, Shared},
@@ -80,6 +83,14 @@ impl Call {
                 OldName::Interrupt => return Ok(Lookup::Interrupted),
             }
         }
+        match &found {
+            Ok(Found { node: Node::Departed(_), .. }) => {}
+            Ok(found) if dir != HELPER_DIRECTORY => {
+                self.mind_binds(&(dir, name), Some(found.handle.ino)).await
+            }
+            Err(Errno::NotFound) => self.mind_binds(&(dir, name), None).await,
+            _ => {}
+        }
         let found = found?;
         Ok(match found.core.seal {
             _ if found.node != Node::Shared => Lookup::Ordinary(found),
@@ -94,12 +105,15 @@ impl Call {
         parent.tree.check_not_lost()?;
         let is_name_kept = self.mount.sealed.kernel_decides || is_searchable_by_all(core);
         match self.mount.client.sealed_lookup(&self.caller, handle, &name).await.map_err(Errno::from) {
-            Ok(attr) if matches!(attr.core.kind, Kind::File | Kind::Directory | Kind::Symlink) => {
+            Ok(attr)
+                if matches!(attr.core.kind, Kind::File | Kind::Directory | Kind::Symlink)
+                    && !self.mount.must_keep_entry(&(dir, name.clone())).await =>
+            {
                 let role = Role::Fixed { parent: handle.ino, is_name_kept };
                 let token = self.mount.client.token(attr.handle.ino);
                 Ok(Lookup::Sealed(dir, name, SealedNode::new(parent.tree.clone(), attr, role, token)))
             }
-            // The look-up of a pipe or a socket is its only check of permission.
+            // These stay ordinary. The look-up of a pipe or a socket is its only check of permission.
             Ok(_) => {
                 parent.tree.note_loose_name(dir, &name);
                 self.lookup(dir, name).await.map(Lookup::Ordinary)
@@ -170,6 +184,15 @@ fn may_be_sealed(core: &Core) -> bool {
 }
 
 impl Shared {
+    /// Whether the kernel has a file here from before the seal, on which a mount or an overlay may rest. A sealed file's own
+    /// node id would have it drop that entry.
+    async fn must_keep_entry(&self, place: &(INodeNo, Name)) -> bool {
+        let Some((id, found_at)) = self.kernel.file_at(place) else { return false };
+        self.kernel.sealed(id).is_none()
+            && (self.sealed.may_be_a_layer.load(Relaxed)
+                || Box::pin(self.may_be_mounted_on(place, found_at)).await)
+    }
+
     /// Only with the name, since every look-up would spoil the inode number again. And only if no check of them needs our word.
     fn keeps_attributes_of(&self, node: &SealedNode) -> bool {
         let core = &node.attr.core;

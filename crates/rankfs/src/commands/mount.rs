@@ -47,8 +47,8 @@ pub struct Args {
     foreground: bool,
     /// As for mount(8): ro, noatime, nodiratime, noexec, suid and sync. Also:
     ///   [no]allow_other          Let every user in. Root's mounts do by default
-    ///   [no]default_permissions  Have the kernel check permissions too. Root's mounts do by default.
-    ///                            On a node with one user it is faster without
+    ///   [no]default_permissions  Have the kernel check permissions too. A mount that lets
+    ///                            other users in must have it
     ///   dev                      Allow devices. It turns default_permissions on
     ///   noacl                    A little faster, if nobody uses access control lists
     ///   async                    Stay fast even where syncfs and umount would then save nothing,

@@ -1,0 +1,68 @@
+//! Set-id bits that the rank would spare, though Linux clears them.
+//!
+//! The rank clears them when anybody but root changes a file's bytes. Linux goes by `CAP_FSETID` instead, and an overlay makes
+//! every user's change as its mounter. So the thread's own capabilities are looked at, if the file has such a bit.
+//!
+//! An overlay also runs programs by its own copy of the mode. Before a write it sends a `setattr` that sets nothing, and it
+//! copies the answer. So the bits must have gone by then.
+
+use fuser::INodeNo;
+use rankfs_proto::{
+    Kind,
+    attr::{SET_GID, SET_UID},
+    ops::SetAttr,
+};
+
+use crate::{
+    process,
+    serve::{Call, Result},
+};
+
+const GROUP_MAY_RUN: u16 = 0o010;
+
+impl Call {
+    pub(super) async fn clear_set_id_before_setattr(&self, id: INodeNo, set: &SetAttr) -> Result<()> {
+        let sets_nothing = SetAttr { opened: false, ..*set } == SetAttr::default();
+        if sets_nothing && self.seems_set_id(id) && self.is_under_a_writable_overlay().await {
+            Box::pin(self.clear_set_id(id)).await
+        } else if sets_nothing || set.size.is_some() {
+            self.clear_set_id_before_write(id).await
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) async fn clear_set_id_before_write(&self, id: INodeNo) -> Result<()> {
+        let is_spared = self.caller.is_root() && !self.mount.is_root_squashed && self.seems_set_id(id);
+        if is_spared { Box::pin(self.clear_set_id(id)).await } else { Ok(()) }
+    }
+
+    fn seems_set_id(&self, id: INodeNo) -> bool {
+        self.mount.kernel.last_core(id).is_some_and(|core| core.mode & (SET_UID | SET_GID) != 0)
+    }
+
+    /// A thread that cannot be seen has no right to keep them.
+    async fn clear_set_id(&self, id: INodeNo) -> Result<()> {
+        let thread = self.thread();
+        if thread.as_ref().is_some_and(|thread| thread.may_keep_set_id) {
+            return Ok(());
+        }
+        let node = self.handle(id)?;
+        let core = self.mount.client.core(&self.caller, node).await?;
+        let is_member = thread.is_some_and(|thread| thread.user.in_group(core.gid));
+        let doomed = match core.kind {
+            // An overlay sends the same request before a list is set by an owner who is not in the group.
+            _ if process::stack(self.pid).await.is_some_and(|stack| stack.is_in_any(&["setxattr"])) => {
+                SET_GID
+            }
+            Kind::File if is_member && core.mode & GROUP_MAY_RUN == 0 => SET_UID,
+            Kind::File => SET_UID | SET_GID,
+            _ => 0,
+        };
+        if core.mode & doomed != 0 {
+            let set = SetAttr { mode: Some(core.mode & !doomed), ..SetAttr::default() };
+            self.mount.files.setattr(&self.caller, node, set).await?;
+        }
+        Ok(())
+    }
+}
