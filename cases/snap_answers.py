@@ -91,3 +91,15 @@ def snap_follows_a_mounts_root_through_renames(cluster, a, _):
     shell(a, "mv aside elsewhere")
     seen.append(outcome((own / ".snap/2/result").read_text))
     return seen == ["earlier\n", "ours\n"], seen
+
+
+@case("F1409")
+def mkdir_p_under_snap_changes_nothing_and_tar_still_unpacks_a_real_one(cluster, a, b):
+    shell(a, "mkdir -p project/results source/.snap/inner empty/.snap; echo 42 > project/results/table", ALICE)
+    snapshot(cluster, "create", "monday")
+    shell(a, "mkdir -p project/.snap/monday/results; mkdir -p project/.snap/monday", ALICE)
+    seen = [os.listdir(b / "project"), outcome(os.listdir, b / "project/.snap/monday/results")]
+    if seen != [["results"], ["table"]]:
+        return False, seen
+    shell(a, "for tree in source empty; do tar -cC $tree . | tar -xC project; rm -r project/.snap; done", ALICE)
+    return os.listdir(a / "project/.snap") == ["monday"], seen

@@ -158,7 +158,7 @@ impl fuser::Filesystem for Filesystem {
             return Canary::answer_lookup(id, reply);
         }
         let (name, pid) = (name_of(name), req.pid());
-        if self.0.past.may_have(dir, &name) {
+        if self.0.past.may_have(&self.0.kernel, dir, &name) {
             return self.0.serve_checked(req, reply, OnceRefused, move |call| call.find_in_past(dir, name.clone()));
         }
         self.0.serve_checked(req, reply, OnceRefused, move |call| call.find(dir, name.clone()).map_ok(move |it| (pid, it)));

@@ -6,6 +6,7 @@
 //! permissions are checked at each step, as they were in the snapshot.
 
 mod clients;
+mod mistakes;
 mod names;
 mod nodes;
 mod numbers;
@@ -22,11 +23,12 @@ use rankfs_proto::Errno;
 pub use self::nodes::is_past;
 use self::{
     clients::Clients,
+    mistakes::Makers,
     nodes::{Node, Nodes},
     numbers::Numbers,
     reads::Opened,
 };
-use crate::{Options, handles::Handles, serve::Result};
+use crate::{Options, handles::Handles, kernel::Kernel, serve::Result};
 
 const NAME: &[u8] = b".snap";
 
@@ -35,6 +37,7 @@ pub struct Past {
     /// The directory of the file system that appears at the mount point.
     root: String,
     clients: Arc<Clients>,
+    makers: Makers,
     nodes: Mutex<Nodes>,
     numbers: Mutex<Numbers>,
     opened: Handles<Opened>,
@@ -46,6 +49,7 @@ impl Past {
             is_shown: options.snap && !options.sealed && options.snapshot.is_none(),
             root: options.root.clone(),
             clients: Clients::new(present),
+            makers: Makers::default(),
             nodes: Mutex::default(),
             numbers: Mutex::default(),
             opened: Handles::new(),
@@ -53,8 +57,9 @@ impl Past {
     }
 
     /// Whether a look-up may lead here.
-    pub fn may_have(&self, dir: INodeNo, name: &[u8]) -> bool {
-        is_past(dir) || (self.is_shown && name == NAME)
+    pub fn may_have(&self, kernel: &Kernel, dir: INodeNo, name: &[u8]) -> bool {
+        is_past(dir)
+            || self.is_shown && (name == NAME || kernel.position(dir).is_some_and(|at| *at.name == *NAME))
     }
 
     pub fn forget(&self, id: INodeNo, lookups: u64) {

@@ -12,7 +12,7 @@ use rankfs_proto::{
 };
 
 use super::{
-    is_past,
+    NAME, is_past,
     nodes::{Index, Inode, Node, Way},
 };
 use crate::{
@@ -33,26 +33,34 @@ pub enum Found {
 impl Call {
     pub async fn find_in_past(self, dir: INodeNo, name: Name) -> Result<Found> {
         if !is_past(dir) {
-            return self.find_index(dir, name).await;
+            return if *name == *NAME {
+                self.find_index(dir, name).await
+            } else {
+                self.find_in_real(dir, name).await
+            };
         }
-        let inode = match self.mount.past.node(dir)? {
-            Node::Index(index) => {
-                let named = self.snapshots().await?.into_iter().find(|it| *it.name.as_bytes() == *name);
-                let Snapshot { id: snapshot, time, .. } = named.ok_or(Errno::NotFound)?;
-                let mut attr = self.top(&index, snapshot).await?;
-                // So users can tell when it was taken, and no copy gets a wrong time.
-                attr.counts.ctime = time;
-                Inode { index: dir, snapshot, attr }
-            }
+        match self.mount.past.node(dir)? {
+            Node::Index(index) => self.find_snapshot(dir, &index, &name).await,
             Node::Inode(parent) => {
                 let reader = self.mount.past.clients.of(parent.snapshot).await?;
-                Inode {
-                    attr: reader.client.lookup(&self.caller, parent.attr.handle, &name).await?,
-                    ..*parent
-                }
+                let attr = reader.client.lookup(&self.caller, parent.attr.handle, &name).await?;
+                Ok(Found::Past(dir, Node::Inode(Inode { attr, ..*parent }.into())))
             }
-        };
-        Ok(Found::Past(dir, Node::Inode(inode.into())))
+        }
+    }
+
+    pub(super) async fn find_snapshot(&self, dir: INodeNo, index: &Index, name: &Name) -> Result<Found> {
+        let named = self.snapshots().await?.into_iter().find(|it| *it.name.as_bytes() == **name);
+        let Snapshot { id: snapshot, time, .. } = named.ok_or(Errno::NotFound)?;
+        let mut attr = self.top(index, snapshot).await?;
+        // So users can tell when it was taken, and no copy gets a wrong time.
+        attr.counts.ctime = time;
+        Ok(Found::Past(dir, Node::Inode(Inode { index: dir, snapshot, attr }.into())))
+    }
+
+    pub(super) fn index_in(&self, dir: INodeNo) -> Result<Arc<Index>> {
+        let (ino, path) = (self.handle(dir)?.ino, self.path_to(dir).ok_or(Errno::NotFound)?);
+        Ok(self.mount.past.nodes.lock().index_in((dir, ino), path))
     }
 
     async fn find_index(mut self, dir: INodeNo, name: Name) -> Result<Found> {
@@ -61,11 +69,11 @@ impl Call {
             real => return Ok(Found::Present(self.pid, real?.into())),
         }
         if process::is_making(self.pid, &name).await {
+            self.mount.past.makers.note(self.pid, dir);
             return Err(Errno::NotFound);
         }
         self.learn_groups();
-        let (ino, path) = (self.handle(dir)?.ino, self.path_to(dir).ok_or(Errno::NotFound)?);
-        let index = self.mount.past.nodes.lock().index_in((dir, ino), path);
+        let index = self.index_in(dir)?;
         // One that is damaged must not hide the others.
         let mut failure = Errno::NotFound;
         for snapshot in self.snapshots().await?.iter().rev() {

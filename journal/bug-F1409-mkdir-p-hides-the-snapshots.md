@@ -1,0 +1,15 @@
+# F1409. `mkdir -p` of a directory under `.snap` hides the snapshots
+
+State: mended
+
+**Found by.** A model that tested the release, with `user/mkdir-p-hides-the-snapshots.py`.
+
+**How it showed.** `mkdir -p project/.snap/monday/results` made three real directories. On another node, `cp -a .snap/monday/results .` then exited with 0 and brought back nothing.
+
+**Cause.** `mkdir -p` makes each step before it looks, and a `mkdir` of `.snap` makes a real one.
+
+**Mend.** A real `.snap` hides no snapshot's name while it is empty. If the thread that made it goes on to make such a name, it gets EEXIST, and the empty directory is removed again (`mount/src/past/mistakes.rs`). To refuse the first `mkdir` is simpler, but `tar` could then not unpack an archive that has a real `.snap`.
+
+**Test.** The case `mkdir_p_under_snap_changes_nothing_and_tar_still_unpacks_a_real_one`, which fails without the mend.
+
+**Cost.** The first name in a real `.snap` needs rank 0, and cannot be that of a snapshot.
