@@ -168,7 +168,7 @@ def nothing(_, lost):
 def within(prefix, most):
     """The hard link has a name on each rank."""
     return lambda way, lost: (
-        0 < len(lost) <= most[way != "flipped"]
+        (not lost if way == "unreadable" else 0 < len(lost) <= most[way != "flipped"])
         and all(path.startswith(prefix) or path.endswith("/file2") for path in lost)
     )
 
@@ -196,7 +196,7 @@ add_matrix("a_bookmark", "rank.1.bookmark.*", 0, nothing)
 add_matrix("the_map", "rank-map", 0, nothing)
 add_matrix("the_revocations", "revoked-credentials", 0, nothing)
 add_matrix("a_pack", "rank.1.pack.*", -1, within("/1/middle", [2, 101]))
-add_matrix("a_block", "block.*", 0, lambda _, lost: lost == {"/0/old/inner/large"})
+add_matrix("a_block", "block.*", 0, lambda way, lost: list(lost) == ["/0/old/inner/large"] * (way != "unreadable"))
 
 
 @case("E570")
@@ -279,8 +279,10 @@ def repair_looks_at_thousands_of_files(cluster, a, _):
     run(cluster, "snapshot", "create", "evening")
     before = tree(a)
     damage(stored(cluster, "rank.1.pack.*")[-1], "flipped")
+    found = repair(cluster)["lost"]
+    # The server still has that pack in memory.
     lost = judge(cluster, before, repair(cluster, "--yes"), "c")
-    return len(lost) in (1, 2), f"lost {lost}"
+    return len(found) in (1, 2) and not lost, f"found {found}, lost {lost}"
 
 
 @case("E570")

@@ -16,7 +16,10 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use postcard::experimental::serialized_size;
 use rankfs_client::Client;
-use rankfs_database::inspect::{Inspector, LostTail};
+use rankfs_database::{
+    inspect::{Inspector, LostTail},
+    salvage::Sources,
+};
 use rankfs_monitor::backup::stored_map;
 pub use rankfs_namespace::audit::Totals;
 use rankfs_namespace::{
@@ -26,9 +29,9 @@ use rankfs_namespace::{
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{
     Caller, Errno, Ino, RankId,
-    block::Block,
     control::RankMap,
     ops::{Answer, Query},
+    snapshot::SnapshotRequest,
     time::{EVICT_AFTER, SLOW_STORE_CACHE_LEASE},
 };
 use rankfs_rank::{Edit, Ledger, find_damaged_deposits};
@@ -41,8 +44,13 @@ pub use crate::contents::Look;
 use crate::{
     Admin,
     contents::{LOOKS_AT_ONCE, Needed, find_lost},
+    repair::{
+        past,
+        silence::{self, Then},
+    },
     revocations,
     scan::{Piece, Scan, Unapplied, with_scan},
+    snapshots,
 };
 
 const BETWEEN_PASSES: Duration = Duration::from_secs(1);
@@ -90,9 +98,7 @@ pub async fn check_namespace(client: &Client, scope: Scope) -> Result<Verdict> {
 
 /// Reads the contents of every small file from its pack, straight from the store. Returns what is lost, in words.
 pub async fn check_packs(dir: &Path, map: &RankMap, scope: Scope) -> Result<Vec<String>> {
-    let pools = ClusterConfig::load(dir)?.pools();
-    let open = move || anyhow::Ok((pools.open_metadata()?, pools.open_data()?));
-    let (metadata, data) = spawn_blocking(open).await??;
+    let (metadata, data) = open_pools(dir).await?;
     let ranks = map.living().filter(|&rank| scope.has(rank)).map(|rank| {
         let (metadata, data) = (metadata.clone(), data.clone());
         let verify = async move {
@@ -113,9 +119,7 @@ pub async fn check_packs(dir: &Path, map: &RankMap, scope: Scope) -> Result<Vec<
 /// Reads the metadata straight from the store, since daemons hide damage to what they have in memory, and a rank that
 /// has stopped answers nothing. Returns what is damaged, in words.
 pub async fn check_metadata(dir: &Path, scope: Scope) -> Result<Vec<String>> {
-    let pools = ClusterConfig::load(dir)?.pools();
-    let open = move || anyhow::Ok((pools.open_metadata()?, pools.open_data()?));
-    let (metadata, data) = spawn_blocking(open).await??;
+    let (metadata, data) = open_pools(dir).await?;
     let mut damage = Vec::from_iter(rankfs_monitor::backup::find_damage(&metadata).await);
     let mut ranks: BTreeSet<_> = match stored_map(&metadata).await {
         Ok(map) => map.living().collect(),
@@ -150,8 +154,7 @@ pub async fn check_metadata(dir: &Path, scope: Scope) -> Result<Vec<String>> {
 
 /// Looks in the data pool for every block that a file needs. Returns what is lost, in words.
 pub async fn check_blocks(dir: &Path, client: &Client, scope: Scope, look: Look) -> Result<Vec<String>> {
-    let pools = ClusterConfig::load(dir)?.pools();
-    let data = spawn_blocking(move || pools.open_data()).await??;
+    let (_, data) = open_pools(dir).await?;
     let lost =
         with_scan(client, Unapplied::Apply, move |scan| find_lost_blocks(scan, &data, scope, look)).await?;
     // A block that a file has let go of may be deleted at any time, and no file ever has it again.
@@ -161,6 +164,34 @@ pub async fn check_blocks(dir: &Path, client: &Client, scope: Scope, look: Look)
         report.extend(still_needed.map(|block| lost_contents(ino, &block)));
     }
     Ok(report)
+}
+
+/// Reads what only snapshots have: retired ranks' parts, and the contents of files that have changed since. Returns what is
+/// lost, in words.
+pub async fn check_snapshots(dir: &Path, client: &Client, scope: Scope, look: Look) -> Result<Vec<String>> {
+    let ((metadata, data), map) = (open_pools(dir).await?, client.map());
+    let listed = snapshots::ask(client, SnapshotRequest::List).await?.snapshots;
+    let search = move || {
+        let ranks = (0..).take(map.ranks.len()).filter(|&rank| scope.has(map.resolve(rank))).collect_vec();
+        let (sources, ids) =
+            (Sources { store: &metadata, backup: &|_| None, reached: None }, listed.iter().map(|it| it.id));
+        let retired = ranks.iter().filter(|&&rank| map.resolve(rank) != rank);
+        let estates = past::read_estates(sources, retired.map(|&rank| (rank, ids.clone().collect())))?;
+        let lost = past::Search { store: &metadata, data: &data, map: &map, look }
+            .lost_contents(&ranks, BTreeSet::new())?;
+        let of_contents = lost.into_iter().filter_map(|(object, ids)| {
+            let names = listed.iter().filter(|it| ids.contains(&it.id)).map(|it| &it.name).join(", ");
+            (!names.is_empty())
+                .then(|| format!("{object} is missing or damaged, and these snapshots need it: {names}"))
+        });
+        Ok(estates.into_values().flat_map(|it| it.harm).map(|it| it.problem).chain(of_contents).collect())
+    };
+    spawn_blocking(search).await?
+}
+
+async fn open_pools(dir: &Path) -> Result<(SharedStore, SharedStore)> {
+    let pools = ClusterConfig::load(dir)?.pools();
+    Ok(spawn_blocking(move || silence::open(&pools, Then::GiveUp)).await??)
 }
 
 /// The objects that each file lacks.
@@ -175,22 +206,20 @@ fn find_lost_blocks(
     // Each has many whole blocks in memory, so they are as many as the ranks and not as the cores.
     let readers = scan.cut().ranks.iter().map(|_| Mutex::new(())).collect_vec();
     scan.inode_pieces().into_par_iter().with_max_len(1).try_for_each(|piece| {
-        let (mut in_use, mut blocks) = (BTreeMap::<RankId, BlocksInUse>::new(), Vec::<(_, Block)>::new());
+        let (mut in_use, mut blocks) = (BTreeMap::<RankId, BlocksInUse>::new(), Vec::new());
         scan.read(piece, |_, rows| {
             rows.visit(|rank, key, value| {
-                let needed = in_use.entry(rank).or_default().see(key, value);
-                blocks.extend(
-                    needed.into_iter().filter(|_| scope.has(rank)).map(|(ino, block)| ((rank, ino), block)),
-                );
+                if let Some((ino, parts)) =
+                    in_use.entry(rank).or_default().see(key, value).filter(|_| scope.has(rank))
+                {
+                    blocks.extend(parts.into_iter().map(|part| ((rank, ino), Needed::block(part))));
+                }
             })
         })?;
         for batch in blocks.chunks(LOOKS_AT_ONCE) {
             let _reader = readers[piece % readers.len()].lock();
-            let needed = batch.iter().map(|(_, block)| Needed::block(block));
-            for missing in scan.block_on(find_lost(data, look, needed))? {
-                for (file, _) in batch.iter().filter(|(_, block)| Needed::block(block) == missing) {
-                    lost.lock().entry(*file).or_default().insert(missing.object.clone());
-                }
+            for (file, missing, _) in scan.block_on(find_lost(data, look, batch.iter().cloned()))? {
+                lost.lock().entry(file).or_default().insert(missing.object);
             }
         }
         anyhow::Ok(())
@@ -210,8 +239,10 @@ async fn first_needed(
         let rows;
         (rows, cursor) = read_page(client, rank, from).await?;
         let rows = rows.iter().filter(|(key, _)| key[..] < end[..]);
-        let mut needed =
-            rows.flat_map(|(key, value)| in_use.see(key, value)).map(|(_, block)| block.name.object());
+        let mut needed = rows
+            .flat_map(|(key, value)| in_use.see(key, value))
+            .flat_map(|(_, parts)| parts)
+            .map(|(it, _)| it.name.object());
         if let found @ Some(_) = needed.find(|name| blocks.contains(name)) {
             return Ok(found);
         }

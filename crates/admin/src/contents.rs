@@ -1,10 +1,10 @@
 //! Whether the data pool still has the objects that files need.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use rankfs_blocks::ReadError;
+use rankfs_blocks::{ReadError, SEGMENT_BYTES};
 use rankfs_proto::block::Block;
 use rankfs_store::{SharedStore, StoreError};
 
@@ -24,20 +24,25 @@ pub enum Look {
     Sealing(u64),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Needed {
     pub object: String,
     /// It is at least so long.
     bytes: u64,
-    block: Option<Block>,
+    /// With the ranges of it that are used. Damage elsewhere costs nothing.
+    block: Option<(Block, Vec<Range<u32>>)>,
 }
 
+/// The ranges of an object that cannot be read. There are none if all is there that is needed.
+pub type Lost = Vec<Range<u32>>;
+const ALL: Range<u32> = 0..u32::MAX;
+
 impl Needed {
-    pub fn block(block: &Block) -> Needed {
+    pub fn block((block, used): (Block, Vec<Range<u32>>)) -> Needed {
         Needed {
             object: block.name.object(),
             bytes: rankfs_blocks::stored_bytes(block.size),
-            block: Some(*block),
+            block: Some((block, used)),
         }
     }
 
@@ -45,27 +50,22 @@ impl Needed {
         Needed { object, bytes: bytes.into(), block: None }
     }
 
-    async fn is_lost(&self, data: &SharedStore, look: Look) -> Result<bool> {
+    async fn look(&self, data: &SharedStore, look: Look) -> Result<Lost> {
         let mut tries = 1;
         loop {
-            let is_lost = match (look, &self.block) {
-                (Look::Throughout, Some(block)) => {
-                    match rankfs_blocks::get(&**data, block, 0..block.size, None).await {
-                        Err(ReadError::Store(error)) => Err(error),
-                        read => Ok(read.is_err()),
-                    }
-                }
+            let lost = match (look, &self.block) {
+                (Look::Throughout, Some((block, used))) => bad_segments(data, block, used).await,
                 (Look::AtTheEnd | Look::Throughout, _) => {
                     let last_byte = data.read(&self.object, self.bytes.saturating_sub(1), 1);
-                    last_byte.await.map(|byte| byte.is_empty())
+                    last_byte.await.map(|byte| Vec::from_iter(byte.is_empty().then_some(ALL)))
                 }
-                (Look::Sealing(epoch), _) => data.seal(&self.object, epoch).await.map(|()| false),
+                (Look::Sealing(epoch), _) => data.seal(&self.object, epoch).await.map(|()| Lost::new()),
             };
-            match is_lost {
-                Ok(is_lost) => return Ok(is_lost),
-                Err(StoreError::Missing | StoreError::Damaged(_)) => return Ok(true),
+            match lost {
+                Ok(lost) => return Ok(lost),
+                Err(StoreError::Missing | StoreError::Damaged(_)) => return Ok(vec![ALL]),
                 // Its epoch is higher still.
-                Err(StoreError::Refused) => return Ok(false),
+                Err(StoreError::Refused) => return Ok(Lost::new()),
                 Err(StoreError::Unknown(_)) if tries < TRIES => data.pause(BETWEEN_TRIES).await,
                 Err(error) => return Err(error).context(format!("cannot look for {}", self.object)),
             }
@@ -74,14 +74,36 @@ impl Needed {
     }
 }
 
-/// Those that are missing, cut short, or found to be damaged.
-pub async fn find_lost(
+/// Those that are used. Each segment of a block is verified by itself, so one that is bad costs no other.
+async fn bad_segments(data: &SharedStore, block: &Block, used: &[Range<u32>]) -> Result<Lost, StoreError> {
+    let index_after = async |range, index| match rankfs_blocks::get(&**data, block, range, index).await {
+        Err(ReadError::Store(error)) => Err(error),
+        read => Ok(read.ok().map(|(_, index)| index)),
+    };
+    if index_after(0..block.size, None).await?.is_some() {
+        return Ok(Lost::new());
+    }
+    let Some(index) = index_after(0..0, None).await? else { return Ok(vec![ALL]) };
+    let mut lost = Lost::new();
+    for start in (0..block.size).step_by(SEGMENT_BYTES as usize) {
+        let segment = start..block.size.min(start + SEGMENT_BYTES);
+        let is_used = used.iter().any(|range| range.start < segment.end && start < range.end);
+        if is_used && index_after(segment.clone(), Some(index.clone())).await?.is_none() {
+            lost.push(segment);
+        }
+    }
+    Ok(lost)
+}
+
+/// Those that are missing, cut short, or found to be damaged, each with its label.
+pub async fn find_lost<T>(
     data: &SharedStore,
     look: Look,
-    needed: impl Iterator<Item = Needed>,
-) -> Result<Vec<Needed>> {
-    let looks = needed.map(|it| async move { anyhow::Ok(it.is_lost(data, look).await?.then_some(it)) });
+    needed: impl Iterator<Item = (T, Needed)>,
+) -> Result<Vec<(T, Needed, Lost)>> {
+    let looks =
+        needed.map(|(label, it)| async move { it.look(data, look).await.map(|lost| (label, it, lost)) });
     let at_once = if look == Look::Throughout { READS_AT_ONCE } else { LOOKS_AT_ONCE };
-    let found: Vec<_> = stream::iter(looks).buffered(at_once).try_collect().await?;
-    Ok(found.into_iter().flatten().collect())
+    let found = stream::iter(looks).buffered(at_once);
+    found.try_filter(|(.., lost)| std::future::ready(!lost.is_empty())).try_collect().await
 }

@@ -70,10 +70,12 @@ async fn raise(objects: &Objects, epoch: Epoch, volume: u64) -> Fallible<()> {
 pub struct Bookmark {
     /// The last record that was inherited, or that it is known to cover.
     pub covered: Seq,
+    /// The journal's volume that this holder has moved it to.
+    pub volume: u64,
     /// A predecessor may have died between an append and its move. So a holder says nothing before its own first move.
     pub has_moved: bool,
-    /// The record that each move under way will cover, and when it began.
-    moves: BTreeMap<Seq, Instant>,
+    /// The record that each move under way will cover, when it began, and its volume.
+    moves: BTreeMap<Seq, (Instant, u64)>,
     /// A move that another has overtaken holds nobody up, and one that fails does not end the wait.
     pub waiting_since: Option<Instant>,
     latency: Latency,
@@ -96,14 +98,14 @@ impl Bookmark {
         if is_covered || self.moves.contains_key(&to.seq) || self.moves.len() >= MOVES_AT_ONCE {
             return None;
         }
-        self.moves.insert(to.seq, now);
+        self.moves.insert(to.seq, (now, to.volume));
         self.waiting_since.get_or_insert(now);
         let objects = objects.clone();
         Some(Job::light(async move { (to.seq, raise(&objects, epoch, to.volume).await) }))
     }
 
     pub fn moved(&mut self, now: Instant, to: Seq, result: Fallible<()>) -> Fallible<()> {
-        let began = self.moves.remove(&to).unwrap_or(now);
+        let (began, volume) = self.moves.remove(&to).unwrap_or((now, 0));
         match result {
             // It is refused if it is further on already.
             Ok(()) | Err(Failure::Fenced) => (self.has_moved, self.covered) = (true, self.covered.max(to)),
@@ -111,8 +113,9 @@ impl Bookmark {
             // It can be made again, so no harm to it stops the rank.
             Err(harm) => return Err(Failure::Store(StoreError::Damaged(harm.to_string()))),
         }
+        self.volume = self.volume.max(volume);
         self.latency.record(now - began);
-        self.waiting_since = self.moves.range(self.covered + 1..).next().map(|(_, &since)| since);
+        self.waiting_since = self.moves.range(self.covered + 1..).next().map(|(_, &(since, _))| since);
         Ok(())
     }
 

@@ -32,6 +32,9 @@ pub enum Failure {
     /// Damage with nothing sound after it, so that it could be abandoned.
     #[error("{1}")]
     RottenTail(Tail, String),
+    /// The journal's last segment takes no append, though nobody has taken the rank over.
+    #[error("{0}")]
+    LostSegment(String),
     /// Damage, unless a later manifest has dropped the object.
     #[error("{0} is missing from the object store: restore its latest copy from a backup")]
     Missing(String),

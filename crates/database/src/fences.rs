@@ -31,8 +31,12 @@ const RENEW_EVERY: Duration = HOLDER_LEASE.checked_div(4).unwrap();
 /// One for each fence.
 pub type Guards = Vec<Guard>;
 
+pub fn all() -> impl Iterator<Item = Object> {
+    (0..FENCES).map(Object::Fence)
+}
+
 pub async fn guards(objects: &Objects) -> Option<Guards> {
-    try_join_all((0..FENCES).map(|number| objects.guard(Object::Fence(number)))).await.ok()
+    try_join_all(all().map(|fence| objects.guard(fence))).await.ok()
 }
 
 /// Returns their guards afterwards, unless one had to be made anew or cannot be read.

@@ -1,6 +1,7 @@
 //! The state that is wholly in memory, and how a checkpoint stores it.
 
 use futures::future::{join_all, try_join_all};
+use rankfs_proto::{RankId, snapshot::SnapshotId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -14,6 +15,11 @@ pub trait Ledger: Clone + Default + Send + Sync + Serialize + DeserializeOwned +
     type Edit: Send + Serialize + DeserializeOwned + 'static;
 
     fn apply(&mut self, edit: Self::Edit);
+
+    /// Whether a snapshot may need a retired rank. It is asked if that rank's manifest is too damaged to say.
+    fn may_have_a_part(&self, _: SnapshotId, _: RankId) -> bool {
+        true
+    }
 }
 
 /// The default is the ledger of a new rank, which takes no object.

@@ -20,6 +20,8 @@ use crate::{
     table::{HotBlocks, Sample, StoredTable, TableId},
 };
 
+const FIRST_FORMAT_WITH_SPARES: u8 = 13;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
     /// Rises with each one that is stored, and is never below the object's position.
@@ -36,6 +38,9 @@ pub struct Manifest {
     pub scrubbed: TableId,
     /// What the holder had cached, for followers to cache too.
     pub hot: Vec<HotBlocks>,
+    /// It was read in a format whose writers left no spare.
+    #[serde(skip)]
+    pub lacks_spare: bool,
 }
 
 /// The layers and this ledger hold every record before `position`, and none after.
@@ -108,7 +113,7 @@ impl Manifest {
             other => other?,
         };
         let place = Place { object: &objects.name(Object::Manifest), offset: 0 };
-        let (manifest, is_held): (Manifest, _) =
+        let (mut manifest, is_held): (Manifest, _) =
             place.decode(&bytes, |mut body| Ok((format::take(&mut body)?, !body.is_empty())))?;
         if is_held {
             return Err(Failure::Damaged(format!(
@@ -121,6 +126,7 @@ impl Manifest {
         if guard.position != bytes.len() as u64 {
             manifest.ensure_version(objects, guard.position)?;
         }
+        manifest.lacks_spare = bytes[0] < FIRST_FORMAT_WITH_SPARES;
         Ok(Some((manifest, guard)))
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rankfs_proto::{Epoch, RankId, ids::Generation, mark};
-use rankfs_store::{Guard, Pending, SharedStore, StoreError};
+use rankfs_store::{Guard, Pending, SharedStore, StoreError, read_around, remains};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -54,6 +54,8 @@ pub enum Object {
     /// Empty. The table that begins with this object is damaged, and an administrator has left it so in snapshots.
     GivenUp(Id, u32),
     Ledger(Id, u32),
+    /// A copy of a ledger that a repair has recovered, by that one's epoch. Only a later repair reads it.
+    RecoveredLedger(Epoch),
     /// The only kind that lies in the data pool.
     Pack(PackId),
     /// Empty. This pack may exist, though no manifest names it.
@@ -83,6 +85,7 @@ impl Object {
             Object::Table(id, part) => format!("{prefix}table.{:08}.{:08}.{part}", id.epoch, id.number),
             Object::Keys(id, part) => format!("{prefix}keys.{:08}.{:08}.{part}", id.epoch, id.number),
             Object::Ledger(id, part) => format!("{prefix}ledger.{:08}.{:08}.{part}", id.epoch, id.number),
+            Object::RecoveredLedger(epoch) => format!("{prefix}recovered.{epoch:08}.0"),
             Object::Pack(PackId { writer: id, part }) => {
                 format!("{prefix}pack.{:08}.{:08}.{part}", id.epoch, id.number)
             }
@@ -108,13 +111,14 @@ impl Objects {
         object.name(self.rank)
     }
 
-    /// The inverse of `name`, for the objects of the metadata pool that can become garbage.
+    /// The inverse of `name`, for the objects of the metadata pool that only a listing finds.
     pub fn parse(&self, name: &str) -> Option<Object> {
         let fields: Vec<&str> = name.strip_prefix(&prefix(self.rank))?.split('.').collect();
         let id = Id { epoch: fields.get(1)?.parse().ok()?, number: fields.get(2)?.parse().ok()? };
         match (fields[0], &fields[3..]) {
             ("journal", []) => Some(Object::Segment(id)),
             ("spare", []) => Some(Object::SpareManifest(id)),
+            ("recovered", []) => Some(Object::RecoveredLedger(id.epoch)),
             ("given-up", [part]) => Some(Object::GivenUp(id, part.parse().ok()?)),
             ("table", [part]) => Some(Object::Table(id, part.parse().ok()?)),
             ("keys", [part]) => Some(Object::Keys(id, part.parse().ok()?)),
@@ -124,7 +128,7 @@ impl Objects {
         }
     }
 
-    /// The objects that can become garbage. It may take as long as the whole pool is large.
+    /// Those objects. It may take as long as the whole pool is large.
     pub async fn list(&self) -> Fallible<Vec<Object>> {
         let names = self.store.list(&prefix(self.rank)).await.map_err(Failure::Store)?;
         Ok(names.iter().filter_map(|name| self.parse(name)).collect())
@@ -132,6 +136,24 @@ impl Objects {
 
     pub async fn read(&self, object: Object, offset: u64, length: usize) -> Fallible<Bytes> {
         self.persist(object, |name| self.store.read(name, offset, length)).await
+    }
+
+    /// The same, with zeros for the bytes that the store cannot read, unless those are all.
+    pub async fn read_around(&self, object: Object, offset: u64, length: usize) -> Fallible<Bytes> {
+        self.persist(object, |name| {
+            let (store, name) = (self.store.clone(), name.to_owned());
+            Box::pin(read_around(offset, length, move |offset, length| store.read(&name, offset, length)))
+        })
+        .await
+    }
+
+    /// The same for a whole object.
+    pub async fn remains(&self, object: Object) -> Fallible<Bytes> {
+        self.persist(object, |name| {
+            let (store, name) = (self.store.clone(), name.to_owned());
+            Box::pin(async move { remains(&*store, &name).await })
+        })
+        .await
     }
 
     pub async fn load(&self, object: Object) -> Fallible<(Bytes, Guard)> {

@@ -11,6 +11,14 @@ pub trait Layer: Send + Sync + 'static {
     /// `object` is None for an operation on the whole store. Nothing has been sent until `operation` is polled.
     fn around<T: Send + 'static>(&self, object: Option<&str>, operation: Pending<T>) -> Pending<T>;
 
+    fn read(&self, store: &SharedStore, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
+        self.around(Some(name), store.read(name, offset, length))
+    }
+
+    fn load(&self, store: &SharedStore, name: &str) -> Pending<(Bytes, Guard)> {
+        self.around(Some(name), store.load(name))
+    }
+
     fn delete_up_to(&self, store: &SharedStore, name: &str, epoch: u64) -> Pending<()> {
         self.around(Some(name), store.delete_up_to(name, epoch))
     }
@@ -20,11 +28,15 @@ pub struct Layered<L>(pub L, pub SharedStore);
 
 impl<L: Layer> Store for Layered<L> {
     fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
-        self.0.around(Some(name), self.1.read(name, offset, length))
+        self.0.read(&self.1, name, offset, length)
     }
 
     fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
-        self.0.around(Some(name), self.1.load(name))
+        self.0.load(&self.1, name)
+    }
+
+    fn scavenge(&self, name: &str) -> Pending<Option<Bytes>> {
+        self.0.around(Some(name), self.1.scavenge(name))
     }
 
     fn guard(&self, name: &str) -> Pending<Guard> {

@@ -13,6 +13,7 @@ pub mod osds;
 mod per_process;
 mod pools;
 mod rados;
+mod remains;
 mod settings;
 mod watch;
 
@@ -31,6 +32,7 @@ pub use pools::{Places, Pools, create_exactly};
 pub use rados::{
     CephOsds, Cluster, DataUser, EXIT_HELPER_COMMAND, Login, RadosStore, has_shut_down, run_exit_helper,
 };
+pub use remains::{read_around, remains};
 pub use settings::{replace_file, replace_secret};
 pub use watch::{OpenOperation, Unanswered, Watch};
 
@@ -96,6 +98,12 @@ pub trait Store: Send + Sync + 'static {
 
     /// The whole object and its guard, as of one instant.
     fn load(&self, name: &str) -> Pending<(Bytes, Guard)>;
+
+    /// For a damaged object, of which [`read`](Self::read) may give nothing: what the store finds of it without trusting
+    /// its own records, with zeros for the rest. None if it has no such way.
+    fn scavenge(&self, _name: &str) -> Pending<Option<Bytes>> {
+        Box::pin(async { Ok(None) })
+    }
 
     /// The object's guard alone.
     fn guard(&self, name: &str) -> Pending<Guard>;

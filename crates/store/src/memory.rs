@@ -1,6 +1,6 @@
 //! A store in memory, for tests and simulation. It is also the shortest statement of the contract.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -23,6 +23,18 @@ struct Object {
     data: Vec<u8>,
     guard: Guard,
     is_readable: bool,
+    bad_sectors: Range<usize>,
+}
+
+impl Object {
+    fn read(&self, offset: u64, length: usize) -> Result<Bytes, StoreError> {
+        let start = offset.min(self.data.len() as u64) as usize;
+        let end = start.saturating_add(length).min(self.data.len());
+        if start.max(self.bad_sectors.start) < end.min(self.bad_sectors.end) {
+            return Err(StoreError::Damaged("a part of it cannot be read".into()));
+        }
+        Ok(Bytes::copy_from_slice(&self.data[start..end]))
+    }
 }
 
 impl Default for Objects {
@@ -88,12 +100,19 @@ impl MemoryStore {
         self.0.lock().get(name).map(|object| object.is_readable = false)
     }
 
+    /// The same, but only for reads that touch these bytes.
+    pub fn make_unreadable_at(&self, name: &str, bytes: Range<usize>) -> Result<(), StoreError> {
+        self.0.lock().get(name).map(|object| object.bad_sectors = bytes)
+    }
+
     /// Replaces an object and its guard with what `load` once gave, as restoring a backup would.
     pub fn put_back(&self, name: &str, (data, guard): (Bytes, Guard)) {
         let mut objects = self.0.lock();
         objects.used += data.len() as u64;
-        let replaced =
-            objects.by_name.insert(name.to_owned(), Object { data: data.into(), guard, is_readable: true });
+        let replaced = objects.by_name.insert(
+            name.to_owned(),
+            Object { data: data.into(), guard, is_readable: true, bad_sectors: 0..0 },
+        );
         objects.used -= replaced.map_or(0, |object| object.data.len() as u64);
     }
 
@@ -109,16 +128,12 @@ impl MemoryStore {
 
 impl Store for MemoryStore {
     fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
-        self.run(name, move |objects, name| {
-            let data = &objects.get(name)?.data;
-            let rest = &data[offset.min(data.len() as u64) as usize..];
-            Ok(Bytes::copy_from_slice(&rest[..length.min(rest.len())]))
-        })
+        self.run(name, move |objects, name| objects.get(name)?.read(offset, length))
     }
 
     fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
         self.run(name, |objects, name| {
-            objects.get(name).map(|object| (Bytes::copy_from_slice(&object.data), object.guard))
+            objects.get(name).and_then(|object| Ok((object.read(0, usize::MAX)?, object.guard)))
         })
     }
 
@@ -132,7 +147,12 @@ impl Store for MemoryStore {
                 return Err(StoreError::Exists);
             }
             objects.resize(0, data.len())?;
-            let object = Object { data: data.into(), guard: Guard { epoch, position: 0 }, is_readable: true };
+            let object = Object {
+                data: data.into(),
+                guard: Guard { epoch, position: 0 },
+                is_readable: true,
+                bad_sectors: 0..0,
+            };
             objects.by_name.insert(name.to_owned(), object);
             Ok(())
         })

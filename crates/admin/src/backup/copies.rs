@@ -4,12 +4,14 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use rankfs_proto::snapshot::Snapshot;
 
 use super::folder::Folder;
 
 pub struct Copies {
     folder: Folder,
     hashes: BTreeMap<String, u64>,
+    pub snapshots: Vec<Snapshot>,
 }
 
 impl Copies {
@@ -17,7 +19,12 @@ impl Copies {
         let folder = Folder::open_to_read(path)?;
         let backups = folder.backups(cluster)?;
         ensure!(!backups.is_empty(), "it has no finished backup");
-        Ok(Copies { folder, hashes: backups.into_iter().flat_map(|backup| backup.index.objects).collect() })
+        let snapshots = super::snapshots_of(&backups);
+        Ok(Copies {
+            folder,
+            snapshots,
+            hashes: backups.into_iter().flat_map(|backup| backup.index.objects).collect(),
+        })
     }
 
     /// None unless the folder has it whole.

@@ -46,7 +46,11 @@ use self::{
     folder::{Backup, Folder},
     index::Index,
 };
-use crate::{output::progress, snapshots};
+use crate::{
+    output::progress,
+    repair::silence::{self, Then},
+    snapshots,
+};
 
 const THREADS: usize = 16;
 
@@ -154,7 +158,7 @@ fn copy_out(
     present: &BTreeMap<String, u64>,
     keep: Option<NonZeroU16>,
 ) -> Result<Index> {
-    let store = pools.open_metadata()?;
+    let store = silence::open_metadata(&pools, Then::Wait)?;
     let mut map = RankMap::clone(&*block_on(stored_map(&store)).map_err(anyhow::Error::msg)?);
     for rank in map.living().flat_map(|heir| map.wards_of(heir)) {
         let part =

@@ -22,6 +22,7 @@ use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 use super::{claims, folder::Folder, in_parallel, index::Index};
 use crate::{
     contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
+    repair::silence::{self, Then},
     revocations,
 };
 
@@ -58,7 +59,7 @@ pub fn restore(
         .and_then(|folder| Ok((folder.backup(&config.id, snapshot)?, folder)))
         .with_context(|| format!("cannot restore from {}", path.display()))?;
     let (folder, pools) = (Arc::new(folder), config.pools().with_reserve());
-    let (store, data) = pools.open_to_restore()?;
+    let (store, data) = silence::watch_both(&pools, pools.open_to_restore()?, Then::Wait);
     ensure_stopped(&config, &store)?;
     let generation = next_generation(&pools, &store, &data, &index)?;
 
@@ -85,7 +86,7 @@ pub fn restore(
     // A frozen holder may be about to delete these, if the backup's snapshot has been removed.
     in_parallel("sealing", &index.ranks, |image| {
         // No file needs what only hidden rows point to, but a repacking reads it.
-        block_on(find_lost(&data, Look::Sealing(epoch), image.packs().map(Needed::pack)))?;
+        block_on(find_lost(&data, Look::Sealing(epoch), image.packs().map(|it| ((), Needed::pack(it)))))?;
         verify(image, &folder, &data, Look::Sealing(epoch), contents)
     })?;
     // So may sealing, and until now the cluster could be started.
@@ -137,7 +138,8 @@ fn verify(
     let (read, lost) = thread::scope(|scope| {
         let lost = scope.spawn(|| {
             let batches = needed.into_iter().chunks(LOOKS_AT_ONCE);
-            let lost = batches.into_iter().map(|batch| block_on(find_lost(data, look, batch)));
+            let lost =
+                batches.into_iter().map(|batch| block_on(find_lost(data, look, batch.map(|it| ((), it)))));
             lost.flatten_ok().find(|lost| lost.is_err() || contents == Contents::MustBeWhole).transpose()
         });
         // Sending fails once something is known to be lost.
@@ -145,14 +147,19 @@ fn verify(
         let look_for = move |needed| _ = is_wanted && sender.send(needed).is_ok();
         let mut blocks = BlocksInUse::default();
         let visit = |key: &[u8], value: &[u8]| {
-            blocks.see(key, value).into_iter().map(|(_, block)| Needed::block(&block)).for_each(&look_for)
+            blocks
+                .see(key, value)
+                .into_iter()
+                .flat_map(|(_, parts)| parts)
+                .map(Needed::block)
+                .for_each(&look_for)
         };
         let read = block_on(image.clone().verify::<Ledger>(folder.clone(), visit));
         let read = read.map(|(_, packs)| packs.into_iter().map(Needed::pack).for_each(look_for));
         (read, lost.join().expect("it does not panic"))
     });
     read.with_context(|| format!("the backup of rank {} is damaged: use another", image.rank))?;
-    if let Some(Needed { object, .. }) = lost? {
+    if let Some(((), Needed { object, .. }, _)) = lost? {
         bail!(
             "the backup needs {object}, which the data pool has lost, as it does once a backup's snapshot is removed. \
              Nothing was erased. Use another backup, or --accept-lost-contents"

@@ -6,70 +6,92 @@ use anyhow::Result;
 use futures::executor::block_on;
 use rankfs_database::{Key as RawKey, PackPointer, salvage::Packs};
 use rankfs_namespace::{
-    mend::Clue,
-    rows::{Key, Outline, decode},
+    audit::used_parts,
+    rows::{BlockIds, Key, Outline, decode},
 };
-use rankfs_proto::{Ino, RankId, block::Block, content::Data};
+use rankfs_proto::BlockId;
+use rankfs_store::SharedStore;
 
-use super::Repair;
-use crate::contents::{LOOKS_AT_ONCE, Needed, find_lost};
+use crate::contents::{LOOKS_AT_ONCE, Look, Lost, Needed, find_lost};
 
 #[derive(Clone, Copy)]
 pub enum Scope<'a> {
     All,
     /// These packs and blocks. Reading all takes too long to do it again, or while ranks are held.
     Only(&'a BTreeSet<String>),
+    /// All packs, and these blocks.
+    PacksAnd(&'a BlockIds),
+}
+
+impl Scope<'_> {
+    /// `id` is None for a pack.
+    fn has(self, object: &str, id: Option<BlockId>) -> bool {
+        match self {
+            Scope::All => true,
+            Scope::Only(wanted) => wanted.contains(object),
+            Scope::PacksAnd(wanted) => id.is_none_or(|id| wanted.contains(id)),
+        }
+    }
+}
+
+/// What one chunk lacks of one pack or block.
+pub struct Lack {
+    pub object: String,
+    pub chunk: Key,
+    /// None for a pack, which has all of a chunk's inline bytes or none.
+    pub in_block: Option<(BlockId, Lost)>,
 }
 
 pub struct Verifier<'a> {
-    repair: &'a Repair,
-    rank: RankId,
+    data: &'a SharedStore,
+    look: Look,
     packs: Packs,
     scope: Scope<'a>,
-    blocks: Vec<(Ino, Block)>,
+    blocks: Vec<((Key, BlockId), Needed)>,
     tails: Vec<(PackPointer, RawKey)>,
-    lost: Vec<(String, Ino, Clue)>,
+    /// It looks at nothing more once the store has failed.
+    found: Result<Vec<Lack>>,
 }
 
 impl<'a> Verifier<'a> {
-    pub fn new(repair: &'a Repair, rank: RankId, packs: Packs, scope: Scope<'a>) -> Verifier<'a> {
-        Verifier { repair, rank, packs, scope, blocks: Vec::new(), tails: Vec::new(), lost: Vec::new() }
+    pub fn new(data: &'a SharedStore, look: Look, packs: Packs, scope: Scope<'a>) -> Verifier<'a> {
+        Verifier { data, look, packs, scope, blocks: Vec::new(), tails: Vec::new(), found: Ok(Vec::new()) }
     }
 
-    pub fn see(&mut self, key: &Key, value: &[u8], tail: Option<PackPointer>) -> Result<()> {
-        let (&Key::Chunk(ino, _), scope) = (key, self.scope) else { return Ok(()) };
-        let is_wanted = |object: String| !matches!(scope, Scope::Only(wanted) if !wanted.contains(&object));
-        self.tails.extend(tail.filter(|&it| is_wanted(self.packs.name(it))).map(|it| (it, key.encode())));
-        for extent in decode::<Outline>(value).into_iter().flat_map(|outline| outline.extents) {
-            if let Data::Block { block, .. } = extent.data
-                && is_wanted(block.name.object())
-                && !self.blocks.contains(&(ino, block))
-            {
-                self.blocks.push((ino, block));
+    pub fn see(&mut self, raw: &[u8], value: &[u8], tail: Option<PackPointer>) {
+        let Some(key @ Key::Chunk(..)) = Key::decode(raw).filter(|_| self.found.is_ok()) else { return };
+        self.tails
+            .extend(tail.filter(|&it| self.scope.has(&self.packs.name(it), None)).map(|it| (it, raw.into())));
+        for part in decode::<Outline>(value).into_iter().flat_map(|outline| used_parts(&outline.extents)) {
+            let (id, needed) = (part.0.name.id, Needed::block(part));
+            self.blocks.extend(self.scope.has(&needed.object, Some(id)).then(|| ((key.clone(), id), needed)));
+        }
+        if self.blocks.len() + self.tails.len() >= LOOKS_AT_ONCE {
+            // Rows are shown from inside a future, and a thread that polls one cannot block on another.
+            match thread::scope(|scope| scope.spawn(|| self.look()).join().expect("it does not panic")) {
+                Ok(more) => self.found.iter_mut().zip([more]).for_each(|(found, more)| found.extend(more)),
+                failed => self.found = failed,
             }
         }
-        if self.blocks.len() + self.tails.len() < LOOKS_AT_ONCE {
-            return Ok(());
-        }
-        // Rows are shown from inside a future, and a thread that polls one cannot block on another.
-        thread::scope(|scope| scope.spawn(|| self.look()).join().expect("it does not panic"))
     }
 
-    /// Each lost pack or block, with a file that needs it.
-    pub fn finish(mut self) -> Result<Vec<(String, Ino, Clue)>> {
-        self.look().map(|()| self.lost)
+    pub fn finish(mut self) -> Result<Vec<Lack>> {
+        let last = self.look()?;
+        Ok(self.found?.into_iter().chain(last).collect())
     }
 
-    fn look(&mut self) -> Result<()> {
-        let needed = self.blocks.iter().map(|(_, block)| Needed::block(block));
-        let lost = block_on(find_lost(&self.repair.data, self.repair.look, needed))?;
-        let blocks = self.blocks.drain(..).filter(|(_, block)| lost.contains(&Needed::block(block)));
-        self.lost.extend(blocks.map(|(ino, it)| (it.name.object(), ino, Clue::LostBlock(it.name.id))));
-        for (key, pack) in block_on(self.packs.lost_tails(std::mem::take(&mut self.tails)))? {
-            if let Some(key @ Key::Chunk(ino, _)) = Key::decode(&key) {
-                self.lost.push((pack, ino, Clue::Lost(self.rank, key)));
-            }
-        }
-        Ok(())
+    fn look(&mut self) -> Result<Vec<Lack>> {
+        let lost = block_on(find_lost(self.data, self.look, self.blocks.drain(..)))?.into_iter();
+        let mut found = Vec::from_iter(lost.map(|((chunk, id), it, lost)| Lack {
+            object: it.object,
+            chunk,
+            in_block: Some((id, lost)),
+        }));
+        let packs = &self.packs;
+        block_on(packs.read_tails(std::mem::take(&mut self.tails), |key, pointer, tail| {
+            let chunk = Key::decode(key).filter(|_| tail.is_none());
+            found.extend(chunk.map(|chunk| Lack { object: packs.name(pointer), chunk, in_block: None }))
+        }))?;
+        Ok(found)
     }
 }

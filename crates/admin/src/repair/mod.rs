@@ -9,9 +9,13 @@
 
 mod aside;
 mod contents;
+mod elsewhere;
+pub(crate) mod past;
 mod plan;
 mod report;
 mod shares;
+pub(crate) mod silence;
+mod unopenable;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,18 +28,29 @@ use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_database::{
     inspect::Inspector,
-    salvage::{Harm, Hold, Remedy, finish_interrupted, is_held},
+    salvage::{Harm, Hold, Remedy, finish_interrupted, has_a_holder, is_held},
 };
 use rankfs_monitor::{backup::Record, repair as map};
 use rankfs_namespace::mend::Changes;
 use rankfs_net::ClusterConfig;
-use rankfs_proto::{Epoch, RankId, Timestamp, control::MAP_OBJECT};
-use rankfs_rank::{Ledger, deposits_object, find_damaged_deposits, replace_deposits};
-use rankfs_store::{SharedStore, create_exactly};
+use rankfs_proto::{Epoch, RankId, Timestamp};
+use rankfs_rank::Ledger;
+use rankfs_store::{SharedStore, StoreError, create_exactly};
 
 pub use self::report::{Damaged, Loss, Report};
-use self::{aside::Aside, contents::Scope, plan::Plan};
-use crate::{backup::Copies, contents::Look, revocations};
+use self::{
+    aside::Aside,
+    contents::Scope,
+    elsewhere::Elsewhere,
+    plan::Plan,
+    silence::Then,
+    unopenable::{Unopenable, is_contents},
+};
+use crate::{
+    backup::{Copies, in_parallel},
+    contents::Look,
+    revocations,
+};
 
 /// Ranks are read at different moments, so rows that keep moving between them can look wrong in two readings by chance.
 /// Where no object is damaged that is by far the likeliest cause, and no rank should be paused for it.
@@ -56,12 +71,15 @@ pub struct Repair {
     /// The same in every plan, so that two can be compared.
     now: Timestamp,
     aside: Aside,
+    unopenable: Unopenable,
 }
 
 /// What an examination has found.
 pub struct Diagnosis {
     pub report: Report,
+    /// In the living ranks.
     harm: Vec<Harm>,
+    elsewhere: Elsewhere,
     /// The ranks whose holders are to write a checkpoint, and to read again what has been put back.
     pub to_refresh: BTreeSet<RankId>,
     /// The keys of lost rows that their holders may still have in memory.
@@ -81,18 +99,31 @@ impl Repair {
                 .with_context(|| format!("cannot use the backup in {}", path.display()))
         };
         let (backups, pools) = (backups.iter().map(open).try_collect()?, config.pools().with_reserve());
-        let (store, data) = (pools.open_metadata()?, pools.open_data()?);
-        Ok(Repair { store, data, backups, look, now, aside: Aside::new(aside, now) })
+        let ((store, data), unopenable) = (silence::open(&pools, Then::GiveUp)?, Unopenable::default());
+        let [store, data] = [store, data].map(|it| unopenable.over(it));
+        Ok(Repair { store, data, backups, look, now, aside: Aside::new(aside, now), unopenable })
     }
 
-    /// Completes a repair that was killed in its last step.
-    pub fn finish_an_earlier_one(&self) -> Result<bool> {
-        Ok(block_on(finish_interrupted(&self.store, &self.record()?.map.living().collect_vec()))?)
+    /// Completes the step in which an earlier repair was killed.
+    pub fn finish_an_earlier_one(&self) -> Result<()> {
+        self.finish_replacements()?;
+        let ranks = self.record()?.map.living().collect_vec();
+        block_on(finish_interrupted(&self.store, &ranks))?;
+        let held: Vec<_> = ranks.iter().map(|&rank| block_on(is_held(&self.store, rank))).try_collect()?;
+        self.aside.decide(!held.contains(&true))
     }
 
-    /// Changes nothing. `serving` are the ranks that have an active holder.
-    pub fn examine(&self, serving: &BTreeSet<RankId>) -> Result<Diagnosis> {
+    /// Adds the losses that a killed repair has not shown. They are kept until `show` has succeeded.
+    pub fn tell(&self, mut report: Report, show: impl FnOnce(&Report) -> Result<()>) -> Result<()> {
+        self.aside.untold()?.into_iter().for_each(|untold| report.add_losses(untold));
+        show(&report)?;
+        self.aside.forget_untold()
+    }
+
+    /// Changes nothing. `active` are the ranks that the monitors call so.
+    pub fn examine(&self, active: &BTreeSet<RankId>) -> Result<Diagnosis> {
         let mut plan = Plan::make(self, Scope::All)?;
+        let serving = active | &self.unreported_holders(&plan, active)?;
         let is_whole = plan.lost_contents.is_empty() && plan.ranks.values().all(|it| it.harm.is_empty());
         for _ in 0..if is_whole { CONFIRMATIONS_WITHOUT_DAMAGE } else { 1 } {
             if serving.is_empty() || plan.changed_ranks().is_empty() {
@@ -100,7 +131,7 @@ impl Repair {
             }
             plan = plan.confirmed_by(Plan::make(self, Scope::Only(&plan.lost_contents))?);
         }
-        let mut harm = self.harm_outside_ranks(&plan.record)?;
+        let elsewhere = Elsewhere::examine(self, &plan)?;
         let (mut to_refresh, mut to_hold, mut in_memory) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (&rank, salvage) in &plan.ranks {
@@ -114,10 +145,12 @@ impl Repair {
             to_hold.extend((is_held || !salvage.harm.iter().all(is_mild)).then_some(rank));
             if serving.contains(&rank) && !is_held {
                 in_memory.extend(has(Remedy::MemoryOrSalvage).then_some(rank));
-                to_refresh.extend((has(Remedy::MemoryOrSalvage) || has(Remedy::PutBack)).then_some(rank));
+                let must_reread =
+                    active.contains(&rank) && (has(Remedy::PutBack) || elsewhere.concerns(rank));
+                to_refresh.extend((has(Remedy::MemoryOrSalvage) || must_reread).then_some(rank));
             }
         }
-        let mut report = Report::of(&plan, &harm, &in_memory);
+        let mut report = Report::of(&plan, &in_memory);
         if in_memory.is_empty() || !to_hold.is_empty() || !plan.lost_contents.is_empty() {
             report.ranks_to_pause = Vec::from_iter(&to_hold | &plan.changed_ranks());
         } else {
@@ -128,12 +161,15 @@ impl Repair {
             to_hold.extend(&report.ranks_to_pause);
         }
         report.stopped_ranks = stopped_ranks(&plan.record).collect();
-        harm.extend(plan.ranks.values().flat_map(|salvage| salvage.harm.clone()));
+        report.add_damaged(elsewhere.report.damaged.clone());
+        report.add_losses(elsewhere.report.clone());
+        let harm = plan.ranks.values().flat_map(|salvage| salvage.harm.clone()).collect();
         plan.lost_rows.retain(|rank, _| serving.contains(rank));
         report.may_lose_less = !plan.lost_rows.is_empty() || !in_memory.is_empty();
         Ok(Diagnosis {
             report,
             harm,
+            elsewhere,
             to_refresh,
             to_rescue: plan.lost_rows,
             to_hold,
@@ -142,31 +178,63 @@ impl Repair {
         })
     }
 
+    /// The ranks that a server writes to, though no monitor says so. It may have in memory what the store has lost.
+    fn unreported_holders(&self, plan: &Plan, active: &BTreeSet<RankId>) -> Result<BTreeSet<RankId>> {
+        let matters = !plan.changed_ranks().is_empty() || plan.ranks.values().any(|it| !it.harm.is_empty());
+        let unsure =
+            plan.ranks.iter().filter(|(rank, it)| matters && !active.contains(rank) && !it.was_handed_over);
+        let found =
+            in_parallel("looking for servers", &unsure.map(|(&rank, _)| rank).collect_vec(), |&rank| {
+                Ok((!block_on(is_held(&self.store, rank))? && block_on(has_a_holder(&self.store, rank))?)
+                    .then_some(rank))
+            })?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
     /// Keeps all damaged bytes aside, and mends what needs no rank to stop.
     pub fn put_back(&self, diagnosis: &mut Diagnosis) -> Result<()> {
-        let record = self.record()?;
-        for Harm { object, .. } in &diagnosis.harm {
-            self.aside.keep(if object == revocations::OBJECT { &self.data } else { &self.store }, object)?;
+        for Damaged { object, .. } in &diagnosis.report.damaged {
+            self.aside.keep(self.pool_of(object), object)?;
         }
-        diagnosis.lost_contents.iter().try_for_each(|object| self.aside.keep(&self.data, object))?;
         self.aside.keep_report(&mut diagnosis.report)?;
+        diagnosis.elsewhere.mend(self)?;
+        self.put_back_from_backups(&diagnosis.harm)
+    }
 
-        let epoch = record.map.generation().unwrap_or_default().first_epoch();
-        for Harm { object, remedy, .. } in &diagnosis.harm {
-            if *remedy == Remedy::PutBack {
-                let copy = self.copy_of(object).with_context(|| format!("the backup has lost {object}"))?;
-                block_on(self.store.delete(object))?;
-                block_on(create_exactly(&self.store, object, epoch, copy))?;
-            } else if object == MAP_OBJECT {
-                block_on(map::put_back(&self.store, &record))?;
-            } else if object == revocations::OBJECT {
-                block_on(self.data.delete(object))?;
-                block_on(revocations::remember(&self.data, record.map.revoked.iter().cloned()))?;
-            } else if let Some(rank) = record.map.living().find(|&rank| *object == deposits_object(rank)) {
-                block_on(replace_deposits(&self.store, rank, record.map.ranks[usize::from(rank)].epoch))?;
-            }
+    fn put_back_from_backups(&self, harm: &[Harm]) -> Result<()> {
+        for Harm { object, .. } in harm.iter().filter(|it| it.remedy == Remedy::PutBack) {
+            self.replace(
+                object,
+                &self.copy_of(object).with_context(|| format!("the backup has lost {object}"))?,
+            )?;
         }
         Ok(())
+    }
+
+    /// No store can do that to a damaged object in one step.
+    fn replace(&self, object: &str, bytes: &[u8]) -> Result<()> {
+        self.aside.keep_replacement(object, bytes)?;
+        block_on(self.pool_of(object).delete(object))?;
+        self.finish_replacements()
+    }
+
+    fn finish_replacements(&self) -> Result<()> {
+        self.aside.finish_replacements(|object, bytes| {
+            let (pool, generation) =
+                (self.pool_of(object), self.record()?.map.generation().unwrap_or_default());
+            match block_on(pool.guard(object)) {
+                Err(StoreError::Missing) => {
+                    block_on(create_exactly(pool, object, generation.first_epoch(), bytes))
+                }
+                Ok(_) | Err(StoreError::Damaged(_)) => Ok(()),
+                Err(outage) => Err(outage),
+            }
+            .with_context(|| format!("cannot store {object}"))
+        })
+    }
+
+    fn pool_of(&self, object: &str) -> &SharedStore {
+        if is_contents(object) || object == revocations::OBJECT { &self.data } else { &self.store }
     }
 
     /// Whether a rank's ledger and journal can be read.
@@ -179,7 +247,7 @@ impl Repair {
 
     /// Does all the rest. Returns the report, and the first epoch that each rank may have which is to be [reopened](Self::reopen).
     pub fn salvage(&self, diagnosis: Diagnosis) -> Result<(Report, BTreeMap<RankId, Epoch>)> {
-        let Diagnosis { mut report, to_hold, lost_contents, harm, changes, .. } = diagnosis;
+        let Diagnosis { mut report, to_hold, lost_contents, harm, elsewhere, changes, .. } = diagnosis;
         let mut reopened = BTreeMap::from_iter(report.stopped_ranks.iter().map(|&rank| (rank, 0)));
         if to_hold.is_empty() && harm.iter().all(|harm| harm.remedy != Remedy::GiveUp) {
             return Ok((report, reopened));
@@ -191,13 +259,21 @@ impl Repair {
             self.aside.keep(&self.store, &harm.object)?;
         }
         if !holds.is_empty() {
-            report.correct(Report::of(&plan, &[], &BTreeSet::new()));
-            report.ranks_to_pause = holds.keys().copied().collect();
+            // The first remedies may have saved some of what was foretold to be lost.
+            let Report { damaged, stopped_ranks, .. } = report;
+            let ranks_to_pause = holds.keys().copied().collect();
+            report = Report { stopped_ranks, ranks_to_pause, ..Report::of(&plan, &BTreeSet::new()) };
+            report.add_damaged(damaged);
+            report.add_losses(elsewhere.report);
             self.aside.keep_report(&mut report)?;
         }
         reopened.extend(holds.iter().map(|(&rank, hold)| (rank, hold.next_epoch())));
+        let damaged_snapshots = report.damaged_snapshots.clone();
+        self.aside.keep_untold(&Report { damaged_snapshots, ..Report::default() })?;
         plan.ranks.values().try_for_each(|salvage| block_on(salvage.give_up_in_snapshots()))?;
-        plan.carry_out(holds)?;
+        self.aside.keep_undecided(&report)?;
+        plan.carry_out(self, holds)?;
+        self.aside.decide(true)?;
         Ok((report, reopened))
     }
 
@@ -253,29 +329,6 @@ impl Repair {
 
     fn copy_of(&self, object: &str) -> Option<Bytes> {
         self.backups.iter().find_map(|backup| backup.get(object))
-    }
-
-    fn harm_outside_ranks(&self, record: &Record) -> Result<Vec<Harm>> {
-        let mut found = vec![
-            (
-                MAP_OBJECT.to_owned(),
-                block_on(rankfs_monitor::backup::find_damage(&self.store)),
-                Remedy::Rebuild,
-            ),
-            (
-                revocations::OBJECT.to_owned(),
-                block_on(revocations::find_damage(&self.data))?,
-                Remedy::Rebuild,
-            ),
-        ];
-        for rank in record.map.living() {
-            // Their clients still have them.
-            let problem = block_on(find_damaged_deposits(self.store.clone(), rank))?;
-            found.push((deposits_object(rank), problem, Remedy::Salvage));
-        }
-        let harm =
-            |(object, problem, remedy): (_, Option<_>, _)| Some(Harm { object, problem: problem?, remedy });
-        Ok(found.into_iter().filter_map(harm).collect())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -18,10 +18,11 @@ use rankfs_namespace::{
 };
 use rankfs_proto::{Ino, RankId, quota::TreeId};
 use rankfs_rank::{Edit, Ledger};
+use rankfs_store::SharedStore;
 
 use super::{
     Repair,
-    contents::{Scope, Verifier},
+    contents::{Lack, Scope, Verifier},
     shares::Shares,
 };
 use crate::{backup::in_parallel, external_sort::ExternalSort};
@@ -34,7 +35,11 @@ pub struct Plan {
     shares: BTreeMap<RankId, Shares>,
     session_rows: BTreeSet<(RankId, SessionNo)>,
     last_quota_tree: Option<TreeId>,
-    /// Those that damaged tables had.
+    /// They have had no holder since a restore.
+    just_restored: BTreeSet<RankId>,
+    /// The new names of snapshots that have lost theirs.
+    pub renamed_snapshots: Vec<String>,
+    /// Those that damaged tables or packs had.
     pub lost_rows: BTreeMap<RankId, Vec<Bytes>>,
     pub mended: Mended,
     /// Packs and blocks.
@@ -64,7 +69,11 @@ impl Plan {
         })?;
         let mut ranks = BTreeMap::from_iter(read.into_iter().flatten());
         let mut ledgers =
-            ranks.iter_mut().map(|(&rank, it)| (rank, std::mem::take(&mut it.ledger))).collect();
+            BTreeMap::from_iter(ranks.iter_mut().map(|(&rank, it)| (rank, std::mem::take(&mut it.ledger))));
+        let (generation, mut just_restored) = (record.map.generation().unwrap_or_default(), BTreeSet::new());
+        for (&rank, ledger) in &mut ledgers {
+            just_restored.extend(ledger.catch_up_with_a_restore(generation, repair.now).then_some(rank));
+        }
         let mut shares = BTreeMap::<_, Shares>::new();
         for (rank, part) in Ledger::finish_committed(&mut ledgers) {
             shares.entry(rank).or_default().add(part);
@@ -76,7 +85,8 @@ impl Plan {
         let progress =
             ProgressBar::no_length().with_style(ProgressStyle::with_template("reading  {human_pos} rows")?);
         for (&rank, salvage) in &mut ranks {
-            let mut verifier = Verifier::new(repair, rank, salvage.packs(repair.data.clone()), scope);
+            let mut verifier =
+                Verifier::new(&repair.data, repair.look, salvage.packs(repair.data.clone()), scope);
             let shares = shares.entry(rank).or_default();
             let mut keep = |clue: Option<(Ino, Clue)>| {
                 clue.map_or(Ok(()), |(ino, it)| clues.put(&ino.0.to_be_bytes(), &it))
@@ -92,7 +102,7 @@ impl Plan {
                         keep(survey.see_lost(rank, key, trace))
                     }
                     (Some(key), Found::Row(value, tail)) => {
-                        verifier.see(&key, value, tail)?;
+                        verifier.see(raw, value, tail);
                         let adjusted = shares.adjust(&key, value);
                         keep(survey.see(rank, key, adjusted.as_deref().unwrap_or(value)))
                     }
@@ -113,18 +123,36 @@ impl Plan {
                     keep(Some((ino, Clue::FollowsGap)))?;
                 }
             }
-            for (object, ino, clue) in verifier.finish()? {
+            for Lack { object, chunk, in_block } in verifier.finish()? {
                 lost_contents.insert(object);
-                keep(Some((ino, clue)))?;
+                if in_block.is_none() {
+                    lost_rows.entry(rank).or_default().push(Bytes::copy_from_slice(&chunk.encode()));
+                }
+                let clue =
+                    in_block.map_or(Clue::Lost(rank, chunk.clone()), |(id, lost)| Clue::LostBytes(id, lost));
+                keep(chunk.bulk_owner().zip(Some(clue)))?;
             }
         }
 
+        let mut renamed_snapshots = Vec::new();
         for (&rank, salvage) in ranks.iter().filter(|(rank, _)| survey.health(**rank) <= Health::Gaps) {
             let [inode, block] =
                 [&survey.last_inodes, &survey.last_blocks].map(|it| *it.get(&rank).unwrap_or(&0));
-            let generation = record.map.generation().unwrap_or_default();
-            ledgers.entry(rank).or_default().recover(rank, generation, inode, block);
-            Ledger::recover_snapshots(&mut ledgers, rank, &salvage.snapshots().collect_vec(), repair.now);
+            let ledger = ledgers.entry(rank).or_default();
+            let mut known = repair.backups.iter().flat_map(|it| it.snapshots.clone()).collect_vec();
+            block_on(salvage.older_ledgers(|older| known.extend(ledger.learn_from(older))))?;
+            ledger.recover(rank, generation, inode, block);
+            let stored = salvage.snapshots().collect_vec();
+            renamed_snapshots.extend(Ledger::recover_snapshots(
+                &mut ledgers,
+                rank,
+                &stored,
+                &known,
+                repair.now,
+            ));
+            if rank == 0 && salvage.has_lost_ledger {
+                Ledger::recover_settings(&mut ledgers);
+            }
         }
         let spare = ledgers
             .get(&0)
@@ -145,6 +173,8 @@ impl Plan {
             shares,
             session_rows,
             last_quota_tree,
+            just_restored,
+            renamed_snapshots,
             lost_rows,
             mended,
             lost_contents,
@@ -168,14 +198,16 @@ impl Plan {
     }
 
     /// It must have been made under these holds.
-    pub fn carry_out(mut self, mut holds: BTreeMap<RankId, Hold>) -> Result<()> {
+    pub fn carry_out(mut self, repair: &Repair, mut holds: BTreeMap<RankId, Hold>) -> Result<()> {
         for (&rank, hold) in &mut holds {
             let mut salvage =
                 self.ranks.remove(&rank).context("a rank has retired meanwhile: repair again")?;
             let mut ledger = self.ledgers.remove(&rank).unwrap_or_default();
-            let Changes { rows: mended, purges, inodes_added, has_lost_locks } =
-                self.mended.changes.remove(&rank).unwrap_or_default();
+            let mut changes = self.mended.changes.remove(&rank).unwrap_or_default();
             let (mut rows, shared_purges) = self.shares.remove(&rank).unwrap_or_default().into_changes();
+            rows.iter().for_each(|(key, row)| _ = row.as_ref().and_then(|row| changes.fill(key, row)));
+            fill_chunks(&mut changes, &mut salvage, &repair.store, &repair.data)?;
+            let Changes { rows: mended, purges, inodes_added, has_lost_locks, .. } = changes;
             rows.extend(mended);
 
             let has_changed = !rows.is_empty() || health_of(&salvage) != Health::Sound;
@@ -186,12 +218,14 @@ impl Plan {
             ledger.apply(Edit::Inodes { added: inodes_added });
             if health_of(&salvage) != Health::Sound {
                 ledger.set_inodes(self.mended.inodes.get(&rank).copied().unwrap_or(0));
+            }
+            if health_of(&salvage) != Health::Sound || self.just_restored.contains(&rank) {
                 let stored = self.session_rows.iter().filter(|(its, _)| *its == rank);
                 rows.extend(stored.map(|&(_, no)| (Key::Session(rank, no), None)));
                 rows.extend(ledger.session_numbers().map(|no| (Key::Session(rank, no), Some(Value::new()))));
             }
-            if rank == 0 && self.mended.has_lost_and_found {
-                ledger.apply(Edit::ReserveInodes { count: 1 });
+            if rank == 0 {
+                ledger.apply(Edit::ReserveInodes { count: self.mended.new_inodes });
             }
             if has_lost_locks {
                 ledger.apply(Edit::Lost { bytes: 0 });
@@ -206,4 +240,35 @@ impl Plan {
         }
         Ok(block_on(Hold::commit(holds.into_values().collect()))?)
     }
+}
+
+/// A plan has no inline bytes, since it would have to sort those of all files. This fetches the few that it needs.
+fn fill_chunks(
+    changes: &mut Changes,
+    salvage: &mut Salvage<Ledger>,
+    store: &SharedStore,
+    data: &SharedStore,
+) -> Result<()> {
+    if changes.hollow.is_empty() {
+        return Ok(());
+    }
+    let (mut tails, mut heads) = (Vec::new(), BTreeMap::new());
+    let see = |raw: &[u8], found: Found| match (
+        Key::decode(raw).filter(|key| changes.hollow.contains_key(key)),
+        found,
+    ) {
+        (Some(key), Found::Row(row, None)) => _ = changes.fill(&key, row),
+        (Some(key), Found::Row(head, Some(pointer))) => {
+            tails.push((pointer, key.encode()));
+            heads.insert(key.encode(), (key, head.to_vec()));
+        }
+        _ => {}
+    };
+    block_on(salvage.rows(Sources { store, backup: &|_| None, reached: None }, see))?;
+    block_on(salvage.packs(data.clone()).read_tails(tails, |raw, _, tail| {
+        let (key, head) = &heads[raw];
+        tail.and_then(|tail| changes.fill(key, &[&head[..], &tail].concat()));
+    }))?;
+    ensure!(changes.hollow.is_empty(), "a pack was damaged meanwhile: repair again");
+    Ok(())
 }

@@ -27,7 +27,7 @@ use tokio::task::spawn_blocking;
 pub(crate) use self::cut::Unapplied;
 use self::cut::{Cut, Origin, Setbacks};
 pub use self::tree::Top;
-use crate::output::progress;
+use crate::{output::progress, repair::silence};
 
 /// About 6 MB, and far more than is read in vain at a piece's two ends.
 const ROWS_PER_PIECE: u64 = 128 << 10;
@@ -79,7 +79,12 @@ pub(crate) async fn with_scan<T: Send + 'static>(
 ) -> Result<T> {
     let (client, runtime) = (client.clone(), tokio::runtime::Handle::current());
     spawn_blocking(move || {
-        let scan = Scan::new(Origin { store: client.pools().open_metadata()?, client, runtime, unapplied })?;
+        let scan = Scan::new(Origin {
+            store: silence::open_metadata(client.pools(), silence::Then::Wait)?,
+            client,
+            runtime,
+            unapplied,
+        })?;
         let outcome = work(&scan);
         scan.progress.finish_and_clear();
         outcome

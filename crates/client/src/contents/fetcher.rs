@@ -215,6 +215,10 @@ impl Fetcher {
         for Want { gather: id, offset, range } in wants {
             let Some(mut gather) = self.gathers.remove(&id) else { continue };
             match &result {
+                Err(ReadError::Damaged(_)) if fetch.range.len() > SEGMENT_BYTES as usize => {
+                    gather.lacking += self.fetch_by_segment(fetch, Want { gather: id, offset, range }) - 1;
+                    self.gathers.insert(id, gather);
+                }
                 Err(error) => ended.push((gather.reader, Err(error.clone()))),
                 Ok((bytes, _)) => {
                     gather.found.push(Extent { offset, data: Data::Inline(bytes.slice(range)) });
@@ -231,6 +235,27 @@ impl Fetcher {
             self.keep(key, bytes, Some(index));
         }
         ended
+    }
+
+    /// For a want whose fetch has met damage, which may lie in bytes that it does not need. Returns how many wants take its place.
+    fn fetch_by_segment(&mut self, Fetch { block, range: fetched, share }: &Fetch, want: Want) -> usize {
+        let [start, end] = [want.range.start, want.range.end].map(|at| fetched.start + at as u32);
+        let (mut at, mut count) = (start, 0);
+        while at < end {
+            let first = fetched.start.max(at - at % SEGMENT_BYTES);
+            let last = fetched.end.min((at + 1).next_multiple_of(SEGMENT_BYTES));
+            let entry = self.entries.entry((block.name.id, first)).or_insert_with(|| {
+                self.waiting.push(*share, Fetch { block: *block, range: first..last, share: *share });
+                Entry { end: last, state: State::Coming(Vec::new()) }
+            });
+            let State::Coming(wants) = &mut entry.state else {
+                unreachable!("the failed fetch had this place")
+            };
+            let range = (at - first) as usize..(end.min(last) - first) as usize;
+            wants.push(Want { gather: want.gather, offset: want.offset + u64::from(at - start), range });
+            (at, count) = (last, count + 1);
+        }
+        count
     }
 
     /// Keeps a block that was just written, since the next step of a pipeline often reads it back. Of a long stream it keeps only

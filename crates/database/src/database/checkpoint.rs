@@ -37,6 +37,8 @@ pub struct Checkpoints {
     pub deleted_samples: u64,
     /// Only a checkpoint frees what was deleted, so a quiet rank takes one by this time, at its next append.
     pub due_at: Instant,
+    /// A repair wants one that needs nothing of the present segment.
+    pub is_ordered: bool,
     /// The name of the layer and ledger being written.
     pub writing: Option<Id>,
     /// It may hold records that are not durable yet, and waits here until they are.
@@ -65,6 +67,7 @@ impl Checkpoints {
             excused,
             deleted_samples: 0,
             due_at: if journal_end.seq > latest.position.seq { inherited_due_at } else { Instant::NEVER },
+            is_ordered: false,
             writing: None,
             written: None,
         }
@@ -103,7 +106,7 @@ impl<L: Ledger> Database<L> {
     }
 
     fn is_checkpoint_due(&self) -> bool {
-        if self.snapshots.is_wanted() {
+        if self.snapshots.is_wanted() || (self.checkpoints.is_ordered && !self.journal.is_leaving_segment()) {
             return true;
         }
         if self.snapshots.is_expected(self.last_poll) && !self.owes_much() {
@@ -119,10 +122,23 @@ impl<L: Ledger> Database<L> {
 
     /// Called just after a frame was made, when rows and ledger hold exactly the records up to its end.
     pub(super) fn begin_checkpoint(&mut self, jobs: &mut Jobs<L>) {
-        if self.checkpoints.writing.is_some() || self.tuning.hold_checkpoints || !self.is_checkpoint_due() {
-            return;
+        if self.checkpoints.writing.is_none() && !self.tuning.hold_checkpoints && self.is_checkpoint_due() {
+            self.write_checkpoint(jobs);
         }
+    }
+
+    /// Begins the checkpoint that a journal needs which has lost its last segment.
+    pub(super) fn restart_journal(&mut self, jobs: &mut Jobs<L>) {
+        let is_begun = self.checkpoints.writing.is_some()
+            || self.journal.restarts_at(self.checkpoints.latest.position.volume);
+        if !is_begun && self.journal.leave_all_to_a_checkpoint() {
+            self.write_checkpoint(jobs);
+        }
+    }
+
+    fn write_checkpoint(&mut self, jobs: &mut Jobs<L>) {
         let position = self.journal.framed;
+        self.checkpoints.is_ordered &= self.journal.is_leaving_segment();
         (self.checkpoints.deleted_samples, self.checkpoints.due_at) = (0, Instant::NEVER);
         let id = self.new_id();
         self.checkpoints.writing = Some(id);
@@ -158,8 +174,11 @@ impl<L: Ledger> Database<L> {
     }
 
     pub(super) fn install_checkpoint(&mut self) {
-        let is_durable =
-            |written: &mut Written| written.checkpoint.position.volume <= self.journal.durable.volume;
+        // During a restart, only checkpoints make anything durable.
+        let is_durable = |written: &mut Written| {
+            written.checkpoint.position.volume <= self.journal.durable.volume
+                || self.journal.restart_cause().is_some()
+        };
         let Some(Written { checkpoint, layer, hidden }) = self.checkpoints.written.take_if(is_durable) else {
             return;
         };

@@ -24,7 +24,8 @@ impl<L: Ledger> Database<L> {
 
     /// The records that were committed since the last call, or since the copying started.
     pub fn take_copies(&mut self) -> Option<Records> {
-        self.journal.unsent.take_copies()
+        // A successor must not adopt the record that has stopped this holder.
+        self.journal.unsent.take_copies().filter(|_| !matches!(self.halt, Some(Halt::Damaged(_))))
     }
 
     /// Commits those of a predecessor's records that lie beyond the journal's end, under the numbers that they had, and

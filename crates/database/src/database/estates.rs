@@ -38,8 +38,8 @@ struct Estate {
     pages: PageCache,
     /// Removed, and perhaps still in its manifest.
     dropped: BTreeSet<SnapshotId>,
-    /// Neither its manifest nor the spare can be read, so nothing says which snapshots need it.
-    is_damaged: bool,
+    /// Why neither its manifest nor the spare can be read.
+    damage: Option<String>,
 }
 
 pub enum Errand {
@@ -50,6 +50,19 @@ pub enum Errand {
 }
 
 impl Estates {
+    /// Has damaged manifests read again.
+    pub fn forget_damage(&mut self) {
+        self.known.retain(|_, estate| estate.damage.is_none());
+        self.known.values_mut().for_each(|estate| estate.snapshots.forget_damage_now());
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        let (rank, damage) = self.known.iter().find_map(|(rank, it)| Some((rank, it.damage.as_ref()?)))?;
+        Some(format!(
+            "snapshots from before the drain of rank {rank} give EIO, for {damage}: see `rankfs repair`"
+        ))
+    }
+
     pub fn take_warmed(&mut self) -> Vec<Cold> {
         let mut warmed = Vec::new();
         for Estate { snapshots, pages, .. } in self.known.values_mut() {
@@ -88,7 +101,11 @@ impl<L: Ledger> Database<L> {
         if self.wards.ranks.iter().any(|ward| !estates.known.contains_key(ward)) {
             return None;
         }
-        if estates.known.values().any(|estate| estate.is_damaged) {
+        if estates
+            .known
+            .iter()
+            .any(|(&rank, it)| it.damage.is_some() && self.ledger.may_have_a_part(id, rank))
+        {
             return Some(Vec::new());
         }
         let inherited = estates.known.values_mut().map(|estate| (&mut estate.snapshots, &mut estate.pages));
@@ -184,19 +201,19 @@ impl<L: Ledger> Database<L> {
     }
 
     fn inherit(&mut self, rank: RankId, manifest: Fallible<Box<Manifest>>) -> Fallible<()> {
-        let damage = manifest.as_ref().err().filter(|failure| failure.is_damage());
-        let is_damaged =
-            damage.inspect(|damage| tracing::error!("snapshots cannot be read: {damage}")).is_some();
+        let objects = Objects { rank, ..self.objects.clone() };
+        let is_damaged = manifest.as_ref().is_err_and(Failure::is_damage);
+        let damage = is_damaged.then(|| format!("{} is missing or damaged", objects.name(Object::Manifest)));
         let manifest = if is_damaged { Box::default() } else { manifest? };
         let packs =
             PackStore { secret: manifest.packs.secret.unwrap_or_default(), ..self.packs.store.of(rank) };
         let pack_cache_bytes = self.tuning.pack_cache_bytes / CACHE_ONE_IN / self.wards.ranks.len().max(1);
         let estate = Estate {
-            objects: Objects { rank, ..self.objects.clone() },
+            objects,
             snapshots: SnapshotKeeper::new(manifest.snapshots),
             pages: PageCache::new(packs, Tuning { pack_cache_bytes, ..self.tuning.clone() }),
             dropped: BTreeSet::new(),
-            is_damaged,
+            damage,
         };
         self.estates.known.insert(rank, estate);
         Ok(())

@@ -106,6 +106,7 @@ impl<L: Ledger> Database<L> {
             | Object::Fence(_)
             | Object::Bookmark(_)
             | Object::Abandoned(_)
+            | Object::RecoveredLedger(_)
             | Object::Pack(_) => true,
             Object::Marker(pack) => is_unfinished(pack.writer),
             Object::Segment(id) => self.journal.needs(id),

@@ -112,10 +112,13 @@ impl<L: Ledger> Database<L> {
         let may_append = is_open(Lane::Append) && self.handover.is_none_or(|it| !it.is_journaled);
         if may_append {
             let framed = self.journal.frame(now, self.publisher.version, self.handover(now));
-            jobs.run(self.journal.send(), Finished::Append);
+            jobs.run(self.journal.send(self.bookmark.volume), Finished::Append);
             if framed && upkeep && is_open(Lane::Checkpoint) {
                 self.begin_checkpoint(jobs);
             }
+        }
+        if is_open(Lane::Checkpoint) {
+            self.restart_journal(jobs);
         }
         if upkeep && self.fences.next_renewal_at(&self.journal) <= now {
             for job in self.fences.renew(now, &self.objects, self.last_id.epoch) {
@@ -283,6 +286,12 @@ impl<L: Ledger> Database<L> {
             (Failure::DamagedPack(pointer), _) => {
                 self.packs.cache.note_damage(pointer);
                 self.go_on_without_those_packs(now);
+            }
+            (Failure::LostSegment(cause), _) => {
+                tracing::error!("writing all that the journal had to a checkpoint, for {cause}");
+                self.garbage.doom(self.journal.begin_restart(cause));
+                // One may have been waiting for this append.
+                self.install_checkpoint();
             }
             (Failure::Fenced, _) => {
                 mark!("database: a holder found itself fenced");

@@ -141,6 +141,7 @@ pub struct Inheritance<L: Ledger> {
     pub reached: Position,
     pub version: u64,
     pub guard: Guard,
+    pub lacks_spare: bool,
     /// Every fence was sealed by then.
     pub fenced_at: Instant,
     pub quiet_since: Option<Instant>,
@@ -165,6 +166,7 @@ impl<L: Ledger> Database<L> {
             reached,
             version,
             guard,
+            lacks_spare,
             fenced_at,
             quiet_since,
             claim,
@@ -207,7 +209,13 @@ impl<L: Ledger> Database<L> {
             space: SpaceWatch::default(),
             scrub: Scrub::new(scrubbed, end.sealed_at + tuning.tidy_after),
             loading: BTreeMap::new(),
-            publisher: Publisher::new(guard, version, reached, end.sealed_at + tuning.tidy_after),
+            publisher: Publisher::new(
+                guard,
+                version,
+                lacks_spare,
+                reached,
+                end.sealed_at + tuning.tidy_after,
+            ),
             garbage: Garbage::new(end.sealed_at + tuning.tidy_after),
             wards: Wards::default(),
             estates: Estates::default(),
@@ -277,7 +285,10 @@ impl<L: Ledger> Database<L> {
         self.journal.unsent.end_record();
         self.largest_record = self.largest_record.max(self.journal.unsent.bytes() - start);
         // Nothing of it has been sent, so a successor finds the journal sound.
-        assert!(self.largest_record <= MAX_RECORD_BYTES, "a record of {} bytes", self.largest_record);
+        if self.largest_record > MAX_RECORD_BYTES {
+            let why = format!("a record of {} bytes was not written: this is a bug", self.largest_record);
+            self.halt.get_or_insert(Halt::Damaged(why));
+        }
         if self.memtable.bytes() >= self.tuning.memtable_bytes {
             self.freeze_memtable();
         }

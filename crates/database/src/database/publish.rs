@@ -24,6 +24,8 @@ pub struct Publisher {
     pub version: u64,
     /// The last that this holder has written.
     pub spare: Id,
+    /// The stored manifest is from a release that wrote none.
+    lacks_spare: bool,
     changed: bool,
     /// No longer in use, though the stored manifest may name them.
     dropped: Vec<Object>,
@@ -49,11 +51,18 @@ struct Swap {
 }
 
 impl Publisher {
-    pub fn new(guard: Guard, version: u64, reached: Position, refresh_at: Instant) -> Publisher {
+    pub fn new(
+        guard: Guard,
+        version: u64,
+        lacks_spare: bool,
+        reached: Position,
+        refresh_at: Instant,
+    ) -> Publisher {
         Publisher {
             guard,
             version,
             spare: Id::default(),
+            lacks_spare,
             changed: false,
             dropped: Vec::new(),
             cache_changed: false,
@@ -93,7 +102,10 @@ impl<L: Ledger> Database<L> {
         let (publisher, reached) = (&mut self.publisher, self.journal.durable);
         let is_stale = publisher.cache_changed || reached.seq > publisher.reached.seq;
         let is_urgent = match self.handover {
-            None => publisher.changed || reached.segment != publisher.reached.segment,
+            None => {
+                publisher.changed || publisher.lacks_spare || reached.segment != publisher.reached.segment
+            }
+            Some(_) if self.journal.restart_cause().is_some() => publisher.changed,
             Some(handover) => publisher.reached.seq < handover.acknowledged,
         };
         let is_stale = is_stale && self.handover.is_none();
@@ -110,6 +122,7 @@ impl<L: Ledger> Database<L> {
                 snapshots: self.snapshots.stored.clone(),
                 scrubbed: self.scrub.all.last,
                 hot: tables.hot_blocks(),
+                lacks_spare: false,
             }
             .encode(&self.objects);
             let dropped = std::mem::take(&mut publisher.dropped);
@@ -127,7 +140,7 @@ impl<L: Ledger> Database<L> {
                 running: false,
             });
             (publisher.changed, publisher.cache_changed, publisher.reached) = (false, false, reached);
-            publisher.refresh_at = now + self.tuning.tidy_after;
+            (publisher.lacks_spare, publisher.refresh_at) = (false, now + self.tuning.tidy_after);
         }
         if let Some(swap) = publisher.swap.as_mut().filter(|swap| !swap.running) {
             swap.running = true;
@@ -142,6 +155,9 @@ impl<L: Ledger> Database<L> {
         result?;
         self.publisher.version = swap.version;
         self.checkpoints.note_published(swap.volume);
+        if self.journal.restarts_at(swap.volume) {
+            self.journal.end_restart();
+        }
         self.snapshots.published = self.snapshots.published.max(swap.newest_snapshot);
         for object in swap.dropped.drain(..) {
             match object {

@@ -5,7 +5,7 @@ use rankfs_proto::{Instant, machine::Job};
 
 use super::{Database, Finished};
 use crate::{
-    Ledger,
+    Ledger, Miss,
     failure::Fallible,
     table::{Findings, TableId},
     work::Jobs,
@@ -47,18 +47,28 @@ impl Scrub {
 
 impl<L: Ledger> Database<L> {
     /// For when objects have been put back, or the stored journal or ledger is damaged. It tries the tables again, and
-    /// writes all that it has in memory to a checkpoint.
+    /// writes all that it has in memory to a checkpoint, which begins with a new segment.
     pub fn refresh(&mut self) {
         self.rows.fetcher.damage.retain(|_| false);
         self.snapshots.forget_damage_now();
-        self.checkpoints.due_at = Instant(0);
+        self.packs.cache.forget_damage();
+        self.estates.forget_damage();
+        self.garbage.doom(self.journal.leave_segment());
+        self.checkpoints.is_ordered = true;
     }
 
-    /// Commits those of these rows again that it can read at once, each as it is.
-    pub fn rescue<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) {
-        let rows = keys.filter_map(|key| Some((key.into(), self.get(key).ok()?.map(Into::into))));
-        let rows = Vec::from_iter(rows);
+    /// Commits those of these rows again that it can still read, each as it is.
+    pub fn rescue<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) -> Result<(), Miss> {
+        let mut rows = Vec::new();
+        for key in keys {
+            match self.get(key) {
+                Ok(value) => rows.push((key.into(), value.map(Into::into))),
+                Err(cold @ Miss::Cold(_)) => return Err(cold),
+                Err(Miss::Damaged) => {}
+            }
+        }
         self.commit(rows, []);
+        Ok(())
     }
 
     pub(super) fn scrub(&mut self, now: Instant, jobs: &mut Jobs<L>) {

@@ -60,8 +60,13 @@ impl<L: Ledger> Database<L> {
         let stuck = held_back.filter(|waited| *waited >= LONG_THROTTLE).zip(self.bottleneck());
         failing
             .or(slow)
+            .or(self
+                .journal
+                .restart_cause()
+                .map(|cause| format!("changes wait for a checkpoint, for {cause}")))
             .or(stuck.map(|(waited, what)| format!("changes have waited {} s for {what}", waited.as_secs())))
             .or_else(|| self.rows.fetcher.damage.trouble())
             .or_else(|| self.packs.trouble())
+            .or_else(|| self.estates.trouble())
     }
 }

@@ -231,6 +231,7 @@ impl<L: Ledger> Follower<L> {
             checkpoint: contents.checkpoint,
             reached: contents.reached,
             version: contents.version,
+            lacks_spare: contents.lacks_spare,
             guard,
             fenced_at: read_at,
             quiet_since,

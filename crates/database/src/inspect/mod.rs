@@ -5,12 +5,14 @@
 mod backup;
 mod damage;
 mod packs;
+mod past;
 mod ranges;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use backup::{RankImage, erase_ranks, find_a_holder, last_epoch};
 pub use packs::{LostTail, PackReport};
+pub use past::Past;
 pub use ranges::{LoadedRange, RankRows};
 use rankfs_proto::{Epoch, RankId};
 use rankfs_store::{SharedStore, StoreError};

@@ -1,7 +1,8 @@
 //! The journal: a chain of segments, each a series of frames, one frame to an append.
 //!
 //! A segment counts only once a frame in the previous one names it, and that frame is the last there. So
-//! the chain has one end, and whoever has sealed that end has fenced every earlier epoch.
+//! the chain has one end, and whoever has sealed that end has fenced every earlier epoch. Only a manifest can begin a
+//! new chain, as when a holder has [lost its segment](writer).
 
 mod chain;
 pub mod frame;

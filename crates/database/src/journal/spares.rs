@@ -61,6 +61,12 @@ impl Spares {
         Some(self.last_taken)
     }
 
+    /// Gives up all that have been made or begun, and returns those that were ready.
+    pub fn discard(&mut self) -> BTreeSet<Id> {
+        (self.last_taken, self.ask_at) = (self.last_named, Instant(0));
+        std::mem::take(&mut self.ready)
+    }
+
     /// When to begin another creation, unless one comes back first.
     pub fn wake(&self) -> Instant {
         if self.any_ready() || self.creating.len() >= MAX_CREATING { Instant::NEVER } else { self.ask_at }

@@ -4,6 +4,10 @@
 //! long, and then writers wait. It takes frames that only renew the lease until it is three times as long, and
 //! then readers wait too. The frame that rolls over may always be appended, since it is the last. So a segment
 //! has a bound however many holders come and go, and each of them can still end it.
+//!
+//! If the last segment is lost, the holder's memory has the only copy of its records. So it does not stop, but **restarts**
+//! the chain: it writes a checkpoint that begins with a new segment. A successor seals only what the manifest leads to.
+//! So nothing is appended there, and nothing more is called durable, until a manifest with that checkpoint is stored.
 
 use std::time::Duration;
 
@@ -24,7 +28,7 @@ use super::{
     unsent::Unsent,
 };
 use crate::{
-    Seq, Tuning,
+    Seq, Tuning, bookmark,
     failure::{Failure, Fallible},
     format::envelope::Place,
     objects::{Id, MAX_OBJECT_BYTES, Object, Objects},
@@ -62,6 +66,15 @@ pub struct Writer {
     /// When the unsent records have lingered long enough.
     send_at: Instant,
     spares: Spares,
+    /// It rolls over as soon as it can.
+    must_roll: bool,
+    restart: Option<Restart>,
+}
+
+struct Restart {
+    cause: String,
+    /// Whether `framed` has moved to the new one.
+    has_segment: bool,
 }
 
 struct Append {
@@ -110,6 +123,8 @@ impl Writer {
             renew_at: Instant(0),
             send_at: Instant::NEVER,
             spares: Spares::new(Id { number: claim.number.max(at.segment.number), ..claim }),
+            must_roll: false,
+            restart: None,
         }
     }
 
@@ -157,8 +172,9 @@ impl Writer {
             (label.abandoned, self.abandoned) = (0, 0);
         }
         label.handover = handover.filter(|_| takes_all);
-        if self.framed.offset + records.len() as u64 >= self.segment_bytes {
+        if self.must_roll || self.framed.offset + records.len() as u64 >= self.segment_bytes {
             label.next = self.spares.take();
+            self.must_roll &= label.next.is_none();
         }
         self.enqueue(now, label, self.encode(now, &label, records));
         self.unsent.drop_first_batch();
@@ -187,8 +203,9 @@ impl Writer {
         self.append = Some(Append { segment, guard, bytes, first_sent: now, handover, running: false });
     }
 
-    /// Sends the frame, or sends it again. It never changes, since an earlier try may yet land.
-    pub fn send(&mut self) -> Option<Job<Fallible<()>>> {
+    /// Sends the frame, or sends it again. It never changes, since an earlier try may yet land. The bookmark is known
+    /// to have reached the volume `bookmarked`.
+    pub fn send(&mut self, bookmarked: u64) -> Option<Job<Fallible<()>>> {
         let append = self.append.as_mut().filter(|append| !append.running)?;
         append.running = true;
         let (objects, object) = (self.objects.clone(), Object::Segment(append.segment));
@@ -197,8 +214,67 @@ impl Writer {
             if Breach::NoFence.planted() {
                 guard = objects.guard(object).await?;
             }
-            objects.as_holder(guard.epoch, objects.append(object, guard, bytes).await).await
+            match objects.as_holder(guard.epoch, objects.append(object, guard, bytes).await).await {
+                Err(harm)
+                    if harm.is_damage()
+                        && is_otherwise_current(&objects, guard.epoch, bookmarked).await? =>
+                {
+                    Err(Failure::LostSegment(harm.to_string()))
+                }
+                other => other,
+            }
         }))
+    }
+
+    /// Has it roll over to a segment that is yet to be made, since this one or a spare may be damaged. Returns the garbage.
+    pub fn leave_segment(&mut self) -> impl Iterator<Item = Object> + use<> {
+        self.must_roll = true;
+        self.spares.discard().into_iter().map(Object::Segment)
+    }
+
+    pub fn is_leaving_segment(&self) -> bool {
+        self.must_roll
+    }
+
+    /// Stops appending until the [restart has ended](Self::end_restart). Returns the garbage.
+    pub fn begin_restart(&mut self, cause: String) -> impl Iterator<Item = Object> + use<> {
+        (self.append, self.torn_from) = (None, None);
+        self.restart = Some(Restart { cause, has_segment: false });
+        self.spares.discard().into_iter().map(Object::Segment)
+    }
+
+    /// Why it is restarting, if it is.
+    pub fn restart_cause(&self) -> Option<&str> {
+        self.restart.as_ref().map(|it| &*it.cause)
+    }
+
+    /// Moves `framed` past every record, to the start of the new segment. False if there is none yet.
+    pub fn leave_all_to_a_checkpoint(&mut self) -> bool {
+        let Some(restart) = &mut self.restart else { return false };
+        if !restart.has_segment {
+            let Some(segment) = self.spares.take() else { return false };
+            (self.framed.segment, self.framed.offset, restart.has_segment) = (segment, 0, true);
+            self.segments.push(segment);
+        }
+        // A follower that has read all of the old chain must still find the checkpoint ahead of it.
+        self.framed.volume += self.unsent.bytes() as u64 + 1;
+        if std::mem::replace(&mut self.framed.seq, self.unsent.last()) < self.unsent.last() {
+            self.abandoned = 0;
+        }
+        while self.unsent.bytes() > 0 {
+            self.unsent.drop_first_batch();
+        }
+        true
+    }
+
+    /// Whether a checkpoint at this volume is the one that the restart needs.
+    pub fn restarts_at(&self, volume: u64) -> bool {
+        self.restart.as_ref().is_some_and(|it| it.has_segment) && volume == self.framed.volume
+    }
+
+    /// A manifest with that checkpoint has been stored.
+    pub fn end_restart(&mut self) {
+        (self.restart, self.durable) = (None, self.framed);
     }
 
     /// Whether the frame that is now durable was a handover.
@@ -241,7 +317,7 @@ impl Writer {
     /// When the next frame is due, unless a job comes back first.
     pub fn wake(&self) -> Instant {
         match self.room() {
-            _ if self.append.is_some() => Instant::NEVER,
+            _ if self.append.is_some() || self.restart.is_some() => Instant::NEVER,
             Room::Records => self.renew_at.min(self.send_at),
             Room::Renewals => self.renew_at,
             Room::Nothing => Instant::NEVER,
@@ -262,4 +338,11 @@ impl Writer {
     pub fn needs(&self, segment: Id) -> bool {
         self.spares.may_use(segment) || self.segments.contains(&segment)
     }
+}
+
+/// If the bookmark has gone back too, more than one object has, and blocks may have gone as well. A holder that went on
+/// would keep an administrator from bringing the right store back.
+async fn is_otherwise_current(objects: &Objects, epoch: Epoch, bookmarked: u64) -> Fallible<bool> {
+    let is_ours = objects.find(Object::Manifest).await?.is_some_and(|guard| guard.epoch == epoch);
+    Ok(is_ours && !(1..bookmarked).contains(&bookmark::read(objects, epoch).await?))
 }

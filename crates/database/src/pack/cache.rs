@@ -196,10 +196,7 @@ impl PageCache {
     pub fn maintain(&mut self, now: Instant, tick: Tick) {
         if !self.damaged.is_empty() && now >= self.reread_at {
             self.reread_at = now + self.tuning.tidy_after;
-            let is_suspect = |((pack, _), _): &(PageId, Tick)| self.damaged.contains_key(pack);
-            let (suspect, others): (VecDeque<_>, _) = self.line.drain(..).partition(is_suspect);
-            self.line = others;
-            suspect.into_iter().for_each(|(id, _)| self.evict(id));
+            self.evict_damaged();
         }
         for _ in 0..PAGES_SWEPT_AT_ONCE.min(self.line.len()) {
             let is_full = self.bytes > self.tuning.pack_cache_bytes;
@@ -211,6 +208,19 @@ impl PageCache {
                 self.evict(id);
             }
         }
+    }
+
+    /// For when packs have been put back.
+    pub fn forget_damage(&mut self) {
+        self.evict_damaged();
+        self.damaged.clear();
+    }
+
+    fn evict_damaged(&mut self) {
+        let is_suspect = |((pack, _), _): &(PageId, Tick)| self.damaged.contains_key(pack);
+        let (suspect, others): (VecDeque<_>, _) = self.line.drain(..).partition(is_suspect);
+        self.line = others;
+        suspect.into_iter().for_each(|(id, _)| self.evict(id));
     }
 
     fn evict(&mut self, id: PageId) {

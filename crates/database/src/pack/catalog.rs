@@ -96,9 +96,21 @@ impl Catalog {
         }
         let mut emptied = Vec::new();
         for (pack, &bytes) in &changes.released {
-            // Going on with a wrong count could delete a pack that is in use.
-            let usage = self.packs.get_mut(pack).filter(|usage| usage.live >= bytes);
-            let usage = usage.expect("a pointer is counted until it is dropped, and is dropped once");
+            let Some(usage) = self.packs.get_mut(pack) else {
+                tracing::error!(
+                    "a table has pointed into {pack:?}, which the manifest lacks: run `rankfs check`"
+                );
+                continue;
+            };
+            if usage.live < bytes {
+                // Going on with a wrong count could delete a pack that is in use. This one will never reach zero.
+                tracing::error!(
+                    "the manifest has counted too little of {pack:?} as in use, so it is kept for good"
+                );
+                self.live_bytes += u64::from(usage.dead());
+                usage.live = usage.stored;
+                continue;
+            }
             usage.live -= bytes;
             self.live_bytes -= u64::from(bytes);
             emptied.extend((usage.live == 0).then_some(*pack));
@@ -154,4 +166,21 @@ impl Catalog {
         };
         victims.into_iter().take_while(fits).map(|(pack, _)| *pack).collect()
     }
+}
+
+#[test]
+fn a_wrong_count_keeps_its_pack_and_stops_nothing() {
+    let (mut catalog, pack, unknown) =
+        (Catalog::default(), PackId::default(), PackId { part: 1, ..<_>::default() });
+    let mut release = |written, released: &[_]| {
+        catalog.apply(&PackChanges {
+            written,
+            released: released.iter().copied().collect(),
+            pages: Vec::new(),
+        })
+    };
+    assert_eq!(release(vec![(pack, 1000)], &[(pack, 900)]), []);
+    assert_eq!(release(vec![], &[(pack, 200), (unknown, 1)]), []);
+    assert_eq!(release(vec![], &[(pack, 800)]), []);
+    assert!(catalog.is_in_use(pack));
 }

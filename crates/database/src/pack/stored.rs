@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, select, try_join_all};
 use rankfs_proto::{RankId, ids::Generation};
-use rankfs_store::{Pending, StoreError};
+use rankfs_store::{Pending, StoreError, read_around};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
@@ -120,11 +120,13 @@ impl PackStore {
         self.in_time(pack, self.data.store.create(&self.name(pack), pack.writer.epoch, bytes)).await
     }
 
-    /// A pack that is missing or unreadable reads as empty, and so shows as damage to each entry that is looked for in it.
+    /// Bytes that are missing or unreadable are left out or zeros, and so show as damage to each entry that has any.
     pub async fn read(&self, pack: PackId, offset: u32, length: usize) -> Fallible<Bytes> {
-        match self.in_time(pack, self.data.store.read(&self.name(pack), offset.into(), length)).await {
-            Err(Failure::DataPool(_, StoreError::Missing | StoreError::Damaged(_))) => Ok(Bytes::new()),
-            other => other,
+        let read =
+            |offset, length| self.within_patience(self.data.store.read(&self.name(pack), offset, length));
+        match read_around(offset.into(), length, read).await {
+            Err(StoreError::Missing | StoreError::Damaged(_)) => Ok(Bytes::new()),
+            other => other.map_err(|error| Failure::DataPool(pack, error)),
         }
     }
 
@@ -169,11 +171,14 @@ impl PackStore {
 
     /// Checkpoints and compactions serve the metadata too, and so must not hang with the data pool.
     async fn in_time<T>(&self, pack: PackId, operation: Pending<T>) -> Fallible<T> {
-        let result = match select(operation, self.data.store.pause(self.patience)).await {
+        self.within_patience(operation).await.map_err(|error| Failure::DataPool(pack, error))
+    }
+
+    async fn within_patience<T>(&self, operation: Pending<T>) -> Result<T, StoreError> {
+        match select(operation, self.data.store.pause(self.patience)).await {
             Either::Left((result, _)) => result,
             Either::Right(_) => Err(StoreError::Unknown(format!("{:?} have passed", self.patience))),
-        };
-        result.map_err(|error| Failure::DataPool(pack, error))
+        }
     }
 }
 

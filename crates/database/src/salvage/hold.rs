@@ -6,7 +6,7 @@
 //! Each rank's notice first gets its new manifest. The last one to get it is marked as deciding, and only then is any rank
 //! released, that one last. So a repair that was killed has either changed nothing, or can be finished.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_proto::{Epoch, RankId, ids::Generation};
 use rankfs_store::{SharedStore, create_exactly};
@@ -20,6 +20,10 @@ use crate::{
     manifest::{Manifest, wrap},
     objects::{Id, Object, Objects},
 };
+
+/// Even an idle holder writes eight times a second. So the looks outlast one that is starved or held up for a while.
+const LOOKS_FOR_A_HOLDER: usize = 12;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 pub struct Notice {
@@ -39,6 +43,33 @@ pub struct Hold {
 
 pub async fn is_held(store: &SharedStore, rank: RankId) -> Result<bool, Failure> {
     Ok(notice_of(&Objects { store: store.clone(), rank }).await?.is_some())
+}
+
+/// Whether a server is writing to the rank's journal or its fences. One does that whatever has become of the monitors.
+pub async fn has_a_holder(store: &SharedStore, rank: RankId) -> Result<bool, Failure> {
+    let objects = Objects { store: store.clone(), rank };
+    let mut written = objects.list().await?;
+    written.retain(|object| matches!(object, Object::Segment(_)));
+    written.extend(fences::all());
+    let positions = async || {
+        let mut all = Vec::new();
+        for &object in &written {
+            let position = match objects.guard(object).await {
+                Err(Failure::Damaged(_)) => objects.remains(object).await.map(|bytes| bytes.len() as u64),
+                other => other.map(|guard| guard.position),
+            };
+            all.push(problem_of(&position).map(|_| position.ok())?);
+        }
+        Fallible::Ok(all)
+    };
+    let at_first = positions().await?;
+    for _ in 0..LOOKS_FOR_A_HOLDER {
+        store.pause(BETWEEN_LOOKS).await;
+        if positions().await? != at_first {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn notice_of(objects: &Objects) -> Fallible<Option<Notice>> {

@@ -30,7 +30,11 @@ impl<L: Ledger> Salvage<L> {
                 ends_badly = true;
                 self.note_harm(problem);
             }
-            let (bytes, position) = loaded.map_or((Bytes::new(), offset), |(it, guard)| (it, guard.position));
+            let (bytes, length) = match loaded {
+                Ok((bytes, guard)) => (bytes, Some(guard.position)),
+                Err(_) => self.what_is_left_of(object).await?,
+            };
+            let position = length.unwrap_or(offset.max(bytes.len() as u64));
             if position < offset {
                 self.note_harm(format!("{name} is an older copy"));
             }
@@ -52,6 +56,7 @@ impl<L: Ledger> Salvage<L> {
                     }
                 }
             }
+            ends_badly |= length.is_none() && next.is_none();
             self.end.volume += position.saturating_sub(offset);
             let unnamed = used.iter().copied().filter(|id| *id > self.end.segment && next.is_none()).min();
             if unnamed.is_some() {
@@ -79,12 +84,20 @@ impl<L: Ledger> Salvage<L> {
             self.gaps.push(Gap { first: self.end.seq + 1, last: None });
             self.end.seq = self.end.seq.max(known_seq) + MOST_LOST;
         }
+        self.was_handed_over = label.handover.is_some() && !ends_badly && !lacks_safe_records;
         // A standby that has read more than is left must take the next checkpoint for one that is ahead of it.
         self.end.volume = self.end.volume.max(known_volume) + MOST_LOST;
         if self.gaps.is_empty() {
             self.traces.clear();
         }
         self.notice_an_older_manifest(label.manifest).await
+    }
+
+    /// Of a segment that cannot be loaded. Its length comes with that, if the store still knows it.
+    async fn what_is_left_of(&self, segment: Object) -> Fallible<(Bytes, Option<u64>)> {
+        let guard = self.objects.guard(segment).await;
+        problem_of(&guard)?;
+        Ok((self.remains_of(segment).await?.unwrap_or_default(), guard.ok().map(|it| it.position)))
     }
 
     /// Only a segment that a frame has named is ever appended to. So these are part of the chain, or were.

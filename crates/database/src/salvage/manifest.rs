@@ -53,8 +53,10 @@ async fn before_any_checkpoint(objects: &Objects, listed: &[Object]) -> Fallible
     let mut first = None;
     for &object in listed {
         match object {
-            Object::Segment(id) if objects.guard(object).await.is_ok_and(|guard| guard.position > 0) => {
-                first = first.into_iter().chain([id]).min()
+            Object::Segment(id) => {
+                let found = objects.guard(object).await;
+                let is_used = problem_of(&found)?.is_some() || found?.position > 0;
+                first = first.into_iter().chain(is_used.then_some(id)).min()
             }
             Object::Table(..) | Object::Ledger(..) => {
                 return Err(Failure::Damaged(format!(

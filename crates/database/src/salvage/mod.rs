@@ -3,6 +3,7 @@
 //! Only bytes whose checksum is right are ever believed. Reading changes nothing, and can run beside a holder. Storing
 //! needs a [`Hold`], which keeps holders out. It adds new objects and swaps the manifest, so it is all or nothing.
 
+mod estate;
 mod hold;
 mod journal;
 mod manifest;
@@ -12,7 +13,7 @@ mod tables;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-pub use hold::{Hold, finish_interrupted, is_held};
+pub use hold::{Hold, finish_interrupted, has_a_holder, is_held};
 pub(crate) use manifest::best as best_manifest;
 use rankfs_proto::{RankId, control::Reached, snapshot::SnapshotId};
 use rankfs_store::SharedStore;
@@ -21,7 +22,7 @@ pub(crate) use tables::is_given_up;
 use crate::{
     Failure, Key, Ledger, Seq, Value,
     failure::Fallible,
-    format::{block::Block, row::Row},
+    format::{self, block::Block, envelope::Place, row::Row},
     journal::Position,
     manifest::Manifest,
     objects::{Object, Objects},
@@ -100,6 +101,8 @@ pub struct Salvage<L> {
     pub has_lost_keys: bool,
     /// These rows may build on lost ones.
     pub written_after_a_gap: BTreeSet<Key>,
+    /// The journal ends soundly with its holder's leave, so no server has more in memory.
+    pub was_handed_over: bool,
     /// The rows since the checkpoint.
     recent: BTreeMap<Key, Option<Value>>,
     traces: BTreeMap<Key, Trace>,
@@ -108,10 +111,34 @@ pub struct Salvage<L> {
     remains: BTreeMap<TableId, Vec<Vec<u8>>>,
     /// Tables that snapshots have, and that cannot be put back.
     hopeless: BTreeSet<TableId>,
+    /// Those whose whole part here is lost.
+    lost_snapshots: BTreeSet<SnapshotId>,
     verified: BTreeSet<TableId>,
 }
 
 impl<L: Ledger> Salvage<L> {
+    fn new(objects: Objects, manifest: Manifest, harm: Option<Harm>, verified: BTreeSet<TableId>) -> Self {
+        Salvage {
+            objects,
+            end: manifest.checkpoint.position,
+            manifest,
+            ledger: L::default(),
+            has_lost_ledger: false,
+            harm: Vec::from_iter(harm),
+            gaps: Vec::new(),
+            has_lost_rows: false,
+            has_lost_keys: false,
+            written_after_a_gap: BTreeSet::new(),
+            was_handed_over: false,
+            recent: BTreeMap::new(),
+            traces: BTreeMap::new(),
+            remains: BTreeMap::new(),
+            hopeless: BTreeSet::new(),
+            lost_snapshots: BTreeSet::new(),
+            verified,
+        }
+    }
+
     /// None if the rank has never stored anything.
     pub async fn read(sources: Sources<'_>, rank: RankId) -> Result<Option<Self>, Failure> {
         Self::read_but(sources, Objects { store: sources.store.clone(), rank }, BTreeSet::new()).await
@@ -125,23 +152,7 @@ impl<L: Ledger> Salvage<L> {
         let mut suspected = Vec::new();
         loop {
             let Some((manifest, harm)) = manifest::best(&objects).await? else { return Ok(None) };
-            let mut salvage = Salvage {
-                objects: objects.clone(),
-                end: manifest.checkpoint.position,
-                manifest,
-                ledger: L::default(),
-                has_lost_ledger: false,
-                harm: Vec::from_iter(harm),
-                gaps: Vec::new(),
-                has_lost_rows: false,
-                has_lost_keys: false,
-                written_after_a_gap: BTreeSet::new(),
-                recent: BTreeMap::new(),
-                traces: BTreeMap::new(),
-                remains: BTreeMap::new(),
-                hopeless: BTreeSet::new(),
-                verified,
-            };
+            let mut salvage = Salvage::new(objects.clone(), manifest, harm, verified);
             salvage.read_ledgers(sources).await?;
             salvage.read_journal(sources.reached).await?;
             salvage.read_tables(sources).await?;
@@ -190,7 +201,22 @@ impl<L: Ledger> Salvage<L> {
         Ok(())
     }
 
-    /// Copies these objects into memory, from the backup where it has them. Also returns those that differ there.
+    /// Visits the older ledgers that can be read: those of snapshots, and those that earlier repairs have recovered.
+    pub async fn older_ledgers(&self, mut visit: impl FnMut(L)) -> Result<(), Failure> {
+        let mut see = |read: Fallible<L>| problem_of(&read).map(|_| read.into_iter().for_each(&mut visit));
+        for snapshot in self.manifest.snapshots.all.values() {
+            see(snapshot.checkpoint.ledger.read(&self.objects).await)?;
+        }
+        let listed = self.objects.list().await?;
+        for object in listed.into_iter().filter(|it| matches!(it, Object::RecoveredLedger(_))) {
+            let place = Place { object: &self.objects.name(object), offset: 0 };
+            let loaded = self.objects.load(object).await;
+            see(loaded.and_then(|(bytes, _)| place.decode(&bytes, |mut body| format::take(&mut body))))?;
+        }
+        Ok(())
+    }
+
+    /// Copies what is left of these objects into memory, or what the backup has. Also returns those that differ there.
     async fn with_backup(
         &self,
         sources: Sources<'_>,
@@ -202,7 +228,10 @@ impl<L: Ledger> Salvage<L> {
         for wanted in wanted {
             let (object, loaded) = (self.objects.name(wanted), self.objects.load(wanted).await);
             problem_of(&loaded)?;
-            let (stored, copy) = (loaded.ok().map(|(bytes, _)| bytes), (sources.backup)(&object));
+            let (mut stored, copy) = (loaded.ok().map(|(bytes, _)| bytes), (sources.backup)(&object));
+            if stored.is_none() && copy.is_none() {
+                stored = self.remains_of(wanted).await?;
+            }
             if copy.is_some() && copy != stored {
                 differing.push(Harm { object, problem: problem.to_owned(), remedy: Remedy::PutBack });
             }
@@ -211,6 +240,12 @@ impl<L: Ledger> Salvage<L> {
             }
         }
         Ok((copies, differing))
+    }
+
+    /// None if nothing of it can be read.
+    async fn remains_of(&self, object: Object) -> Fallible<Option<Bytes>> {
+        let remains = self.objects.remains(object).await;
+        problem_of(&remains).map(|_| remains.ok())
     }
 
     pub fn snapshots(&self) -> impl Iterator<Item = SnapshotId> {
@@ -281,11 +316,7 @@ impl<L: Ledger> Salvage<L> {
     }
 
     pub fn packs(&self, data_pool: SharedStore) -> Packs {
-        Packs(PackStore {
-            data: Objects { store: data_pool, rank: self.objects.rank },
-            secret: self.manifest.packs.secret.unwrap_or_default(),
-            patience: std::time::Duration::from_secs(60),
-        })
+        Packs::new(data_pool, self.objects.rank, &self.manifest)
     }
 }
 
@@ -293,20 +324,28 @@ impl<L: Ledger> Salvage<L> {
 pub struct Packs(PackStore);
 
 impl Packs {
+    pub(crate) fn new(data_pool: SharedStore, rank: RankId, manifest: &Manifest) -> Packs {
+        Packs(PackStore {
+            data: Objects { store: data_pool, rank },
+            secret: manifest.packs.secret.unwrap_or_default(),
+            patience: std::time::Duration::from_secs(120),
+        })
+    }
+
     pub fn name(&self, pointer: Pointer) -> String {
         self.0.name(pointer.pack)
     }
 
-    /// Those of these rows whose tails cannot be read, each with its pack.
-    pub async fn lost_tails(&self, rows: Vec<(Pointer, Key)>) -> Result<Vec<(Key, String)>, Failure> {
-        let mut lost = Vec::new();
-        let judge = |pointer, key: &Key, opened: Option<&[u8]>| {
-            if opened.and_then(|opened| tail_of(key, opened)).is_none() {
-                lost.push((key.clone(), self.name(pointer)));
-            }
+    /// Visits each of these rows with its tail, which is None if it cannot be read.
+    pub async fn read_tails(
+        &self,
+        rows: Vec<(Pointer, Key)>,
+        mut visit: impl FnMut(&Key, Pointer, Option<Vec<u8>>) + Send,
+    ) -> Result<(), Failure> {
+        let open = |pointer, key: &Key, opened: Option<&[u8]>| {
+            visit(key, pointer, opened.and_then(|opened| tail_of(key, opened)))
         };
-        self.0.read_each(rows, judge).await?;
-        Ok(lost)
+        self.0.read_each(rows, open).await
     }
 }
 

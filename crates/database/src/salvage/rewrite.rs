@@ -11,7 +11,7 @@ use crate::{
     format::{block::Block, filter::Hashed, row::Row},
     journal::Position,
     ledger::StoredLedger,
-    manifest::Checkpoint,
+    manifest::{Checkpoint, wrap},
     objects::{Id, Object},
     pack::{PackChanges, Pointer},
     table::{Budget, Built, StoredTable, TableBuilder, Warmth},
@@ -52,6 +52,11 @@ impl<L: Ledger> Salvage<L> {
         manifest.tables.extend(built.tables.into_iter().map(|table| table.stored));
 
         let ledger = StoredLedger::write(objects, id, &self.ledger, Tuning::default().object_bytes).await?;
+        if self.has_lost_ledger || self.has_lost_keys || !self.gaps.is_empty() {
+            // Its counters have jumped, and no row may show how far if it is lost again.
+            let copy = Object::RecoveredLedger(id.epoch);
+            objects.ensure(copy, id.epoch, wrap(objects, copy, &self.ledger)).await?;
+        }
         objects.create_segment(id).await?;
         objects.ensure(Object::Formatted, id.epoch, Bytes::new()).await?;
         let position = Position { segment: id, offset: 0, seq: self.end.seq + 1, volume: self.end.volume };
@@ -78,7 +83,9 @@ impl<L: Ledger> Salvage<L> {
         let mut released: BTreeMap<_, _> = self.manifest.packs.all().collect();
         let mut count = |row: Row, _| {
             if let Some(pointer) = Pointer::of(row) {
-                released.entry(pointer.pack).and_modify(|bytes| *bytes -= pointer.length);
+                released
+                    .entry(pointer.pack)
+                    .and_modify(|bytes| *bytes = bytes.saturating_sub(pointer.length));
             }
             true
         };

@@ -99,6 +99,7 @@ impl<L: Ledger> Salvage<L> {
         snapshots
             .filter(|(_, it)| it.tables.iter().any(|it| self.hopeless.contains(&it.id)))
             .map(|(&id, _)| id)
+            .chain(self.lost_snapshots.iter().copied())
     }
 
     /// Those tables then no longer count as damage, once only snapshots have them.

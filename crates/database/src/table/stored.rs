@@ -159,7 +159,7 @@ impl TableId {
             return Ok(Vec::new());
         };
         let (object, start) = (Object::Table(self.writer, first.part), u64::from(first.offset));
-        let bytes = objects.read(object, start, last.end().saturating_sub(start) as usize).await?;
+        let bytes = objects.read_around(object, start, last.end().saturating_sub(start) as usize).await?;
         let name = objects.name(object);
         let decode = |&(number, extent): &(usize, Extent)| {
             let stored = bytes.get(extent.offset.wrapping_sub(first.offset) as usize..).unwrap_or_default();

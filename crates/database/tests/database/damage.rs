@@ -318,16 +318,29 @@ fn an_older_copy_of_an_earlier_segment_or_of_the_manifest_is_noticed() {
 }
 
 #[test]
-fn a_holder_notices_that_its_last_segment_has_gone_back() {
+fn a_holder_notices_that_its_store_has_gone_back() {
     let mut world = World::new(5, Tuning { segment_bytes: 1 << 20, ..journal_only() });
     let holder = world.cold_takeover();
     world.write(holder, 5);
     let name = written_segments(&world).pop().unwrap();
-    let older = world.copy(&name);
+    let older = Vec::from_iter(world.objects("").into_iter().map(|name| (world.copy(&name), name)));
     world.write(holder, 5);
-    world.store.put_back(&name, older);
+    older.into_iter().for_each(|(copy, name)| world.store.put_back(&name, copy));
     world.run_until(|world| world.halted(holder).is_some());
     assert!(matches!(world.halted(holder), Some(Halt::Damaged(message)) if message.contains(&name)));
+}
+
+#[test]
+fn a_record_that_no_append_could_take_stops_only_its_holder() {
+    let mut world = World::new(5, Tuning::default());
+    let holder = world.cold_takeover();
+    world.write(holder, 5);
+    world.database(holder).start_copying();
+    world.commit(holder, vec![(key(1), Some(vec![9; 17 << 20].into()))]);
+    assert!(matches!(world.halted(holder), Some(Halt::Damaged(_))));
+    assert!(world.database(holder).take_copies().is_none());
+    let successor = world.cold_takeover();
+    world.check_everything(successor);
 }
 
 #[test]

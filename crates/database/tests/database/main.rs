@@ -8,6 +8,7 @@ mod damaged_tables;
 mod fencing;
 mod full;
 mod limits;
+mod lost_segments;
 mod model;
 mod offline;
 mod packs;

@@ -267,7 +267,9 @@ fn a_holder_that_wakes_after_its_rank_has_retired_leaves_no_pack() {
 
 #[test]
 fn damage_costs_only_the_files_that_it_touches_and_ends_when_the_pack_is_restored() {
-    for (harm, lost) in [("flip", 1), ("cut", 2), ("delete", 16), ("swap", 16), ("unreadable", 16)] {
+    for (harm, lost) in
+        [("flip", 1), ("cut", 2), ("delete", 16), ("swap", 16), ("unreadable", 16), ("bad sector", 1)]
+    {
         let (mut world, _) = with_files(1, 100);
         let packs: Vec<_> = names(&world.data).into_iter().collect();
         let sound = load(&world.data, &packs[0]);
@@ -275,12 +277,14 @@ fn damage_costs_only_the_files_that_it_touches_and_ends_when_the_pack_is_restore
             "flip" => Some([&sound[..5000], &[!sound[5000]], &sound[5001..]].concat().into()),
             "cut" => Some(sound.slice(..sound.len() - 1500)),
             "swap" => Some(load(&world.data, &packs[2])),
-            "unreadable" => Some(sound.clone()),
+            "unreadable" | "bad sector" => Some(sound.clone()),
             _ => None,
         };
         replace(&world.data, &packs[0], harmed);
         if harm == "unreadable" {
             world.data.make_unreadable(&packs[0]).unwrap();
+        } else if harm == "bad sector" {
+            world.data.make_unreadable_at(&packs[0], 5000..5001).unwrap();
         }
         let holder = world.cold_takeover();
         let unreadable: Vec<_> =

@@ -1,8 +1,27 @@
 //! Which blocks a rank's files need.
 
-use rankfs_proto::{Ino, block::Block, content::Data};
+use std::{collections::BTreeMap, ops::Range};
+
+use rankfs_proto::{
+    Ino,
+    block::Block,
+    content::{Data, Extent},
+};
 
 use crate::rows::{Cuts, Key, Outline, Place, decode};
+
+/// Blocks, each with the ranges of it that extents use.
+pub type UsedParts = BTreeMap<Block, Vec<Range<u32>>>;
+
+pub fn used_parts(extents: &[Extent]) -> UsedParts {
+    let mut parts = UsedParts::new();
+    for extent in extents {
+        if let Data::Block { block, skip, length } = extent.data {
+            parts.entry(block).or_default().push(skip..skip.saturating_add(length));
+        }
+    }
+    parts
+}
 
 /// It is shown a rank's rows in the order of their keys.
 #[derive(Default)]
@@ -12,28 +31,20 @@ pub struct BlocksInUse {
 }
 
 impl BlocksInUse {
-    /// Those that this row needs, each with its file.
-    pub fn see(&mut self, key: &[u8], value: &[u8]) -> Vec<(Ino, Block)> {
+    /// Those that this row needs, and its file.
+    pub fn see(&mut self, key: &[u8], value: &[u8]) -> Option<(Ino, UsedParts)> {
         match (Key::decode(key), &self.file) {
             (Some(Key::Inode(ino)), _) => {
                 if let Some(Place::Here(inode)) = decode(value) {
                     self.file = Some((ino, inode.cuts));
                 }
-                Vec::new()
+                None
             }
             (Some(Key::Chunk(ino, index)), Some((file, cuts))) if ino == *file => {
                 let chunk = decode(value).map(Outline::into_hollow_chunk);
-                let extents =
-                    chunk.filter(|it| !cuts.has_killed(index, it)).into_iter().flat_map(|it| it.extents);
-                let mut blocks: Vec<_> = extents
-                    .filter_map(|it| {
-                        if let Data::Block { block, .. } = it.data { Some((ino, block)) } else { None }
-                    })
-                    .collect();
-                blocks.dedup_by_key(|(_, block)| block.name);
-                blocks
+                Some((ino, used_parts(&chunk.filter(|it| !cuts.has_killed(index, it))?.extents)))
             }
-            _ => Vec::new(),
+            _ => None,
         }
     }
 }

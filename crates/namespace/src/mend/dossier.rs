@@ -1,6 +1,9 @@
 //! All the clues about one inode, and the mending that files and directories share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use rankfs_database::Value;
 use rankfs_proto::{BlockId, Counts, Entry, Handle, Ino, Name, RankId};
@@ -30,7 +33,8 @@ pub struct Dossier {
     pub follows_gap: bool,
     pub lost: BTreeSet<(RankId, Key)>,
     pub outdated: BTreeSet<(RankId, Key)>,
-    pub lost_blocks: BTreeSet<BlockId>,
+    /// Each with the bytes of it that cannot be read.
+    pub lost_blocks: BTreeMap<BlockId, Vec<Range<u32>>>,
 }
 
 impl Dossier {
@@ -60,7 +64,7 @@ impl Dossier {
                 Clue::Lost(rank, key) => _ = all.lost.insert((rank, key)),
                 Clue::Outdated(rank, key) => _ = all.outdated.insert((rank, key)),
                 Clue::FollowsGap => all.follows_gap = true,
-                Clue::LostBlock(id) => _ = all.lost_blocks.insert(id),
+                Clue::LostBytes(id, bytes) => all.lost_blocks.entry(id).or_default().extend(bytes),
             }
         }
         all.is_purged = all.purges.iter().any(|(_, purge)| matches!(purge, Purge::Remains(..)));
@@ -242,7 +246,9 @@ impl Mender<'_> {
             return Vec::new();
         }
         let has_xattrs = dossier.raw(rank, &Key::Xattrs(dossier.ino)).is_some();
-        let had_xattrs = std::mem::replace(&mut inode.core.has_xattrs, has_xattrs);
+        // An inode that was made anew does not say.
+        let had_xattrs = std::mem::replace(&mut inode.core.has_xattrs, has_xattrs)
+            || [Key::Inode, Key::Xattrs].iter().all(|key| dossier.lost.contains(&(rank, key(dossier.ino))));
         let shows = |key: &Key| matches!(key, Key::Inode(_) | Key::Xattrs(_) | Key::Chunk(..));
         let is_outdated = dossier.outdated.iter().any(|(its, key)| *its == rank && shows(key));
         let all = [

@@ -2,12 +2,15 @@
 
 use rankfs_proto::{
     Core, Counts, Entry, Handle, Ino, Kind, RankId,
-    content::{CHUNK_BYTES, Data, Extent},
+    content::{Data, Extent},
     seal::Seal,
 };
 
-use super::{Harm, Health, Mender, dossier::Dossier, found_name, report::Spot};
-use crate::rows::{Chunk, Inode, Key, Outline, Place, Purge, decode};
+use super::{Harm, Mender, contents::Remains, dossier::Dossier, found_name, report::Spot};
+use crate::{
+    Part,
+    rows::{Inode, Key, Place, Purge, StoredCounts, decode},
+};
 
 pub struct Unmarked {
     pub file: Handle,
@@ -16,17 +19,6 @@ pub struct Unmarked {
 }
 
 impl Dossier {
-    /// Those that no truncation has killed, without their inline bytes.
-    fn chunks(&self, rank: RankId, inode: &Inode) -> Vec<(u64, Chunk)> {
-        let chunks = self.rows.iter().filter_map(|(place, value)| match *place {
-            (its, Key::Chunk(_, index)) if its == rank => {
-                Some((index, decode::<Outline>(value)?.into_hollow_chunk()))
-            }
-            _ => None,
-        });
-        chunks.filter(|(index, chunk)| !inode.cuts.has_killed(*index, chunk)).collect()
-    }
-
     fn spots(&self, dir: Option<Ino>) -> Vec<Spot> {
         let named = self.names.iter().map(|link| Spot::Name(link.dir, link.name.clone()));
         named.chain(self.names.is_empty().then_some(Spot::Nameless(self.ino, dir))).collect()
@@ -58,24 +50,33 @@ impl Mender<'_> {
             inode.core.rdev = 0;
         }
         let mut harm = self.lesser_harm(&dossier, rank, &mut inode);
-        let remains = self.cut_out_lost_bytes(&dossier, rank, &mut inode);
-        let fault = match (has_inode, remains) {
-            (false, _) => Some(Harm::Attributes),
-            (_, Some(_)) => Some(Harm::Contents),
-            _ => dossier.names.is_empty().then_some(Harm::Name),
-        };
+        if let Some(mut remains) = self.remains(&dossier, rank, &inode, has_inode) {
+            // A file that was deleted may still be open. But a gap alone can make one seem damaged that was being purged.
+            if was_deleted && dossier.lost.is_empty() && dossier.lost_blocks.is_empty() {
+                remains = Remains { unused: &remains.unused | &remains.blocks(), chunks: Vec::new() };
+            }
+            let is_found = remains.bytes() > 0;
+            harm.extend([Harm::Contents].into_iter().chain((!has_inode).then_some(Harm::Attributes)));
+            if is_found {
+                self.renumber(&dossier, rank, inode.core, &remains);
+            } else {
+                harm = Vec::from_iter((!was_deleted).then_some(Harm::All));
+            }
+            self.erase(&dossier, rank, &remains);
+            let changed = dossier.counts(rank).map_or(self.now, |counts| counts.ctime);
+            return self.note_each(&spots, &harm, is_found.then_some(ino), changed);
+        }
 
         let entry = Entry { handle: Handle { ino, rank }, kind: inode.core.kind };
-        let is_kept = !was_deleted && remains != Some(0);
-        let is_found = is_kept && fault.is_some();
-        let mut links = u32::from(is_found);
-        if is_kept && !is_found {
-            links = dossier.names.len() as u32;
-            dossier.names.iter().for_each(|link| self.keep_name(&dossier, link, entry));
-            harm.extend(stored.filter(|counts| counts.links != links).map(|_| Harm::Links));
-        } else {
+        let is_found = !was_deleted && dossier.names.is_empty();
+        let links = if was_deleted { 0 } else { dossier.names.len().max(1) as u32 };
+        if was_deleted {
             dossier.names.iter().for_each(|link| self.drop_name(&dossier, link));
-            harm = Vec::from_iter(if is_kept { fault } else { (!was_deleted).then_some(Harm::All) });
+            harm.clear();
+        } else {
+            dossier.names.iter().for_each(|link| self.keep_name(&dossier, link, entry));
+            let has_other_links = stored.is_some_and(|counts| counts.links != links);
+            harm.extend(if is_found { Some(Harm::Name) } else { has_other_links.then_some(Harm::Links) });
         }
         if is_found {
             (inode.parent, inode.parent_rank) = (self.lost_and_found, 0);
@@ -90,11 +91,56 @@ impl Mender<'_> {
             let dirs = dossier.names.iter().map(|link| link.dir).collect();
             self.unmarked.push(Unmarked { file: entry.handle, counts, dirs });
         }
-        for harm in harm {
-            spots
-                .iter()
-                .for_each(|spot| self.note(spot.clone(), harm, is_found.then_some(ino), counts.ctime));
+        self.note_each(&spots, &harm, is_found.then_some(ino), counts.ctime);
+    }
+
+    /// Makes a new file in lost+found of what is left.
+    fn renumber(&mut self, dossier: &Dossier, rank: RankId, core: Core, remains: &Remains) {
+        self.renumbered += 1;
+        let (old, ino) = (dossier.ino, Ino(self.lost_and_found.0 + self.renumbered));
+        let core = Core {
+            holes: core.size - remains.bytes(),
+            version: core.version + 1,
+            seal: Seal::None,
+            rdev: 0,
+            ..core
+        };
+        let inode = Inode::new(core, Handle { ino: self.lost_and_found, rank: 0 }, None);
+        self.put(rank, Key::Inode(ino), &Place::Here(inode));
+        let now = Counts { atime: self.now, mtime: self.now, ctime: self.now, ..Counts::default() };
+        self.put(
+            rank,
+            Key::Counts(ino),
+            &StoredCounts::from(Counts { links: 1, ..dossier.counts(rank).unwrap_or(now) }),
+        );
+        if let Some(xattrs) = dossier.raw(rank, &Key::Xattrs(old)) {
+            self.at(rank).rows.insert(Key::Xattrs(ino), Some(xattrs.clone()));
         }
+        for (index, chunk) in remains.chunks.iter().filter(|(_, chunk)| !chunk.extents.is_empty()) {
+            self.put(rank, Key::Chunk(ino, *index), chunk);
+            if chunk.extents.iter().any(|extent| matches!(extent.data, Data::Hole { .. })) {
+                self.at(rank).hollow.insert(Key::Chunk(old, *index), Key::Chunk(ino, *index));
+            }
+        }
+        let entry = Entry { handle: Handle { ino, rank }, kind: Kind::File };
+        self.give_name((self.lost_and_found, 0), &found_name(old), entry);
+        *self.inodes.entry(rank).or_default() += 1;
+        self.at(rank).inodes_added += 1;
+    }
+
+    /// Does at once what a purge would do only when nobody has the file open.
+    fn erase(&mut self, dossier: &Dossier, owner: RankId, remains: &Remains) {
+        dossier.names.iter().for_each(|link| self.drop_name(dossier, link));
+        dossier.rows.iter().for_each(|((rank, key), _)| self.delete(*rank, key.clone()));
+        for (rank, place) in dossier.everywhere(Key::Inode) {
+            self.at(rank).inodes_added -= i64::from(matches!(place, Place::Here(_)));
+        }
+        if self.survey.exports.contains_key(&(owner, dossier.ino)) {
+            self.delete(owner, Key::Export(dossier.ino));
+        }
+        let mut freed = Part::default();
+        remains.unused.iter().for_each(|block| freed.free(block));
+        self.at(owner).purges.extend(freed.purges);
     }
 
     /// Nothing of use is left of it.
@@ -119,49 +165,10 @@ impl Mender<'_> {
             (matches!(key, Key::Chunk(..)) && !self.survey.is_sound(rank)).then_some(rank)
         };
         let rank = dossier.rows.iter().find_map(has_chunks)?;
-        for (_, chunk) in dossier.chunks(rank, &inode) {
+        for (_, chunk) in dossier.chunks(rank) {
             inode.core.size = chunk.extents.last().map_or(inode.core.size, Extent::end);
             inode.core.version = inode.core.version.max(chunk.version + 1);
         }
         (inode.core.size > 0).then_some((rank, inode))
-    }
-
-    /// None if the file has all its bytes. Otherwise holes take the place of those that it has lost, and this says how
-    /// many are left.
-    fn cut_out_lost_bytes(&mut self, dossier: &Dossier, rank: RankId, inode: &mut Inode) -> Option<u64> {
-        let (size, health) = (inode.core.size, self.survey.health(rank));
-        let in_file = |(its, key): &(RankId, Key)| {
-            *its == rank && matches!(key, Key::Chunk(_, index) if index.saturating_mul(CHUNK_BYTES) < size)
-        };
-        // If the inode's last change went with a chunk's, the file is whole as it was before.
-        let is_torn = !dossier.outdated.contains(&(rank, Key::Inode(dossier.ino)))
-            && dossier.outdated.iter().any(in_file);
-        let (mut is_damaged, mut left) = (is_torn || dossier.lost.iter().any(in_file), 0);
-        for (index, mut chunk) in dossier.chunks(rank, inode) {
-            let key = Key::Chunk(dossier.ino, index);
-            let is_sound = |extent: &Extent| match extent.data {
-                _ if extent.end() > size => false,
-                Data::Block { block, .. } => {
-                    let is_freed = health != Health::Sound && self.survey.freed[0].contains(block.name.id);
-                    !is_freed && !dossier.lost_blocks.contains(&block.name.id)
-                }
-                _ => !dossier.lost.contains(&(rank, key.clone())),
-            };
-            if !chunk.extents.iter().all(is_sound) {
-                chunk.extents.retain(|extent| is_sound(extent) && matches!(extent.data, Data::Block { .. }));
-                self.put(rank, key, &chunk);
-                is_damaged = true;
-            }
-            left += chunk.extents.iter().map(Extent::length).sum::<u64>();
-        }
-        // The count of holes may be too small, so this is only a suspicion. Nothing else shows a chunk that left no trace.
-        let has_contents = inode.core.kind == Kind::File && !inode.core.lacks_contents();
-        is_damaged |= (dossier.follows_gap || health == Health::Unknown)
-            && has_contents
-            && left < size.saturating_sub(inode.core.holes);
-        if is_damaged {
-            (inode.core.holes, inode.core.version) = (size - left, inode.core.version + 1);
-        }
-        is_damaged.then_some(left)
     }
 }

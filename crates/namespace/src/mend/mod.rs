@@ -3,13 +3,14 @@
 //! Three rules decide everything.
 //! 1. What can be worked out from other rows is: counts, stubs, shadows, marks, and a directory's name.
 //! 2. What has lost its name, its owner or any of its bytes goes to a new directory that only root may enter. So no
-//!    door opens, and no file is read with zeros in the place of its bytes. Only a directory stays in its place when it
-//!    has lost its owner, and it is closed to all but root.
-//! 3. No block is freed unless its file has nothing left.
+//!    door opens. One that has lost bytes gets a new number too, so no descriptor or cached name leads to the zeros in
+//!    their place. Only a directory stays in its place when it has lost its owner, and it is closed to all but root.
+//! 3. A file keeps every byte that can be read.
 //!
 //! The [`Survey`] sees every row, and turns it into a [`Clue`] about one inode. The caller sorts those, and gives the
 //! [`Mender`] each inode's in turn. Files are settled at once. Directories stay in memory until the tree is known.
 
+mod contents;
 mod dossier;
 mod files;
 mod report;
@@ -35,6 +36,8 @@ use crate::rows::{self, Key, Purge, is_hidden};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Changes {
     pub rows: BTreeMap<Key, Option<Value>>,
+    /// Those of the rows that are chunks which still lack their inline bytes, by the key of the row that has those.
+    pub hollow: BTreeMap<Key, Key>,
     pub purges: Vec<Purge>,
     pub inodes_added: i64,
     /// Their holders learn of that only if their sessions end.
@@ -47,8 +50,10 @@ pub struct Mended {
     pub inodes: BTreeMap<RankId, u64>,
     /// Sorted by path.
     pub findings: Vec<Finding>,
-    /// Whether the spare inode number was used.
-    pub has_lost_and_found: bool,
+    /// How many of the spare inode numbers were used.
+    pub new_inodes: u64,
+    /// The paths of the directories that are the tops of quota trees.
+    pub quota_tops: Vec<Vec<u8>>,
 }
 
 /// What a directory holds.
@@ -63,6 +68,8 @@ pub struct Mender<'a> {
     map: &'a RankMap,
     now: Timestamp,
     lost_and_found: Ino,
+    /// So many files have been given the numbers after that.
+    renumbered: u64,
     changes: BTreeMap<RankId, Changes>,
     inodes: BTreeMap<RankId, u64>,
     tallies: FxHashMap<Ino, Tally>,
@@ -75,7 +82,7 @@ pub struct Mender<'a> {
 }
 
 impl<'a> Mender<'a> {
-    /// `spare` is an unused inode number of rank 0's.
+    /// `spare` is the first inode number that rank 0 has not issued.
     pub fn new(mut survey: Survey, map: &'a RankMap, now: Timestamp, spare: Ino) -> Mender<'a> {
         survey.finish();
         Mender {
@@ -83,6 +90,7 @@ impl<'a> Mender<'a> {
             map,
             now,
             lost_and_found: spare,
+            renumbered: 0,
             changes: BTreeMap::new(),
             inodes: BTreeMap::new(),
             tallies: FxHashMap::default(),
@@ -116,12 +124,13 @@ impl<'a> Mender<'a> {
             }
         }
         self.mend_tree();
-        let (findings, has_lost_and_found) = (self.report(), self.dirs.contains_key(&self.lost_and_found));
+        let (findings, quota_tops) = (self.report(), self.quota_tops());
+        let new_inodes = u64::from(self.dirs.contains_key(&self.lost_and_found)) + self.renumbered;
         for (rank, waiting) in self.survey.arrivals.values() {
             // An imported tree counts once it has its name.
             self.inodes.entry(*rank).and_modify(|inodes| *inodes = inodes.saturating_sub(*waiting));
         }
-        Mended { changes: self.changes, inodes: self.inodes, findings, has_lost_and_found }
+        Mended { changes: self.changes, inodes: self.inodes, findings, new_inodes, quota_tops }
     }
 
     fn at(&mut self, rank: RankId) -> &mut Changes {
@@ -159,7 +168,7 @@ impl<'a> Mender<'a> {
     }
 }
 
-/// In lost+found. It is the number that `stat` has shown.
+/// In lost+found. It is the number that `stat` showed before the repair.
 fn found_name(ino: Ino) -> Name {
     Name::new(ino.shown().to_string())
 }

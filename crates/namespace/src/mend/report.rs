@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::iproduct;
 use rankfs_database::salvage::Trace;
-use rankfs_proto::{Entry, Ino, Name, Timestamp};
+use rankfs_proto::{Entry, Ino, Name, Timestamp, seal::Seal};
 
 use super::{Mender, found_name};
 use crate::rows::decode;
@@ -16,7 +17,7 @@ pub enum Harm {
     Entry,
     /// So many names of a directory, which nothing remembers.
     Entries(u64),
-    /// The inode is whole.
+    /// It has all its bytes.
     Name,
     /// Some of its bytes.
     Contents,
@@ -27,6 +28,10 @@ pub enum Harm {
     /// It has more or fewer names than it had counted.
     Links,
     LastChange,
+    /// It was the top of a sealed tree, and is not any more.
+    Seal,
+    /// It is the top of a sealed tree in which something has changed. Clients keep what they have read of one for good.
+    SealedTree,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,12 +63,29 @@ impl Mender<'_> {
         self.notes.push(Note(spot, harm, found, changed));
     }
 
+    pub(super) fn note_each(
+        &mut self,
+        spots: &[Spot],
+        harm: &[Harm],
+        found: Option<Ino>,
+        changed: Timestamp,
+    ) {
+        iproduct!(spots, harm).for_each(|(spot, &harm)| self.note(spot.clone(), harm, found, changed));
+    }
+
+    pub(super) fn quota_tops(&self) -> Vec<Vec<u8>> {
+        let tops =
+            self.dirs.iter().filter(|(_, dir)| dir.inode.core.trees.own().is_some() && !dir.own().removed);
+        tops.map(|(&ino, _)| self.path(Spot::Directory(ino), &Rumours::new())).collect()
+    }
+
     pub(super) fn report(&mut self) -> Vec<Finding> {
         let rumours = Rumours::from_iter(self.survey.lost_names.iter().filter_map(|(name, (_, trace))| {
             let Trace::Seen(Some(value)) = trace else { return None };
             Some((decode::<Entry>(value)?.handle.ino, name.clone()))
         }));
         self.note_lost_names(&rumours);
+        self.note_sealed_trees();
         let finding = |Note(spot, harm, found, changed): &Note| Finding {
             path: self.path(spot.clone(), &rumours),
             harm: *harm,
@@ -71,6 +93,17 @@ impl Mender<'_> {
             changed: *changed,
         };
         Vec::from_iter(BTreeSet::from_iter(self.notes.iter().map(finding)))
+    }
+
+    fn note_sealed_trees(&mut self) {
+        let dirs = self.notes.iter().filter_map(|Note(spot, ..)| match *spot {
+            Spot::Directory(dir) | Spot::Name(dir, _) => Some(dir),
+            Spot::Nameless(_, dir) => dir,
+        });
+        let tops = dirs.filter_map(|dir| self.lineage(dir).find(|it| it.inode.core.seal == Seal::Top));
+        for top in BTreeSet::from_iter(tops.map(|top| top.dossier.ino)) {
+            self.note(Spot::Directory(top), Harm::SealedTree, None, self.now);
+        }
     }
 
     fn note_lost_names(&mut self, rumours: &Rumours) {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::BuildHasher,
+    ops::Range,
 };
 
 use rankfs_database::{Value, salvage::Trace};
@@ -35,7 +36,8 @@ pub enum Clue {
     Lost(RankId, Key),
     /// The row's last change is gone.
     Outdated(RankId, Key),
-    LostBlock(BlockId),
+    /// These bytes of a block cannot be read.
+    LostBytes(BlockId, Vec<Range<u32>>),
     /// The inode has changed since a gap in the journal, so it may count on chunks that went with that.
     FollowsGap,
 }

@@ -58,8 +58,10 @@ impl Mender<'_> {
             }
             _ => (closed_directory(), true, Some(Harm::Attributes)),
         };
-        let lesser = self.lesser_harm(&dossier, rank, &mut inode);
-        let harm = lost.map_or(lesser, |harm| vec![harm]);
+        let mut harm = self.lesser_harm(&dossier, rank, &mut inode);
+        harm.extend(lost);
+        // Only its inode said that the seal was published. Nor could it be given back to its owner if it were sealed.
+        harm.extend((lost.is_some() && self.survey.seals.contains_key(&dossier.ino)).then_some(Harm::Seal));
         self.dirs.insert(dossier.ino, Dir { rank, inode, dossier, harm, is_resettled });
     }
 
@@ -152,7 +154,9 @@ impl Mender<'_> {
             self.ensure_purge(&dir.dossier, dir.rank, Purge::Tree(entry.handle));
         }
         let trees = &dir.inode.core.trees;
-        if *trees != self.dirs[&parent].inode.core.trees.for_child(trees.own())
+        // A removed tree stays charged to the quotas that it was under.
+        if !is_hidden(&name)
+            && *trees != self.dirs[&parent].inode.core.trees.for_child(trees.own())
             && self.survey.recounts.insert(parent)
         {
             self.put(parent_rank, Key::Recount(parent), &Recount::default());

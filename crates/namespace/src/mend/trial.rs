@@ -13,8 +13,12 @@ pub type Rows = BTreeMap<(RankId, Key), Value>;
 
 /// Fails unless the rows pass the audit afterwards, and mending them again changes nothing.
 pub fn mend(rows: &mut Rows, unsound: &[RankId], map: &RankMap) -> Result<Mended, String> {
-    let mended = plan(rows, unsound, map);
-    for (&rank, changes) in &mended.changes {
+    let mut mended = plan(rows, unsound, map);
+    for (&rank, changes) in &mut mended.changes {
+        for source in changes.hollow.keys().cloned().collect_vec() {
+            // The simulator leaves out the bytes that lie in packs. Such a chunk stays hollow.
+            changes.fill(&source, &rows[&(rank, source.clone())]);
+        }
         let purges =
             (0..).zip(&changes.purges).map(|(at, purge)| (Key::Purge(u64::MAX, at), purge.row(0, 0).1));
         for (key, value) in changes.rows.clone().into_iter().chain(purges) {

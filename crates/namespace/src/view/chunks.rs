@@ -119,10 +119,12 @@ impl View<'_> {
             let is_after = resume.len() > from.len();
             resume.resize(from.len(), 0);
             match Key::decode(&resume) {
-                Some(Key::Chunk(_, index)) => index + u64::from(is_after),
-                other => unreachable!("{other:?} lies between two chunks of a file"),
+                Some(Key::Chunk(_, index)) => Ok(index + u64::from(is_after)),
+                // Only a damaged row can lie between two chunks of a file.
+                _ => Err(Errno::Io),
             }
         });
+        let next = next.transpose()?;
         Ok((chunks, next.filter(|&next| next < range.end)))
     }
 

@@ -190,6 +190,10 @@ pub enum Edit {
 impl rankfs_database::Ledger for Ledger {
     type Edit = Edit;
 
+    fn may_have_a_part(&self, id: SnapshotId, rank: RankId) -> bool {
+        self.snapshots.may_have_a_part(id, rank)
+    }
+
     fn apply(&mut self, edit: Edit) {
         match edit {
             Edit::Open { token, client, label, credential } => {

@@ -54,6 +54,16 @@ impl Catalog {
         }
     }
 
+    /// False if the rank had retired before the snapshot, or was added after it.
+    pub fn may_have_a_part(&self, id: SnapshotId, rank: RankId) -> bool {
+        let Some(Taken { next_blocks, .. }) = self.taken.iter().find(|it| it.snapshot.id == id) else {
+            return true;
+        };
+        let has_cut = |rank| next_blocks.get(usize::from(rank)).is_some_and(|next| next.0 < u64::MAX);
+        // Rank 0 has a part in every one. If that is not on record, a repair has recovered the snapshot.
+        has_cut(rank) || !has_cut(0)
+    }
+
     /// Whether the snapshot has been removed or given up. That is for good, so any durable copy can tell.
     pub fn has_dropped(&self, id: SnapshotId) -> bool {
         id <= self.version

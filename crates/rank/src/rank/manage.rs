@@ -32,7 +32,7 @@ impl Rank {
             Manage::LastRecord => self.await_lost_changes(),
             _ => Ok(()),
         }?;
-        Ok(Answer::Report(self.manage(session, request)))
+        self.manage(session, request).map(Answer::Report)
     }
 
     /// A scan reads the journal past every lock, and would miss the answered changes that a predecessor has lost.
@@ -43,8 +43,8 @@ impl Rank {
         writers.next().map_or(Ok(()), |writer| Err(Stop::Wait(Obstacle::Writer(writer))))
     }
 
-    fn manage(&mut self, asker: SessionNo, request: Manage) -> Report {
-        match request {
+    fn manage(&mut self, asker: SessionNo, request: Manage) -> Step<Report> {
+        Ok(match request {
             Manage::Dead { secret, is_cut_off_everywhere } => {
                 self.sessions.bury(&mut self.cx, &mut self.coherence, asker, secret, is_cut_off_everywhere);
                 Report::Done
@@ -60,7 +60,7 @@ impl Rank {
                 Report::Done
             }
             Manage::Rescue(keys) => {
-                self.cx.db.rescue(keys.iter().map(|key| &key[..]));
+                self.cx.db.rescue(keys.iter().map(|key| &key[..]))?;
                 Report::Done
             }
             Manage::Blocked => {
@@ -79,7 +79,7 @@ impl Rank {
                     .expel_where(&mut self.cx, &mut self.coherence, |_, no, record| doomed(no, record));
                 Report::Clients(report)
             }
-        }
+        })
     }
 
     fn clients(&mut self, wanted: impl Fn(SessionNo, &SessionRecord) -> bool) -> Vec<ClientInfo> {

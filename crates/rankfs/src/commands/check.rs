@@ -4,7 +4,10 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    check::{Look, Scope, Totals, Verdict, check_blocks, check_metadata, check_namespace, check_packs},
+    check::{
+        Look, Scope, Totals, Verdict, check_blocks, check_metadata, check_namespace, check_packs,
+        check_snapshots,
+    },
     output::say,
 };
 
@@ -40,10 +43,9 @@ pub async fn run(dir: &Path, Args { skim, rank, format: Format { json } }: Args)
         let Verdict { totals, damage, unverified } = check_namespace(paths.client(), scope).await?;
         let mut damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
         damage.extend(check_packs(dir, &paths.client().map(), scope).await?);
-        damage.extend(
-            check_blocks(dir, paths.client(), scope, if skim { Look::AtTheEnd } else { Look::Throughout })
-                .await?,
-        );
+        let look = if skim { Look::AtTheEnd } else { Look::Throughout };
+        damage.extend(check_blocks(dir, paths.client(), scope, look).await?);
+        damage.extend(check_snapshots(dir, paths.client(), scope, look).await?);
         damage.extend(rankfs_admin::quotas::verify(paths.client()).await?);
         report(json, totals, &damage, unverified)?;
         ensure!(damage.is_empty(), "the namespace is damaged: see `rankfs repair`");

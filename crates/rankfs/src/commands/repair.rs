@@ -12,7 +12,7 @@ use rankfs_admin::{
     Admin,
     check::Look,
     output::say,
-    repair::{Damaged, Loss, Options, Repair, Report},
+    repair::{Damaged, Diagnosis, Loss, Options, Repair, Report},
 };
 use rankfs_proto::{
     Epoch, RankId,
@@ -66,40 +66,35 @@ pub async fn run(dir: &Path, Args { yes, backup, aside, skim, format }: Args) ->
     let repair = Arc::new(spawn_blocking(move || Repair::open(&folder, options)).await??);
 
     let is_running = serving.is_some();
-    let was_interrupted = yes && step(&repair, Repair::finish_an_earlier_one).await?;
-    let mut diagnosis = step(&repair, move |it| it.examine(&serving.unwrap_or_default())).await?;
-    if was_interrupted {
-        eprintln!(
-            "rankfs: finished a repair that had been interrupted; the report that it kept says what was lost"
-        );
+    if yes {
+        step(&repair, Repair::finish_an_earlier_one).await?;
     }
+    let mut diagnosis = step(&repair, move |it| it.examine(&serving.unwrap_or_default())).await?;
     if yes && is_running && diagnosis.report.is_clean() {
         // A repair may have been killed at its very end, before the monitors had put its ranks back to work.
         let all = admin.status().await?.living_ranks().map(|it| (it.rank, 0)).collect();
         let reopened = timeout(PATIENCE, reopen(&admin, &repair, all)).await;
         reopened.context("nothing is damaged, but not every rank serves: `rankfs status` says why")??;
     }
-    if !yes || diagnosis.report.is_clean() {
+    if !yes {
         return show(&diagnosis.report, false, has_backup, &format);
+    } else if diagnosis.report.is_clean() {
+        return repair
+            .tell(diagnosis.report, |report| show(report, report.has_losses(), has_backup, &format));
     }
     let diagnosis = step(&repair, |it| it.put_back(&mut diagnosis).map(|()| diagnosis)).await?;
-    for (&rank, keys) in &diagnosis.to_rescue {
-        let requests = keys.chunks(MAX_RESCUED).map(|keys| Manage::Rescue(keys.to_vec()));
-        if !matches!(timeout(PATIENCE, ask(dir, rank, requests)).await, Ok(Ok(()))) {
-            eprintln!("rankfs: the server of rank {rank} has not saved all the rows that it may have had");
-        }
-    }
-    for &rank in &diagnosis.to_refresh {
-        let refreshed = timeout(PATIENCE, refresh(dir, &admin, &repair, rank)).await;
-        refreshed.unwrap_or_else(|late| Err(late.into())).with_context(|| {
+    for &rank in BTreeSet::from_iter(diagnosis.to_refresh.iter().chain(diagnosis.to_rescue.keys())) {
+        let saved = timeout(PATIENCE, save_from_memory(dir, &admin, &repair, &diagnosis, rank)).await;
+        saved.unwrap_or_else(|late| Err(late.into())).with_context(|| {
             format!(
-                "rank {rank} has written no checkpoint, and nothing was given up: run `rankfs repair` again"
+                "the server of rank {rank} has not stored what it has in memory, so the rank was left as it is. Run \
+                 `rankfs repair` again once `rankfs status` shows it active, or stop the cluster to do without that"
             )
         })?;
     }
     let (report, ranks) = step(&repair, |it| it.salvage(diagnosis)).await?;
     let reopened = timeout(PATIENCE, reopen(&admin, &repair, ranks)).await;
-    show(&report, true, has_backup, &format)?;
+    repair.tell(report, |report| show(report, true, has_backup, &format))?;
     reopened.context("the store is repaired, but not every rank serves yet: `rankfs status` says why")?
 }
 
@@ -127,9 +122,18 @@ async fn ask(dir: &Path, rank: RankId, requests: impl Iterator<Item = Manage>) -
     .await
 }
 
-async fn refresh(dir: &Path, admin: &Admin, repair: &Arc<Repair>, rank: RankId) -> Result<()> {
-    ask(dir, rank, [Manage::Refresh].into_iter()).await?;
-    while !step(repair, move |it| it.has_a_sound_journal(rank)).await? {
+async fn save_from_memory(
+    dir: &Path,
+    admin: &Admin,
+    repair: &Arc<Repair>,
+    diagnosis: &Diagnosis,
+    rank: RankId,
+) -> Result<()> {
+    admin.status().await?;
+    let keys = diagnosis.to_rescue.get(&rank).into_iter().flat_map(|keys| keys.chunks(MAX_RESCUED));
+    let refresh = diagnosis.to_refresh.contains(&rank).then_some(Manage::Refresh);
+    ask(dir, rank, keys.map(|keys| Manage::Rescue(keys.to_vec())).chain(refresh.clone())).await?;
+    while refresh.is_some() && !step(repair, move |it| it.has_a_sound_journal(rank)).await? {
         ensure!(serving(admin).await.is_some_and(|ranks| ranks.contains(&rank)), "its server has stopped");
         sleep(LOOK_EVERY).await;
     }
@@ -173,8 +177,9 @@ fn show(report: &Report, is_done: bool, has_backup: bool, format: &Format) -> Re
         .gaps
         .iter()
         .try_for_each(|gap| say(format_args!("{gap}: other paths may have lost changes too")))?;
+    report.lost_settings.iter().try_for_each(|setting| say(&setting.detail))?;
     for name in &report.damaged_snapshots {
-        say(format_args!("the snapshot {name} gives errors for what lay in a damaged table"))?;
+        say(format_args!("the snapshot {name} gives errors for what lay in a damaged object"))?;
     }
     for (ranks, effect) in [
         (&report.ranks_to_pause, "Ranks that do not serve during the repair"),
@@ -188,19 +193,19 @@ fn show(report: &Report, is_done: bool, has_backup: bool, format: &Format) -> Re
             ))?;
         }
     }
-    let paths = report.lost.len();
-    if report.may_lose_less && paths > 0 && !is_done {
+    let losses = report.count_losses();
+    if report.may_lose_less && losses > 0 && !is_done {
         say("What a running server still has in memory is saved first, so less may be lost.")?;
     }
     match &report.kept_in {
         Some(folder) if is_done => say(format_args!(
-            "Repaired, with {paths} losses. The damaged objects and this report are in {folder}. Run `rankfs check`, \
+            "Repaired, with {losses} losses. The damaged objects and this report are in {folder}. Run `rankfs check`, \
              and take a backup."
         )),
         _ => {
             let may_help = !has_backup && report.damaged.iter().any(|it| it.object.contains(".table."));
             let hint = if may_help { " With --backup FOLDER it may lose less." } else { "" };
-            say(format_args!("Nothing was changed. Add --yes to repair this, with {paths} losses.{hint}"))
+            say(format_args!("Nothing was changed. Add --yes to repair this, with {losses} losses.{hint}"))
         }
     }
 }

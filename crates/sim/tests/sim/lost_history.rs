@@ -77,10 +77,26 @@ fn stops_until_restored(mut scene: Scene, older: FaultId) {
 }
 
 #[test]
-fn a_journal_that_goes_back_under_its_holder_stops_the_rank() {
+fn a_segment_that_goes_back_under_its_holder_loses_nothing() {
     for standbys in [0, 2] {
         let mut scene = one_segment(standbys, 0);
         let older = move_on(&mut scene);
+        scene.inflict(older);
+        scene.run_for(seconds(2));
+        let (servers, dir) = (scene.servers.clone(), scene.dirs[0]);
+        let killed = kill_all(&mut scene, servers);
+        restart(&mut scene, killed);
+        assert!(scene.exists(B, dir, "safe"));
+    }
+}
+
+#[test]
+fn a_journal_that_goes_back_with_its_bookmark_under_its_holder_stops_the_rank() {
+    for standbys in [0, 2] {
+        let mut scene = one_segment(standbys, 0);
+        let bookmark = scene.copy_of("rank.0.bookmark.0").unwrap();
+        let older = move_on(&mut scene);
+        scene.metadata.put_back("rank.0.bookmark.0", bookmark);
         let older = scene.inflict(older);
         stops_until_restored(scene, older);
     }

@@ -13,7 +13,7 @@ use super::head::ExtentId;
 
 /// Names the format and its version.
 const MAGIC: &[u8; 4] = b"rfs1";
-const HEADER_BYTES: usize = 48;
+pub const HEADER_BYTES: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct Header {

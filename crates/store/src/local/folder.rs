@@ -144,7 +144,7 @@ impl Folder {
         self.shard(crc32c::crc32c(name.as_bytes()) % SHARDS)
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.shard_of(name).join(utf8_percent_encode(name, ESCAPED).to_string())
     }
 

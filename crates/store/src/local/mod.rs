@@ -17,6 +17,7 @@ mod extent;
 mod folder;
 mod head;
 mod object;
+mod scavenge;
 
 use std::{collections::HashMap, io, path::Path, sync::Arc, time::Duration};
 
@@ -139,6 +140,13 @@ impl Store for LocalStore {
 
     fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
         self.run(name, |shared, name| shared.folder.durable_object(name)?.read(0, usize::MAX))
+    }
+
+    fn scavenge(&self, name: &str) -> Pending<Option<Bytes>> {
+        self.run(name, |shared, name| {
+            let bytes = found(scavenge::scavenge(&shared.folder.path(name)))?;
+            Ok(Some(bytes.ok_or(StoreError::Missing)?.into()))
+        })
     }
 
     fn guard(&self, name: &str) -> Pending<Guard> {

@@ -1,0 +1,128 @@
+//! The damage whose mending changes no rank's rows, and so pauses none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use futures::executor::block_on;
+use itertools::Itertools;
+use rankfs_database::{
+    Ledger as _,
+    salvage::{Harm, Remedy, Salvage, Sources},
+};
+use rankfs_monitor::{backup::find_damage, repair as map};
+use rankfs_proto::{RankId, control::MAP_OBJECT};
+use rankfs_rank::{Ledger, deposits_object, find_damaged_deposits, replace_deposits};
+use rankfs_store::remains;
+
+use super::{Damaged, Repair, Report, past, plan::Plan};
+use crate::revocations;
+
+#[derive(Default)]
+pub struct Elsewhere {
+    pub report: Report,
+    has_bad_map: bool,
+    has_bad_revocations: bool,
+    bad_deposits: Vec<RankId>,
+    /// Of retired ranks.
+    estates: BTreeMap<RankId, Salvage<Ledger>>,
+    /// Of those that are damaged.
+    heirs: BTreeSet<RankId>,
+    /// Packs and blocks in which snapshots have lost bytes.
+    lost_to_snapshots: Vec<String>,
+    unopenable: BTreeSet<String>,
+}
+
+impl Elsewhere {
+    pub fn examine(repair: &Repair, plan: &Plan) -> Result<Elsewhere> {
+        let mut found = Elsewhere::default();
+        found.has_bad_map = found.note(MAP_OBJECT, block_on(find_damage(&repair.store)), Remedy::Rebuild);
+        let problem = block_on(revocations::find_damage(&repair.data))?;
+        found.has_bad_revocations = found.note(revocations::OBJECT, problem, Remedy::Rebuild);
+        for rank in plan.record.map.living() {
+            let problem = block_on(find_damaged_deposits(repair.store.clone(), rank))?;
+            if found.note(&deposits_object(rank), problem, Remedy::Salvage) {
+                found.bad_deposits.push(rank);
+                let gap = format!(
+                    "rank {rank} has lost the deposits of any client that has died, synced changes among them"
+                );
+                found.report.gaps.push(gap);
+            }
+        }
+        found.examine_snapshots(repair, plan)?;
+        // All has been read by now.
+        for object in repair.unopenable.take() {
+            found.note(
+                &object,
+                Some(format!("{object} cannot be opened, though its bytes are there")),
+                Remedy::Rebuild,
+            );
+            found.unopenable.insert(object);
+        }
+        Ok(found)
+    }
+
+    fn examine_snapshots(&mut self, repair: &Repair, plan: &Plan) -> Result<()> {
+        let (map, catalog) = (&*plan.record.map, &plan.ledgers[&0]);
+        let needing =
+            |rank| catalog.snapshots().map(|it| it.id).filter(move |&id| catalog.may_have_a_part(id, rank));
+        let retired =
+            map.living().flat_map(|heir| map.wards_of(heir)).map(|rank| (rank, needing(rank).collect()));
+        let sources =
+            Sources { store: &repair.store, backup: &|object| repair.copy_of(object), reached: None };
+        for (rank, estate) in
+            past::read_estates(sources, retired)?.into_iter().filter(|(_, it)| !it.harm.is_empty())
+        {
+            self.report.damaged.extend(estate.harm.iter().map(|harm| Damaged::of(harm.clone(), false)));
+            self.report.add_damaged_snapshots(plan, &estate.damaged_snapshots().collect());
+            self.heirs.insert(map.resolve(rank));
+            self.estates.insert(rank, estate);
+        }
+        let search = past::Search { store: &repair.store, data: &repair.data, map, look: repair.look };
+        let ranks = (0..).take(map.ranks.len()).collect_vec();
+        for (object, ids) in search.lost_contents(&ranks, plan.lost_contents.clone())? {
+            self.report.damaged.push(Damaged::contents(&object, Remedy::GiveUp));
+            self.report.add_damaged_snapshots(plan, &ids);
+            self.lost_to_snapshots.push(object);
+        }
+        Ok(())
+    }
+
+    /// Says whether there is a problem.
+    fn note(&mut self, object: &str, problem: Option<String>, remedy: Remedy) -> bool {
+        let Some(problem) = problem else { return false };
+        self.report.damaged.push(Damaged::of(Harm { object: object.to_owned(), problem, remedy }, false));
+        true
+    }
+
+    /// Whether the rank's holder may have given up on something that is mended here.
+    pub fn concerns(&self, rank: RankId) -> bool {
+        self.heirs.contains(&rank) || !self.unopenable.is_empty()
+    }
+
+    pub fn mend(&self, repair: &Repair) -> Result<()> {
+        let (Repair { store, data, .. }, record) = (repair, repair.record()?);
+        if self.report.has_losses() {
+            repair.aside.keep_untold(&self.report)?;
+        }
+        for object in &self.unopenable {
+            let bytes = block_on(remains(&**repair.pool_of(object), object));
+            repair.replace(object, &bytes.with_context(|| format!("cannot read {object}"))?)?;
+        }
+        if self.has_bad_map {
+            block_on(map::put_back(store, &record))?;
+        }
+        if self.has_bad_revocations {
+            block_on(data.delete(revocations::OBJECT))?;
+            block_on(revocations::remember(data, record.map.revoked.iter().cloned()))?;
+        }
+        for &rank in &self.bad_deposits {
+            block_on(replace_deposits(store, rank, record.map.ranks[usize::from(rank)].epoch))?;
+        }
+        for estate in self.estates.values() {
+            repair.put_back_from_backups(&estate.harm)?;
+            block_on(estate.rebuild_estate())?;
+            block_on(estate.give_up_in_snapshots())?;
+        }
+        self.lost_to_snapshots.iter().try_for_each(|object| past::give_up(store, object))
+    }
+}
