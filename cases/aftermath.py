@@ -1,0 +1,342 @@
+"""What a repair leaves behind: numbers, names, seals and snapshots. And repairs that lack monitors, or are killed."""
+
+import errno
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+from durable import kill, servers, stall_rank_one
+from repairs import HEADER_BYTES, damage, repair, run, stored
+from retention import (
+    IN_A_BLOCK,
+    backups,
+    blocks,
+    restore,
+    snapshots,
+    start,
+    stop,
+    wait_until,
+    write_block,
+)
+from rig import MIB, case, on, sync
+from salvage import aim, everything, judge, populate
+from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
+
+
+def one_rank(_):
+    return ["--ranks", 1, "--standbys", 1]
+
+
+def first_release(cluster):
+    unpack(cluster, FIXTURES[0])
+    return SHAPE
+
+
+def error_of(call, *arguments):
+    try:
+        call(*arguments)
+    except OSError as error:
+        return error.errno
+    return None
+
+
+def checkpoint(cluster):
+    """Leaves a ledger that no snapshot shares, and that has every snapshot's name."""
+    damage(stored(cluster, "rank.0.ledger.*")[-1], "missing")
+    repair(cluster, "--yes")
+
+
+def lose_the_ledger(cluster, *words):
+    stop(cluster)
+    damage(stored(cluster, "rank.0.ledger.*")[-1], "flipped")
+    report = repair(cluster, "--yes", *words)
+    assert report["ranks_that_evict"] == [0], report
+    return report, start(cluster)
+
+
+@case("E1214")
+def a_repair_without_monitors_takes_nothing_from_a_holder(cluster, a, _):
+    populate(cluster, a)
+    before = everything(cluster, a)
+    damage(aim(cluster, "rank.1.journal.*", -1), "flipped")
+    for monitor in cluster.status()["monitors"]:
+        os.kill(monitor["pid"], signal.SIGKILL)
+    refused = cluster.run("repair", "--yes")
+    run(cluster, "up")
+    report = repair(cluster, "--yes")
+    lost = judge(cluster, start(cluster), before, report)
+    return refused.returncode and not lost, f"{lost} pieces lost; it said {refused.stderr!r}"
+
+
+@case("E1216")
+def no_old_name_or_descriptor_leads_to_zeros(cluster, a, b):
+    """One file loses a part of its block, and the other all of it."""
+    (a / "sealed").mkdir()
+    for name, way in ("part", "flipped"), ("all", "missing"):
+        _, (block,) = write_block(cluster, a / "sealed" / name)
+        damage(stored(cluster, block)[0], way)
+    run(cluster, "seal", "/sealed")
+    paths = [b / "sealed/part", b / "sealed/all"]
+    held = [os.open(path, os.O_RDONLY) for path in paths]
+
+    def errors():
+        return [error_of(path.read_bytes) for path in paths] + [
+            error_of(os.pread, it, 1, IN_A_BLOCK // 2) for it in held
+        ]
+
+    assert errors() == [errno.EIO] * 4
+    told = {it["lost"] for it in repair(cluster, "--yes")["lost"]}
+    seen = errors()
+    return all(seen) and told == {"all", "contents", "sealed-tree"}, f"errors {seen}; the report has {told}"
+
+
+@case("E1212")
+def a_damaged_block_goes_once_nothing_uses_it(cluster, a, _):
+    _, (block,) = write_block(cluster, a / "file")
+    damage(stored(cluster, block)[0], "cut short")
+    kept = os.listdir(repair(cluster, "--yes")["kept_in"])
+    wait_until(lambda: not blocks(cluster), "the block is deleted")
+    return block in kept, f"set aside: {kept}"
+
+
+def find_damage_that_costs(cluster, is_wanted):
+    """Garbles the first block in the stopped cluster's table for which the report would be as wanted."""
+    table = stored(cluster, "rank.0.table.*")[-1][0]
+    sound, at = table.read_bytes(), HEADER_BYTES
+    while at < len(sound):
+        # On to the last byte of the next block, whose envelope has 13 bytes with its length among them.
+        at += 13 + int.from_bytes(sound[at + 1 : at + 5], "little")
+        table.write_bytes(sound[: at - 1] + bytes([sound[at - 1] ^ 0xFF]) + sound[at:])
+        if is_wanted(repair(cluster)["lost"]):
+            return
+    raise AssertionError("no damage costs that")
+
+
+def judge_damage_that_costs(cluster, top, is_wanted):
+    run(cluster, "snapshot", "create", "for-its-table")
+    before = everything(cluster, top)
+    stop(cluster)
+    find_damage_that_costs(cluster, is_wanted)
+    report, top = repair(cluster, "--yes"), start(cluster)
+    judge(cluster, top, before, report)
+    return report, top
+
+
+@case("E1217")
+@on(one_rank)
+def a_file_without_its_inode_is_reported_for_all_that_it_has_lost(cluster, a, _):
+    for number in range(60):
+        with open(a / f"file{number}", "wb", buffering=0) as file:
+            os.setxattr(file.fileno(), "user.padding", os.urandom(1500))
+            for chunk in range(2):
+                os.pwrite(file.fileno(), os.urandom(200), chunk * 4 * MIB)
+
+    def has_lost_an_inode(losses):
+        return any(it["lost"] == "attributes" and it["found_at"] for it in losses)
+
+    report, _ = judge_damage_that_costs(cluster, a, has_lost_an_inode)
+    told = {it["lost"] for it in report["lost"] if it["found_at"]}
+    return "contents" in told, f"what is in lost+found is reported for {told}"
+
+
+@case("E1218")
+@on(one_rank)
+def a_lost_seal_is_reported_and_can_be_made_again(cluster, a, _):
+    for number in range(600):
+        (a / f"env/d{number // 30}").mkdir(parents=True, exist_ok=True)
+        (a / f"env/d{number // 30}/f{number}").write_bytes(b"published")
+    run(cluster, "seal", "/env")
+
+    def has_lost_the_top(losses):
+        return any((it["path"], it["lost"]) == ("/env", "attributes") for it in losses)
+
+    _, top = judge_damage_that_costs(cluster, a, has_lost_the_top)
+    run(cluster, "seal", "/env")
+    errors = {error_of(path.write_bytes, b"changed") for path in top.glob("env/*/*")}
+    return errors == {errno.EPERM}, f"once it is sealed again, writes give {errors}"
+
+
+@case("E1219")
+@on(one_rank)
+def a_lost_ledger_keeps_the_names_that_are_known_and_reports_the_rest(cluster, a, _):
+    run(cluster, "limit", "--job", "flood", 5)
+    run(cluster, "snapshot", "create", "first")
+    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "snapshot", "create", "last")
+    checkpoint(cluster)
+    before, names = everything(cluster, a), snapshots(cluster)
+    report, top = lose_the_ledger(cluster, "--backup", cluster.folder / "backup")
+    judge(cluster, top, before, report)
+    return snapshots(cluster)[:2] == names[:2], f"{names} are now {snapshots(cluster)}"
+
+
+@case("E1220")
+@on(one_rank)
+def a_ledger_that_is_lost_twice_gives_no_number_twice(cluster, a, _):
+    def number_of_a_file_that_is_purged(top):
+        write_block(cluster, top / "file")
+        number = (top / "file").stat().st_ino
+        (top / "file").unlink()
+        wait_until(lambda: not blocks(cluster), "the file is purged")
+        return number
+
+    numbers = []
+    for _ in range(2):
+        run(cluster, "snapshot", "create", "passing"), run(cluster, "snapshot", "remove", "passing")
+        numbers.append(number_of_a_file_that_is_purged(lose_the_ledger(cluster)[1]))
+    return numbers[0] != numbers[1], f"two files had the numbers {numbers}"
+
+
+@case("E1220")
+@on(one_rank)
+def a_repair_straight_after_a_restore_begins_the_new_generation(cluster, a, _):
+    write_block(cluster, a / "file")
+    run(cluster, "backup", cluster.folder / "backup")
+    run(cluster, "import", "/later", "--generate", 1)
+    used = {path.stat().st_ino for path in a.rglob("*")}
+    stop(cluster)
+    run(cluster, "restore", cluster.folder / "backup")
+    damage(stored(cluster, "block.*")[0], "flipped")
+    repair(cluster, "--yes")
+    top = start(cluster)
+    run(cluster, "check")
+    new = {path.stat().st_ino for path in (top / "lost+found", *(top / "lost+found").iterdir())}
+    return not new & used and snapshots(cluster) == ["restored"], f"given twice: {new & used}; {snapshots(cluster)}"
+
+
+@case("F1205")
+@on(one_rank)
+def a_lost_ledger_gives_no_snapshot_the_id_of_an_old_backup(cluster, *_):
+    for _ in range(3):
+        run(cluster, "backup", cluster.folder / "backup")
+    for name in snapshots(cluster):
+        run(cluster, "snapshot", "remove", name)
+    checkpoint(cluster)
+    _, top = lose_the_ledger(cluster)
+    (top / "later").touch()
+    run(cluster, "snapshot", "create", "by-hand")
+    run(cluster, "backup", cluster.folder / "backup", "--keep", 3)
+    left = snapshots(cluster)
+    has_the_latest = (restore(cluster) / "later").exists()
+    return "by-hand" in left and has_the_latest, f"snapshots {left}; the latest was restored: {has_the_latest}"
+
+
+@case("F1206")
+def a_backups_folder_has_a_name_for_which_the_first_release_refuses_it(cluster, *_):
+    """That release would take the folder for an empty one, and delete its objects. It refuses any name but these."""
+    for _ in range(2):
+        run(cluster, "backup", cluster.folder / "backup")
+    names = os.listdir(cluster.folder / "backup")
+    strangers = [name for name in names if not name.startswith(("rank.", "rankfs-backup", "lost+found"))]
+    return strangers and len(backups(cluster)) == 2, f"it would stop at {strangers}"
+
+
+@case("F1207")
+def a_data_pool_that_has_moved_since_a_restore_takes_no_second_file_system(cluster, *_):
+    run(cluster, "backup", cluster.folder / "backup")
+    stop(cluster)
+    run(cluster, "restore", cluster.folder / "backup")
+    home, trial = cluster.folder / "cluster", cluster.folder / "trial"
+    (home / "store").rename(home / "moved")
+    (home / "rankfs.toml").write_text((home / "rankfs.toml").read_text().replace(str(home / "store"), "moved"))
+    run(cluster, "up"), run(cluster, "backup", cluster.folder / "backup"), run(cluster, "down")
+    shutil.copytree(home, trial, ignore=shutil.ignore_patterns("moved"))
+    (trial / "moved/metadata").mkdir(parents=True), (trial / "moved/data").symlink_to(home / "moved/data")
+    command = [cluster.binary, "--cluster", trial, "restore", cluster.folder / "backup"]
+    tried = subprocess.run(command, check=False, capture_output=True, text=True)
+    return "belongs to" in tried.stderr, tried.stderr or "it was let through"
+
+
+@case("E1221")
+@on(one_rank)
+def a_removed_tree_under_a_quota_needs_no_repair(cluster, a, _):
+    (a / "project/v1").mkdir(parents=True)
+    (a / "project/v1/tool").write_text("in use")
+    run(cluster, "quota", "set", "/project", "--bytes", "1G")
+    run(cluster, "seal", "/project/v1")
+    with open(a / "project/v1/tool"):
+        run(cluster, "seal", "--remove", "/project/v1")
+        report = repair(cluster)
+    return report["clean"], f"it would pause {report['ranks_to_pause']}"
+
+
+@case("E1222")
+@on(first_release)
+def an_upgraded_rank_has_a_spare_manifest_before_it_can_be_stopped(cluster, *_):
+    """A holder that is stopped waits for a manifest that it has begun to store, and for that one's spare."""
+    stop(cluster)
+    damage(stored(cluster, "rank.1.manifest")[0], "flipped")
+    done = cluster.run("repair", "--yes")
+    return done.returncode == 0, done.stderr or "it was repaired"
+
+
+@case("E1223")
+@on(first_release)
+def a_retired_ranks_manifest_costs_no_later_snapshot(cluster, *_):
+    """That release has drained rank 4, which has no spare and no part in any snapshot."""
+    evict_the_absent(cluster)
+    stop(cluster)
+    damage(stored(cluster, "rank.4.manifest")[0], "flipped")
+    is_readable = (start(cluster) / ".snap/before/tree/on-4/log").exists()
+    said = cluster.run("check").stdout
+    report = repair(cluster, "--yes")
+    run(cluster, "check")
+    return is_readable and "rank.4.manifest" in said and not report["damaged_snapshots"], f"{is_readable}, {said!r}"
+
+
+def add_damage_to_an_estate(kind, patterns, words, is_lost):
+    def attempt(cluster, a, _):
+        (a / "lab").mkdir()
+        run(cluster, "pin", "/lab", 1)
+        (a / "lab/small").write_bytes(os.urandom(3000))
+        run(cluster, "backup", cluster.folder / "backup")
+        run(cluster, "rank", "drain", 1)
+        run(cluster, "snapshot", "create", "later")
+        before = everything(cluster, a)
+        stop(cluster)
+        for pattern in patterns:
+            for parts in stored(cluster, pattern)[: None if "spare" in pattern else 1]:
+                damage(parts, "flipped")
+        run(cluster, "up")
+        said = cluster.run("check").stdout
+        report = repair(cluster, "--yes", *(cluster.folder / it if it == "backup" else it for it in words))
+        judge(cluster, start(cluster), before, report)
+        is_told = "rank.1." in said and report["damaged_snapshots"] == backups(cluster) * is_lost
+        return is_told, f"check said {said!r}; damaged: {report['damaged_snapshots']}"
+
+    attempt.__name__ = f"check_and_repair_see_a_retired_ranks_{kind}"
+    case("E1223")(attempt)
+
+
+add_damage_to_an_estate("manifest", ["rank.1.manifest"], [], False)
+add_damage_to_an_estate("manifest_and_spare", ["rank.1.manifest", "rank.1.spare.*"], [], True)
+add_damage_to_an_estate("table", ["rank.1.table.*"], [], True)
+add_damage_to_an_estate("table_in_a_backup", ["rank.1.table.*"], ["--backup", "backup"], False)
+add_damage_to_an_estate("pack", ["rank.1.pack.*"], [], True)
+
+
+@case("E1224")
+def emptied_deposits_are_reported(cluster, a, _):
+    mend = stall_rank_one(cluster, a)
+    subprocess.run("echo first >> one/log; sync zero", shell=True, cwd=a, check=True, timeout=120)
+    kill([*servers(cluster), cluster.mounts[a].pid])
+    mend()
+    damage(stored(cluster, "deposits.1")[0], "flipped")
+    gaps = repair(cluster, "--yes")["gaps"]
+    return any("deposits" in gap for gap in gaps), f"the gaps are {gaps}"
+
+
+@case("E1226")
+def losses_that_a_repair_could_not_show_are_shown_by_the_next(cluster, a, _):
+    """Its output fails after its last change, which is where a kill would hide the most."""
+    write_block(cluster, a / "file")
+    damage(stored(cluster, "block.*")[0], "missing")
+    with open("/dev/full", "w") as nowhere:
+        assert subprocess.run(
+            [*cluster.command, "repair", "--yes"], check=False, stdout=nowhere, stderr=nowhere
+        ).returncode
+    assert not (a / "file").exists()
+    told = [[it["path"] for it in repair(cluster, "--yes")["lost"]] for _ in range(2)]
+    return told == [["/file"], []], f"the next two repairs reported {json.dumps(told)}"

@@ -1,0 +1,13 @@
+# E1224. Emptied deposits lose a file, and the report says that nothing is lost
+
+State: mended
+
+**Found by** a tester (a model), with `tools/repair-empties-deposits-and-reports-no-loss.py`.
+
+**How it showed.** A job had copied a file, removed the original and synced. Its node and the servers died, and the deposits were damaged. After the repair both files were gone, and `lost` and `gaps` were empty.
+
+**Cause.** The repair assumed that the deposits' clients were alive.
+
+**Mend.** Emptied deposits are a gap in the report.
+
+**Test.** `emptied_deposits_are_reported`.

@@ -1,0 +1,15 @@
+# E1225. `check` and `repair` do not read the contents that only snapshots have
+
+State: mended
+
+**Found by** its authors, who are models. The guide admitted it.
+
+**How it showed.** A backup could have lost its contents while `check` passed. And a repair named no snapshot that shared a damaged block or pack.
+
+**Cause.** Reading each of up to 127 snapshots as the present is read would take that many times as long.
+
+**Mend.** All tables that any snapshot has are read once, merged, beside the present's. Of the rows that the present lacks, the packed bytes are read, and the blocks that a rank keeps for snapshots. Only if one is bad is each snapshot read by itself, to name those that need it. A repair marks that object as given up, after which `check` passes again.
+
+**Test.** `all_is_kept_or_told_of_a_snapshots_block_stopped` and `_serving`, and `check_and_repair_see_a_retired_ranks_pack`.
+
+**Cost.** With any snapshot, both read the tables twice more, and those contents once.

@@ -1,0 +1,13 @@
+# E1226. A repair that is killed can hide its losses, or lose an object
+
+State: mended
+
+**Found by** a model, by reading, while it mended the report.
+
+**How it showed.** Killed after its last change, it had shown no report, and the next one said that nothing needed repair. Killed between deleting a table and putting the backup's in its place, it left none.
+
+**Cause.** Nothing outside the store said what was unfinished.
+
+**Mend.** The report is written to `unfinished`, beside the folders of what is set aside, before any loss is final. It stays until a repair has shown it. So do an object's new bytes, until they are stored.
+
+**Test.** `losses_that_a_repair_could_not_show_are_shown_by_the_next`, and `repair_can_be_killed_at_any_step`.

@@ -1,0 +1,13 @@
+# E1227. Three panics depend on what is stored
+
+State: mended
+
+**Found by** a reviewer (a model), by reading. No trigger is known.
+
+**How it showed.** It has not. Each would have aborted one successor after another.
+
+**Cause.** A pack's count that is too low, a record of over 16 MiB and a strange key between two chunks were all taken for impossible.
+
+**Mend.** The pack is kept for good, and that is logged. The record stops its rank as damaged, before it reaches the journal or a witness. The key gives EIO for that file.
+
+**Test.** `a_wrong_count_keeps_its_pack_and_stops_nothing`, and `a_record_that_no_append_could_take_stops_only_its_holder`. The key has none, since nothing can store one.
