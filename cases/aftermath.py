@@ -20,7 +20,7 @@ from retention import (
     wait_until,
     write_block,
 )
-from rig import MIB, case, on, sync
+from rig import MIB, case, on
 from salvage import aim, everything, judge, populate
 from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
 

@@ -36,6 +36,9 @@ const DRAFT: &str = "rankfs-backup.draft";
 const LOCK: &str = "rankfs-backup.lock";
 /// An empty file whose name begins so stands for the snapshot of a backup that may not have been finished.
 const BEGUN: &str = "rankfs-backup.begun";
+/// An empty file. The first release knows only one index, and would delete every object that the others need. But it refuses
+/// a folder with a name that it does not know.
+const MARK: &str = "several-backups";
 const OBJECT_PREFIX: &str = "rank.";
 
 /// One of those in a folder.
@@ -55,13 +58,16 @@ impl Folder {
         // Tables have the keys of all blocks.
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let is_ours = |name: &String| {
-            name.starts_with(OBJECT_PREFIX) || name.starts_with(INDEX) || name == "lost+found"
+            name.starts_with(OBJECT_PREFIX)
+                || name.starts_with(INDEX)
+                || [MARK, "lost+found"].contains(&&**name)
         };
         if let Some(stranger) = names_in(path)?.iter().find(|name| !is_ours(name)) {
             bail!("it has {stranger}, which is no part of a backup: name a new folder");
         }
         let lock = create(&path.join(LOCK))?;
         flock(&lock, FlockOperation::NonBlockingLockExclusive).map_err(explain_lock)?;
+        create(&path.join(MARK))?;
         Ok(Folder { path: path.canonicalize()?, _lock: Some(lock) })
     }
 

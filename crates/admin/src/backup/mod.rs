@@ -142,7 +142,11 @@ async fn give_up_surplus(
         let Index { snapshot, folder: made_in, .. } = &backup.index;
         // The snapshot goes first, since only the index tells the next run that it is this folder's.
         if made_in == folder.path() {
-            snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await?;
+            // A repair by an earlier build may have given its id to another. A recovered one has no nonce.
+            let is_its = |it: &Snapshot| it.id == snapshot.id && [snapshot.nonce, 0].contains(&it.nonce);
+            if all.snapshots.iter().any(is_its) {
+                snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await?;
+            }
         } else {
             spared.extend(all.named(&snapshot.name).map(|it| it.name.clone()));
         }

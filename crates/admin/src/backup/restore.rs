@@ -188,12 +188,14 @@ fn next_generation(
             Err(error) => return Err(error).context("cannot read the data pool"),
         }
     }
-    ensure!(
-        !pools.shares_data_with(&owner),
-        "the data pool belongs to the file system in {}, and two would delete each other's contents. \
-         Restore into that, or delete it first. To try a backup out, copy the data pool too",
-        owner.metadata
-    );
+    // Either may be from before the pools got the names that they have now.
+    if let Some(owner) = [&owner, &index.pools].into_iter().find(|it| pools.shares_data_with(it)) {
+        bail!(
+            "the data pool belongs to the file system in {}, and two would delete each other's contents. \
+             Restore into that, or delete it first. To try a backup out, copy the data pool too",
+            owner.metadata
+        );
+    }
     // A claim may have been lost, and a generation that came twice would give its block ids twice.
     let present = block_on(stored_generation(store));
     let served = block_on(last_epoch(store))?.map(Generation::of);

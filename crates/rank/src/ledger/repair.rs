@@ -16,7 +16,7 @@ use super::{Catalog, Edit, Ledger, QuotaEdit, RANGE_BITS, Taken, number_base};
 /// Counters move past the highest number that any row has, and then by what so many bytes of journal could issue.
 const LOST_BYTES: u64 = 1 << 20;
 /// The catalog's version moves by this, so that no new snapshot gets the id by which a backup knows an old one.
-const LOST_VERSIONS: u64 = 100_000;
+const LOST_VERSIONS: u64 = 1_000_000_000;
 
 impl Ledger {
     /// Ends the transactions that their coordinators have committed, and returns each rank's shares in them.
