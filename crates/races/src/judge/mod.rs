@@ -32,7 +32,8 @@ pub enum Kind {
     Unwritten,
     /// A byte read as zero where there was no hole.
     Zeros,
-    /// The same, for a byte that a truncation was cutting off just then. Local disks do that too, so it is only counted.
+    /// The same, for a byte that a truncation was cutting off just then. That is only counted for `sendfile` and
+    /// mappings, which copy from a page long after they have looked at the size, on a local disk too.
     ZerosBesideTruncation,
     /// The file ended, or a mapping gave SIGBUS, before a byte that was there.
     TooShort,
@@ -54,7 +55,7 @@ pub struct Finding {
 
 impl Finding {
     pub fn is_fault(&self) -> bool {
-        self.kind != Kind::ZerosBesideTruncation
+        self.kind != Kind::ZerosBesideTruncation || self.way == Some(Way::Read)
     }
 
     pub fn label(&self) -> String {

@@ -176,3 +176,15 @@ fn nodes_agree_in_the_end_and_no_call_fails() {
     assert_eq!(kinds_of(&split, Promise::default()), [Kind::Disagreement]);
     assert_eq!(kinds(vec![(0, Call::Failed("EIO".into()))]), [Kind::FailedCall]);
 }
+
+#[test]
+fn a_truncation_excuses_no_zeros_in_a_plain_read() {
+    let is_fault = |way| {
+        let mut beside = history(vec![(0, Call::Truncate { size: 10 }), (1, look(way, 50, &[(0, 1)]))], &[]);
+        beside.events[0].end = beside.events[1].end;
+        let findings = judge(&beside, Promise::default());
+        assert_eq!(findings[0].kind, Kind::ZerosBesideTruncation);
+        findings[0].is_fault()
+    };
+    assert_eq!([Way::Read, Way::Sendfile].map(is_fault), [true, false]);
+}
