@@ -1,6 +1,6 @@
 # B21. A `read` into a shared mapping is lost if its pages are dropped meanwhile
 
-State: mended, but for a limit
+State: open
 
 **How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md), though `O_DIRECT` always had it. A worker read its input straight into the
 mapped output, while another process mapped that too. Whole pages stayed zeros.
@@ -41,3 +41,5 @@ A fourth read `fuse_direct_io` and `fuse_file_mmap` again, and agrees. A write-b
 **With the lease on pages.** Readers now go through the cache, and an `mmap` of a cached descriptor drops nothing ([172](172-a-lease-on-pages.md)). So the look at readers' memory and the mount's own storing of their bytes are gone, and the case with io_uring passes. What is left is what is left of B44, for a descriptor that goes round the cache.
 
 [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md) has the mend for unlocks, and why the rest cannot be mended.
+
+No page is dropped for the bound of 256 MiB any more. See B44.

@@ -1,6 +1,6 @@
 # B250. LMDB, and SQLite in WAL mode, lose commits between nodes
 
-State: mended
+State: open
 
 **How it showed.** Two nodes committed to one LMDB strictly in turn, and 9 of 20 commits vanished. SQLite gave "disk I/O error" and "malformed".
 
@@ -12,3 +12,6 @@ State: mended
 The scripts that first showed this counted any error as a fault. These cases allow the refusal, and demand that every commit which succeeded is kept.
 
 **Cost.** LMDB cannot be open on two nodes even to read, unless with `MDB_NOLOCK`. A WAL database cannot be written while another node has it open.
+
+**Berkeley DB.** An opening of `__db.NNN` for reading and writing now holds a shared `flock`, and gives EBUSY after 2 s if another node has one (`mount/src/ops/regions.rs`). `berkeley_dbs_regions_are_for_one_node_at_a_time` fails on `938540b6`. It opens such a file as Berkeley DB does, and does not run that library.
+Other programs that share memory through a file cannot be recognised: they send the same requests as nodes that fill separate slices of one array.

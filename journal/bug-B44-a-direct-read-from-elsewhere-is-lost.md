@@ -1,6 +1,6 @@
 # B44. An `O_DIRECT` read from another file system into a shared mapping can be lost
 
-State: mended, but for a limit
+State: open
 
 **How it showed.** It came with the mend of [B6](bug-B6-a-growing-log-reads-as-zeros.md). A job read a local scratch file with `O_DIRECT`, straight into its mapped
 output, while another process kept mapping that. From 128 to 320 KiB of 32 MiB stayed zeros.
@@ -43,3 +43,8 @@ They are still dropped if the helper cannot open the file or gets nowhere for a 
 | | Forget the original and keep the page | Its write-back would undo other nodes' bytes after a lapse (B2) |
 
 `a_direct_read_into_a_mapping_is_lost_to_anothers_change` is expected to fail.
+
+**No drop for the bound.** Beyond 256 MiB the helper now gives `POSIX_FADV_DONTNEED`, which spares every page that is mapped or pinned. The mount forgets only the originals whose pages `mincore` then shows gone, and looks again at four of the others for each new one (`kernel/pages/evictions.rs`). So the table above was wrong twice: sparing mapped pages is no fault there, and the kernel does say what it has reclaimed.
+`a_direct_read_into_a_mapping_outlives_the_bound_on_originals` fails on `938540b6`. The price is that a mount's memory grows with the resident pages of mappings whose files are open for writing. Pages are still dropped for the bound if the helper cannot open the file, as on a detached mount.
+
+The drops for another node's change remain, as proved above. So do those before Linux 6.16 at a `rename`, `link` or `touch`. They would need a request that surely follows the write-backs and takes no lock, and that was not tried.

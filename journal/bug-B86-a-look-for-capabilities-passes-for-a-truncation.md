@@ -19,3 +19,6 @@ State: mended
 **Review.** The case fails on the old program and passes. Seven kinds of failed write after such a look kept the bytes of the other node, and truncations by `ftruncate` and io_uring still worked. At `abacfb2` the bytes were still lost if one worker of io_uring made both the look and the write. That has been mended since.
 
 **Review of the later mend.** The worker's case fails on the old program, and passed nine times. A ring with a polling thread also kept the other node's bytes, and truncations by io_uring still worked.
+
+**Mend of the rest.** A reviewer, a model, showed that a program of 32 bits still lost the bytes (`review/failed-write-of-32-bits-truncates.py`). A truncation is now a caller's only if its thread is seen in `ftruncate` to that size, or its kernel stack says so. Where neither can be seen, the rule of [B33](bug-B33-an-old-look-lets-a-write-truncate.md) applies ([340](340-what-proc-does-not-prove-is-unknown.md)).
+`a_failed_write_in_an_unknown_call_truncates_nothing` fails on `938540b6`. An untraced caller's cached writes pay a look at the size.
