@@ -189,7 +189,16 @@ pub struct Writing {
     pub file: Ino,
     pub opening: FileHandle,
     pub writer: Process,
+    /// They are stores through a mapping, which the store has refused. `writer` has only opened the file, and any of its
+    /// descendants may have made them.
+    pub are_stores: bool,
     pub last_at: Instant,
+}
+
+impl Writing {
+    pub fn may_be_by_job_of(&self, holder: &Process) -> bool {
+        self.writer.may_be_in_job_of(holder) || (self.are_stores && holder.descends_from(&self.writer))
+    }
 }
 
 #[derive(Default)]
@@ -240,17 +249,34 @@ impl Jobs {
 
     /// After the write is in its file's backlog, and before it is answered.
     pub fn note_write(&self, file: Ino, opening: FileHandle, writer: Process) {
+        self.note_writing(file, opening, writer, false);
+    }
+
+    /// The same for a write-back whose stores are held. Their mapping and their opening may end before their lock does.
+    pub fn note_held_stores(&self, file: Ino, opening: FileHandle, opener: Process) {
+        self.note_writing(file, opening, opener, true);
+    }
+
+    fn note_writing(&self, file: Ino, opening: FileHandle, writer: Process, are_stores: bool) {
         let (mut writings, last_at) = (self.writings.lock(), Instant::now());
         let of_file = writings.entry(file).or_default();
-        match of_file.iter_mut().find(|it| it.opening == opening && it.writer.is(&writer)) {
+        match of_file
+            .iter_mut()
+            .find(|it| (it.opening, it.are_stores) == (opening, are_stores) && it.writer.is(&writer))
+        {
             Some(writing) => writing.last_at = last_at,
-            None => of_file.push(Writing { file, opening, writer, last_at }),
+            None => of_file.push(Writing { file, opening, writer, are_stores, last_at }),
         }
     }
 
     /// All that was written to the file before `began` is committed or lost.
     pub fn note_flushed(&self, file: Ino, began: Instant) {
         retain_of(&self.writings, file, |writing| writing.last_at >= began);
+    }
+
+    /// For the files whose held bytes have landed with no flush.
+    pub fn forget_writings_unless(&self, is_uncommitted: impl Fn(Ino) -> bool) {
+        self.writings.lock().retain(|&file, _| is_uncommitted(file));
     }
 
     pub fn writings(&self, is_wanted: impl Fn(&Writing) -> bool) -> Vec<Writing> {

@@ -136,6 +136,7 @@ impl Mount {
             shared.client.make_synchronous();
         }
         tokio::spawn(Shared::follow_lock_news(Arc::downgrade(&shared)));
+        tokio::spawn(Shared::write_old_stores_back(Arc::downgrade(&shared)));
         if options.kernel_checks_permissions() && !options.sealed && !process::can_see_stacks() {
             tracing::warn!(
                 "this mount cannot read /proc/PID/stack, so each path will wait for every rank along it: give it CAP_SYS_ADMIN and CAP_SYS_PTRACE, or mount with -o noallow_other"

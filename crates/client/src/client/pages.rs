@@ -20,6 +20,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn note_length(&self, file: Ino, end: u64) {
+        self.0.driver.read(|shell, _| shell.contents.machine.note_length(file, end));
+    }
+
     pub fn has_page_lease(&self, file: Ino) -> bool {
         self.0.driver.read(|shell, _| shell.machine.has_page_lease(file))
     }

@@ -226,7 +226,9 @@ impl Machine for Shell {
         while let Some(wanted) = self.machine.next_lock_call() {
             self.lock_calls.get(&wanted).into_iter().for_each(|call| call.notify_one());
         }
-        while let Some(news) = self.machine.next_page_news() {
+        while let Some(news) =
+            self.machine.next_page_news().or_else(|| self.contents.machine.next_loss().map(PageNews::Lost))
+        {
             self.page_news.iter().for_each(|listener| _ = listener.send(news));
         }
         self.pacing.is_on.store(self.machine.knows_of_limits(), Relaxed);

@@ -397,6 +397,11 @@ impl Backlog {
         own.any(|piece| !piece.is_told && piece.late.is_none())
     }
 
+    /// Whether any accepted write is in it whose writer has had no error since, be that one there or gone.
+    pub fn has_unrefused_writes(&self) -> bool {
+        self.pieces.iter().any(|piece| !piece.is_told && !piece.is_conditional())
+    }
+
     pub fn has_stores(&self) -> bool {
         self.pieces.iter().any(|piece| piece.writer.stores)
     }

@@ -307,6 +307,7 @@ impl Contents {
         tracing::warn!(%ino, "writes to a file were lost: {errno}");
         mark!("contents: writes were lost");
         self.losses += 1;
+        self.unreported_losses.insert(ino);
         for id in writers {
             self.openings.entry(*id).and_modify(|opening| {
                 opening.failed.get_or_insert(errno);

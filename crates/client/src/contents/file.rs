@@ -66,6 +66,8 @@ pub struct File {
     pub charged: Option<Core>,
     /// Every version after this one, up to `seen`, was made by this client.
     alone_since: u64,
+    /// Writes here have brought the file to at least this length, and no version since can have been shorter.
+    pub kept_length: u64,
     /// What this client's last change made of it.
     changed: Option<Attr>,
     /// When that was answered.
@@ -121,6 +123,7 @@ impl File {
             seen: Seen::default(),
             charged: None,
             alone_since: 0,
+            kept_length: 0,
             changed: None,
             changed_at: Instant(0),
         }
@@ -142,7 +145,17 @@ impl File {
         self.seen
     }
 
+    /// For before a version is taken to be the newest. Of any that has been skipped, nothing is known.
+    fn review_kept_length(&mut self, core: &Core) {
+        let committed = if core.version == self.seen.version + 1 { core.size } else { 0 };
+        if core.version > self.seen.version && committed < self.kept_length {
+            let (_, uncommitted) = self.backlog.overlay(0..0);
+            self.kept_length = self.kept_length.min(committed.max(uncommitted));
+        }
+    }
+
     pub fn see(&mut self, core: Core) {
+        self.review_kept_length(&core);
         if core.version > self.seen.version {
             self.alone_since = core.version;
         }
@@ -162,6 +175,7 @@ impl File {
             (self.handle, self.changed, self.changed_at) = (attr.handle, Some(attr.clone()), now);
         }
         if attr.core.version == self.seen.version + 1 {
+            self.review_kept_length(&attr.core);
             self.seen.version += 1;
         }
         self.see(attr.core);
@@ -182,6 +196,13 @@ impl File {
             attr.counts.note_write(self.written);
         }
         attr
+    }
+
+    /// For a write that is known to end here.
+    pub fn note_length(&mut self, end: u64) {
+        if end > self.kept_length {
+            self.kept_length = end.min(self.size_with_own_writes(self.seen.size));
+        }
     }
 
     fn size_with_own_writes(&self, mut size: u64) -> u64 {
@@ -257,4 +278,17 @@ pub struct Opening {
     /// The file has had a new version since it was opened, so its writes are known to follow any that were left before.
     pub has_begun: bool,
     pub read_ahead: super::reads::ReadAhead,
+}
+
+#[test]
+fn a_length_is_kept_until_the_file_may_have_been_shorter() {
+    let mut file = File::new(Handle::ROOT, Caller::root(), Backlog::default());
+    let at = |version, size| Core { version, size, ..Core::new(rankfs_proto::Kind::File, 0o644) };
+    file.see(at(1, 100));
+    file.note_length(80);
+    let kept = [at(0, 0), at(2, 200), at(3, 50), at(5, 200)].map(|core| {
+        file.see(core);
+        file.kept_length
+    });
+    assert_eq!(kept, [80, 80, 50, 0]);
 }

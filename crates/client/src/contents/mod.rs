@@ -112,6 +112,7 @@ pub struct Contents {
     compacting: BTreeMap<RankId, Vec<Ino>>,
 
     losses: u64,
+    unreported_losses: BTreeSet<Ino>,
     failures: Failures,
 
     layouts: Layouts,
@@ -150,6 +151,7 @@ impl Contents {
             reservations: Reservations::new(settings),
             compacting: BTreeMap::new(),
             losses: 0,
+            unreported_losses: BTreeSet::new(),
             failures: Failures::default(),
             layouts: Layouts::new(settings.layout_bytes),
             fetcher: Fetcher::new(settings),
@@ -397,6 +399,21 @@ impl Contents {
             ),
             None => format!("writes to inode {ino} wait for room in the store"),
         })
+    }
+
+    /// For a write that has been acknowledged, and that its caller believes to end here.
+    pub fn note_length(&mut self, ino: Ino, end: u64) {
+        self.files.entry(ino).and_modify(|file| file.note_length(end));
+    }
+
+    /// The greatest such end within which this client can have been shown no size since.
+    pub fn kept_length(&self, ino: Ino) -> u64 {
+        self.files.get(&ino).map_or(0, |file| file.kept_length)
+    }
+
+    /// A file that has lost writes, for an owner that has copies of those.
+    pub fn next_loss(&mut self) -> Option<Ino> {
+        self.unreported_losses.pop_first()
     }
 
     /// How often writes have been lost.

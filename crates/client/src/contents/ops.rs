@@ -667,7 +667,10 @@ impl Contents {
                     Op::FlushBy { if_held: IfHeld::Wait | IfHeld::Exit, .. } => {
                         file.is_refused() && !file.is_awaited_by(run.flushes())
                     }
-                    Op::HandOver { .. } => file.is_refused() && !file.is_awaited_by(None),
+                    // The next holder of a lock counts on a killed writer's bytes too.
+                    Op::HandOver { .. } => {
+                        file.is_refused() && (file.is_removed || !file.backlog.has_unrefused_writes())
+                    }
                     Op::Rewrite { writer: None, .. } => file.is_refused() && file.is_removed,
                     Op::CommitAll => false,
                     _ => file.is_refused(),

@@ -54,7 +54,7 @@ pub trait Job: Clone + Send + Sync + 'static {
 impl Job for Files {
     async fn pass_on(&self) -> Result<()> {
         let written: Vec<_> = self.0.client.contents(|contents| contents.written().collect());
-        join_all(written.into_iter().map(|ino| self.commit(ino))).await;
+        join_all(written.into_iter().map(|ino| self.hand_over(ino))).await;
         Ok(())
     }
 }
@@ -140,7 +140,7 @@ impl File {
 
     /// Waits for a lock, until `give_up` says to stop: then the error is `Again`.
     pub async fn lock(&self, lock: FileLock, give_up: impl Fn() -> bool) -> Result<()> {
-        self.lock_for(&self.whole_client(), lock, give_up).await
+        self.lock_for(&self.whole_client(), lock, Instant::now(), give_up).await
     }
 
     /// Drops every lock that was taken through this opening, which can take no more.
@@ -184,13 +184,20 @@ impl File {
         taking.await
     }
 
-    /// Like [`lock`](File::lock). It heeds `give_up` even while the rank is down.
-    pub async fn lock_for(&self, job: &impl Job, lock: FileLock, give_up: impl Fn() -> bool) -> Result<()> {
+    /// Like [`lock`](File::lock). It heeds `give_up` even while the rank is down. Its place in the queue is that of a
+    /// wait which `began` then.
+    pub async fn lock_for(
+        &self,
+        job: &impl Job,
+        lock: FileLock,
+        began: Instant,
+        give_up: impl Fn() -> bool,
+    ) -> Result<()> {
         let lock = self.with_true_owner(lock);
         if lock.mode == LockMode::Unlock {
             return self.try_lock_for(job, lock).await;
         }
-        let (began, wait, mut place) = (Instant::now(), Arc::new(lock), None);
+        let (wait, mut place) = (Arc::new(lock), None);
         let mut may_be_free = self.inode.locks.table.lock().begin_wait(&wait);
         loop {
             if may_be_free {
@@ -253,11 +260,15 @@ impl File {
 
     /// Drops this owner's `fcntl` locks, as each `close` must. It is free if there are none.
     pub async fn unlock_owner_for(&self, job: &impl Job, owner: u64) -> Result<()> {
-        let (family, mode) = (LockFamily::Fcntl, LockMode::Unlock);
-        let all = FileLock { family, mode, owner, pid: 0, first: 0, last: u64::MAX };
+        let all = all_of((LockFamily::Fcntl, owner));
+        self.unlock_for_good(job, Selection::Range(all), all).await
+    }
+
+    /// It also gives back whatever the client keeps of `all`.
+    async fn unlock_for_good(&self, job: &impl Job, selection: Selection, all: FileLock) -> Result<()> {
         let has_unlocked = self.inode.locks.table.lock().last_unlock.is_some();
         let keeps_any = has_unlocked && self.client().stop_keeping(self.inode.handle.ino, all);
-        let unlocked = self.unlock(job, Selection::Range(all)).await;
+        let unlocked = self.unlock(job, selection).await;
         if keeps_any {
             let (inode, caller) = (self.inode.clone(), self.caller.clone());
             run_to_completion(async move { inode.give_back_kept(&caller, all).await }).await?;
@@ -267,7 +278,8 @@ impl File {
 
     pub async fn unlock_opening_for(&self, job: &impl Job) -> Result<()> {
         self.locker.ended.store(true, Ordering::SeqCst);
-        self.unlock(job, Selection::Opening(self.locker.id)).await
+        let id = self.locker.id;
+        self.unlock_for_good(job, Selection::Opening(id), all_of((LockFamily::Flock, id))).await
     }
 
     /// Whether the owner of this lock has any of its family on the file.
@@ -454,6 +466,11 @@ impl Inode {
 /// For two locks of one client.
 fn clash(one: FileLock, other: FileLock) -> bool {
     one.owner != other.owner && one.excludes(&other)
+}
+
+/// The unlock of all that this owner has.
+fn all_of((family, owner): Owner) -> FileLock {
+    FileLock { family, mode: LockMode::Unlock, owner, pid: 0, first: 0, last: u64::MAX }
 }
 
 fn whole_file(lock: FileLock) -> FileLock {

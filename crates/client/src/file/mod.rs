@@ -217,6 +217,10 @@ impl Files {
         self.0.client.contents(|contents| contents.awaits_upload(ino))
     }
 
+    pub fn has_uncommitted_writes(&self, ino: Ino) -> bool {
+        self.0.client.contents(|contents| contents.has_backlog(ino))
+    }
+
     pub fn is_open(&self, ino: Ino) -> bool {
         self.0.open.lock().contains_key(&ino)
     }

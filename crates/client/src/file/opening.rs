@@ -77,6 +77,15 @@ impl File {
         self.client().contents(|contents| contents.is_unreadable(self.opening))
     }
 
+    /// See [`Contents::note_length`](crate::contents::Contents::note_length).
+    pub fn note_length(&self, end: u64) {
+        self.client().note_length(self.handle().ino, end);
+    }
+
+    pub fn kept_length(&self) -> u64 {
+        self.client().contents(|contents| contents.kept_length(self.handle().ino))
+    }
+
     pub fn opener(&self) -> &Caller {
         &self.caller
     }

@@ -181,8 +181,18 @@ impl ClientMachine {
         {
             file.wanted_until = now + WANTED_FOR;
         }
+        // A test is answered with one of the rank's rows, whose kept parts may lie outside the bytes that it asks about.
+        let is_a_test = matches!(call, Call::Read { read: Read::TestLock { .. }, .. });
+        let has_a_rival_row = |&(_, owner): &LockOwner| {
+            is_a_test && self.locks.within(ino, FileLock { owner, ..lock }).any(|it| is_rival(&it.0))
+        };
+        let shown: Vec<_> = file.owners.keys().copied().filter(has_a_rival_row).collect();
         // An owner's request must not overtake the giving back of what it had in that range.
-        let is_met = |kept: &FileLock| is_rival(kept) || (kept.owner == lock.owner && kept.overlaps(&lock));
+        let is_met = |kept: &FileLock| {
+            is_rival(kept)
+                || shown.contains(&owner(kept))
+                || (kept.owner == lock.owner && kept.overlaps(&lock))
+        };
         if file.kept.iter().any(|(kept, _)| is_met(&kept)) {
             mark!("client: a request waits for a kept lock to be given back");
             self.env.kept.waiting.push((ticket, call));

@@ -27,6 +27,8 @@ pub enum PageNews {
     SizeRecalled(Ino),
     /// A recall may have been missed. Take the lease again, and keep them only if the file's version is the same.
     Doubted(Ino),
+    /// Some of this client's own writes have been lost. Drop the pages, which may have those bytes.
+    Lost(Ino),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,7 +7,7 @@
 //! It finds the file by its node id, in a directory whose name is the same secret. A touch opens nothing, so no lease
 //! holds it up, and nothing that the helper may do would give access to anyone else who learned the secret.
 //!
-//! It has the kernel *write back* a file's dirty pages in bulk, through an opening that can neither read nor write.
+//! It has the kernel *write back* a file's dirty pages in bulk, or *evict* some, through an opening that can neither read nor write.
 //!
 //! It *outwaits* a call that holds a file's lock, and so gives the mount a request under that lock, by asking to remove an attribute that no file can have.
 //!
@@ -18,10 +18,13 @@
 //! It is a process and not a thread, because a mount that is killed while it waits for itself can never end. The mount
 //! still does that when it drops a page or a name, so the helper also [watches](super::watchdog) for its death.
 
+mod eviction;
+
 use std::{
     ffi::OsString,
     fs::File,
     io::{self, BufRead, BufReader, Read, Write},
+    ops::Range,
     os::{
         fd::{AsRawFd, OwnedFd},
         unix::{
@@ -55,6 +58,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::oneshot;
 
+use self::eviction::Eviction;
 use super::{Kernel, PATIENCE_UNDER_A_LOCK, Place, detached, links::with_spare_link, watchdog};
 use crate::{
     attach::canary::{self, CANARY, TWIN},
@@ -104,7 +108,7 @@ pub(super) struct Helper {
 }
 
 /// After the secret and the device, the helper reads lines of `SERIAL ERRAND NODE_ID`, and answers each with `SERIAL OUTCOME`:
-/// the file's size in the kernel, or a negated error number.
+/// the file's size in the kernel, the pages that an eviction has left, or a negated error number.
 /// A walk has a path, in hexadecimal, in place of the id.
 struct Running {
     requests: ChildStdin,
@@ -114,7 +118,7 @@ struct Running {
 }
 
 /// By serial number. None once the helper has ended.
-type Unanswered = Mutex<Option<FxHashMap<u64, oneshot::Sender<i64>>>>;
+type Unanswered = Mutex<Option<FxHashMap<u64, oneshot::Sender<String>>>>;
 
 /// What the helper is looking up.
 pub enum HelperLookup {
@@ -265,7 +269,19 @@ impl Helper {
         self.send(&format!("{WRITE_BACK_FROM}{from}"), &format!("{UNHEEDED}{}", id.0)).map_ok(drop)
     }
 
-    /// The same by `fsync`, which takes the file's lock. Before Linux 6.16, only that waits for the write-backs' answers.
+    /// The same for evicting some pages. It gives, for each of them and then of the others, whether the kernel still has it.
+    pub fn evict(
+        &self,
+        id: INodeNo,
+        evicted: &[Range<u64>],
+        looked_for: &[Range<u64>],
+    ) -> impl Future<Output = io::Result<Vec<bool>>> + use<> {
+        let errand = Eviction { evicted: evicted.into(), looked_for: looked_for.into() };
+        self.ask(&errand.to_string(), &format!("{UNHEEDED}{}", id.0))
+            .map_ok(|pages| pages.chars().map(|page| page != eviction::GONE).collect())
+    }
+
+    /// The same for writing back by `fsync`, which takes the file's lock. Before Linux 6.16, only that waits for the write-backs' answers.
     pub fn fsync(&self, id: INodeNo) -> impl Future<Output = io::Result<()>> + use<> {
         self.send(FSYNC, &format!("{UNHEEDED}{}", id.0)).map_ok(drop)
     }
@@ -312,6 +328,11 @@ impl Helper {
     }
 
     fn send(&self, errand: &str, name: &str) -> impl Future<Output = io::Result<u64>> + use<> {
+        self.ask(errand, name)
+            .and_then(|outcome| std::future::ready(outcome.parse().map_err(io::Error::other)))
+    }
+
+    fn ask(&self, errand: &str, name: &str) -> impl Future<Output = io::Result<String>> + use<> {
         let sent = self.with_running(|running| {
             Ok((running.send(errand, name)?, running.pid, running.unanswered.clone()))
         });
@@ -325,7 +346,10 @@ impl Helper {
                     Err(_) => resume(pid, &unanswered),
                 }
             };
-            u64::try_from(outcome).map_err(|_| io::Error::from_raw_os_error(-outcome as i32))
+            match outcome.strip_prefix('-') {
+                Some(errno) => Err(io::Error::from_raw_os_error(errno.parse().unwrap_or(libc::EIO))),
+                None => Ok(outcome),
+            }
         }
     }
 
@@ -345,7 +369,7 @@ impl Helper {
 }
 
 impl Running {
-    fn send(&mut self, errand: &str, name: &str) -> io::Result<oneshot::Receiver<i64>> {
+    fn send(&mut self, errand: &str, name: &str) -> io::Result<oneshot::Receiver<String>> {
         resume(self.pid, &self.unanswered);
         let (sender, answer) = oneshot::channel();
         self.next_serial += 1;
@@ -363,10 +387,10 @@ fn resume(pid: Pid, unanswered: &Unanswered) {
 fn deliver_answers(mut child: Child, unanswered: &Unanswered) {
     for line in BufReader::new(child.stdout.take().expect("it is piped")).lines().map_while(Result::ok) {
         if let Some((serial, outcome)) = line.split_once(' ')
-            && let (Ok(serial), Ok(outcome)) = (serial.parse(), outcome.parse())
+            && let Ok(serial) = serial.parse()
             && let Some(sender) = unanswered.lock().as_mut().and_then(|senders| senders.remove(&serial))
         {
-            _ = sender.send(outcome);
+            _ = sender.send(outcome.to_owned());
         }
     }
     *unanswered.lock() = None;
@@ -471,7 +495,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         last_access: Timespec { tv_sec: secret, tv_nsec: 0 },
         last_modification: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
     };
-    let answer = |serial: &str, outcome: i64| _ = writeln!(io::stdout(), "{serial} {outcome}");
+    let answer =
+        |serial: &str, outcome: &dyn std::fmt::Display| _ = writeln!(io::stdout(), "{serial} {outcome}");
     watchdog::start(&device);
     for line in lines {
         let line = line?;
@@ -488,6 +513,13 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let walk = (errand == WALK || asks_mode).then(|| path_from_hexadecimal(id));
         let (own_times, own_device, open_number) = (times.clone(), device.clone(), number.parse().ok());
         let asks_size = errand == LOOK_UP && id.starts_with(UNHEEDED);
+        let (eviction, left) = (Eviction::parse(errand).map(Arc::new), Arc::new(OnceLock::new()));
+        let (evicts, own_left) = (eviction.is_some(), left.clone());
+        let evict = move |file: OwnedFd| {
+            eviction
+                .iter()
+                .try_fold(0, |_, it| it.run(&file).map(|pages| _ = own_left.set(pages)).map(|()| 0))
+        };
         let run_detached = move || {
             let number = open_number.filter(|_| touches || outwaits || asks_size)?;
             let file = detached::find_open_file(&own_device, number)?;
@@ -511,10 +543,12 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 return if asks_mode { kernels_mode(&end) } else { Ok(0) };
             }
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
-            if (fsyncs || write_back_from.is_some()) && may_be_leased(&number) {
+            if (fsyncs || evicts || write_back_from.is_some()) && may_be_leased(&number) {
                 Err(rustix::io::Errno::WOULDBLOCK)
             } else if let Some(from) = write_back_from {
                 write_back(&open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?, from).map(|()| 0)
+            } else if evicts {
+                evict(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?)
             } else if syncs {
                 rustix::fs::syncfs(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?).map(|()| 0)
             } else if dirties {
@@ -542,10 +576,15 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                     .or_else(|| places.is_empty().then(run_detached)?)
                     .unwrap_or(Err(errno))
             });
-            answer(&own_serial, outcome.unwrap_or_else(|errno| -i64::from(errno.raw_os_error())));
+            match left.get() {
+                Some(pages) => answer(&own_serial, pages),
+                None => {
+                    answer(&own_serial, &outcome.unwrap_or_else(|errno| -i64::from(errno.raw_os_error())))
+                }
+            }
         };
         if thread::Builder::new().name(errand.into()).spawn(touch).is_err() {
-            answer(serial, -i64::from(libc::EAGAIN));
+            answer(serial, &-libc::EAGAIN);
         }
     }
     Ok(())

@@ -151,6 +151,7 @@ impl Call {
                     file.await_first_read();
                 }
                 let open = OpenFile::new(&self, file, flags);
+                open.keep_region_to_one_node(|| name.to_vec()).await?;
                 Ok((Found::new(dir, name, attr), open))
             }
             Err(errno) => Err(errno),
@@ -189,6 +190,7 @@ impl Call {
         let moves_atime = self.moves_atime(flags);
         let pages_hide_reads = moves_atime && self.watch_for_reads(id, &file).await;
         let mut open = OpenFile::new(&self, file, flags);
+        open.keep_region_to_one_node(|| self.mount.kernel.path(id).into_bytes()).await?;
         if access.execute {
             let program = self.as_program(&open.file, &core).await?;
             open.program = self.mount.kernel.begin_program(id, program).await?;
@@ -259,6 +261,7 @@ impl Call {
                 self.clear_set_id_before_write(open.id).await?;
                 self.copy_directory_locks().await?;
                 self.name_process();
+                let unanswered = self.pages(open.id).doubt_growth_unless_defused();
                 match self.write_for_program(&open, offset, how, data).await {
                     Err(Errno::Again) if self.repeats_after_eintr(how).await => return Ok(None),
                     written => written?,
@@ -270,8 +273,10 @@ impl Call {
                 } else if self.mount.client.is_synchronous() {
                     open.file.save_by(self.caller.process).await?;
                 }
+                unanswered.defuse();
+                open.file.note_length(offset + length as u64);
             }
-            Source::Mapping => self.write_back(&open, offset, data).await?,
+            Source::Mapping => self.write_back((file, &open), offset, data).await?,
         }
         self.mount.kernel.note_write(open.id, self.pid);
         Ok(Some(length as u32))
@@ -301,12 +306,14 @@ impl Call {
             let _turn = self.mount.kernel.turn_to_write(open.id).await;
             open.file.allocate(&self.caller, min_size, zero.clone()).await
         };
+        let unanswered = self.pages(open.id).doubt_growth_unless_defused();
         self.pages(open.id).allocate(self.pid, min_size, zero.clone(), allocating).await?;
         if open.syncs {
             open.file.fsync_as(&self.caller, self.is_listening()).await?;
         } else if self.mount.client.is_synchronous() {
             open.file.save_by(None).await?;
         }
+        unanswered.defuse();
         Ok(())
     }
 
@@ -338,7 +345,11 @@ impl Call {
         let open = self.mount.open_files.get(file)?;
         self.settle_appends(&open).await?;
         self.note_flush(&open);
-        open.file.fsync_as(&self.caller, self.is_listening()).await
+        let synced = open.file.fsync_as(&self.caller, self.is_listening()).await;
+        if synced.is_err_and(|errno| errno != Errno::NoSpace) {
+            self.pages(open.id).drop_lost_bytes().await;
+        }
+        synced
     }
 
     fn note_flush(&self, open: &OpenFile) {

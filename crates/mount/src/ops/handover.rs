@@ -12,7 +12,7 @@ use fuser::INodeNo;
 use futures::future::{BoxFuture, FusedFuture, FutureExt, MaybeDone, join_all, maybe_done};
 use parking_lot::Mutex;
 use rankfs_client::file::{Access, Job};
-use rankfs_proto::{Ino, lock::HOLDERS_TIME};
+use rankfs_proto::{Ino, lock::HOLDERS_TIME, time::EVICT_AFTER};
 use rustc_hash::FxHashSet;
 use tokio::{
     sync::mpsc,
@@ -28,6 +28,7 @@ use super::{
 };
 use crate::{
     jobs::{self, Process, Tenure, Writing},
+    kernel::DROPS_WAIT_FOR_WRITE_BACKS,
     process::{self, Known, Unknown},
     readers::spawn_blocking,
     serve::{Call, Result, Shared},
@@ -56,7 +57,7 @@ pub(super) struct Locking {
     pub job: JobWatch,
     pub(super) is_writable: bool,
     /// Who opened it, if it can have a mapping that writes.
-    mapper: Option<Process>,
+    pub mapper: Option<Process>,
     /// A grant has left its renewal unfinished.
     is_renewed_aside: AtomicBool,
 }
@@ -166,7 +167,7 @@ impl Job for Leaving {
         // A scheduler with a lock of its own must not wait for what its tasks wrote before.
         let writings = mount.jobs.writings(|writing| {
             if is_under_lock(writing) {
-                holders.iter().any(|holder| writing.writer.may_be_in_job_of(holder))
+                holders.iter().any(|holder| writing.may_be_by_job_of(holder))
             } else {
                 tenures.iter().flat_map(|it| &it.takers).chain(&caller).any(|it| writing.writer.is(it))
             }
@@ -202,8 +203,12 @@ impl Call {
         let hears =
             async { process::is_in_close(self.pid).await || self.fails_for_room(self.pid, process).await };
         let (began, flushed) = (Instant::now(), open.file.close_by(process, hears).await);
-        if open.locking.is_writable {
-            self.mount.jobs.note_flushed(open.file.handle().ino, began);
+        let Shared { jobs, files, .. } = &*self.mount;
+        if flushed.is_err() && files.has_uncommitted_writes(open.file.handle().ino) {
+            // Its bytes are held, and an unlock must still wait for them. No flush will come when they have landed.
+            jobs.forget_writings_unless(|file| files.is_open(file) || files.has_uncommitted_writes(file));
+        } else if open.locking.is_writable {
+            jobs.note_flushed(open.file.handle().ino, began);
         }
         flushed
     }
@@ -300,7 +305,7 @@ impl Locking {
 
 impl OpenFile {
     /// `/proc` may show either of its numbers.
-    fn is_among(&self, inodes: &FxHashSet<u64>) -> bool {
+    pub(super) fn is_among(&self, inodes: &FxHashSet<u64>) -> bool {
         [self.file.handle().ino.shown(), self.id.0].iter().any(|ino| inodes.contains(ino))
     }
 }
@@ -368,24 +373,28 @@ impl Shared {
         uses.into_iter().flatten().flatten().any(|uses| uses > others)
     }
 
-    /// After `umount -f` every call fails, but a job can still read the pages that it has mapped. So its locks stay.
+    /// After `umount -f` every request fails, but a job can still read the pages that the kernel has. So its locks stay while it
+    /// has any of the mount's files. If that is unknown, they stay as long as a dead node's would.
     pub async fn outwait_mappers(&self) {
-        let mut tenures = self.jobs.all_tenures();
-        tenures.retain(|it| {
-            self.open_files.get(it.opening).is_ok_and(|open| open.file.owner_holds_any(it.lock))
-        });
-        let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).collect();
-        let is_mapping = async || {
-            let mappings = look_at_job(&holders, Duration::MAX, process::read_shared_mappings).await;
-            mappings.into_iter().flatten().any(|mapping| mapping.device == self.kernel.device())
-        };
-        while !holders.is_empty() && is_mapping().await {
-            sleep(LOOK_AT_MAPPERS_EVERY).await;
+        let began = Instant::now();
+        while self.open_files.unsealed().into_iter().any(|id| self.kernel.may_have_pages(id)) {
+            let mut tenures = self.jobs.all_tenures();
+            tenures.retain(|it| {
+                self.open_files.get(it.opening).is_ok_and(|open| open.file.owner_holds_any(it.lock))
+            });
+            let holders: Vec<_> = tenures.iter().flat_map(Tenure::all_holders).collect();
+            let device = self.kernel.device().to_owned();
+            let look = move |pid| Ok(vec![process::has_a_file_on(pid, &device)?]);
+            match look_at_job(&holders, Duration::MAX, look).await {
+                Ok(have_files) if !have_files.contains(&true) => return,
+                Err(Unknown::Hidden) if began.elapsed() > EVICT_AFTER => return,
+                _ => sleep(LOOK_AT_MAPPERS_EVERY).await,
+            }
         }
     }
 
     /// The numbers of this mount's files that the holders' job has a shared mapping of. None if that cannot be seen.
-    async fn inodes_mapped_by(&self, holders: &[Process]) -> Option<FxHashSet<u64>> {
+    pub(super) async fn inodes_mapped_by(&self, holders: &[Process]) -> Option<FxHashSet<u64>> {
         let mappings = look_at_job(holders, LONG_PROC_PATIENCE, process::mappings_of_program).await.ok()?;
         Some(mappings.iter().filter(|it| it.device == self.kernel.device()).map(|it| it.ino).collect())
     }
@@ -402,13 +411,26 @@ impl Shared {
         if files.is_empty() {
             return found;
         }
-        match self.inodes_mapped_by(holders).await {
-            Some(mapped) => files.retain(|open| open.is_among(&mapped)),
-            None => {
-                files.retain(|open| holders.iter().any(|it| [0, it.uid].contains(&open.locking.opener_uid)))
+        if let Some(mut mapped) = self.inodes_mapped_by(holders).await {
+            if !*DROPS_WAIT_FOR_WRITE_BACKS {
+                mapped.extend(self.may_have_unmapped(holders, &files).await);
             }
+            files.retain(|open| open.is_among(&mapped));
         }
         found.extend(files.iter().map(|open| open.id));
         found
+    }
+
+    /// Before Linux 6.16, `munmap` does not wait for its write-backs. So a job's stores may still be on their way to any file
+    /// that it has open, or may have inherited and closed.
+    async fn may_have_unmapped(&self, holders: &[Process], files: &[Arc<OpenFile>]) -> Vec<u64> {
+        let has_open = look_at_job(holders, LONG_PROC_PATIENCE, process::open_files).await;
+        let has_open: Known<FxHashSet<_>> = has_open.map(|files| files.into_iter().collect());
+        let is_inherited = |opener: &Process| holders.iter().any(|holder| holder.may_be_in_job_of(opener));
+        let may_have = |open: &&Arc<OpenFile>| {
+            open.locking.mapper.as_ref().is_some_and(is_inherited)
+                || has_open.as_ref().map_or(true, |files| open.is_among(files))
+        };
+        files.iter().filter(may_have).map(|open| open.id.0).collect()
     }
 }

@@ -34,6 +34,8 @@ use crate::{
 const SEND_MARK_EVERY: Duration = Duration::from_millis(500);
 /// Linux follows ten owners. The mark of one who waits outside a circle would go round for ever.
 const MAX_HOPS: u8 = 16;
+/// For a signal's handler to run. A thread that asks for the same lock within this time goes on with its wait.
+const REPEATED_WITHIN: Duration = Duration::from_secs(2);
 
 pub enum Locked {
     Yes,
@@ -44,7 +46,24 @@ pub enum Locked {
 
 /// The requests that wait for a lock.
 #[derive(Default)]
-pub struct LockWaits(Mutex<FxHashMap<RequestId, Waiter>>);
+pub struct LockWaits {
+    open: Mutex<FxHashMap<RequestId, Waiter>>,
+    /// By thread, the waits that a signal has just ended. After `SA_RESTART` the kernel makes each again, as a new request.
+    interrupted: Mutex<FxHashMap<u32, Interrupted>>,
+}
+
+struct Interrupted {
+    wanted: (FileHandle, FileLock),
+    age: Age,
+    at: Instant,
+}
+
+/// What a wait keeps when it is repeated, or a job with an interval timer would never be first in a queue or find a circle.
+#[derive(Clone, Copy)]
+struct Age {
+    began: Instant,
+    mark: WaitMark,
+}
 
 struct Waiter {
     open: Arc<OpenFile>,
@@ -58,18 +77,34 @@ struct Waiter {
 impl LockWaits {
     /// False if the request is not among them, or not yet.
     pub fn interrupt(&self, request: RequestId) -> bool {
-        self.0.lock().get_mut(&request).map(|waiter| waiter.is_interrupted = true).is_some()
+        self.open.lock().get_mut(&request).map(|waiter| waiter.is_interrupted = true).is_some()
     }
 
     fn begin(&self, request: RequestId, open: Arc<OpenFile>, lock: FileLock) -> LockWait<'_> {
         let waiter = Waiter { open, lock, is_interrupted: false, mark: None, is_in_circle: false };
-        self.0.lock().insert(request, waiter);
+        self.open.lock().insert(request, waiter);
         LockWait { waits: self, request }
+    }
+
+    fn age_of(&self, thread: u32, wanted: (FileHandle, FileLock)) -> Age {
+        let last = self.interrupted.lock().remove(&thread);
+        last.filter(|it| it.wanted == wanted && it.at.elapsed() < REPEATED_WITHIN)
+            .map(|it| it.age)
+            .unwrap_or_else(|| {
+                let mark = WaitMark { began: convert::timestamp(SystemTime::now()), secret: rand::random() };
+                Age { began: Instant::now(), mark }
+            })
+    }
+
+    fn note_interrupted(&self, thread: u32, wanted: (FileHandle, FileLock), age: Age) {
+        let mut interrupted = self.interrupted.lock();
+        interrupted.retain(|_, it| it.at.elapsed() < REPEATED_WITHIN);
+        interrupted.insert(thread, Interrupted { wanted, age, at: Instant::now() });
     }
 
     /// Somebody waits for this owner. See [`WaitMark`].
     fn on_mark(&self, owner: u64, mark: WaitMark, hops: u8) {
-        for waiter in self.0.lock().values_mut().filter(|it| it.lock.owner == owner) {
+        for waiter in self.open.lock().values_mut().filter(|it| it.lock.owner == owner) {
             waiter.is_in_circle |= waiter.mark == Some(mark);
             if waiter.mark.is_some_and(|own| own < mark) && hops < MAX_HOPS {
                 let (open, lock) = (waiter.open.clone(), waiter.lock);
@@ -110,14 +145,13 @@ struct LockWait<'a> {
 
 impl LockWait<'_> {
     fn with<T>(&self, look: impl FnOnce(&mut Waiter) -> T) -> T {
-        look(self.waits.0.lock().get_mut(&self.request).expect("it is there until this is dropped"))
+        look(self.waits.open.lock().get_mut(&self.request).expect("it is there until this is dropped"))
     }
 
     /// For as long as the thread waits.
-    async fn look_for_circles(&self, pid: u32) -> Infallible {
+    async fn look_for_circles(&self, pid: u32, Age { began, mark }: Age) -> Infallible {
         let (open, lock) = self.with(|it| (it.open.clone(), it.lock));
-        let mark = WaitMark { began: convert::timestamp(SystemTime::now()), secret: rand::random() };
-        sleep(SEND_MARK_EVERY).await;
+        sleep(SEND_MARK_EVERY.saturating_sub(began.elapsed())).await;
         // Linux looks for none among the locks of open file descriptions, which threads may share. If it is unknown whose
         // this is, EDEADLK loses nothing, while a process's wait would never end.
         if lock.family == LockFamily::Flock
@@ -135,7 +169,7 @@ impl LockWait<'_> {
 
 impl Drop for LockWait<'_> {
     fn drop(&mut self) {
-        self.waits.0.lock().remove(&self.request);
+        self.waits.open.lock().remove(&self.request);
     }
 }
 
@@ -156,15 +190,19 @@ impl Call {
         let joining = self.admit_to_memory(&open, &job, lock, waiting.is_some()).await?;
         if let Some(request) = waiting {
             let wait = self.mount.lock_waits.begin(request, open.clone(), lock);
+            let age = self.mount.lock_waits.age_of(self.pid, (file, lock));
             let gives_up = || wait.with(|it| it.is_interrupted || it.is_in_circle);
             let outcome = tokio::select! {
                 biased;
-                outcome = open.file.lock_for(&job, lock, gives_up) => outcome,
-                never = wait.look_for_circles(self.pid) => match never {},
+                outcome = open.file.lock_for(&job, lock, age.began.into(), gives_up) => outcome,
+                never = wait.look_for_circles(self.pid, age) => match never {},
             };
             match outcome {
                 Err(Errno::Again) if wait.with(|it| it.is_in_circle) => return Ok(Locked::Deadlock),
-                Err(Errno::Again) => return Ok(Locked::Interrupted),
+                Err(Errno::Again) => {
+                    self.mount.lock_waits.note_interrupted(self.pid, (file, lock), age);
+                    return Ok(Locked::Interrupted);
+                }
                 outcome => outcome?,
             }
         } else {
@@ -204,7 +242,7 @@ impl Call {
         let tenure = Tenure::new(opening, lock, takers.clone());
         self.mount.jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
         let job = self.leaving(&open, |it| it.opening == opening);
-        open.file.lock_for(&job, lock, || began.elapsed() > patience).await?;
+        open.file.lock_for(&job, lock, began.into(), || began.elapsed() > patience).await?;
         // The request that waits for this may hold a file's lock in the kernel, which that file's renewal needs.
         let call = self.clone();
         let renewing = tokio::spawn(async move { call.refresh_others(open.id, &takers).await });

@@ -1,8 +1,11 @@
 //! Filling the kernel's pages, and taking them back.
 
+mod old_stores;
+
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use fuser::FileHandle;
 use rankfs_client::file::CAPABILITIES;
 use rankfs_client::file::File;
 use rankfs_proto::{
@@ -11,7 +14,7 @@ use rankfs_proto::{
     ops::{SetAttr, SetTime},
 };
 
-use super::OpenFile;
+use super::{OpenFile, open_files::Group};
 use crate::{
     kernel::{PrivilegedProgram, Privileges},
     serve::{Call, Result},
@@ -55,14 +58,20 @@ impl Call {
     }
 
     /// Commits what was stored to these pages, whatever the file was opened for, and whoever sends them.
-    pub(super) async fn write_back(&self, open: &Arc<OpenFile>, offset: u64, pages: Bytes) -> Result<()> {
-        let commit = |stored| self.clone().commit_stores(open.clone(), offset, pages.clone(), stored);
+    pub(super) async fn write_back(
+        &self,
+        (handle, open): (FileHandle, &Arc<OpenFile>),
+        offset: u64,
+        pages: Bytes,
+    ) -> Result<()> {
+        let commit =
+            |stored| self.clone().commit_stores((handle, open.clone()), offset, pages.clone(), stored);
         self.pages(open.id).write_back(offset, &pages, commit).await
     }
 
     async fn commit_stores(
         self,
-        open: Arc<OpenFile>,
+        (handle, open): (FileHandle, Arc<OpenFile>),
         offset: u64,
         pages: Bytes,
         mut stored: Vec<Range<usize>>,
@@ -87,6 +96,10 @@ impl Call {
         drop(turn);
         // The file may have been closed already, and then `munmap` waits for nothing that comes after this.
         if open.file.flush().await.is_err() {
+            for mapper in self.mount.open_files.all_in(Group::Mappers(open.id.0)) {
+                let opener = mapper.locking.mapper.clone().expect("it can have a mapping that writes");
+                self.mount.jobs.note_held_stores(open.file.handle().ino, handle, opener);
+            }
             return self.leave_or_await_held_stores(open.clone()).await;
         }
         if self.mount.client.is_synchronous() {

@@ -16,6 +16,8 @@
 //! These are ordinary locks, so they outlast a takeover and end with their process or its session. The calls alone do
 //! not tell such a database from a program that elects a leader, so the file's name must match too (journal 178).
 
+mod regions;
+
 use std::{
     ops::RangeInclusive,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},

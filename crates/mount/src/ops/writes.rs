@@ -146,11 +146,13 @@ impl Call {
 
     async fn intent(&self, open: &OpenFile, offset: u64, how: How, data: &Bytes) -> Intent {
         let (has_flag, ends) = (how.appends, self.mount.kernel.possible_sizes(open.id));
-        let may_be_at_the_end = offset >= *ends.start() && (has_flag || offset <= *ends.end());
-        if !may_be_at_the_end && open.awaits_a_close() {
+        // A late answer to a `stat` widens those, though the kernel discards it.
+        let may_be_at_the_end = offset >= *ends.start()
+            && (has_flag || (offset <= *ends.end() && offset >= open.file.kept_length()));
+        if !may_be_at_the_end && !has_flag && open.awaits_a_close() {
             return Intent::AtOffset;
         }
-        if may_be_at_the_end && has_flag {
+        if has_flag {
             if !may_be_cut(offset, how, data) && self.is_known_to_end_at(open, offset) {
                 return Intent::Append(None);
             }
@@ -159,7 +161,7 @@ impl Call {
         }
         let appends = move |flags: Option<i32>| {
             let has = |flag| flags.is_some_and(|flags| flags & flag != 0);
-            may_be_at_the_end && ((has_flag && !has(RWF_NOAPPEND)) || has(libc::RWF_APPEND))
+            (has_flag && !has(RWF_NOAPPEND)) || has(libc::RWF_APPEND)
         };
         match Transfer::write_of(self.pid, (open.id.0, offset), data.clone(), how.is_direct, appends).await {
             Ok(call) if appends(call.flags) => Intent::Append(Some(call)),

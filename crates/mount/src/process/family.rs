@@ -10,10 +10,11 @@ use std::{
 use parking_lot::Mutex;
 use rankfs_proto::lock::LockMode;
 use rustc_hash::FxHashMap;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::{
     Known, Mapping, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in, path, read,
-    read_shared_mappings,
+    read_shared_mappings, transfers::device_in_maps,
 };
 
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
@@ -148,10 +149,29 @@ fn ino_in(info: &str) -> Option<u64> {
     field(info, "ino:").parse().ok()
 }
 
-/// The inode numbers of all that it has open or mapped, on any file system.
+/// The inode numbers of all that it has open, on any file system.
+pub fn open_files(pid: u32) -> Known<Vec<u64>> {
+    infos(pid)?.into_iter().map(|info| ino_in(&info).ok_or(Unknown::Hidden)).collect()
+}
+
+/// Whether it has anything on this device open or mapped. That asks no file system.
+pub fn has_a_file_on(pid: u32, device: &str) -> Known<bool> {
+    let is_on_it = |number| {
+        let found =
+            statx(CWD, path(pid, &format!("fd/{number}")), AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
+        found.is_ok_and(|it| format!("{}:{}", it.stx_dev_major, it.stx_dev_minor) == device)
+    };
+    // This fails if the mount may not see its descriptors either.
+    let is_mapped = read(pid, "maps")?
+        .lines()
+        .filter_map(|line| device_in_maps(line.split(' ').nth(3)?))
+        .any(|it| it == device);
+    Ok(is_mapped || numbers_in(pid, "fd")?.into_iter().any(is_on_it))
+}
+
+/// The inode numbers of all that it has open or mapped.
 pub fn files_in_use(pid: u32) -> Known<Vec<u64>> {
-    let open = infos(pid)?.into_iter().map(|info| ino_in(&info).ok_or(Unknown::Hidden));
-    let (mut files, maps) = (open.collect::<Known<Vec<_>>>()?, read(pid, "maps")?);
+    let (mut files, maps) = (open_files(pid)?, read(pid, "maps")?);
     files.extend(maps.lines().filter_map(|line| line.split_whitespace().nth(4)?.parse::<u64>().ok()));
     Ok(files)
 }

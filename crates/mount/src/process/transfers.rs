@@ -219,10 +219,14 @@ pub(super) fn parse_mapping(line: &str) -> Option<Mapping> {
     let mut words = line.split_whitespace();
     let (start, end) = words.next()?.split_once('-')?;
     let rights = words.next().filter(|rights| rights.ends_with('s'))?;
-    let (offset, (major, minor)) = (hex(words.next()?)?, words.next()?.split_once(':')?);
+    let (offset, device) = (hex(words.next()?)?, device_in_maps(words.next()?)?);
     let (addresses, ino) = (hex(start)?..hex(end)?, words.next()?.parse().ok()?);
-    let device = format!("{}:{}", hex(major)?, hex(minor)?);
     Some(Mapping { addresses, device, ino, offset, is_writable: rights.contains('w') })
+}
+
+pub(super) fn device_in_maps(word: &str) -> Option<String> {
+    let (major, minor) = word.split_once(':')?;
+    Some(format!("{}:{}", hex(major)?, hex(minor)?))
 }
 
 fn hex(digits: &str) -> Option<u64> {

@@ -75,6 +75,7 @@ impl Node {
                 PageNews::Recalled(_) => self.swept_at = Some(scene.now() + sweep),
                 PageNews::SizeRecalled(_) => self.locked_at = Some(scene.now() + sweep),
                 PageNews::Doubted(_) => self.is_doubted = true,
+                PageNews::Lost(_) => unreachable!("it writes nothing"),
             }
         }
         if self.swept_at.take_if(|at| *at <= scene.now()).is_some() {

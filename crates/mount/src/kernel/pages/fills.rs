@@ -69,6 +69,10 @@ impl Pages {
     where
         F: Future<Output = Result<Bytes>>,
     {
+        // Then it is only a writer's advice to read ahead, and nothing keeps the kernel's size true for such pages.
+        if self.with(|state| state.readers == 0) {
+            return Err(Errno::Again);
+        }
         let serial = self.change(|state| {
             // These pages are locked for this fill, and so not for a write.
             state.writes.last_page.take_if(|page| overlap(page, &range).is_some());
@@ -84,7 +88,7 @@ impl Pages {
             () = self.until(|state| is_beyond(state).then_some(())) => {}
             filled = self.fill_from_file(thread, serial, range.clone(), read) => return filled,
         }
-        self.kernel().note_pages_served(self.id, range, &[]).await;
+        self.note_served(range, &[]).await;
         Ok(Some(Bytes::new()))
     }
 
@@ -108,7 +112,7 @@ impl Pages {
             match self.change(|state| state.judge_fill(serial, &range, &mut bytes, (may_grow, may_shrink))) {
                 Next::Answer => {
                     self.raise_to(range.start + bytes.len() as u64, !bytes.is_empty()).await;
-                    self.kernel().note_pages_served(self.id, range, &bytes).await;
+                    self.note_served(range, &bytes).await;
                     return Ok(Some(bytes));
                 }
                 Next::ReadAgain => {}

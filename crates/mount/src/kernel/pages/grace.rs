@@ -10,7 +10,7 @@
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{Guard, PATIENCE_UNDER_A_LOCK, Pages};
 use crate::process::{self, Activity, UNSEEN, Unknown};
@@ -110,19 +110,19 @@ impl Pages {
                 Ok(Activity::Idle | Activity::Blocked) | Err(Unknown::Hidden) => {}
             }
         }
-        let all_have_moved = async {
-            while !runnable.is_empty() {
-                sleep(LOOK_EVERY).await;
-                runnable.retain_mut(|(thread, first)| match Activity::of(*thread) {
-                    Ok(Activity::Runnable { sleeps, ran }) => {
-                        let &mut (slept, had_run) = first.get_or_insert((sleeps, ran));
-                        sleeps == slept && ran < had_run + ENOUGH_RUNNING
-                    }
-                    other => matches!(other, Err(Unknown::Failed)),
-                });
-            }
-        };
-        _ = timeout(PATIENCE_UNDER_A_LOCK, all_have_moved).await;
+        let began = Instant::now();
+        while !runnable.is_empty() {
+            sleep(LOOK_EVERY).await;
+            runnable.retain_mut(|(thread, first)| match Activity::of(*thread) {
+                Ok(Activity::Runnable { sleeps, ran }) => {
+                    let &mut (slept, had_run) = first.get_or_insert((sleeps, ran));
+                    // A kernel that counts no time could never show that a busy thread has moved.
+                    let can_show_it = !ran.is_zero() || began.elapsed() < PATIENCE_UNDER_A_LOCK;
+                    sleeps == slept && ran < had_run + ENOUGH_RUNNING && can_show_it
+                }
+                other => matches!(other, Err(Unknown::Failed)),
+            });
+        }
         self.with(|state| {
             if state.fills.served == served {
                 state.grace.padding = unswept.into_iter().chain(state.padding).min();

@@ -10,7 +10,7 @@ use rankfs_client::machine::PageNews;
 use rankfs_proto::{Caller, Ino, time::RECALL_PATIENCE};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 
-use super::{PageCache, Pages, Result, sweeps::ALL, to_the_end};
+use super::{PageCache, Pages, Result, size::NOBODY, sweeps::ALL, to_the_end};
 
 /// A closed file's lease is kept this long, for the next job of a pipeline. It costs a writer a recall, and the rank memory.
 const KEPT_IDLE: Duration = Duration::from_secs(5);
@@ -41,9 +41,20 @@ pub(super) async fn follow_news(cache: Weak<PageCache>, mut news: mpsc::Unbounde
     while let Some(news) = news.recv().await
         && let Some(cache) = cache.upgrade()
     {
-        let (PageNews::Recalled(file) | PageNews::SizeRecalled(file) | PageNews::Doubted(file)) = news;
+        let (PageNews::Recalled(file)
+        | PageNews::SizeRecalled(file)
+        | PageNews::Doubted(file)
+        | PageNews::Lost(file)) = news;
         let pages = cache.of(cache.kernel.id(file));
         tokio::spawn(async move {
+            if matches!(news, PageNews::Lost(_)) {
+                // The next `open` sees to a file that nobody reads.
+                if pages.with(|state| state.readers > 0) {
+                    pages.drop_lost_bytes().await;
+                    _ = pages.renew(NOBODY).await;
+                }
+                return;
+            }
             let turn = pages.turn().await;
             if pages.with(|state| state.readers == 0 && !state.lease.guards_appends) {
                 pages.release(&turn, file);
@@ -125,6 +136,14 @@ impl Pages {
             Ok(())
         })
         .await
+    }
+
+    /// For when some of the file's writes may have been lost.
+    pub async fn drop_lost_bytes(&self) {
+        let losses = self.cache.files.losses();
+        if self.with(|state| state.may_have_pages && state.lease.losses != losses) {
+            self.sweep_all().await;
+        }
     }
 
     /// Drops the pages unless they are of the file as it is now.

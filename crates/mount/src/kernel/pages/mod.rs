@@ -19,8 +19,9 @@
 //! 8. **Append.** If an append may have more parts and the mount cannot see its call, it takes the lease for itself alone, and
 //!    gives that back only under the file's lock.
 //!
-//! Every wait for the [helper](super::helper) has a bound, after which the mount goes on without it.
+//! A wait for the [helper](super::helper) has a bound only where the helper may in turn be waiting for that very request.
 
+mod evictions;
 mod fills;
 mod grace;
 mod lease;
@@ -341,7 +342,7 @@ impl Opening {
 }
 
 impl Guard {
-    fn defuse(mut self) {
+    pub fn defuse(mut self) {
         self.undo = None;
     }
 }

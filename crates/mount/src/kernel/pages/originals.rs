@@ -3,23 +3,25 @@
 //! The kernel writes a dirty page back whole, with the bytes that nobody stored to and the zeros after the file's old
 //! end. Others may have written those since. So only the bytes that differ from the page's *original* are committed.
 //!
-//! An original must last as long as its page. To keep them within their bound, the kernel is made to drop the pages
-//! that it has had longest.
+//! An original must last as long as its page. Beyond a bound, the pages that the kernel has had longest are
+//! [evicted](super::evictions), unless they are in use.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::{Arc, LazyLock, Weak},
+    time::Duration,
 };
 
-use fuser::{INodeNo, Notifier};
-use parking_lot::Mutex;
+use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 
-use super::{Kernel, PATIENCE_UNDER_A_LOCK, notices};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, Pages, fills::PATIENCE_WITH_A_LATE_HELPER};
 
 const MAX_BYTES: usize = 256 << 20;
 const DROPPED_AT_ONCE: usize = 8 << 20;
+/// For each page that is to be evicted, this many of those that have stayed are looked for again.
+const LOOKS_PER_EVICTION: usize = 4;
 /// What it takes to keep a page, apart from its bytes.
 const OVERHEAD: usize = 128;
 const MANY_PAGES: usize = 16;
@@ -57,12 +59,46 @@ struct Mappable {
     written_to: u64,
     /// It is alive while the helper has the file's pages written back.
     errand: Weak<()>,
+    /// Those beyond the bound that have yet to be evicted, and those that were in use when that was tried.
+    due: Vec<Page>,
+    stayed: VecDeque<Page>,
+    is_evicting: bool,
+}
+
+/// Its offset, and the serial number of its original.
+pub(super) type Page = (u64, u64);
+
+/// One file's share of the work of getting back within the bound. Both lists are in order.
+pub(super) struct Round {
+    pub evicted: Vec<Page>,
+    /// The kernel does not say when it has reclaimed a page.
+    pub looked_for: Vec<Page>,
 }
 
 struct Original {
     serial: u64,
     /// Without the zeros at its end.
     bytes: Box<[u8]>,
+}
+
+impl Pages {
+    /// For the answer to a read of whole pages into the cache.
+    pub(super) async fn note_served(&self, range: Range<u64>, bytes: &[u8]) {
+        self.kernel().note_pages_served(self.id, range, bytes).await;
+        self.keep_within_bound();
+    }
+
+    /// For bytes of the kernel's own pages that have been written to the file.
+    pub(super) fn note_written(&self, offset: u64, bytes: &[u8]) {
+        self.kernel().originals.lock().amend(self.id, offset, bytes);
+        self.keep_within_bound();
+    }
+
+    fn keep_within_bound(&self) {
+        let files = self.kernel().originals.lock().excess(MAX_BYTES);
+        // Each file by itself, and with nobody waiting, because its rank may be down.
+        files.into_iter().for_each(|id| drop(self.cache.runtime.spawn(self.cache.of(id).evict())));
+    }
 }
 
 impl Kernel {
@@ -84,10 +120,9 @@ impl Kernel {
         self.originals.lock().release(id);
     }
 
-    /// For the answer to a read of whole pages into the cache.
-    pub(super) async fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
+    async fn note_pages_served(&self, id: INodeNo, range: Range<u64>, bytes: &[u8]) {
         let had_many = self.may_have_many_stores(id);
-        self.change_originals(|originals| originals.serve(id, range, bytes));
+        self.originals.lock().serve(id, range, bytes);
         if !had_many && self.may_have_many_stores(id) {
             self.helper.prepare();
         }
@@ -95,11 +130,6 @@ impl Kernel {
         if self.may_have_stores(id) {
             self.helper.prepare_once().await;
         }
-    }
-
-    /// For bytes of the kernel's own pages that have been written to the file.
-    pub(super) fn note_pages_written(&self, id: INodeNo, offset: u64, bytes: &[u8]) {
-        self.change_originals(|originals| originals.amend(id, offset, bytes));
     }
 
     /// The parts of a write-back that were stored to, counted from its start.
@@ -118,16 +148,24 @@ impl Kernel {
     /// Returns once all that was stored through the file's mappings so far has been written back. The caller may hold the
     /// file's lock.
     pub async fn write_back(&self, id: INodeNo) -> Result<(), rankfs_proto::Errno> {
-        self.write_back_by(id, || DROPS_WAIT_FOR_WRITE_BACKS.then(|| self.helper.write_back(id, 0))).await
+        self.write_back_by(id, PATIENCE_UNDER_A_LOCK, || {
+            DROPS_WAIT_FOR_WRITE_BACKS.then(|| self.helper.write_back(id, 0))
+        })
+        .await
     }
 
     /// The same for a caller that does not hold it, for whom the pages can stay on older kernels too.
     pub async fn write_back_unlocked(&self, id: INodeNo) -> Result<(), rankfs_proto::Errno> {
         if *DROPS_WAIT_FOR_WRITE_BACKS {
-            self.write_back(id).await
+            self.write_back_by(id, PATIENCE_WITH_A_LATE_HELPER, || Some(self.begin_write_back(id))).await
         } else {
-            self.write_back_by(id, || Some(self.helper.fsync(id))).await
+            self.write_back_by(id, PATIENCE_UNDER_A_LOCK, || Some(self.helper.fsync(id))).await
         }
+    }
+
+    /// Only has the helper try. It never drops a page.
+    pub fn begin_write_back(&self, id: INodeNo) -> impl Future<Output = std::io::Result<()>> + use<> {
+        self.helper.write_back(id, 0)
     }
 
     /// A device may be filling one of the pages, and what it puts in a dropped one is lost. So they are dropped only if the
@@ -135,6 +173,7 @@ impl Kernel {
     async fn write_back_by<F>(
         &self,
         id: INodeNo,
+        patience: Duration,
         errand: impl FnOnce() -> Option<F>,
     ) -> Result<(), rankfs_proto::Errno>
     where
@@ -146,7 +185,7 @@ impl Kernel {
         if let Some(errand) = errand() {
             let mut errand = std::pin::pin!(errand);
             loop {
-                match tokio::time::timeout(PATIENCE_UNDER_A_LOCK, &mut errand).await {
+                match tokio::time::timeout(patience, &mut errand).await {
                     Ok(Ok(())) => return Ok(()),
                     Err(_) if self.inodes.with(id, |known| known.pages.writes.awaited_write_backs > 0) => {}
                     _ => break,
@@ -180,33 +219,6 @@ impl Kernel {
 
     fn may_have_many_stores(&self, id: INodeNo) -> bool {
         self.originals.lock().files.get(&id).is_some_and(|file| file.pages.len() >= MANY_PAGES)
-    }
-
-    fn change_originals(&self, change: impl FnOnce(&mut Originals)) {
-        let mut originals = self.originals.lock();
-        change(&mut originals);
-        let (excess, page_bytes) = (originals.excess(MAX_BYTES), originals.page_bytes);
-        drop(originals);
-        // Each file by itself, and with nobody waiting, because its rank may be down.
-        for (id, pages) in excess {
-            let (originals, notifier) = (self.originals.clone(), self.waiting_notifier());
-            crate::readers::spawn_blocking(move || {
-                notifier.inspect(|notifier| drop_and_forget(notifier, &originals, id, page_bytes, &pages));
-            });
-        }
-    }
-}
-
-fn drop_and_forget(
-    notifier: &Notifier,
-    originals: &Arc<Mutex<Originals>>,
-    id: INodeNo,
-    page_bytes: u64,
-    pages: &[(u64, u64)],
-) {
-    for run in pages.chunk_by(|one, next| one.0 + page_bytes == next.0) {
-        notices::drop_pages(notifier, id, run[0].0..run[run.len() - 1].0 + page_bytes);
-        originals.lock().forget(id, run);
     }
 }
 
@@ -282,9 +294,12 @@ impl Originals {
             let (cost, mut page) = (original.cost(), original.bytes.to_vec());
             page.resize(self.page_bytes as usize, 0);
             page[skip..skip + part.len()].copy_from_slice(part);
-            original.bytes = without_last_zeros(&page);
             if self.by_age.contains_key(&original.serial) {
+                original.bytes = without_last_zeros(&page);
                 self.bytes = self.bytes - cost + original.cost();
+            } else {
+                // It may just have been seen to be gone, and be back by this write.
+                self.keep(id, start, &page);
             }
         }
     }
@@ -308,22 +323,40 @@ impl Originals {
         runs
     }
 
-    /// By file, the offsets and serial numbers of the pages that the kernel should now drop, in order.
-    fn excess(&mut self, most: usize) -> FxHashMap<INodeNo, Vec<(u64, u64)>> {
-        let (mut excess, is_over) = (FxHashMap::<_, Vec<_>>::default(), self.bytes > most);
+    /// Makes the oldest pages due. Returns the files for which somebody must now begin to take [rounds](Self::next_round).
+    fn excess(&mut self, most: usize) -> Vec<INodeNo> {
+        let (mut files, is_over) = (Vec::new(), self.bytes > most);
         while is_over
             && self.bytes > most.saturating_sub(DROPPED_AT_ONCE)
             && let Some((serial, (id, offset))) = self.by_age.pop_first()
         {
-            self.bytes -= self.files[&id].pages[&offset].cost();
-            excess.entry(id).or_default().push((offset, serial));
+            let file = self.files.get_mut(&id).expect("it has a page");
+            self.bytes -= file.pages[&offset].cost();
+            file.due.push((offset, serial));
+            files.extend((!std::mem::replace(&mut file.is_evicting, true)).then_some(id));
         }
-        excess.values_mut().for_each(|pages| pages.sort_unstable());
-        excess
+        files
+    }
+
+    pub(super) fn next_round(&mut self, id: INodeNo) -> Option<Round> {
+        let file = self.files.get_mut(&id)?;
+        let mut evicted = std::mem::take(&mut file.due);
+        let looks = file.stayed.len().min(LOOKS_PER_EVICTION * evicted.len());
+        let is_current =
+            |(offset, serial): &Page| file.pages.get(offset).is_some_and(|it| it.serial == *serial);
+        let mut looked_for: Vec<_> = file.stayed.drain(..looks).filter(is_current).collect();
+        evicted.sort_unstable();
+        looked_for.sort_unstable();
+        file.is_evicting = !evicted.is_empty();
+        file.is_evicting.then_some(Round { evicted, looked_for })
+    }
+
+    pub(super) fn note_stayed(&mut self, id: INodeNo, pages: &[Page]) {
+        self.files.entry(id).and_modify(|file| file.stayed.extend(pages));
     }
 
     /// For pages that the kernel has dropped. It may have read some of them again since.
-    fn forget(&mut self, id: INodeNo, pages: &[(u64, u64)]) {
+    pub(super) fn forget(&mut self, id: INodeNo, pages: &[Page]) {
         let Some(file) = self.files.get_mut(&id) else { return };
         for (offset, serial) in pages {
             if file.pages.get(offset).is_some_and(|original| original.serial == *serial) {
@@ -390,7 +423,8 @@ mod tests {
     fn an_original_lasts_until_its_page_is_dropped_and_longer_if_that_was_read_again() {
         let mut originals = with_pages(b"abcdefgh");
         assert!(originals.excess(2 * (4 + OVERHEAD)).is_empty());
-        let dropped = originals.excess(4 + OVERHEAD).remove(&FILE).unwrap();
+        assert_eq!(originals.excess(4 + OVERHEAD), [FILE]);
+        let dropped = originals.next_round(FILE).unwrap().evicted;
         assert_eq!(originals.differences(FILE, 0, b"aBcdeFgh"), [1..2, 5..6]);
         originals.serve(FILE, 4..8, b"ijkl");
         originals.forget(FILE, &dropped);

@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// In place of a thread, for work that the mount does by itself.
-const NOBODY: u32 = u32::MAX;
+pub(super) const NOBODY: u32 = u32::MAX;
 const LOOK_AT_CALLER_AFTER: Duration = Duration::from_millis(2);
 const PATIENCE_FOR_THE_UNSEEN: Duration = Duration::from_millis(100);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
@@ -481,6 +481,19 @@ impl Pages {
         self.with(|state| {
             state.size.note_set(thread, state.size.end);
             state.size.end
+        })
+    }
+
+    /// For a request after whose success the kernel has a larger size. It keeps the old one after an error or a kill, however far
+    /// the request had come, and gives that to the next append as its offset.
+    pub fn doubt_growth_unless_defused(&self) -> Guard {
+        let (least, least_at_lock) = self.with(|state| (state.size.least, state.size.least_at_lock));
+        self.guard(move |pages| {
+            pages.with(|state| {
+                let least_at_lock = least_at_lock.min(state.size.least_at_lock);
+                state.size.allow(least.min(state.size.least));
+                state.size.least_at_lock = least_at_lock;
+            })
         })
     }
 

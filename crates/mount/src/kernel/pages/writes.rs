@@ -122,7 +122,7 @@ impl Pages {
                 // Until the call ends, a write-back of this page would put zeros beyond the old size.
                 self.raise_to(range.end, whole_pages(end..end + 1).start >= offset && end % page_bytes() > 0)
                     .await;
-                self.kernel().note_pages_written(self.id, offset, bytes);
+                self.note_written(offset, bytes);
             }
             Placement::AtOffset => {
                 if has_pages {
@@ -202,7 +202,7 @@ impl Pages {
         };
         // After an error the stores are held, and will land, or else their opening has failed for good. So a later store of
         // the old value must count as one.
-        self.kernel().note_pages_written(self.id, offset, pages);
+        self.note_written(offset, pages);
         self.with(|state| state.writes.ended_write_backs += 1);
         committed?;
         self.kernel().write_the_rest_back(self.id, offset..offset + pages.len() as u64).await;

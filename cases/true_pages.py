@@ -1,0 +1,120 @@
+"""The page cache and the kernel's size hold only what the file has, and no page goes while it is in use."""
+
+import ctypes
+import errno
+import mmap
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from durable import jam
+from full import error_of, soon
+from handovers import holding
+from locks import end, outcome, start
+from odd_callers import FullRing
+from rig import MIB, by_hand, case, create, sync
+from stores import read_into_a_mapping_while
+
+
+@case("B1027")
+def an_append_after_a_killed_synchronous_one_overwrites_nothing(cluster, a, b):
+    """The killed one has been committed by then, so the mount has counted on a larger size in the kernel."""
+    (a / "d").mkdir(), (a / "d/log").touch()
+    victim, other = (os.open(a / "d/log", os.O_WRONLY | os.O_APPEND | more) for more in (os.O_DSYNC, 0))
+    with open(b / "d/log", "ab", 0) as far:
+        far.write(b"far\n"), os.fsync(far)
+    for _ in range(4):  # For early replies.
+        (a / "d/warm").touch(), (a / "d/warm").unlink(), sync(a / "d")
+    mend = jam(cluster, 0)
+    job = start(os.write, victim, b"killed\n")
+    assert soon(lambda: "fuse_" in Path(f"/proc/{job.pid}/stack").read_text())
+    job.join(0.3), end(job), mend()
+    os.write(other, b"later\n"), os.fsync(other)
+    log = (b / "d/log").read_bytes()
+    return log.replace(b"killed\n", b"") == b"far\nlater\n", f"the log holds {log}"
+
+
+@case("B1020")
+def lost_writes_are_not_read(cluster, a, b):
+    """They are refused since another node has begun to run the file."""
+    program = Path(shutil.which("sleep")).read_bytes()
+    (b / "f").write_bytes(program + b"old")
+    reader, writer = os.open(a / "f", os.O_RDONLY), create(a / "f")
+    assert os.pread(reader, 3, len(program)) == b"old"
+    (b / "f").chmod(0o755), subprocess.Popen([b / "f", "600"])
+    os.pwrite(writer, b"new", len(program))
+    assert error_of(os.fsync, writer) == errno.ETXTBSY
+    seen = [os.pread(file, 3, len(program)) for file in (reader, writer)]
+    return seen == [b"old"] * 2, f"a reader and the writer then read {seen}"
+
+
+@case("B1021")
+@by_hand
+def a_rings_overwrite_is_not_refused_beside_stats(cluster, a, b):
+    """It is a race. `a_length_is_kept_until_the_file_may_have_been_shorter` tests the rule."""
+    file, ring, began, results = os.open(a / "log", os.O_WRONLY | os.O_CREAT), FullRing(), time.monotonic(), []
+    watchers = [start(lambda: all(iter((a / "log").stat, None))) for _ in range(6)]
+    while time.monotonic() < began + 50:
+        results.append(ring.do(ring.WRITE, file, b"x" * 4096, length=4096, offset=len(results) // 3 * 4096))
+    end(*watchers)
+    return set(results) == {4096}, f"{len(results) - results.count(4096)} of {len(results)} writes were refused"
+
+
+@case("B1022")
+def advice_to_read_ahead_on_a_writer_returns(cluster, a, b):
+    def trips():
+        return int(os.getxattr(a, "system.rankfs.counters").split()[0].removeprefix(b"trips="))
+
+    file = os.open(a / "out", os.O_CREAT | os.O_WRONLY)
+    os.write(file, b"x" * 10000), os.lseek(file, 0, os.SEEK_END)
+    before = trips()
+    os.posix_fadvise(file, 0, 0, os.POSIX_FADV_WILLNEED)
+    taken = trips() - before
+    return taken < 1000 and (a / "out").read_bytes() == b"x" * 10000, f"it took {taken} trips out of the kernel"
+
+
+@case("B1024")
+def stores_are_seen_with_no_sync(cluster, a, b):
+    """It fails without its mend only where `vm.dirty_expire_centisecs` is over a minute."""
+    (b / "f").write_bytes(b"old")
+    (mapping := mmap.mmap(create(a / "f"), 0)).write(b"new")
+    began = time.monotonic()
+    is_seen = soon(lambda: (b / "f").read_bytes() == mapping[:])
+    return is_seen, f"another node saw them: {is_seen}, after {time.monotonic() - began:.0f} s"
+
+
+def resident_mib(file):
+    with mmap.mmap(file, 0) as mapping:
+        states = ctypes.create_string_buffer(len(mapping) // mmap.PAGESIZE)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+        assert ctypes.CDLL(None).mincore(ctypes.c_void_p(address), ctypes.c_size_t(len(mapping)), states) == 0
+    return states.raw.count(1) * mmap.PAGESIZE // MIB
+
+
+@case("B44")
+def a_direct_read_into_a_mapping_outlives_the_bound_on_originals(cluster, a, b):
+    def crowd():
+        file = create(a / "large")
+        for _ in range(288):
+            os.write(file, b"x" * MIB)
+        assert soon(lambda: resident_mib(file) <= 256, 120), "the bound did not hold"
+
+    return read_into_a_mapping_while(cluster, a, b, crowd)
+
+
+@case("B250")
+def berkeley_dbs_regions_are_for_one_node_at_a_time(cluster, a, b):
+    def use(node):
+        return outcome(lambda: os.close(create(node / "__db.001")))
+
+    user = holding(lambda: create(a / "__db.001"))
+    meanwhile = use(a), use(b), outcome((b / "__db.001").read_bytes)
+    end(user)
+    later = soon(lambda: use(b) == "ok", 120)
+    wanted = "ok", os.strerror(errno.EBUSY), "ok"
+    return (
+        meanwhile == wanted and later,
+        f"its node, another and a reader got {meanwhile}; the other got it later: {later}",
+    )
