@@ -9,7 +9,7 @@ import threading
 import time
 
 from repairs import run
-from rig import by_hand, case, expected_to_fail
+from rig import by_hand, case
 
 LONG_AGO = (1e9, 1e9)
 RENAMERS = """
@@ -123,7 +123,6 @@ def a_limited_jobs_renames_hold_up_no_other_job(cluster, a, _):
 
 
 @case("C641")
-@expected_to_fail
 def a_limit_holds_renames_that_fail_in_their_walk(cluster, a, b):
     """The directory is too large to be leased whole, so each missing name costs a request."""
     (b / "large").mkdir()

@@ -7,6 +7,7 @@ mod contents;
 mod external_sort;
 pub mod import;
 pub mod kit;
+mod live_ranks;
 pub mod local_paths;
 pub mod log;
 mod monitors;

@@ -3,7 +3,10 @@
 //! Rank 0 has the limits, and a tree's top has its id. The steps here are in such an order that a command which is cut
 //! short between the two can simply be run again.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::try_join_all;
@@ -46,11 +49,24 @@ pub async fn list(client: &Client, tree: Option<TreeId>) -> Result<Vec<Quota>> {
     let mut all: Vec<Quota> = Vec::new();
     loop {
         match ask(client, 0, QuotaRequest::List { tree, after: all.last().map(|it| it.account) }).await? {
-            QuotaAnswer::Quotas(page) if page.is_empty() => return Ok(all),
+            QuotaAnswer::Quotas(page) if page.is_empty() => return Ok(with_one_id_each(all)),
             QuotaAnswer::Quotas(page) => all.extend(page),
             other => return Err(unexpected(other)),
         }
     }
+}
+
+/// A recount that was cut short leaves its tree a second id. The one in force is the newest that anything is charged to.
+fn with_one_id_each(mut all: Vec<Quota>) -> Vec<Quota> {
+    let mut in_force = BTreeMap::new();
+    for quota in &all {
+        let id = in_force.entry(quota.tree.top.ino).or_insert(quota.account.tree);
+        if quota.used.files > 0 {
+            *id = quota.account.tree;
+        }
+    }
+    all.retain(|quota| in_force[&quota.tree.top.ino] == quota.account.tree);
+    all
 }
 
 /// Waits until every rank has the present limits, and rank 0 their present usage. Returns those that it has given up on.

@@ -160,6 +160,7 @@ extern "C" fn rankfs_read(fs: Fs, fd: i32, buffer: Output, size: usize, offset: 
         let open = opened_for(fs, fd, |access| access.read)?;
         if open.flags & libc::O_NOATIME == 0 {
             connected(fs)?.files.note_read(open.file.handle());
+            connected(fs)?.files.await_urgent_note(open.file.handle(), || None).await;
         }
         open.transfer(offset, async |start| {
             let mut done = 0;

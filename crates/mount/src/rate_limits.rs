@@ -2,7 +2,7 @@
 //!
 //! The kernel has one lock for all renames between directories on a mount, and holds it over both look-ups and the rename
 //! itself. Other jobs would queue behind a call that waited there. So a thread that is over its limit takes its turn while it
-//! still walks to the two directories, and is put off no more in that call.
+//! still walks to the two directories, and is not put off once it has the locks.
 
 use parking_lot::Mutex;
 use rankfs_client::Client;
@@ -38,7 +38,9 @@ impl Call {
         let noted = &self.mount.renamers.0;
         if stack.is_locked_for_rename() {
             noted.lock().remove(&self.pid);
-        } else if !noted.lock().contains(&self.pid) {
+            return Client::unpaced(work).await;
+        }
+        if !noted.lock().contains(&self.pid) {
             self.mount.client.await_turn(&self.caller).await;
             let mut noted = noted.lock();
             if noted.len() >= MAX_NOTED {
@@ -46,7 +48,8 @@ impl Call {
             }
             noted.insert(self.pid);
         }
-        Client::unpaced(work).await
+        // What the walk must ask a rank waits as ever, or a thread whose renames all fail here would stay noted, and never wait.
+        work.await
     }
 
     /// Runs the rename itself, during which the job's other threads may take it over its limit.

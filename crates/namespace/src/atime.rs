@@ -44,7 +44,12 @@ pub fn note_read(
     authority::check_opened(view, identity, caller, node.handle(), Access::Read)?;
     let time = if Adjust::is_far_ahead(note.at, view.time) { view.time } else { note.at };
     let counts = view.peek_counts(node.handle())?;
-    if !(ReadNote { at: time, ..*note }).is_due(&counts.into()) || view.is_sealed(&node)? {
+    let (mut read, times) = (ReadNote { at: time, ..*note }, counts.into());
+    // Nothing has been set since the read, so its client has only missed the news of an earlier one, and might do so for ever.
+    if read.is_urgent(&times) && times.ctime < time {
+        read.replaces = None;
+    }
+    if !read.is_due(&times) || view.is_sealed(&node)? {
         return Ok(None);
     }
     // A transaction has read the row, and may be taking it to another rank.

@@ -1,8 +1,11 @@
 //! Times of access, by the rule of `relatime`.
 //!
-//! A read is no change. Its client tells the rank a moment later, in a query that nobody waits for. The rank journals the
-//! time, and tells whoever has the old one cached, who keeps the rest. So a time of access is not ordered with anything,
-//! may be seen before it is durable, and is lost if its reader dies at once. The next read makes up for that.
+//! A read is no change. Its client tells the rank in a query. The rank journals the time, and tells whoever has the old
+//! one cached, who keeps the rest. So a time of access is not ordered with anything, and may be seen before it is durable.
+//!
+//! Purges go by these times, so one thing holds through any fault: **no read of a file ends more than a day after the
+//! later of its stored times of access and modification.** A read that would [waits](ReadNote::is_urgent) for its note.
+//! Nobody waits for any other note, which is lost if its reader dies at once.
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +40,15 @@ impl ReadNote {
         (has_changed || self.at.seconds.saturating_sub(atime.seconds) >= A_DAY)
             && self.replaces.is_none_or(|known| known == atime)
     }
+
+    /// Whether the file would look unused for over a day without it.
+    pub fn is_urgent(&self, counts: &Counts) -> bool {
+        self.at >= a_day_after(counts.atime.max(counts.mtime))
+    }
+}
+
+pub fn a_day_after(time: Timestamp) -> Timestamp {
+    Timestamp { seconds: time.seconds.saturating_add(A_DAY), ..time }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Removing the files that a scan has found, as `rankfs find --delete` does.
 //!
 //! A scan is minutes old by the time that its last file's turn comes. So it only proposes, and the file's rank decides.
+//! An import has a file replaced in the same way, since it too must not take one that is in use.
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,19 @@ pub struct Doomed {
     pub state: u64,
     /// The removal of an earlier name has moved the ctime, so `state` leaves that out.
     pub is_further_name: bool,
+    /// Until then it could be used with no trace in its times, so that only its user's client would know.
+    pub traceless_until: Timestamp,
+    /// Without one the name goes.
+    pub successor: Option<Box<Successor>>,
+}
+
+/// A file that is renamed over a doomed one. Of all that was seen of that, only its `version` then counts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    pub file: Ino,
+    pub dir: Handle,
+    pub name: Name,
+    pub version: u64,
 }
 
 /// A rank works on one at a time.
@@ -35,6 +49,10 @@ pub struct Batch {
     pub names: Vec<Doomed>,
     /// When the scan began.
     pub scanned_at: Timestamp,
+    /// By the same clock, so that a rank can tell if its own is behind.
+    pub sent_at: Timestamp,
+    /// If the files are to go for not having been read since then.
+    pub unused_since: Option<Timestamp>,
     /// How many to remove in a second. With 0, the rank only asks its clients which of the files they use.
     pub per_second: u32,
 }
@@ -44,6 +62,8 @@ pub enum Expire {
     Begin(Box<Batch>),
     /// A batch that nobody has asked after for a few seconds is given up.
     Poll(u64),
+    /// A poll that gives it up at once.
+    Withdraw(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,4 +93,8 @@ pub enum Fate {
     Refused(Errno),
     /// A FIFO, socket or device. Kernels serve those by themselves, so no client knows whether it is in use.
     Special,
+    /// It may have been used in a way that leaves no trace, or by a client that can no longer say so.
+    Unproven,
+    /// The batch was given up before its turn.
+    Untried,
 }

@@ -221,6 +221,16 @@ pub enum Breach {
     ExpiryOfMovedFiles,
     /// A client that has said that it does not use such a file goes on to open it from its cache.
     ExpiryBehindCaches,
+    /// Such a file is removed although a client that may have used it has left, or has forgotten.
+    ExpiryWithoutWitnesses,
+    /// A note of a read is answered before it is durable.
+    UndurableReadNote,
+    /// A batch of removals goes on after its command has withdrawn it.
+    UnwithdrawnExpiry,
+    /// A new holder knows of no quota until rank 0 tells it.
+    ForgottenQuotas,
+    /// A recount ends a tree's old id before its top has the new one.
+    HastyRecount,
     /// A client says that it knows no part of a census's outline.
     NothingSeen,
     /// A rank holds the rest that it has allowed against its client.

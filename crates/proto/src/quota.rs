@@ -214,12 +214,12 @@ pub type Moment = (Epoch, Instant);
 /// For administrators. All but the last are for rank 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QuotaRequest {
-    /// Issues an id for the tree. If it had one, that ends, and its limits pass to the new one.
+    /// Issues an id for the tree. If it had one, the new one gets its limits too.
     Open {
         top: Handle,
         path: String,
     },
-    /// Says that the top durably has the id, and what its path is now.
+    /// Says that the top durably has the id, and what its path is now. The tree's earlier ids end.
     Marked {
         tree: TreeId,
         path: String,

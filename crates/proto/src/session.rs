@@ -324,6 +324,10 @@ pub enum ToRank {
         question: u32,
         deadline: Option<Instant>,
     },
+    /// Just before a `Goodbye`, or the answer to an expiry's census: it has had files open that no answer will name.
+    HasUntoldUses,
+    /// It is one of our own commands, and runs no job. So an expiry need not ask it, and nobody is patient with its silence.
+    IsCommand,
 }
 
 impl ToRank {

@@ -97,6 +97,8 @@ impl ToRank {
             | ToRank::Uses { .. }
             | ToRank::UsesNoMore(..)
             | ToRank::Goodbye
+            | ToRank::HasUntoldUses
+            | ToRank::IsCommand
             | ToRank::Flush => Ok(0),
         }
     }
@@ -148,9 +150,15 @@ impl Query {
             Query::GetXattr { name, .. } => xattr_name(name),
             Query::NoteReads(notes) => at_most(notes, MAX_NOTES, Errno::TooBig),
             Query::Expire(Expire::Begin(batch)) => Ok(at_most(&batch.names, MAX_BATCH, Errno::TooBig)?
-                + batch.names.iter().map(|it| name(&it.name)).sum::<Checked>()?),
+                + batch.names.iter().map(|it| name(&it.name)).sum::<Checked>()?
+                + batch
+                    .names
+                    .iter()
+                    .flat_map(|it| &it.successor)
+                    .map(|it| name(&it.name))
+                    .sum::<Checked>()?),
             Query::Limit(Some((subject, _))) if !subject.is_sound() => Err(Errno::Invalid),
-            Query::Expire(Expire::Poll(_)) | Query::Limit(_) => Ok(0),
+            Query::Expire(Expire::Poll(_) | Expire::Withdraw(_)) | Query::Limit(_) => Ok(0),
             Query::Layouts { files } => at_most(files, MAX_LAYOUTS, Errno::TooBig),
             // Only an administrator's are run, and anyone's are charged for.
             Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),

@@ -69,6 +69,12 @@ pub(super) fn path_of(place: &Sighting) -> Vec<u8> {
 }
 
 impl Search {
+    pub(super) fn unused_since(&self) -> Option<Timestamp> {
+        let age = self.filter.unused_for?;
+        let seconds = self.began.seconds.saturating_sub_unsigned(age.as_secs());
+        Some(Timestamp { seconds, ..self.began }.earlier_by(age.subsec_nanos()))
+    }
+
     /// Like [`Tree::files`], for those that match.
     pub(super) fn run<S: Default>(
         &self,

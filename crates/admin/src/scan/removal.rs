@@ -12,21 +12,17 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rankfs_client::{
-    Client,
-    expiry::{Ranks, expire},
-};
+use rankfs_client::{Client, expiry::expire};
 use rankfs_namespace::maintenance::doom;
 use rankfs_proto::{
-    RankId,
+    Errno, RankId,
     expiry::{Batch, Doomed, Fate, MAX_BATCH},
-    ops::{Answer, Query},
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +31,9 @@ use super::{
     find::{Search, path_of},
     with_scan,
 };
+use crate::live_ranks::LiveRanks;
 
+const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(50);
 const NO_ROOM: &str =
     "cannot use a temporary file: point TMPDIR at a folder with 200 bytes free for each name";
 
@@ -43,7 +41,7 @@ pub struct Removal {
     pub search: Search,
     /// At each rank.
     pub per_second: u32,
-    /// Once it is set, no further batch is begun.
+    /// Once it is set, no further name is removed.
     pub is_stopped: Arc<AtomicBool>,
 }
 
@@ -129,9 +127,12 @@ impl Removal {
     ) -> Result<()> {
         file.rewind()?;
         let (mut lists, mut waiting) = (lists.into_iter(), Vec::<Proposal>::new().into_iter());
-        // A second's worth at most, since a stop waits for the batch.
+        // A second's worth at most, since a rank spaces only the steps within a batch.
         let most = MAX_BATCH.min(self.per_second as usize);
-        let mut ranks = LiveRanks { scan, is_stopped: &self.is_stopped, has_explained: false };
+        let (client, runtime, progress) = (&scan.origin.client, &scan.origin.runtime, &scan.progress);
+        let mut ranks =
+            LiveRanks { client, runtime, progress, is_stopped: &self.is_stopped, has_explained: false };
+        let mut due = Instant::now();
         while !self.is_stopped.load(Relaxed) {
             while waiting.len() < most
                 && let Some(length) = lists.next()
@@ -145,43 +146,29 @@ impl Removal {
             if names.is_empty() {
                 break;
             }
+            while Instant::now() < due && !self.is_stopped.load(Relaxed) {
+                thread::sleep(LOOK_FOR_A_STOP_EVERY.min(due - Instant::now()));
+            }
+            due = Instant::now() + Duration::from_secs(names.len() as u64) / self.per_second;
             let batch = Batch {
                 id: rand::random(),
                 names,
                 scanned_at: self.search.began,
+                sent_at: rankfs_net::clock::now().wall,
+                unused_since: self.search.unused_since(),
                 per_second: self.per_second,
             };
             let fates = expire(&mut ranks, rank, &former.into_iter().flatten().collect(), batch)
                 .with_context(|| format!("the removals at rank {rank} have stopped"))?;
             scan.progress.inc(paths.len() as u64);
-            emit(paths.into_iter().zip(fates).collect())?;
+            let no_room = Fate::Refused(Errno::NoSpace);
+            let has_room = !fates.contains(&no_room);
+            emit(paths.into_iter().zip(fates).filter(|(_, fate)| *fate != no_room).collect())?;
+            anyhow::ensure!(
+                has_room,
+                "the removals at rank {rank} have stopped: beside a snapshot, the store has no room for them"
+            );
         }
-        Ok(())
-    }
-}
-
-struct LiveRanks<'a> {
-    scan: &'a Scan,
-    is_stopped: &'a AtomicBool,
-    has_explained: bool,
-}
-
-impl Ranks for LiveRanks<'_> {
-    fn ask(&mut self, rank: RankId, query: Query) -> rankfs_client::Result<Answer> {
-        let client = &self.scan.origin.client;
-        self.scan.block_on(client.query(client.map().resolve(rank), query))
-    }
-
-    fn pause(&mut self, length: Duration, waits_for: Option<String>) -> rankfs_client::Result<()> {
-        let has_explained = std::mem::replace(&mut self.has_explained, waits_for.is_some());
-        match waits_for {
-            Some(_) if self.is_stopped.load(Relaxed) => return Err(rankfs_client::Error::Closed),
-            Some(clients) if !has_explained => self.scan.progress.suspend(|| {
-                eprintln!("rankfs: waiting for {clients} to say what it has open; if it is dead, evict it")
-            }),
-            _ => {}
-        }
-        thread::sleep(length);
         Ok(())
     }
 }

@@ -58,7 +58,9 @@ fn with_shorter_ledger(mut lines: BTreeSet<String>) -> BTreeSet<String> {
     // Each empty field is one byte.
     let bytes = rows::encode(&Ledger::default());
     rows::decode::<Ledger>(&bytes[..bytes.len() - added.matches(": ").count()]).unwrap();
-    lines.insert(format!("{older} }}"));
+    let ends = ledger.match_indices(", ").map(|(end, _)| end).filter(|&end| end >= older.len());
+    let shorter = ends.map(|end| format!("{} }}", &ledger[..end])).collect_vec();
+    lines.extend(shorter);
     lines
 }
 

@@ -59,6 +59,8 @@ pub struct Options {
     pub connect_timeout: Duration,
     /// To see this snapshot, read-only, instead of the present.
     pub snapshot: Option<SnapshotId>,
+    /// It is one of our own commands, and serves no job.
+    pub is_command: bool,
 }
 
 impl Default for Options {
@@ -68,6 +70,7 @@ impl Default for Options {
             cache_entries: Config::DEFAULT_CACHE_ENTRIES,
             connect_timeout: Duration::from_secs(30),
             snapshot: None,
+            is_command: false,
         }
     }
 }
@@ -158,6 +161,7 @@ impl Connector {
             label: label(),
             snapshot,
             reports_load: true,
+            is_command: cluster.options.is_command,
             job: Tag::of_job(|name| Some(std::env::var_os(name)?.into_encoded_bytes())),
             ..Config::new(cluster.monitors.clone(), rand::random())
         };
@@ -257,6 +261,12 @@ impl Client {
     pub fn hold(&self, ino: Ino) -> Held {
         self.0.driver.read(|shell, _| shell.machine.hold(ino));
         Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::let_go }
+    }
+
+    /// For a file whose read its rank has yet to store. No expiry takes it, but it is freed if somebody deletes it.
+    pub(crate) fn hold_for_note(&self, ino: Ino) -> Held {
+        self.0.driver.read(|shell, _| shell.machine.hold_for_note(ino));
+        Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::let_go_of_note }
     }
 
     /// For a caller that uses inodes without holding them. Before a rank purges any, `in_use` picks those that it

@@ -58,13 +58,11 @@ pub(super) fn payer_of_call(call: &Call) -> Option<&Caller> {
     }
 }
 
-/// None unless each such operation costs a request.
+/// None unless each such operation costs a request. An append does too, but it is only charged: a write is never held back,
+/// and other jobs that share the log would wait behind it in the kernel.
 pub(super) fn payer_of_op(op: &Op) -> Option<&Caller> {
     match op {
-        Op::Append { caller, .. }
-        | Op::Fsync { caller, .. }
-        | Op::Allocate { caller, .. }
-        | Op::SetAttr { caller, .. } => Some(caller),
+        Op::Fsync { caller, .. } | Op::Allocate { caller, .. } | Op::SetAttr { caller, .. } => Some(caller),
         _ => None,
     }
 }

@@ -12,6 +12,8 @@ use crate::{Read, Result, Value};
 
 /// Longer than a takeover, so that `df` does not show the whole store during one.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// As a mount shows it where there is no quota.
+const BYTES_PER_INODE: u64 = 4096;
 
 impl Client {
     /// For each tree that the inode is charged to: its own account, the caller's, and those of the caller's groups.
@@ -31,6 +33,8 @@ impl Client {
         if let Some((free, limit)) = trees().filter_map(|it| it.free_bytes().zip(it.limits?.bytes)).min() {
             // Some stores do not tell their size.
             let available = if stat.total_bytes == 0 { free } else { free.min(stat.free_bytes) };
+            // A limit on bytes stops no empty file, so inodes are still limited only by the store.
+            stat.free_inodes = Some(stat.free_bytes / BYTES_PER_INODE);
             (stat.total_bytes, stat.free_bytes, stat.unbacked_bytes) = (limit, available, free - available);
             stat.inodes = trees().find(|it| it.free_bytes() == Some(free)).map_or(0, |it| it.used.files);
         }

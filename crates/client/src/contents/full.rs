@@ -9,9 +9,9 @@
 //! truncation goes ahead of them. And they are dropped once their file has no name and no opening: until then this
 //! client holds the file, and so keeps its blocks from being freed.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use rankfs_proto::{Errno, Ino, Instant, RankId, mark, probe::Breach};
+use rankfs_proto::{Errno, Ino, Instant, RankId, content::Extent, mark, probe::Breach};
 
 use super::{
     Contents, OpId,
@@ -122,17 +122,23 @@ impl Contents {
         Ok(())
     }
 
-    /// The same for quotas, with where the write ends unless it is an append. No rank refuses a commit for a quota, so nothing is
-    /// ever held for one. A write that surely only replaces bytes needs no room.
-    pub(super) fn check_quotas(
+    /// The same for quotas, as far as the client has heard, with the write's place unless it is an append. No rank refuses a
+    /// commit for a quota, so nothing is ever held for one. A write that surely only replaces bytes needs no room.
+    pub(super) fn seems_over_quota(
         &self,
         client: &ClientMachine,
         ino: Ino,
-        end: Option<u64>,
-    ) -> Result<(), Errno> {
-        let File { handle, charged: Some(core), .. } = &self.files[&ino] else { return Ok(()) };
-        let may_add = core.holes > 0 || end.is_none_or(|end| end > core.size);
-        if may_add && client.is_over_quota(*handle, core) { Err(Errno::OverQuota) } else { Ok(()) }
+        place: Option<Range<u64>>,
+    ) -> bool {
+        let File { handle, charged: Some(core), backlog, .. } = &self.files[&ino] else { return false };
+        let only_replaces = |place: Range<u64>| {
+            let mut accepted = backlog.overlay(place.clone()).0;
+            accepted.sort_unstable_by_key(|extent| extent.offset);
+            let committed = place.start.max(if core.holes == 0 { core.size } else { 0 });
+            let reach = |end: u64, next: &Extent| if next.offset <= end { end.max(next.end()) } else { end };
+            accepted.iter().fold(committed, reach) >= place.end
+        };
+        client.is_over_quota(*handle, core) && !place.is_some_and(only_replaces)
     }
 
     /// Whether the process has lately been given `NoSpace`, by whatever call.

@@ -58,11 +58,19 @@ pub struct Running {
     progress: Progress,
     tries: u32,
     has_lost_a_race: bool,
+    quota_question: Question,
     losses_before: u64,
     pub reading: Reading,
     /// The last piece of an append or a rewrite, and where in the file the rank has put an append's end.
     pub last_piece: Option<u64>,
     pub ends_at: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Question {
+    Unasked,
+    Asked,
+    Answered,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -117,6 +125,7 @@ impl Running {
             progress: Progress::Begun,
             tries: 0,
             has_lost_a_race: false,
+            quota_question: Question::Unasked,
             losses_before,
             reading: Reading::default(),
             last_piece: None,
@@ -385,10 +394,16 @@ impl Contents {
         data: &Bytes,
     ) -> Step<()> {
         self.check_opening(opening)?;
+        if run.quota_question == Question::Asked {
+            // The rank's news has come ahead of the answer. The file may have changed owners or trees, too.
+            (run.quota_question, run.answer, run.core) = (Question::Answered, None, None);
+        }
         // Knowing the version at every write is what tells a late commit which changes came after it. An `Append` is never
         // late, and to a shared log it names no version. There the query would double its trips.
         let file = &self.files[&run.file().ino];
-        let joins_others = matches!(run.op, Op::Append { .. }) && self.now.instant < file.is_shared_until;
+        let joins_others = matches!(run.op, Op::Append { .. })
+            && self.now.instant < file.is_shared_until
+            && run.quota_question == Question::Unasked;
         let size =
             if joins_others && !run.has_answer() { file.seen().size } else { self.core(client, run)?.size };
         if data.len() > self.settings.max_write() {
@@ -404,11 +419,11 @@ impl Contents {
                 self.check_opening(opening)?;
             }
             self.check_room(client, run.file().ino)?;
-            self.check_quotas(
-                client,
-                run.file().ino,
-                offset.map(|offset| offset + data.len().max(1) as u64),
-            )?;
+            let place = offset.map(|offset| offset..offset + data.len().max(1) as u64);
+            // Any answer that it has here is for a later step, and so it has been let through already.
+            if !run.has_answer() && self.seems_over_quota(client, run.file().ino, place) {
+                return Err(self.refuse_for_quota(run));
+            }
         }
         if !data.is_empty() {
             if offset.is_some() {
@@ -417,6 +432,16 @@ impl Contents {
             self.room_to_write(run, caller)?;
         }
         Ok(())
+    }
+
+    /// The news of room may still be on its way, even of room that this job has just made. So the rank is asked first.
+    fn refuse_for_quota(&mut self, run: &mut Running) -> Stop {
+        if run.quota_question == Question::Answered {
+            return Errno::OverQuota.into();
+        }
+        run.quota_question = Question::Asked;
+        let call = Call::Read { caller: run.caller().clone(), read: Read::Quotas { node: run.file() } };
+        self.ask(run, call).err().unwrap_or(Stop::Wait)
     }
 
     /// If a job and its rerun are both killed before they commit, only the versions that they saw can order their writes.

@@ -1,17 +1,18 @@
 //! Telling the ranks what has been read, in the background. See `rankfs_proto::atime`.
 //!
 //! The notes go as queries. So they are in no job's order, no sync waits for them, and an eviction that takes one is no loss.
+//! Each is kept until its rank has stored it.
 
 use std::{
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use futures::future::join_all;
 use itertools::Itertools;
-use parking_lot::{Mutex, Once};
+use parking_lot::Mutex;
 use rankfs_proto::{
-    Attr, Caller, Counts, Handle, Ino, RankId, Timestamp,
+    Attr, Caller, Counts, Errno, Handle, Ino, RankId, Timestamp,
     atime::{MAX_NOTES, ReadNote},
     ops::{Answer, Query},
 };
@@ -30,21 +31,25 @@ const GATHER_FOR: Duration = Duration::from_millis(100);
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// How long a note waits for its opener's first look.
 const OPENER_LOOKS_WITHIN: Duration = Duration::from_secs(1);
-const GIVE_UP_AFTER: Duration = Duration::from_secs(600);
+/// The same for one that a read waits for.
+const URGE_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// A program that sets a time of access and closes the file within this time, as `tar` does, has not read it in between.
+const CLOSES_WITHIN: Duration = Duration::from_secs(2);
 /// The times of a file with several names are never cached, so only its rank knows whether a read is due. It is asked again
 /// after a second, and then twice as late each time, up to this.
 const LONGEST_QUIET: Duration = Duration::from_secs(512);
 /// An opening may be read through the kernel's pages for months, so it counts as a read this often.
 const RENEW_EVERY: Duration = Duration::from_secs(3600);
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
-/// Beyond so many unanswered notes, as while a rank is down, further reads go unnoted.
+/// Beyond so many unanswered notes, as while a rank is down, further reads wait for theirs.
 const MAX_KEPT: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Atimes {
     notes: Mutex<Notes>,
     has_news: Arc<Notify>,
-    sender: Once,
+    /// Where the notes are sent from. A file may be closed on any thread.
+    runtime: OnceLock<tokio::runtime::Handle>,
 }
 
 #[derive(Default)]
@@ -57,7 +62,7 @@ struct Notes {
     /// They may have changed nothing, or nothing that the cache shows.
     answered: FxHashMap<Ino, Noted>,
     /// The last read of each file that has got no note, though the cache could not show that it needs none.
-    in_doubt: FxHashMap<Ino, Timestamp>,
+    in_doubt: FxHashMap<Ino, (Timestamp, Held)>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +75,8 @@ struct Noted {
     opener: Option<u32>,
     /// For so long another note would tell the rank nothing new, unless the inode has changed.
     quiet: Duration,
+    /// Whether reads must wait for it, if the file's times were cached.
+    is_urgent: Option<bool>,
 }
 
 impl File {
@@ -114,6 +121,64 @@ impl Files {
         self.note(node, None);
     }
 
+    /// Before a read of a file that looks unused may end, its note must be durable. Otherwise this node's death would let a
+    /// purge take the file. `last_seen` gives its times, for a file whose times are not cached.
+    pub async fn await_urgent_note(&self, mut node: Handle, last_seen: impl Fn() -> Option<Counts>) {
+        let Shared { client, atimes, .. } = &*self.0;
+        loop {
+            let (noted, is_one_too_many) = {
+                let notes = atimes.notes.lock();
+                (notes.unanswered.get(&node.ino).copied(), notes.unanswered.len() > MAX_KEPT)
+            };
+            let Some(Noted { note, is_urgent, .. }) = noted else { return };
+            if !is_urgent.unwrap_or_else(|| last_seen().is_none_or(|counts| note.is_urgent(&counts)))
+                && !is_one_too_many
+            {
+                return;
+            }
+            let rank = client.map().resolve(node.rank);
+            match self.offer(rank, &[note]).await.as_deref() {
+                Some([]) => {}
+                Some([moved, ..]) if moved.rank != rank => node = *moved,
+                Some(_) => sleep(URGE_AGAIN_AFTER).await,
+                // It may be this reader who is about to make room.
+                None if is_one_too_many => return self.forget_read(node.ino),
+                None => return,
+            }
+        }
+    }
+
+    /// The kernel may have served reads until now, and the times may have been set back since the last that was seen.
+    pub(super) fn note_last_close(&self, node: Handle, was_open_for: Duration) {
+        if was_open_for > CLOSES_WITHIN {
+            let now = rankfs_net::clock::now().wall;
+            let at = Timestamp { seconds: now.seconds - CLOSES_WITHIN.as_secs() as i64, ..now };
+            match self.cached_counts(node) {
+                Some(counts) if counts.ctime < at => self.note_if_due(node, at, Some(counts), None),
+                Some(_) => {}
+                None => self.doubt(&mut self.0.atimes.notes.lock(), node, at, Duration::ZERO),
+            }
+        }
+    }
+
+    /// Has the file's times looked up `after` a while, and the read noted if it is due.
+    fn doubt(&self, notes: &mut Notes, node: Handle, at: Timestamp, after: Duration) {
+        if let Some((last, _)) = notes.in_doubt.get_mut(&node.ino) {
+            *last = at.max(*last);
+        } else if notes.in_doubt.len() < MAX_KEPT && self.0.client.snapshot().is_none() {
+            notes.in_doubt.insert(node.ino, (at, self.0.client.hold_for_note(node.ino)));
+            self.runtime().spawn(settle_doubt(Arc::downgrade(&self.0), node, after));
+        }
+    }
+
+    /// It is first called for a read, and so in a runtime. From then on open files are renewed, though no note has been due yet.
+    fn runtime(&self) -> &tokio::runtime::Handle {
+        self.0.atimes.runtime.get_or_init(|| {
+            tokio::spawn(send_in_turns(Arc::downgrade(&self.0), self.0.atimes.has_news.clone()));
+            tokio::runtime::Handle::current()
+        })
+    }
+
     fn cached_counts(&self, node: Handle) -> Option<Counts> {
         match self.0.client.cached(&Caller::root(), &Read::GetAttr { node }) {
             Some(Ok(Value::Attr(attr))) => Some(attr.counts),
@@ -122,6 +187,7 @@ impl Files {
     }
 
     fn note(&self, node: Handle, opener: Option<u32>) {
+        self.runtime();
         let counts = self.cached_counts(node);
         self.note_if_due(node, rankfs_net::clock::now().wall, counts, opener);
     }
@@ -133,24 +199,26 @@ impl Files {
             return;
         }
         let mut notes = atimes.notes.lock();
-        if notes.add(node, note, counts.map(|counts| counts.ctime), opener) {
-            notes.held.entry(node.ino).or_insert_with(|| client.hold(node.ino));
-            let sender = || send_in_turns(Arc::downgrade(&self.0), atimes.has_news.clone());
-            atimes.sender.call_once(|| _ = tokio::spawn(sender()));
+        if notes.add(node, note, counts, opener) {
+            notes.held.entry(node.ino).or_insert_with(|| client.hold_for_note(node.ino));
             atimes.has_news.notify_one();
-        } else if counts.is_none()
-            && notes.in_doubt.len() < MAX_KEPT
-            && notes.in_doubt.insert(node.ino, at).is_none()
-        {
+        } else if counts.is_none() {
             let quiet = notes.answered.get(&node.ino).map_or(OPENER_LOOKS_WITHIN, |last| last.quiet);
-            tokio::spawn(settle_doubt(Arc::downgrade(&self.0), node, quiet));
+            self.doubt(&mut notes, node, at, quiet);
         }
     }
 
     /// Shows this client's own read before the rank has heard of it.
     pub fn with_own_read(&self, mut attr: Attr, thread: Option<u32>) -> Attr {
-        if let Some(Noted { note, opener, .. }) =
-            self.0.atimes.notes.lock().unanswered.get_mut(&attr.handle.ino)
+        let mut notes = self.0.atimes.notes.lock();
+        // An urgent note has not waited for its opener.
+        if let Some(Noted { note, opener, since, .. }) = notes.answered.get_mut(&attr.handle.ino)
+            && opener.take_if(|opener| Some(*opener) == thread).is_some()
+            && since.elapsed() < OPENER_LOOKS_WITHIN
+            && attr.counts.atime == note.at
+        {
+            attr.counts.atime = note.replaces.unwrap_or(note.at);
+        } else if let Some(Noted { note, opener, .. }) = notes.unanswered.get_mut(&attr.handle.ino)
             && opener.take_if(|opener| Some(*opener) == thread).is_none()
             && note.is_due(&attr.counts)
             && !attr.core.seal.has_marks()
@@ -166,6 +234,7 @@ impl Files {
         notes.unanswered.remove(&node);
         notes.held.remove(&node);
         notes.answered.remove(&node);
+        notes.in_doubt.remove(&node);
     }
 
     /// For just before the client is closed. It waits only for a moment.
@@ -192,13 +261,22 @@ impl Files {
         join_all(batches.map(|(rank, batch)| self.send_batch(rank, batch))).await;
     }
 
-    async fn send_batch(&self, rank: RankId, batch: &[ReadNote]) {
-        let Shared { client, atimes, .. } = &*self.0;
-        let left = match client.query(rank, Query::NoteReads(batch.to_vec())).await {
+    /// Returns the notes that must be sent again, or None if the store has no room for any.
+    async fn offer(&self, rank: RankId, batch: &[ReadNote]) -> Option<Vec<Handle>> {
+        let left = match self.0.client.query(rank, Query::NoteReads(batch.to_vec())).await {
             Ok(Answer::NotNoted(left)) => left,
+            Ok(Answer::Error(Errno::NoSpace)) => return None,
+            // The client has stopped, or is shut out.
             _ => Vec::new(),
         };
-        atimes.notes.lock().on_answer(batch, &left);
+        self.0.atimes.notes.lock().on_answer(batch, &left);
+        Some(left)
+    }
+
+    async fn send_batch(&self, rank: RankId, batch: &[ReadNote]) {
+        let atimes = &self.0.atimes;
+        let all = || batch.iter().map(|note| Handle { ino: note.node, rank }).collect();
+        let left = self.offer(rank, batch).await.unwrap_or_else(all);
         if left.iter().any(|node| node.rank == rank) {
             sleep(SEND_AGAIN_AFTER).await;
         }
@@ -220,7 +298,7 @@ impl Files {
 async fn settle_doubt(shared: Weak<Shared>, node: Handle, after: Duration) {
     sleep(after).await;
     let Some(files) = shared.upgrade().map(Files) else { return };
-    let Some(at) = files.0.atimes.notes.lock().in_doubt.remove(&node.ino) else { return };
+    let Some((at, _held)) = files.0.atimes.notes.lock().in_doubt.remove(&node.ino) else { return };
     if let Ok(Attr { counts, .. }) = files.0.client.getattr(&Caller::root(), node).await
         && counts.ctime < at
     {
@@ -247,17 +325,20 @@ async fn send_in_turns(shared: Weak<Shared>, has_news: Arc<Notify>) {
 
 impl Notes {
     /// Says whether it is to be sent.
-    fn add(&mut self, node: Handle, note: ReadNote, ctime: Option<Timestamp>, opener: Option<u32>) -> bool {
+    fn add(&mut self, node: Handle, note: ReadNote, counts: Option<Counts>, opener: Option<u32>) -> bool {
+        let (ctime, is_urgent) = counts.map(|counts| (counts.ctime, note.is_urgent(&counts))).unzip();
         let is_alike = |it: &&Noted| it.ctime == ctime;
         let last = self.answered.get(&node.ino).filter(is_alike);
         if self.unanswered.get(&node.ino).filter(is_alike).is_some()
-            || self.unanswered.len() >= MAX_KEPT
+            // Only those of directories and symlinks come so far, since nobody waits for them.
+            || self.unanswered.len() >= 2 * MAX_KEPT
             || last.is_some_and(|last| last.since.elapsed() < last.quiet)
         {
             return false;
         }
         let quiet = last.map_or(Duration::from_secs(1), |last| LONGEST_QUIET.min(2 * last.quiet));
-        self.unanswered.insert(node.ino, Noted { note, ctime, since: Instant::now(), opener, quiet });
+        self.unanswered
+            .insert(node.ino, Noted { note, ctime, since: Instant::now(), opener, quiet, is_urgent });
         self.to_send.push(node);
         true
     }
@@ -280,7 +361,7 @@ impl Notes {
         }
         for note in batch {
             let Some(&sent) = self.unanswered.get(&note.node).filter(|it| it.note == *note) else { continue };
-            if sent.since.elapsed() > GIVE_UP_AFTER || left.iter().all(|node| node.ino != note.node) {
+            if left.iter().all(|node| node.ino != note.node) {
                 self.unanswered.remove(&note.node);
                 self.held.remove(&note.node);
                 self.answered.insert(note.node, sent);

@@ -1,6 +1,9 @@
 //! What all the openings of one file share, apart from its contents.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Instant,
+};
 
 use rankfs_proto::Handle;
 
@@ -15,6 +18,7 @@ pub struct Inode {
     pub is_being_read: AtomicBool,
     /// The next read that is seen counts for its time of access.
     pub awaits_read: AtomicBool,
+    opened_at: Instant,
     _held: Held,
 }
 
@@ -27,6 +31,7 @@ impl Inode {
             locks: Locks::default(),
             is_being_read: false.into(),
             awaits_read: false.into(),
+            opened_at: Instant::now(),
             _held,
         }
     }
@@ -44,6 +49,9 @@ impl Inode {
 
 impl Drop for Inode {
     fn drop(&mut self) {
+        if *self.is_being_read.get_mut() {
+            self.files().note_last_close(self.handle, self.opened_at.elapsed());
+        }
         let mut open = self.shared.open.lock();
         // The file may have been opened anew since the last reference went.
         if open.get(&self.handle.ino).is_some_and(|inode| inode.strong_count() == 0) {

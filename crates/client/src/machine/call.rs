@@ -45,6 +45,8 @@ pub struct Config {
     pub reports_load: bool,
     /// The scheduler's job that the client's own process belongs to.
     pub job: Option<Tag>,
+    /// See [`ToRank::IsCommand`](rankfs_proto::session::ToRank::IsCommand).
+    pub is_command: bool,
 }
 
 impl Config {
@@ -61,6 +63,7 @@ impl Config {
             snapshot: None,
             reports_load: false,
             job: None,
+            is_command: false,
         }
     }
 }

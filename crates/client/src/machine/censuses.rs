@@ -14,8 +14,9 @@ use rankfs_proto::{
     seal::MAX_WRITERS,
     session::{Candidates, MAX_CANDIDATES, ToClient, ToRank},
 };
+use rustc_hash::FxHashMap;
 
-use super::{ClientMachine, Out, env::Env, link::Link, recent::Recent, tokens::Tokens};
+use super::{ClientMachine, Out, env::Env, link::Link, tokens::Tokens};
 
 /// If the owner takes longer, it is taken to use every candidate. The rank's other purges must not wait for it.
 const OWNERS_TIME: Duration = Duration::from_secs(5);
@@ -39,11 +40,19 @@ pub(super) struct Censuses {
     /// Each rank's last such question and when it is due, until it is answered.
     unanswered: BTreeMap<RankId, (Question, Instant)>,
     missed_holds: u64,
-    /// When each file was last closed. A second read within a day leaves no other trace.
-    last_uses: Option<Recent<Timestamp>>,
+    /// When each file was last closed, in two generations. A second read within a day leaves no other trace.
+    last_uses: [FxHashMap<Ino, Timestamp>; 2],
+    /// The latest of those that it no longer has.
+    last_forgotten: Option<Timestamp>,
+    /// How many of each file's holds are only for notes of reads.
+    held_for_notes: FxHashMap<Ino, usize>,
 }
 
 impl Censuses {
+    pub fn has_used_files(&self) -> bool {
+        !self.last_uses[0].is_empty()
+    }
+
     pub fn note_missed_holds(&mut self) {
         self.missed_holds += 1;
     }
@@ -144,7 +153,24 @@ impl ClientMachine {
 
     /// For a file that has been open until now. An expiry whose scan began earlier spares it.
     pub fn note_use(&mut self, now: Timestamp, file: Ino) {
-        self.censuses.last_uses.get_or_insert_with(|| Recent::new(USES_REMEMBERED)).insert(file, now);
+        let Censuses { last_uses: [newer, older], last_forgotten, .. } = &mut self.censuses;
+        if newer.len() >= USES_REMEMBERED {
+            *last_forgotten = mem::replace(older, mem::take(newer)).into_values().max().max(*last_forgotten);
+        }
+        newer.insert(file, now);
+    }
+
+    /// Like [`hold`](Self::hold), but it keeps no deleted file from being purged.
+    pub fn hold_for_note(&mut self, file: Ino) {
+        self.hold(file);
+        *self.censuses.held_for_notes.entry(file).or_default() += 1;
+    }
+
+    pub fn let_go_of_note(&mut self, file: Ino) {
+        self.let_go(file);
+        if let Some(notes @ 2..) = self.censuses.held_for_notes.remove(&file) {
+            self.censuses.held_for_notes.insert(file, notes - 1);
+        }
     }
 
     /// The owner is not asked: a kernel keeps any file that has a name, in use or not.
@@ -163,10 +189,13 @@ impl ClientMachine {
                 }
             }
         }
-        let last_use = |file| self.censuses.last_uses.as_ref()?.get(file);
+        let last_use = |file| self.censuses.last_uses.iter().find_map(|uses| uses.get(&file).copied());
         let open =
             files().filter(|file| self.held.contains_key(file) || last_use(*file) >= Some(since)).collect();
         self.censuses.note_missed_holds();
+        if self.censuses.last_forgotten >= Some(since) {
+            self.env.send(conn, ToRank::HasUntoldUses);
+        }
         self.env.send(conn, ToRank::Holding { census: number, open });
     }
 
@@ -187,7 +216,9 @@ impl ClientMachine {
         // What is open in a snapshot needs nothing of the inode as it is now.
         let candidates = || candidates.iter().filter(|_| self.env.config.snapshot.is_none());
         session.forget_cores(candidates());
-        let is_held = |ino: &Ino| self.held.contains_key(ino) || in_use.binary_search(ino).is_ok();
+        let is_held = |ino: &Ino| {
+            self.held.get(ino) > self.censuses.held_for_notes.get(ino) || in_use.binary_search(ino).is_ok()
+        };
         let (census, open) = (number, candidates().filter(is_held).collect::<Vec<_>>());
         let tokens: Vec<_> = open.iter().filter_map(|&file| self.tokens.get(file)).collect();
         let answer = match tokens.is_empty() {

@@ -192,7 +192,14 @@ impl ClientMachine {
             Ending::Retired | Ending::Closed => !session.new && session.window.is_empty(),
         };
         if done_with_it {
-            self.goodbyes.start(session.host, session.token, mem::take(&mut session.link), &mut self.env);
+            let has_untold_uses = self.censuses.has_used_files() || !self.held.is_empty();
+            self.goodbyes.start(
+                session.host,
+                session.token,
+                mem::take(&mut session.link),
+                has_untold_uses,
+                &mut self.env,
+            );
         } else {
             session.link.close(&mut self.env);
         }

@@ -20,6 +20,14 @@ struct Goodbye {
     token: SessionToken,
     link: Link,
     began: Instant,
+    has_untold_uses: bool,
+}
+
+fn say(link: &Link, has_untold_uses: bool, env: &mut Env) {
+    if has_untold_uses {
+        link.send(ToRank::HasUntoldUses, env);
+    }
+    link.send(ToRank::Goodbye, env);
 }
 
 impl Goodbyes {
@@ -32,9 +40,16 @@ impl Goodbyes {
         self.0.iter().any(|goodbye| env.is_due(goodbye.began + OVERDUE))
     }
 
-    pub fn start(&mut self, rank: RankId, token: SessionToken, link: Link, env: &mut Env) {
-        link.send(ToRank::Goodbye, env);
-        self.0.push(Goodbye { rank, token, link, began: env.now });
+    pub fn start(
+        &mut self,
+        rank: RankId,
+        token: SessionToken,
+        link: Link,
+        has_untold_uses: bool,
+        env: &mut Env,
+    ) {
+        say(&link, has_untold_uses, env);
+        self.0.push(Goodbye { rank, token, link, began: env.now, has_untold_uses });
         env.wake_by(env.now);
     }
 
@@ -51,13 +66,13 @@ impl Goodbyes {
     /// Call when the map changes, too.
     pub fn tick(&mut self, map: &RankMap, env: &mut Env) {
         self.end(env, |goodbye| map.resolve(goodbye.rank) != goodbye.rank);
-        for Goodbye { rank, token, link, .. } in &mut self.0 {
+        for Goodbye { rank, token, link, has_untold_uses, .. } in &mut self.0 {
             // It has nothing to renew, but must give up a connection that has gone silent.
             link.tick(None, false, env);
             if link.follow(*rank, map.ranks.get(usize::from(*rank)), env) {
                 mark!("client: said goodbye again");
                 link.say_hello(*rank, *token, false, env);
-                link.send(ToRank::Goodbye, env);
+                say(link, *has_untold_uses, env);
             }
         }
     }

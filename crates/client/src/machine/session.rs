@@ -241,6 +241,9 @@ impl Session {
 
     pub fn on_welcome(&mut self, env: &mut Env) {
         self.link.on_welcome();
+        if env.config.is_command {
+            self.link.send(ToRank::IsCommand, env);
+        }
         (self.new, self.welcomed_in) = (false, self.link.epoch());
         self.served_at = env.now;
         let acked = self.window.acked();

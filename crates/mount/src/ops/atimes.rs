@@ -38,24 +38,31 @@ impl Call {
     }
 
     /// For the same opening, once any pages that had to go have gone.
-    pub(super) fn count_unseen_reads(&self, open: &OpenFile) {
+    pub(super) async fn count_unseen_reads(&self, open: &OpenFile) {
         if self.mount.kernel.may_have_pages(open.id) {
             open.file.note_opened_to_read(self.pid);
             self.mount.kernel.set_last_read(open.id, Some(clock::now().wall));
+            self.await_urgent_note(open).await;
         }
     }
 
-    pub(super) fn note_read(&self, open: &OpenFile) {
+    pub(super) async fn note_read(&self, open: &OpenFile) {
         if open.file.note_first_read() {
             self.mount.kernel.set_last_read(open.id, Some(clock::now().wall));
         }
+        self.await_urgent_note(open).await;
     }
 
     /// Of an empty file, a `read` asks only for the size.
-    pub(super) fn note_size_asked(&self, open: &OpenFile, attr: &Attr) {
+    pub(super) async fn note_size_asked(&self, open: &OpenFile, attr: &Attr) {
         if attr.core.size == 0 {
-            self.note_read(open);
+            self.note_read(open).await;
         }
+    }
+
+    async fn await_urgent_note(&self, open: &OpenFile) {
+        let last_seen = || Some(self.mount.kernel.last_counts(open.id));
+        self.mount.files.await_urgent_note(open.file.handle(), last_seen).await;
     }
 }
 

@@ -81,7 +81,7 @@ impl Call {
                 if open.file.is_unreadable() {
                     return Err(Errno::Io);
                 }
-                self.note_size_asked(&open, &attr);
+                self.note_size_asked(&open, &attr).await;
             }
             if file.is_none() {
                 self.check_not_asked_to_write(&attr).await?;

@@ -201,7 +201,7 @@ impl Call {
             self.pages(id).rule_out_ends_before(size).await;
         }
         if moves_atime {
-            self.count_unseen_reads(&open);
+            self.count_unseen_reads(&open).await;
         }
         Ok(open)
     }
@@ -215,7 +215,7 @@ impl Call {
         fills_cache: bool,
     ) -> Result<Option<Bytes>> {
         let open = self.mount.open_files.get(file)?;
-        self.note_read(&open);
+        self.note_read(&open).await;
         if open.is_sealed {
             self.read_file(open.id, &open.file, offset, length).await.map(Some)
         } else if fills_cache {

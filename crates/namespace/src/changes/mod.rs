@@ -27,6 +27,7 @@ use crate::{
     view::{Node, View},
 };
 pub use lock::require_locks;
+pub(crate) use rename::replace;
 pub use xattr::{Xattrs, check_namespace};
 
 /// Who asks for a change.

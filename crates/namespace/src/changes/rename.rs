@@ -78,7 +78,7 @@ fn swap(
     view.count_entries(to, 0, links)
 }
 
-fn replace(
+pub fn replace(
     view: &mut View,
     (from, from_name, source): (&Node, &Name, Node),
     (to, to_name, target): (&Node, &Name, Option<Node>),

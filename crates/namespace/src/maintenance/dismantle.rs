@@ -4,7 +4,7 @@
 //! empty leaves its parent, and the last to leave has the parent looked at again. Files are unlinked, and then purged
 //! like any others.
 
-use rankfs_proto::{Errno, Handle, Ino, Kind, mark};
+use rankfs_proto::{Errno, Handle, Ino, Kind, mark, ops::SetTime};
 
 use crate::{
     rows::{Dismantle, Key, Mark, Stage},
@@ -57,6 +57,11 @@ pub fn dismantle(view: &mut View, ino: Ino) -> Step<()> {
             marks.retain(|mark| mark.seal != seal);
             view.set_marks(&mut file, &marks)?;
             view.count_links(&file, -1)?;
+            // Its reads have not been counted while it was sealed, and a purge must not take its other names for that.
+            view.adjust(
+                file.rank,
+                Adjust { atime: Some(SetTime::Now), ..Adjust::touch(file.ino, view.time) },
+            )?;
             view.set_entry(&dir, name, None)?;
             view.adjust(here, Adjust { entries: -1, ..Adjust::touch(ino, view.time) })?;
             unlinked.push(file.ino);

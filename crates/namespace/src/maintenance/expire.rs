@@ -3,14 +3,16 @@
 //! It runs at the file's rank, which alone knows whether the file is open. The directory may be on another.
 
 use rankfs_proto::{
-    Counts, Errno, Handle, Ino, Kind, Name, Resource,
+    Counts, Errno, Handle, Ino, Kind, Name, Resource, Timestamp,
+    atime::a_day_after,
     attr::EXPIRED,
-    expiry::{Doomed, Fate},
+    expiry::{Doomed, Fate, Successor},
     probe::Breach,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
+    changes::replace,
     rows::{self, Inode},
     stop::{Step, Stop},
     view::{Claim, Mode, Node, View, shadows},
@@ -43,6 +45,11 @@ pub fn doom<'a>(
         links: counts.links.saturating_sub(earlier),
         state: digest(inode, counts, earlier > 0),
         is_further_name: earlier > 0,
+        traceless_until: match inode.core.seal.has_marks() {
+            true => Timestamp { seconds: i64::MAX, nanos: 0 },
+            false => a_day_after(counts.atime.max(counts.mtime)),
+        },
+        successor: None,
     })
 }
 
@@ -53,6 +60,10 @@ fn digest(inode: &Inode, Counts { atime, mtime, ctime, .. }: Counts, is_further_
 /// A batch, to be worked off in steps.
 pub struct Expiring {
     names: Vec<Doomed>,
+    unused_since: Option<Timestamp>,
+    /// A client that cannot tell may have used the files, at any time from this one on that matters.
+    blind_since: Option<Timestamp>,
+    is_given_up: bool,
     /// Of the names so far.
     fates: Vec<Fate>,
     /// Those of the last step, which count only once that has committed.
@@ -62,8 +73,20 @@ pub struct Expiring {
 }
 
 impl Expiring {
-    pub fn new(names: Vec<Doomed>) -> Expiring {
-        Expiring { names, fates: Vec::new(), planned: Vec::new(), refused: None }
+    pub fn new(
+        names: Vec<Doomed>,
+        unused_since: Option<Timestamp>,
+        blind_since: Option<Timestamp>,
+    ) -> Expiring {
+        Expiring {
+            names,
+            unused_since,
+            blind_since,
+            is_given_up: false,
+            fates: Vec::new(),
+            planned: Vec::new(),
+            refused: None,
+        }
     }
 
     pub fn fates(&self) -> &[Fate] {
@@ -76,9 +99,9 @@ impl Expiring {
         self.fates.len() < self.names.len()
     }
 
-    /// Leaves the rest of the names alone.
+    /// Leaves the rest of the names alone. They are still looked at, since an earlier holder may have removed some.
     pub fn give_up(&mut self) {
-        self.names.truncate(self.fates.len());
+        self.is_given_up = true;
     }
 
     /// The files that the next step may remove.
@@ -95,16 +118,21 @@ impl Expiring {
                 self.planned.push(Fate::Refused(errno));
                 break;
             }
-            let fate = expire(view, doomed, idle.contains(&doomed.file), &mut last_dir).map_err(|stop| {
-                let errno = match stop {
-                    Stop::Fail(errno) => errno,
-                    Stop::Damaged => Errno::Io,
-                    Stop::OverBudget => Errno::TooBig,
-                    passing => return passing,
-                };
-                self.refused = Some((place, errno));
-                Stop::Yield
-            })?;
+            let objection = match self.is_given_up {
+                true => Some(Fate::Untried),
+                false => (!idle.contains(&doomed.file)).then_some(Fate::InUse),
+            };
+            let fate = expire(view, doomed, objection, (self.unused_since, self.blind_since), &mut last_dir)
+                .map_err(|stop| {
+                    let errno = match stop {
+                        Stop::Fail(errno) => errno,
+                        Stop::Damaged => Errno::Io,
+                        Stop::OverBudget => Errno::TooBig,
+                        passing => return passing,
+                    };
+                    self.refused = Some((place, errno));
+                    Stop::Yield
+                })?;
             self.planned.push(fate);
             if !view.has_room() {
                 break;
@@ -115,7 +143,13 @@ impl Expiring {
 }
 
 /// `last_dir` is a directory that this step has found in its place, with the digest of that.
-fn expire(view: &mut View, doomed: &Doomed, is_idle: bool, last_dir: &mut Option<(Ino, u64)>) -> Step<Fate> {
+fn expire(
+    view: &mut View,
+    doomed: &Doomed,
+    objection: Option<Fate>,
+    (unused_since, blind_since): (Option<Timestamp>, Option<Timestamp>),
+    last_dir: &mut Option<(Ino, u64)>,
+) -> Step<Fate> {
     // It is followed even to another rank, since an earlier sending of the batch may have removed this name.
     let file = unless_purged(view.node(Handle { ino: doomed.file, rank: view.rank }))?;
     let counts = file.as_ref().map(|file| view.exact_counts(file)).transpose()?.unwrap_or_default();
@@ -123,11 +157,17 @@ fn expire(view: &mut View, doomed: &Doomed, is_idle: bool, last_dir: &mut Option
     let entry = dir.as_ref().map(|dir| view.entry(dir, &doomed.name)).transpose()?.flatten();
     let (mut file, dir) = match (file, dir, entry) {
         (Some(file), Some(dir), Some(entry)) if entry.handle.ino == file.ino => (file, dir),
+        (.., Some(entry)) if doomed.successor.as_ref().is_some_and(|it| it.file == entry.handle.ino) => {
+            return Ok(Fate::Removed);
+        }
         (.., Some(_)) => return Ok(Fate::Changed),
         (.., None) => return Ok(if counts.links < doomed.links { Fate::Gone } else { Fate::Moved }),
     };
     if file.rank != view.rank {
         return Ok(Fate::Moved);
+    }
+    if let Some(successor) = &doomed.successor {
+        return objection.map_or_else(|| supersede(view, (&dir, &doomed.name), file, counts, successor), Ok);
     }
     if *last_dir != Some((dir.ino, doomed.path)) && !has_path(view, &dir, doomed.path)? {
         return Ok(Fate::Moved);
@@ -138,21 +178,58 @@ fn expire(view: &mut View, doomed: &Doomed, is_idle: bool, last_dir: &mut Option
         return Ok(Fate::Refused(Errno::IsDirectory));
     } else if !matches!(file.inode.core.kind, Kind::File | Kind::Symlink) {
         return Ok(Fate::Special);
-    } else if !is_idle {
-        return Ok(Fate::InUse);
+    } else if let Some(fate) = objection {
+        return Ok(fate);
     } else if state != (doomed.links, doomed.state) && !Breach::ExpiryOfChangedFiles.planted() {
         return Ok(Fate::Changed);
     }
+    // No read moves a sealed file's times, by whichever name.
+    if unused_since.is_some() && view.is_sealed(&file)? {
+        return Ok(Fate::Refused(Errno::NotPermitted));
+    } else if unused_since.is_some_and(|since| may_hide_reads_since(since, file.core().kind, counts))
+        || blind_since.is_some_and(|since| since < doomed.traceless_until)
+    {
+        return Ok(Fate::Unproven);
+    }
+    shut(view, &mut file, counts)?;
+    view.count_links(&file, -1)?;
+    view.set_entry(&dir, &doomed.name, None)?;
+    view.count_entries(&dir, -1, 0).map(|()| Fate::Removed)
+}
+
+/// Kernels follow a symlink without asking. And once a read has moved a file's time of access, no other does for a day.
+fn may_hide_reads_since(since: Timestamp, kind: Kind, counts: Counts) -> bool {
+    kind == Kind::Symlink || (counts.atime > counts.mtime && since < a_day_after(counts.atime))
+}
+
+fn supersede(
+    view: &mut View,
+    (dir, name): (&Node, &Name),
+    mut file: Node,
+    counts: Counts,
+    successor: &Successor,
+) -> Step<Fate> {
+    if file.core().version != successor.version {
+        return Ok(Fate::Changed);
+    }
+    let stage = view.node(successor.dir)?;
+    let new =
+        view.child(&stage, &successor.name)?.filter(|it| it.ino == successor.file && !it.is_directory());
+    shut(view, &mut file, counts)?;
+    replace(view, (&stage, &successor.name, new.ok_or(Errno::NotFound)?), (dir, name, Some(file)))?;
+    Ok(Fate::Removed)
+}
+
+/// For a file that is about to lose a name.
+fn shut(view: &mut View, file: &mut Node, counts: Counts) -> Step<()> {
     // Any step may become a transaction, which commits later. This makes an open wait until then, so none comes in between.
     view.claim(Claim::new(Resource::core(file.ino), Mode::Exclusive, Some(file.scope()), false))?;
     // A job may have looked the name up, and be about to open the file. What it then wrote would be lost.
     if counts.links == 1 && file.core().kind == Kind::File {
         file.inode.core.rdev = EXPIRED;
-        view.save(&file)?;
+        view.save(file)?;
     }
-    view.count_links(&file, -1)?;
-    view.set_entry(&dir, &doomed.name, None)?;
-    view.count_entries(&dir, -1, 0).map(|()| Fate::Removed)
+    Ok(())
 }
 
 fn unless_purged(found: Step<Node>) -> Step<Option<Node>> {

@@ -5,7 +5,7 @@
 //! trees at once, since the task may have passed the name already.
 //!
 //! A file with several names is the exception, because nothing leads from it to its other names. It keeps its trees when it
-//! gains or loses a link, and is added to each tree in which it has a name while that is being counted.
+//! gains or loses a link or is renamed, and is added to each tree in which it has a name while that is being counted.
 
 use rankfs_proto::{
     Errno, mark,
@@ -58,12 +58,9 @@ impl View<'_> {
         } else {
             mark!("quota: charges a file that has several names");
             let state = |tree| self.host.tree_state(tree);
-            // A count may have passed its other names, and this one may be gone before the count comes to it again.
-            let stays = |&tree: &TreeId| {
-                to.contains(tree) || !from.contains(tree) || state(tree) == TreeState::Counting
-            };
+            // It leaves no tree, since it may have another name there.
             let enters = |&tree: &TreeId| !from.contains(tree) || state(tree) == TreeState::Counting;
-            let all = old.ids().filter(stays).chain(to.ids().filter(enters));
+            let all = old.ids().chain(to.ids().filter(enters));
             Trees::new(all.filter(|&tree| state(tree) != TreeState::Ended), None)
         };
         Ok(file.core().trees != old)

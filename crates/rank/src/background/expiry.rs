@@ -2,15 +2,20 @@
 //!
 //! As for a [purge](super::purge), the files' cores are no longer leased, a census asks every session, and a file is spared
 //! if it is claimed in an answer or by a later open. All this is only in memory. The command sends the batch again to a successor.
+//!
+//! A client that has left, or has forgotten what it had open, cannot answer. Every file is then spared whose times would
+//! not show that client's use.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use itertools::Itertools;
+use rankfs_database::ChangesRoom;
 use rankfs_namespace::{maintenance::Expiring, rows::SessionNo};
 use rankfs_proto::{
-    Ino, Instant, RankId,
+    Errno, Ino, Instant, RankId, Timestamp,
     expiry::{Batch, Expire, Fate, Stage},
     machine::Conn,
+    probe::Breach,
     session::PartsMask,
 };
 
@@ -31,11 +36,13 @@ const CATCH_UP: Duration = Duration::from_millis(50);
 const ECHO: Duration = Duration::from_secs(20);
 /// It is set in the number of each question, and in none of a purge's.
 const OWN_NUMBERS: u64 = 1 << 31;
+/// Other commands' batches may be finished before one has asked for its fates.
+const BATCHES_REMEMBERED: usize = 16;
 
 pub struct Expiry {
     running: Option<Running>,
-    /// The last batch that was finished.
-    done: Option<(u64, Vec<Fate>)>,
+    /// The last batches that were finished.
+    done: VecDeque<(u64, Vec<Fate>)>,
     next_number: u64,
     last_step_at: Option<Instant>,
 }
@@ -48,6 +55,11 @@ struct Running {
     living: Vec<RankId>,
     polled_at: Instant,
     is_given_up: bool,
+    /// It has been given up because the store has no room even for removals.
+    lacks_room: bool,
+    has_forgetful_client: bool,
+    /// How far this machine's clock is behind the command's.
+    seconds_behind: i64,
     next_step_at: Instant,
     /// How many names that allows for.
     paced: usize,
@@ -55,14 +67,31 @@ struct Running {
 
 impl Running {
     fn review(&mut self, cx: &Context) {
-        self.is_given_up |= cx.now.instant - self.polled_at > GIVE_UP_AFTER
+        self.lacks_room |= cx.db.room_for_changes() == ChangesRoom::NoneBesideSnapshots;
+        self.is_given_up |= self.lacks_room
+            || cx.now.instant - self.polled_at > GIVE_UP_AFTER
             || self.living.iter().copied().ne(cx.map.living());
+    }
+
+    /// Since when a use would spare a file, if some client's uses in that time are unknown.
+    fn blind_since(&self, cx: &Context) -> Option<Timestamp> {
+        let Batch { scanned_at, unused_since, .. } = self.batch;
+        let since = unused_since.unwrap_or(scanned_at);
+        let by_our_clock = Timestamp { seconds: since.seconds.saturating_sub(self.seconds_behind), ..since };
+        let has_left = cx.db.ledger().last_departure >= Some(by_our_clock);
+        let blind = has_left.then_some(since).or(self.has_forgetful_client.then_some(scanned_at));
+        blind.filter(|_| !Breach::ExpiryWithoutWitnesses.planted())
     }
 }
 
 impl Expiry {
     pub(super) fn new(epoch: u64) -> Expiry {
-        Expiry { running: None, done: None, last_step_at: None, next_number: epoch << 32 | OWN_NUMBERS }
+        Expiry {
+            running: None,
+            done: VecDeque::new(),
+            last_step_at: None,
+            next_number: epoch << 32 | OWN_NUMBERS,
+        }
     }
 
     pub(super) fn census(&mut self) -> Option<&mut Census<Round>> {
@@ -88,9 +117,9 @@ impl Expiry {
     ) -> Stage {
         let id = match request {
             Expire::Begin(batch) => batch.id,
-            Expire::Poll(id) => *id,
+            Expire::Poll(id) | Expire::Withdraw(id) => *id,
         };
-        if let Some((_, fates)) = self.done.as_ref().filter(|(done, _)| *done == id) {
+        if let Some((_, fates)) = self.done.iter().find(|(done, _)| *done == id) {
             return Stage::Done(fates.clone());
         }
         if let (Expire::Begin(batch), None) = (request, &self.running) {
@@ -100,6 +129,7 @@ impl Expiry {
             return Stage::Unknown;
         };
         running.polled_at = cx.now.instant;
+        running.is_given_up |= matches!(request, Expire::Withdraw(_)) && !Breach::UnwithdrawnExpiry.planted();
         Stage::Running {
             waits_for: running.census.as_ref().and_then(|it| it.waits_for(cx, SLOW_CENSUS, |_| true)),
         }
@@ -116,15 +146,25 @@ impl Expiry {
             round.add(&files, false)
         }
         self.next_number += round.len();
+        let is_asked = |no| !files.is_empty() && !cx.db.ledger().commands.contains(&no);
+        let (theirs, ours) = (batch.sent_at, cx.now.wall);
         self.running = Some(Running {
+            seconds_behind: if theirs > ours { theirs.seconds.saturating_sub(ours.seconds - 1) } else { 0 },
             batch,
-            census: Some(Census::begin_in_turns(cx, sessions, round, |_| !files.is_empty())),
+            census: Some(Census::begin_in_turns(cx, sessions, round, is_asked)),
             living: cx.map.living().collect(),
             polled_at: cx.now.instant,
             is_given_up: false,
+            lacks_room: false,
+            has_forgetful_client: false,
             next_step_at: Instant(0),
             paced: 0,
         });
+    }
+
+    /// Its memory of what it has had open does not reach back to the scan.
+    pub fn note_forgetful_client(&mut self) {
+        self.running.iter_mut().for_each(|running| running.has_forgetful_client = true);
     }
 
     /// A session's answer: the files that it uses or, to an outline, the `parts` that it knows. A lie can only keep
@@ -160,21 +200,26 @@ impl Expiry {
         };
         running.review(cx);
         let Some(census) = &mut running.census else { return false };
-        if running.is_given_up {
-            self.running = None;
-            return false;
-        }
-        census.ask_more(cx, sessions);
-        if !census.is_over() {
-            return census.is_beginning();
+        if !running.is_given_up {
+            census.ask_more(cx, sessions);
+            if !census.is_over() {
+                return census.is_beginning();
+            }
         }
         running.census = None;
-        let names = std::mem::take(&mut running.batch.names);
+        let (names, blind_since) = (std::mem::take(&mut running.batch.names), running.blind_since(cx));
         if running.batch.per_second > 0 {
-            cx.spawn(Goal::background(Work::Expire(Box::new(Expiring::new(names))), None));
+            let expiring = Expiring::new(names, running.batch.unused_since, blind_since);
+            cx.spawn(Goal::background(Work::Expire(Box::new(expiring)), None));
         } else {
-            let fate = |file| if unclaimed.is_expiring(file) { Fate::Idle } else { Fate::InUse };
-            self.finished(&names.iter().map(|it| fate(it.file)).collect_vec());
+            let fates = names.iter().map(|name| match () {
+                () if running.is_given_up => Fate::Untried,
+                () if !unclaimed.is_expiring(name.file) => Fate::InUse,
+                () if blind_since.is_some_and(|since| since < name.traceless_until) => Fate::Unproven,
+                () => Fate::Idle,
+            });
+            let fates = fates.collect_vec();
+            self.finished(&fates);
         }
         false
     }
@@ -203,8 +248,11 @@ impl Expiry {
     }
 
     pub(super) fn finished(&mut self, fates: &[Fate]) {
-        if let Some(running) = self.running.take().filter(|it| !it.is_given_up) {
-            self.done = Some((running.batch.id, fates.to_vec()));
+        if let Some(running) = self.running.take() {
+            self.done.truncate(BATCHES_REMEMBERED - 1);
+            let untried = if running.lacks_room { Fate::Refused(Errno::NoSpace) } else { Fate::Untried };
+            let fates = fates.iter().map(|&fate| if fate == Fate::Untried { untried } else { fate });
+            self.done.push_front((running.batch.id, fates.collect()));
         }
     }
 }

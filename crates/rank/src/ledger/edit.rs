@@ -9,6 +9,7 @@ use rankfs_proto::{
     ids::Generation,
     ops::Outcome,
     probe::Breach,
+    quota::Account,
     session::{Acked, RequestId, SessionToken},
     snapshot::{Schedule, SnapshotId},
 };
@@ -18,7 +19,7 @@ use smallvec::SmallVec;
 
 use super::{
     Absence, CarriedStep, Catalog, Decision, EarlyVote, Ledger, PeerIntent, Prepared, QuotaEdit, RANGE_BITS,
-    Reach, SessionRecord, Spent, Tombstone, VoteNo,
+    Reach, SessionRecord, Spent, Standing, Tombstone, VoteNo,
 };
 
 /// Those of one record.
@@ -185,6 +186,10 @@ pub enum Edit {
     Quota(QuotaEdit),
     RateLimits(Arc<rankfs_proto::load::RateLimits>),
     Schedules(Vec<Schedule>),
+    /// A client has gone that may have had files open.
+    Departure(Timestamp),
+    Command(SessionNo),
+    Standing(Account, Option<Standing>),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -279,6 +284,10 @@ impl rankfs_database::Ledger for Ledger {
             Edit::PeerReplayed(rank) => _ = self.owing_coordinators.remove(&rank),
             Edit::Tombstone(Tombstone(record)) => self.adopt(record),
             Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
+            Edit::Departure(time) => self.last_departure = self.last_departure.max(Some(time)),
+            Edit::Command(session) => _ = self.commands.insert(session),
+            Edit::Standing(account, Some(standing)) => _ = self.standings.insert(account, standing),
+            Edit::Standing(account, None) => _ = self.standings.remove(&account),
             Edit::Quota(edit) => self.quotas.get_or_insert_default().apply(edit),
             Edit::Inodes { added } => self.inodes = self.inodes.saturating_add_signed(added),
         }

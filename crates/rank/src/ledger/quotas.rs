@@ -22,6 +22,16 @@ pub struct QuotaLedger {
     pub last_tree: TreeId,
 }
 
+/// What rank 0 knows of an account.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// In what a rank is sent, its own part is left out.
+    pub used: Amount,
+    pub limits: Option<QuotaLimits>,
+    /// Only with the account of a whole tree.
+    pub tree: Option<Arc<QuotaTree>>,
+}
+
 /// It has no account that is empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct QuotaUsage(BTreeMap<Account, Amount>);

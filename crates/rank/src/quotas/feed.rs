@@ -74,6 +74,11 @@ pub struct Mirror<V> {
 }
 
 impl<V: Default + PartialEq> Mirror<V> {
+    /// These stand until all of a feed has come.
+    pub fn starting_from(values: BTreeMap<Account, V>) -> Mirror<V> {
+        Mirror { at: Position::default(), values, inherited: BTreeSet::new() }
+    }
+
     /// Returns the accounts that may have changed, or None for a page that does not follow on.
     pub fn take(&mut self, page: Page<V>) -> Option<Vec<Account>> {
         let is_of_a_successor = page.through.epoch > self.at.epoch;

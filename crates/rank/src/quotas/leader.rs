@@ -9,7 +9,7 @@ use std::{
 
 use rankfs_database::{Database, Seq};
 use rankfs_proto::{
-    Epoch, Errno, Instant, RankId,
+    Epoch, Errno, Ino, Instant, RankId,
     control::RankMap,
     mark,
     probe::Breach,
@@ -199,7 +199,10 @@ impl Leader {
                     tree.stage = CountStage::Counting;
                     self.counting.insert(id, now);
                 }
+                let older: Vec<_> =
+                    ids_of(tree.top.ino, ledger).into_iter().filter(|&other| other < id).collect();
                 self.commit(db, [QuotaEdit::Tree(id, Some(Arc::new(tree)))], [Account::whole(id)]);
+                older.into_iter().for_each(|id| self.end(db, id));
             }
             QuotaRequest::Set { account, .. } if !ledger.trees.contains_key(&account.tree) => {
                 return Err(Errno::Again);
@@ -208,11 +211,13 @@ impl Leader {
                 if ledger.limits.len() >= MAX_ACCOUNTS && !ledger.limits.contains_key(&account) {
                     return Err(Errno::TooBig);
                 }
-                self.commit(db, [QuotaEdit::Limits(account, limits)], [account]);
+                let ids = ids_of(ledger.trees[&account.tree].top.ino, ledger);
+                let accounts = || ids.iter().map(|&tree| Account { tree, ..account });
+                self.commit(db, accounts().map(|account| QuotaEdit::Limits(account, limits)), accounts());
             }
             QuotaRequest::End(id) => {
-                self.counting.remove(&id);
-                self.commit(db, [QuotaEdit::Tree(id, None)], self.accounts_of(id));
+                let ids = ledger.trees.get(&id).map_or(Vec::new(), |tree| ids_of(tree.top.ino, ledger));
+                ids.into_iter().for_each(|id| self.end(db, id));
             }
             QuotaRequest::List { tree, after } => {
                 return Ok(QuotaAnswer::Quotas(self.list(tree, after, ledger)));
@@ -229,20 +234,27 @@ impl Leader {
         Ok(QuotaAnswer::Done)
     }
 
+    /// An id that the tree has already stays in force beside the new one, since its top may never get that.
     fn open(&mut self, db: &mut Database<Ledger>, tree: QuotaTree) -> Result<TreeId, Errno> {
         let ledger = db.ledger().quotas();
-        let old = ledger.trees.iter().find(|(_, old)| old.top.ino == tree.top.ino).map(|(&id, _)| id);
+        let old = ids_of(tree.top.ino, ledger).pop();
         let has_room = old.is_some() || ledger.trees.len() < MAX_TREES;
         let id = ledger.last_tree.checked_add(1).filter(|_| has_room).ok_or(Errno::TooBig)?;
         let mut edits = vec![QuotaEdit::Tree(id, Some(Arc::new(tree)))];
         let mut touched = BTreeSet::from([Account::whole(id)]);
-        if let Some(old) = old {
-            self.counting.remove(&old);
-            edits.extend([QuotaEdit::PassLimits { from: old, to: id }, QuotaEdit::Tree(old, None)]);
-            touched.extend(self.accounts_of(old).into_iter().flat_map(|it| [it, Account { tree: id, ..it }]));
+        for (&account, &limits) in old.into_iter().flat_map(|old| ledger.limits.range(Account::range_of(old)))
+        {
+            edits.push(QuotaEdit::Limits(Account { tree: id, ..account }, Some(limits)));
+            touched.insert(Account { tree: id, ..account });
         }
         self.commit(db, edits, touched);
+        old.into_iter().filter(|_| Breach::HastyRecount.planted()).for_each(|old| self.end(db, old));
         Ok(id)
+    }
+
+    fn end(&mut self, db: &mut Database<Ledger>, id: TreeId) {
+        self.counting.remove(&id);
+        self.commit(db, [QuotaEdit::Tree(id, None)], self.accounts_of(id));
     }
 
     fn accounts_of(&self, tree: TreeId) -> Vec<Account> {
@@ -281,4 +293,9 @@ impl Leader {
                 .collect(),
         }
     }
+}
+
+/// In rising order. A tree has several only from a recount's `Open` to its `Marked`, or until the next if that never comes.
+fn ids_of(top: Ino, ledger: &QuotaLedger) -> Vec<TreeId> {
+    ledger.trees.iter().filter(|(_, tree)| tree.top.ino == top).map(|(&id, _)| id).collect()
 }

@@ -13,6 +13,7 @@ use rankfs_namespace::{
 use rankfs_proto::{
     Caller, Core, Epoch, Errno, Instant, mark,
     ops::Change,
+    probe::Breach,
     quota::{Account, Amount, CountStage, MAX_ACCOUNTS, Owner, Quota, TreeId, Trees},
     session::ToClient,
 };
@@ -26,6 +27,8 @@ use crate::ledger::{Edit, Ledger, QuotaEdit, QuotaLedger};
 
 /// Time enough for one rank's usage to reach another.
 const ECHO: Duration = Duration::from_millis(600);
+/// What other ranks use is journaled anew once that has changed the room by this part of it.
+const DRIFT_ONE_IN: u64 = 8;
 const ACCOUNTS_PER_MESSAGE: usize = 4096;
 /// What one user is shown must fit in an extended attribute.
 const MAX_SHOWN: usize = 64;
@@ -46,19 +49,25 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(epoch: Epoch, ledger: &QuotaLedger) -> Member {
-        let mut usage = Feed::new(epoch);
+    pub fn new(epoch: Epoch, ledger: &Ledger) -> Member {
+        let stored =
+            if Breach::ForgottenQuotas.planted() { BTreeMap::new() } else { ledger.standings.clone() };
+        let (ledger, mut usage) = (ledger.quotas(), Feed::new(epoch));
         ledger.usage.accounts().for_each(|account| usage.set(account, ledger.usage.of(account)));
-        let (standings, full, untold, sent_away, period_ends) = Default::default();
-        Member {
+        let (full, untold, sent_away, period_ends) = Default::default();
+        let mut member = Member {
             usage,
-            standings,
+            standings: Mirror::starting_from(stored),
             news: ledger.heard.keys().copied().collect(),
             full,
             untold,
             sent_away,
             period_ends,
-        }
+        };
+        let is_full =
+            |account: &Account| member.room_in(*account, ledger).is_some_and(|room| room.bytes == 0);
+        member.full = member.standings.values.keys().copied().filter(is_full).collect();
+        member
     }
 
     pub fn tick(&mut self, now: Instant, meter: &mut Meter, ledger: &QuotaLedger) {
@@ -70,7 +79,7 @@ impl Member {
     }
 
     /// Takes in what has been charged since the last call.
-    fn read(&mut self, meter: &mut Meter, ledger: &QuotaLedger) {
+    pub fn read(&mut self, meter: &mut Meter, ledger: &QuotaLedger) {
         for account in meter.take_changed() {
             self.usage.set(account, ledger.usage.of(account));
             self.review(account, meter, ledger);
@@ -88,10 +97,24 @@ impl Member {
 
     /// None if it has no quota.
     fn room_in(&self, account: Account, ledger: &QuotaLedger) -> Option<Amount> {
-        let Standing { used: elsewhere, limits, .. } = *self.standings.values.get(&account)?;
-        let most =
-            Amount { bytes: limits?.bytes.unwrap_or(u64::MAX), files: limits?.files.unwrap_or(u64::MAX) };
-        Some(most.minus(elsewhere).minus(ledger.usage.of(account)))
+        room_by(self.standings.values.get(&account)?, ledger.usage.of(account))
+    }
+
+    /// None while the ledger's copy is good enough for a successor.
+    fn edit_for(&self, account: Account, ledger: &Ledger) -> Option<Edit> {
+        let heard = self.standings.values.get(&account).filter(|it| it.limits.is_some() || it.tree.is_some());
+        let is_near = |old: u64, new: u64| old.abs_diff(new) <= old.min(new) / DRIFT_ONE_IN;
+        let is_good = match (ledger.standings.get(&account), heard) {
+            (Some(stored), Some(heard)) => {
+                let [old, new] = [stored, heard]
+                    .map(|it| room_by(it, ledger.quotas().usage.of(account)).unwrap_or_default());
+                (stored.limits, &stored.tree) == (heard.limits, &heard.tree)
+                    && is_near(old.bytes, new.bytes)
+                    && is_near(old.files, new.files)
+            }
+            (stored, heard) => stored == heard,
+        };
+        (!is_good).then(|| Edit::Standing(account, heard.cloned()))
     }
 
     pub fn answer(
@@ -105,9 +128,14 @@ impl Member {
         let is_last = poll.standings.as_ref().is_some_and(|page| page.is_last);
         let changed = poll.standings.and_then(|page| self.standings.take(page));
         let is_up_to_date = is_last && changed.is_some();
+        let mut edits = Vec::new();
         for account in changed.into_iter().flatten() {
+            edits.extend(self.edit_for(account, db.ledger()));
             self.review(account, meter, db.ledger().quotas());
             self.news.insert(account.tree);
+        }
+        if !edits.is_empty() {
+            db.commit([], edits);
         }
         if is_up_to_date {
             self.journal_news(db);
@@ -230,4 +258,10 @@ impl Member {
         });
         quotas.take(MAX_SHOWN).collect()
     }
+}
+
+/// None if it has no quota.
+fn room_by(&Standing { used: elsewhere, limits, .. }: &Standing, here: Amount) -> Option<Amount> {
+    let most = Amount { bytes: limits?.bytes.unwrap_or(u64::MAX), files: limits?.files.unwrap_or(u64::MAX) };
+    Some(most.minus(elsewhere).minus(here))
 }

@@ -5,7 +5,8 @@
 //! every record, whatever wrote them, and whichever records a takeover loses.
 //!
 //! **Adding up.** Rank 0 keeps the limits. Several times a second its [`Leader`] tells each rank's [`Member`] what has
-//! changed in them and in what the other ranks use, and gets that rank's changes in return. None of that is stored.
+//! changed in them and in what the other ranks use, and gets that rank's changes in return. A rank journals roughly
+//! what it has heard, so that its successor enforces that even if rank 0 is down.
 //!
 //! **Refusing.** A rank adds its own usage, which is exact, to what it last heard of the others, so no request waits for
 //! rank 0. It refuses new inodes itself. It never refuses a commit of bytes, which a `write` has accepted already:
@@ -16,26 +17,14 @@ mod leader;
 mod member;
 mod meter;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use rankfs_proto::{
-    Instant,
-    quota::{Amount, QuotaLimits, QuotaTree},
-};
+use rankfs_proto::{Instant, quota::Amount};
 use serde::{Deserialize, Serialize};
 
 use self::feed::{Page, Position};
 pub use self::{leader::Leader, member::Member, meter::Meter};
-
-/// What rank 0 knows of an account.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
-    /// In what a rank is sent, its own part is left out.
-    used: Amount,
-    limits: Option<QuotaLimits>,
-    /// Only with the account of a whole tree.
-    tree: Option<Arc<QuotaTree>>,
-}
+use crate::ledger::Standing;
 
 /// From rank 0.
 #[derive(Clone, Debug, Serialize, Deserialize)]

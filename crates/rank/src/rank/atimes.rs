@@ -2,7 +2,7 @@
 
 use rankfs_database::ChangesRoom;
 use rankfs_namespace::{Obstacle, RemoteRows, Step, Stop, access::authority, atime};
-use rankfs_proto::{Caller, Handle, atime::ReadNote, ops::Answer};
+use rankfs_proto::{Caller, Errno, Handle, atime::ReadNote, ops::Answer};
 
 use super::Rank;
 use crate::{coherence::AtimeNews, host::Actor, tasks::QueryTask};
@@ -15,9 +15,9 @@ impl Rank {
         notes: &[ReadNote],
         remote: &mut RemoteRows,
     ) -> Step<Answer> {
-        // A full store has no room for what nobody has asked for.
-        if self.cx.db.room_for_changes() != ChangesRoom::Any {
-            return Ok(Answer::NotNoted(Vec::new()));
+        // A new time adds nothing to a full store, except beside a snapshot.
+        if self.cx.db.room_for_changes() == ChangesRoom::NoneBesideSnapshots {
+            return Err(Errno::NoSpace.into());
         }
         self.operate(Actor::Rank, remote, |view| atime::prefetch(view, notes));
         let (mut news, mut left) = (AtimeNews::default(), Vec::new());

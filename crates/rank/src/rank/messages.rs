@@ -197,7 +197,13 @@ impl Rank {
             ToRank::Knows { census, parts } if background.expiry.has_asked(census) => {
                 background.expiry.hear(cx, &mut coherence.unclaimed, (no, conn), census, (&[], Some(parts)))
             }
+            ToRank::HasUntoldUses => _ = sessions.set_untold_uses(no, true),
+            ToRank::IsCommand if cx.db.ledger().commands.contains(&no) => {}
+            ToRank::IsCommand => _ = cx.edit_ledger(crate::ledger::Edit::Command(no)),
             ToRank::Holding { census, open } if background.expiry.has_asked(census) => {
+                if sessions.set_untold_uses(no, false) {
+                    background.expiry.note_forgetful_client();
+                }
                 background.expiry.hear(cx, &mut coherence.unclaimed, (no, conn), census, (&open, None))
             }
             ToRank::Knows { census, parts } => background.note_known_parts(cx, (no, conn), census, parts),

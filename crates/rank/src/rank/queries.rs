@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use std::path::Path;
 
-use rankfs_database::{ChangesRoom, Wanted};
+use rankfs_database::Wanted;
 use rankfs_namespace::{
     Plan, RemoteRows, Step, Stop, View,
     access::{authority, confine},
@@ -159,9 +159,6 @@ impl Rank {
         let is_confined = identity.path.is_some();
         let writers = match *query {
             Query::Expire(ref request) if !identity.is_limited() => {
-                if self.cx.db.room_for_changes() == ChangesRoom::NoneBesideSnapshots {
-                    return after(0, Err(Errno::NoSpace.into()));
-                }
                 let Rank { cx, coherence, sessions, background, .. } = self;
                 let stage = background.expiry.request(cx, &mut coherence.unclaimed, sessions, request);
                 let depends_on = if let Stage::Done(_) = stage { cx.db.submitted() } else { 0 };
@@ -174,7 +171,13 @@ impl Rank {
             Query::Manage(ref request) => {
                 return after(0, self.answer_administrator(session, request.clone()));
             }
-            Query::NoteReads(ref notes) => return after(0, self.note_reads(task, notes, remote)),
+            Query::NoteReads(ref notes) => {
+                let answer = self.note_reads(task, notes, remote);
+                return after(
+                    if Breach::UndurableReadNote.planted() { 0 } else { self.cx.db.submitted() },
+                    answer,
+                );
+            }
             Query::Usage => return after(self.cx.db.submitted(), self.usage()),
             Query::Snapshots(ref request) => {
                 let (list, depends_on) = self.snapshots.request(&mut self.cx, request);
@@ -192,6 +195,8 @@ impl Rank {
                 return after(if is_final { self.cx.db.submitted() } else { 0 }, answer);
             }
             Query::Quotas { node } => {
+                // A client asks this before it refuses a write, so that any news of room reaches it first.
+                self.tell_of_full_quotas();
                 let (node, plan) = self.operate(Actor::Session(session), remote, |view| {
                     confine::check_query(view, identity, caller, query)?;
                     view.home(node)

@@ -47,7 +47,8 @@ impl Rank {
         }
     }
 
-    fn tell_of_full_quotas(&mut self) {
+    pub(super) fn tell_of_full_quotas(&mut self) {
+        self.quotas.read(&mut self.cx.meter, self.cx.db.ledger().quotas());
         for message in self.quotas.take_untold() {
             self.sessions.tell_all_welcomed(&mut self.cx, message);
         }

@@ -8,6 +8,11 @@ use super::Sessions;
 use crate::{coherence::Coherence, context::Context, ledger::Edit, outbox::Link};
 
 impl Sessions {
+    /// Returns what it had been.
+    pub fn set_untold_uses(&mut self, no: SessionNo, has_any: bool) -> bool {
+        self.sessions.get_mut(&no).is_some_and(|it| std::mem::replace(&mut it.has_untold_uses, has_any))
+    }
+
     pub fn goodbye(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo, conn: Conn) {
         let seq = self.end_session(cx, coherence, no, false);
         cx.outbox.set_link(conn, Link::Ended(None));
@@ -59,7 +64,9 @@ impl Sessions {
         cx.budget.count_entries(own + others);
         self.detach(cx, coherence, no);
         coherence.close_cache(cx, no, tombstone);
-        self.sessions.remove(&no);
+        let has_untold_uses = self.sessions.remove(&no).is_some_and(|session| session.has_untold_uses);
+        let is_missed = (tombstone || has_untold_uses) && !cx.db.ledger().commands.contains(&no);
+        let departure = is_missed.then_some(Edit::Departure(cx.now.wall));
         self.rows_written += 1;
         let (key, seq) = (Key::Session(cx.id, no), cx.db.submitted() + 1);
 
@@ -68,6 +75,6 @@ impl Sessions {
         let unused =
             reserver.map(|record| Purge::Blocks(Garbage::new(record.place(), record.blocks.clone(), late)));
         let rows = unused.map(|purge| purge.row(seq, 0)).into_iter().chain([(key.encode(), None)]);
-        cx.db.commit(rows, [Edit::End { session: no, tombstone }])
+        cx.db.commit(rows, [Edit::End { session: no, tombstone }].into_iter().chain(departure))
     }
 }

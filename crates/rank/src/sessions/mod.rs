@@ -71,6 +71,8 @@ struct Session {
     /// What it has been told on this connection.
     may_rest: Option<Duration>,
     is_resting: bool,
+    /// It has just said so, for the goodbye or the answer that follows.
+    has_untold_uses: bool,
     /// Until when it is known to live by its appeals, and not by what this holder has heard.
     vouched_until: Instant,
     /// How long it was silent to predecessors, until this holder first hears it.
@@ -124,6 +126,7 @@ impl Session {
             last_message_at: now,
             may_rest: None,
             is_resting: false,
+            has_untold_uses: false,
             vouched_until: Instant(0),
             inherited_silence: None,
             running: HashMap::default(),

@@ -95,6 +95,9 @@ impl Session {
             Verdict::Evict
         } else if proven < EVICT_AFTER {
             Verdict::Keep
+        } else if caught_up && self.conn.is_none() && cx.db.ledger().commands.contains(&no) {
+            // It has most likely been killed, and no job would fail with it.
+            Verdict::Evict
         } else if caught_up {
             Verdict::EvictIfAwaited
         } else {

@@ -228,6 +228,7 @@ impl Transactions {
         if Breach::UnchargedShare.planted() {
             edits.retain(|edit| !matches!(edit, Edit::Quota(QuotaEdit::Charge(_))));
         }
+        edits.extend((!tombstones.is_empty()).then_some(Edit::Departure(cx.now.wall)));
         let seq = cx.db.commit(rows, tombstones.iter().cloned().map(Edit::Tombstone).chain(edits));
         for &lock @ (_, mode) in locks {
             let author = (is_covered && mode == Mode::Adjusting).then(|| early::author_of(part));

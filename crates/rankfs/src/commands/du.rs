@@ -19,6 +19,7 @@ use super::{Format, session, values};
 #[command(after_help = "A file with several names counts once. Holes count only among the apparent bytes.")]
 pub struct Args {
     /// A directory, from the root of the file system
+    #[arg(value_parser = values::inner_path())]
     path: OsString,
     /// Also show each directory down to this many levels below it
     #[arg(short, long, value_name = "LEVELS", default_value_t = 0)]

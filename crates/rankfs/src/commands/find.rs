@@ -39,6 +39,7 @@ use super::{Format, session, values};
 )]
 pub struct Args {
     /// A directory, from the root of the file system
+    #[arg(value_parser = values::inner_path())]
     path: OsString,
     /// Neither read nor written for this long, such as 30d. A file's time of access may lag by a day
     #[arg(long, value_name = "AGE", value_parser = values::duration)]
@@ -103,6 +104,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         !args.delete || filter != Filter::default(),
         "--delete needs a test, such as --unused-for 30d, or it would remove every file"
     );
+    ensure!(!args.delete || Path::new(&args.path).is_absolute(), values::FROM_THE_ROOT);
     let printer = Arc::new(Printer { json: args.format.json, print0: args.print0, tally: Mutex::default() });
     let removes = args.delete && !args.dry_run;
     let work = async |paths: &rankfs_client::Paths| {
@@ -120,7 +122,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     if removes { session::as_admin_to_the_end(dir, work).await } else { session::as_admin(dir, work).await }
 }
 
-/// At a signal, the batches that are under way are finished, so that all that was removed has been printed.
+/// At a signal, the batches that are under way are withdrawn, so that all that was removed has been printed.
 async fn remove_until_stopped(
     client: &Client,
     search: Search,
@@ -188,10 +190,13 @@ impl Printer {
         let mut removed = Vec::new();
         for (path, fate) in fates {
             let why = match fate {
-                Fate::Removed | Fate::Gone => {
+                Fate::Removed => {
                     removed.push(path);
                     continue;
                 }
+                Fate::Untried => continue,
+                Fate::Gone => "somebody else has removed it since the scan",
+                Fate::Unproven => "it may have been used in a way that its times do not show",
                 Fate::InUse | Fate::Idle => "it is in use",
                 Fate::Changed => "it has been used, changed or replaced since the scan",
                 Fate::Special => "a FIFO, socket or device may be in use unseen",

@@ -39,6 +39,7 @@ const HOW_TO_FILL: &str =
 ))]
 pub struct Args {
     /// The directory to make or bring up to date, from the root of the file system
+    #[arg(value_parser = super::values::inner_path())]
     path: OsString,
     /// Copy all that is in this local directory
     #[arg(long, group = "source", value_name = "DIR")]

@@ -11,6 +11,7 @@ use super::session;
 #[derive(clap::Args)]
 pub struct Args {
     /// A directory, from the root of the file system
+    #[arg(value_parser = super::values::inner_path())]
     path: OsString,
     rank: RankId,
 }

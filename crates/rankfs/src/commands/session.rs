@@ -32,8 +32,12 @@ async fn run_until(
     caller: Caller,
     work: impl AsyncFnOnce(&Paths) -> Result<()>,
 ) -> Result<()> {
-    let options =
-        Options { credential: credential.to_owned(), connect_timeout: HINT_AFTER, ..Options::default() };
+    let options = Options {
+        credential: credential.to_owned(),
+        connect_timeout: HINT_AFTER,
+        is_command: true,
+        ..Options::default()
+    };
     let client = Client::connect(dir, options).await?;
     let paths = client.paths(caller).distrusting_links();
     let result = select! {

@@ -10,6 +10,7 @@ use super::session;
 #[derive(clap::Args)]
 pub struct Args {
     /// A directory, from the root of the file system
+    #[arg(value_parser = super::values::inner_path())]
     path: OsString,
     /// Keep new child directories with their parent again
     #[arg(long)]

@@ -1,10 +1,19 @@
 //! Users, sizes, ages and paths, as commands read and show them.
 
-use std::{borrow::Cow, fmt::Write, time::Duration};
+use std::{
+    borrow::Cow,
+    ffi::OsString,
+    fmt::Write,
+    path::{Component, Path},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use jiff::SpanRelativeTo;
 use nix::unistd::{Group, User};
+
+pub const FROM_THE_ROOT: &str = "give the path from the root of the file system, starting with /";
 
 /// A number, or a name that this machine knows.
 pub fn user(name: &str) -> Result<u32> {
@@ -15,6 +24,14 @@ pub fn user(name: &str) -> Result<u32> {
 pub fn group(name: &str) -> Result<u32> {
     name.parse()
         .or_else(|_| Ok(Group::from_name(name)?.context("this machine has no such group")?.gid.as_raw()))
+}
+
+/// For a path from the root of the file system. Whoever gives `.` means the working directory, and not all of that.
+pub fn inner_path() -> impl TypedValueParser<Value = OsString> {
+    OsStringValueParser::new().try_map(|path| match Path::new(&path).components().next() {
+        Some(Component::CurDir | Component::ParentDir) => Err(FROM_THE_ROOT),
+        _ => Ok(path),
+    })
 }
 
 /// Refuses what means different numbers in different countries. A wrong guess could make a purge's age a thousand times too short.

@@ -190,6 +190,29 @@ fn rest_is_silence() {
 }
 
 #[test]
+fn expiry_without_proof() {
+    use crate::expiry::*;
+    is_noticed_by_script(Breach::ExpiryWithoutWitnesses, a_file_stays_whose_user_can_no_longer_say_so);
+    is_noticed_by_script(
+        Breach::UndurableReadNote,
+        a_read_whose_note_was_answered_outlives_the_holder_and_the_reader,
+    );
+    is_noticed_by_script(Breach::UnwithdrawnExpiry, an_interrupted_batch_has_removed_just_what_it_reports);
+}
+
+#[test]
+fn lapsed_quotas() {
+    is_noticed_by_script(
+        Breach::ForgottenQuotas,
+        crate::quotas::a_limit_binds_a_successor_while_rank_0_is_down,
+    );
+    is_noticed_by_script(
+        Breach::HastyRecount,
+        crate::quotas::a_limit_binds_after_a_recount_that_was_cut_short,
+    );
+}
+
+#[test]
 fn careless_expiry() {
     for breach in [
         Breach::ExpiryOfChangedFiles,

@@ -9,14 +9,14 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rankfs_client::{
     expiry::{Ranks, expire},
-    machine::{ClientMachine, Read, Value},
+    machine::{Call, ClientMachine, Read, Value},
 };
 use rankfs_namespace::{
     maintenance::{Sighting, doom},
     rows::{Key, Place, decode},
 };
 use rankfs_proto::{
-    Caller, Errno, Handle, Identity, Kind, Name, RankId, Role, Timestamp,
+    Caller, Epoch, Errno, Handle, Identity, Instant, Kind, Name, RankId, Role, Timestamp,
     atime::ReadNote,
     expiry::{Batch, Doomed, Expire, Fate},
     ops::{Answer, Change, Outcome, Query},
@@ -57,6 +57,8 @@ struct Play {
     /// How many touches and faults are still to come.
     deeds_left: usize,
     has_faults: bool,
+    /// When the command is interrupted.
+    stops_at: Option<Instant>,
 }
 
 impl Ranks for Play {
@@ -70,9 +72,19 @@ impl Ranks for Play {
         Ok(answer)
     }
 
-    fn pause(&mut self, length: Duration, _: Option<String>) -> rankfs_client::Result<()> {
+    fn pause(&mut self, length: Duration, _: Option<String>) {
         (0..length.as_millis()).for_each(|_| self.live(millis(1)));
-        Ok(())
+    }
+
+    fn epoch_of(&mut self, rank: RankId) -> Epoch {
+        let node = self.scene.clients[self.administrator];
+        self.scene
+            .world
+            .with(node, |machine: &mut ClientMachine, _, _| machine.map().ranks[usize::from(rank)].epoch)
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.stops_at.is_some_and(|at| at <= self.scene.now())
     }
 }
 
@@ -102,7 +114,18 @@ impl Play {
             }
         }
         let (rng, touches, looks) = (StdRng::seed_from_u64(seed), Vec::new(), Vec::new());
-        Play { scene, rng, administrator, dirs, targets, touches, looks, deeds_left: 0, has_faults: false }
+        Play {
+            scene,
+            rng,
+            administrator,
+            dirs,
+            targets,
+            touches,
+            looks,
+            deeds_left: 0,
+            has_faults: false,
+            stops_at: None,
+        }
     }
 
     fn wall(&self) -> Timestamp {
@@ -143,7 +166,14 @@ impl Play {
             let here = || found.iter().enumerate().filter(move |(_, it)| it.0 == rank);
             let former: BTreeSet<_> = here().flat_map(|(_, it)| it.1.clone()).collect();
             let names = here().map(|(_, it)| it.2.clone()).collect();
-            let batch = Batch { id: self.rng.random(), names, scanned_at, per_second: 200 };
+            let batch = Batch {
+                id: self.rng.random(),
+                names,
+                scanned_at,
+                sent_at: self.wall(),
+                unused_since: None,
+                per_second: 200,
+            };
             let new = expire(self, rank, &former, batch).unwrap();
             here().zip(new).for_each(|((place, _), fate)| fates[place] = fate);
         }
@@ -190,8 +220,7 @@ impl Play {
             }
             1 | 2 => scene.begin(job, chmod(file, 0o600)),
             3 => scene.begin(job, link(file, top, &format!("link{chosen}"))),
-            // A takeover may lose a time of access.
-            4 | 5 if !self.has_faults => {
+            4 | 5 => {
                 let query = Query::NoteReads(vec![ReadNote::new(file.ino, at, None)]);
                 scene.begin_read(job, Read::Raw { rank: file.rank, query })
             }
@@ -272,7 +301,14 @@ fn a_batch_is_finished_through_a_takeover_at_any_moment() {
         let names = found.iter().filter(|it| it.0 == 0).map(|it| it.2.clone()).collect();
         play.ask(
             0,
-            Query::Expire(Expire::Begin(Box::new(Batch { id: 1, names, scanned_at, per_second: 1000 }))),
+            Query::Expire(Expire::Begin(Box::new(Batch {
+                id: 1,
+                names,
+                scanned_at,
+                sent_at: scanned_at,
+                unused_since: None,
+                per_second: 1000,
+            }))),
         )
         .unwrap();
         play.scene.run_for(millis(moment));
@@ -305,7 +341,14 @@ fn a_file_stays_that_is_open_at_its_former_rank_or_has_been_closed_since_the_sca
 fn nothing_goes_while_a_client_is_silent_nor_after_the_command_has_gone() {
     let mut play = Play::new(0);
     let (scanned_at, found) = (play.wall(), play.scan());
-    let batch = Batch { id: 1, names: vec![found[2].2.clone()], scanned_at, per_second: 1000 };
+    let batch = Batch {
+        id: 1,
+        names: vec![found[2].2.clone()],
+        scanned_at,
+        sent_at: scanned_at,
+        unused_since: None,
+        per_second: 1000,
+    };
     let (away, query) = (play.scene.cut_off(A), Query::Expire(Expire::Begin(Box::new(batch))));
     play.ask(0, query.clone()).unwrap();
     play.scene.run_for(seconds(20));
@@ -315,4 +358,71 @@ fn nothing_goes_while_a_client_is_silent_nor_after_the_command_has_gone() {
     play.scene.run_for(seconds(20));
     assert!(play.exists(2) && !play.scene.history.was_ever_evicted(A));
     play.end();
+}
+
+#[test]
+pub fn a_file_stays_whose_user_can_no_longer_say_so() {
+    for way in ["leaves", "is evicted", "forgets"] {
+        let mut play = Play::new(0);
+        play.scene.run_for(seconds(1));
+        let (scanned_at, found) = (play.wall(), play.scan());
+        let (node, now, used) = (play.scene.clients[A], play.wall(), play.targets[2].file.ino);
+        let others = (1..if way == "forgets" { 40_000 } else { 0 }).map(|n| rankfs_proto::Ino(u64::MAX - n));
+        play.scene.world.with(node, |machine: &mut ClientMachine, _, _| {
+            [used].into_iter().chain(others).for_each(|file| machine.note_use(now, file))
+        });
+        let mut cut = None;
+        if way == "leaves" {
+            play.scene.submit(A, Call::Close { patience: seconds(10) });
+        } else if way == "is evicted" {
+            cut = Some(play.scene.cut_off(A));
+        }
+        play.scene.run_for(seconds(if cut.is_some() { 700 } else { 1 }));
+        play.scene.fail_over(0);
+        play.remove(scanned_at, &found);
+        promise!(
+            play.exists(2),
+            "a file was removed that a client had used since the scan, which then {way}"
+        );
+        cut.into_iter().for_each(|cut| play.scene.lift(cut));
+        play.scene.run_for(seconds(30));
+        let scanned_at = play.wall();
+        assert_eq!(play.remove(scanned_at, &found[2..3]), [Fate::Removed], "by a later scan, after it {way}");
+    }
+}
+
+#[test]
+pub fn a_read_whose_note_was_answered_outlives_the_holder_and_the_reader() {
+    let mut play = Play::new(0);
+    let (file, found) = (play.targets[2].file, play.scan());
+    let query = Query::NoteReads(vec![ReadNote::new(file.ino, play.wall(), None)]);
+    let note = play.scene.begin_read(A, Read::Raw { rank: 0, query });
+    play.scene.answer(note).unwrap();
+    play.scene.fail_over(0);
+    play.scene.run_for(seconds(5));
+    let scanned_at = play.wall();
+    play.remove(scanned_at, &found);
+    promise!(play.exists(2), "a file was removed although its read had been noted");
+}
+
+#[test]
+pub fn an_interrupted_batch_has_removed_just_what_it_reports() {
+    for moment in 0..20 {
+        let mut play = Play::new(moment);
+        let (scanned_at, found) = (play.wall(), play.scan());
+        let away = (moment % 2 == 0).then(|| play.scene.cut_off(A));
+        let stop = play.scene.now() + millis(1 + 5 * moment);
+        play.stops_at = Some(stop);
+        let fates = play.remove(scanned_at, &found);
+        promise!(play.scene.now() < stop + seconds(1), "an interrupted command has gone on waiting");
+        away.into_iter().for_each(|away| play.scene.lift(away));
+        play.scene.run_for(seconds(20));
+        for (place, fate) in fates.into_iter().enumerate() {
+            promise!(
+                play.exists(place) != (fate == Fate::Removed),
+                "at {moment}, name {place} was said to be {fate:?}"
+            );
+        }
+        play.end();
+    }
 }

@@ -66,6 +66,38 @@ fn a_limit_binds_while_rank_0_is_down() {
 }
 
 #[test]
+pub fn a_limit_binds_a_successor_while_rank_0_is_down() {
+    let mut scene = Scene::new(3, 1);
+    let top = scene.dirs[1];
+    let far = scene.by(A).mkdir_on(top, "far", 2);
+    limit_files(&mut scene, top, Owner::Anyone, 10);
+    (0..4).for_each(|n| _ = scene.by(A).make(far, &format!("f{n}"), Kind::File));
+    scene.run_for(seconds(2));
+    let (leader, servers) = (scene.server(0), scene.servers.clone());
+    let others: Vec<_> = servers.into_iter().filter(|&server| server != leader).collect();
+    let cut = scene.block(leader, &others);
+    scene.fail_over(1);
+    let made = fill(&mut scene, top, "f");
+    promise!(made == 4, "a new holder has let {made} files into a tree that had room for 4");
+    scene.lift(cut);
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
+pub fn a_limit_binds_after_a_recount_that_was_cut_short() {
+    let mut scene = Scene::new(2, 0);
+    let top = scene.dirs[1];
+    limit_files(&mut scene, top, Owner::Anyone, 5);
+    ask(&mut scene, C, QuotaRequest::Open { top, path: String::new() });
+    scene.run_for(seconds(2));
+    let made = fill(&mut scene, top, "f");
+    promise!(made == 4, "half a recount has let {made} files into a tree that had room for 4");
+    limit_files(&mut scene, top, Owner::Anyone, 5);
+    assert_eq!(audit::reported(&mut scene, C, None).len(), 1, "a whole recount leaves one id");
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
 fn neither_a_rename_nor_a_chown_gets_past_a_limit() {
     let mut scene = Scene::new(2, 0);
     let (outside, top) = (scene.dirs[0], scene.dirs[1]);

@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use rankfs_client::file::Access;
 use rankfs_proto::{
     Attr, Caller, Handle, Kind, Name,
-    ops::{NewNode, SetAttr},
+    expiry::Successor,
+    ops::{Change, Expected, NewNode, SetAttr},
 };
 
 use super::{
@@ -58,9 +59,7 @@ impl Importer {
             return Ok(Done::Linked);
         };
         let linked = self.client.link(root, handle, self.stage.dir, &staged).await?.outcome;
-        self.stage
-            .publish(&self.client, (staged, &linked), (place.dir, place.name.clone()), Some(replaced))
-            .await?;
+        self.publish((staged, &linked), &place, Some(replaced)).await?;
         Ok(Done::Linked)
     }
 
@@ -87,9 +86,7 @@ impl Importer {
         let (replaced, staged) = (self.make_way(place).await?, self.stage.new_name());
         let copied = async {
             let whole = self.copy_to_stage(original, &xattrs, &staged, place).await?;
-            self.stage
-                .publish(&self.client, (staged.clone(), &whole), (place.dir, place.name.clone()), replaced)
-                .await?;
+            self.publish((staged.clone(), &whole), place, replaced).await?;
             Ok((Shared { handle: whole.handle, stamped: Some(whole.core.version.into()) }, Done::Copied))
         };
         let copied = copied.await;
@@ -98,6 +95,34 @@ impl Importer {
             _ = self.client.unlink(&Caller::root(), self.stage.dir, &staged).await;
         }
         copied
+    }
+
+    async fn publish(
+        &self,
+        (name, whole): (Name, &Attr),
+        place: &Place,
+        replaced: Option<&Attr>,
+    ) -> Result<()> {
+        let to = (place.dir, place.name.clone());
+        let may_be_in_use = |old: &&Attr| old.core.kind == Kind::File && !old.core.lacks_contents();
+        let Some(old) = replaced.filter(may_be_in_use).filter(|_| !self.options.overwrite) else {
+            return self.stage.publish(&self.client, (name, whole), to, replaced).await;
+        };
+        let successor =
+            Successor { file: whole.handle.ino, dir: self.stage.dir, name, version: old.core.version };
+        self.replacer.replace(old, to, successor).await
+    }
+
+    /// For a file whose name a directory is to get. It first gives way to a socket, which nobody can write to.
+    pub(super) async fn remove_file(&self, place: &Place, old: &Attr) -> Result<()> {
+        let (root, name) = (&Caller::root(), self.stage.new_name());
+        let node = NewNode { kind: Kind::Socket, mode: 0, rdev: 0, target: Default::default() };
+        let socket = self.client.make(root, self.stage.dir, &name, node).await?.outcome;
+        self.publish((name, &socket), place, Some(old)).await?;
+        let expected = Expected::exactly(Some((socket.handle.ino, &socket.core)));
+        let unlink = Change::Unlink { dir: place.dir, name: place.name.clone(), expected };
+        self.client.change(root, unlink).await?.done()?;
+        Ok(())
     }
 
     async fn copy_to_stage(

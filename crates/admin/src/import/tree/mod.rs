@@ -10,6 +10,7 @@ mod contents;
 mod files;
 mod links;
 mod origins;
+mod replacing;
 mod review;
 mod source;
 mod stage;
@@ -29,6 +30,7 @@ pub use self::tally::Totals;
 use self::{
     attributes::XattrFilter,
     links::Links,
+    replacing::Replacer,
     review::Listed,
     source::Original,
     stage::Stage,
@@ -55,6 +57,7 @@ struct Importer {
     xattrs: XattrFilter,
     stage: Stage,
     links: Links,
+    replacer: Replacer,
     listed: Listed,
     tally: Tally,
     name_turns: Arc<Semaphore>,
@@ -80,6 +83,7 @@ pub async fn import_tree(paths: &Paths, source: PathBuf, path: &[u8], options: O
         xattrs,
         stage: Stage::replace_all_in(client, top.handle).await?,
         links: Links::default(),
+        replacer: Replacer::new(client),
         listed: Listed::default(),
         tally: Tally::new(top.handle.rank),
         name_turns: Semaphore::new(NAMES_AT_ONCE).into(),

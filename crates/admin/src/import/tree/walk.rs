@@ -5,10 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{FutureExt, future::BoxFuture};
 use rankfs_namespace::import::STAGE_PREFIX;
-use rankfs_proto::{
-    Attr, Caller, Handle, Kind, Name,
-    ops::{Change, Expected, SetAttr},
-};
+use rankfs_proto::{Attr, Caller, Handle, Kind, Name, ops::SetAttr};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{
@@ -206,9 +203,7 @@ impl Importer {
             Some(found) => (found, false),
             None => {
                 if let Some(found) = self.make_way(&place).await? {
-                    let expected = Expected::exactly(Some((found.handle.ino, &found.core)));
-                    let unlink = Change::Unlink { dir: place.dir, name: place.name.clone(), expected };
-                    self.client.change(root, unlink).await?.done()?;
+                    self.remove_file(&place, found).await?;
                 }
                 (self.client.mkdir(root, place.dir, &place.name, 0).await?.outcome, true)
             }

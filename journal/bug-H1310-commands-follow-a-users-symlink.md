@@ -1,0 +1,13 @@
+# H1310. Root's commands follow a user's symlink
+
+State: mended
+
+**Found by.** A tester, which was a model, on real processes: `site/import-follows-a-users-symlink.py`.
+
+**How it showed.** By a link in place of the import's top, a user got another's `.ssh`, with her own keys in it. The new case shows that `quota`, `pin`, `seal`, `fs` and an import's source followed such links too.
+
+**Cause.** Only `du` and `find` refused links.
+
+**Mend.** Every command's paths come from one place, which as root follows only a link that nobody else can have put there: root's own, in a directory of root's that others cannot write to, or that is sticky (`client/src/paths.rs`). An import's source and a seal's path in a mount go by the same rule, and are opened a name at a time (`admin/src/local_paths.rs`).
+
+**Test.** `no_command_of_roots_follows_a_users_link`.
