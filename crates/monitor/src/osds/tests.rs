@@ -374,7 +374,7 @@ fn an_osd_that_falls_silent_a_second_after_its_restart_is_marked_down() {
         world.groups.values_mut().for_each(|group| group.acting.retain(|&osd| osd != 0));
         world.run(3900 + offset);
         world.bring_up(0);
-        world.map.up.get_mut(&0).unwrap().address = "rack0:0/2".into();
+        world.map.up.entry(0).and_modify(|osd| (osd.address, osd.returns) = ("rack0:0/2".into(), 0));
         world.run(1000);
         world.groups = groups;
         world.silence(0..1, 9000);
