@@ -30,6 +30,8 @@ use crate::{
 };
 
 const LOOK_AGAIN_AFTER: std::time::Duration = std::time::Duration::from_millis(20);
+/// Then a runner is asked again, since one that has fallen silent cannot withdraw.
+const CONFIRMED_FOR: std::time::Duration = std::time::Duration::from_secs(1);
 /// A writer of any further one waits for the absent sessions, as for an old file.
 const MOST_NEW_FILES: usize = 1 << 20;
 
@@ -46,8 +48,8 @@ enum Stage {
     Announced,
     /// It has been told that its program is wanted.
     Asked,
-    /// It has answered that the use goes on, and will withdraw it as soon as it has ended.
-    Confirmed,
+    /// It answered then that the use goes on, and will withdraw it as soon as it has ended.
+    Confirmed(Instant),
 }
 
 impl Programs {
@@ -72,7 +74,7 @@ impl Programs {
         if is_believed && files.len() < MAX_PROGRAMS && files.insert(file) {
             self.users.insert((file, how, no), Stage::Announced);
         } else if let Some(stage @ Stage::Asked) = self.users.get_mut(&(file, how, no)) {
-            *stage = Stage::Confirmed;
+            *stage = Stage::Confirmed(cx.now.instant);
         }
     }
 
@@ -103,7 +105,17 @@ impl Programs {
             if no == asker || !counts(cx, sessions, no) {
                 continue;
             }
-            running = running.max(if *stage == Stage::Confirmed { Running::Yes } else { Running::Perhaps });
+            if how == ProgramUse::Run
+                && matches!(*stage, Stage::Confirmed(at) if cx.now.instant - at > CONFIRMED_FOR)
+            {
+                *stage = Stage::Asked;
+                sessions
+                    .welcomed_conn(no)
+                    .into_iter()
+                    .for_each(|conn| cx.send_without_lease(conn, ToClient::ProgramWanted(file, how)));
+            }
+            running =
+                running.max(if let Stage::Confirmed(_) = stage { Running::Yes } else { Running::Perhaps });
             if let Some(conn) = sessions.welcomed_conn(no).filter(|_| *stage == Stage::Announced) {
                 *stage = Stage::Asked;
                 cx.send_without_lease(conn, ToClient::ProgramWanted(file, how));
