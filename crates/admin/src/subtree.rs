@@ -23,6 +23,7 @@ pub async fn pin(paths: &Paths, path: impl AsRef<[u8]>, rank: RankId) -> Result<
     ensure!(dir != Handle::ROOT || rank == 0, "the root stays on rank 0: pin the directories in it");
     for _ in 0..MOVE_ATTEMPTS {
         let source = locate(client, dir).await?;
+        await_earlier_move(client, source).await?;
         let started =
             client.change(paths.caller(), Change::Move { dir: source, to: rank, pinned: true }).await?;
         match started.done() {
@@ -51,14 +52,29 @@ async fn await_moves(client: &Client, from: RankId) -> Result<()> {
     Ok(())
 }
 
+/// What has yet to follow a directory from its former ranks is out of a new order's reach, and would stop halfway.
+async fn await_earlier_move(client: &Client, dir: Handle) -> Result<()> {
+    let stub = Query::GetAttr { node: dir.ino, counts: false };
+    await_other_ranks(client, dir, stub, |answer| matches!(answer, Answer::Moved(_))).await
+}
+
 /// Waits for the other ranks that had parts of a subtree, which are those that keep a shadow of its top.
 async fn await_parts(client: &Client, dir: Handle) -> Result<()> {
+    let shadow = Query::Shadow { dir: dir.ino, name: Name::default() };
+    await_other_ranks(client, dir, shadow, |answer| matches!(answer, Answer::Lookup { .. })).await
+}
+
+async fn await_other_ranks(
+    client: &Client,
+    dir: Handle,
+    question: Query,
+    has_part: fn(&Answer) -> bool,
+) -> Result<()> {
     let map = client.map();
     let waits = map.living().filter(|&rank| rank != dir.rank).map(async |rank| {
-        let shadow = Query::Shadow { dir: dir.ino, name: Name::default() };
         // One that is down has no part, or the move could not have begun without it.
-        match timeout(ANSWER_PATIENCE, client.query(rank, shadow)).await {
-            Ok(Ok(Answer::Lookup { .. })) => await_moves(client, rank).await,
+        match timeout(ANSWER_PATIENCE, client.query(rank, question.clone())).await {
+            Ok(Ok(answer)) if has_part(&answer) => await_moves(client, rank).await,
             _ => Ok(()),
         }
     });

@@ -49,6 +49,8 @@ pub struct SpaceWatch {
     room: Room,
     /// How large the tables were when the metadata pool became full, if it is.
     tables_when_full: Option<u64>,
+    /// The bytes that changes have stored a second time since either pool became full.
+    copied_when_full: u64,
 }
 
 #[derive(Default)]
@@ -87,6 +89,10 @@ impl SpaceWatch {
         self.room == Room::Ample
     }
 
+    fn full_pools(&self) -> impl Iterator<Item = Space> {
+        [&self.metadata, &self.data].into_iter().filter(|it| it.has_at_most(0)).filter_map(|it| it.space)
+    }
+
     pub fn ask_again(&mut self) {
         (self.metadata.asked, self.data.asked) = (None, None);
     }
@@ -119,7 +125,20 @@ impl<L: Ledger> Database<L> {
     /// it. It moves faster than the store tells its room, so beside a snapshot that must not even be near its end.
     pub fn has_room_to_migrate(&self) -> bool {
         let is_at_stake = self.has_snapshots() && self.space.is_critical();
-        !self.space.metadata.has_at_most(if is_at_stake { u64::MAX } else { 0 })
+        let packs_are_at_stake = self.has_snapshots() && self.data_pool_is_short();
+        !(packs_are_at_stake || self.space.metadata.has_at_most(if is_at_stake { u64::MAX } else { 0 }))
+    }
+
+    /// A small file that is cut, or renamed to another rank, is stored anew. Its old copy stays until much of its pack
+    /// is dead, so in a full store that uses up this rank's share of the reserve.
+    pub fn has_room_to_copy(&self) -> bool {
+        self.space
+            .full_pools()
+            .all(|space| self.space.copied_when_full <= space.reserve_bytes / SHARE_OF_RESERVE_ONE_IN)
+    }
+
+    pub fn count_copy(&mut self, bytes: u64) {
+        self.space.copied_when_full += bytes;
     }
 
     /// In words, if a pool is full or nearly so.
@@ -202,6 +221,9 @@ impl<L: Ledger> Database<L> {
     }
 
     pub(super) fn space_measured(&mut self, pool: Pool, result: Result<Space, StoreError>) {
+        if self.space.full_pools().next().is_none() {
+            self.space.copied_when_full = 0;
+        }
         let gauge = match pool {
             Pool::Metadata => &mut self.space.metadata,
             Pool::Data => &mut self.space.data,

@@ -5,6 +5,7 @@ mod balance;
 mod census;
 mod drain;
 mod expiry;
+mod places;
 mod purge;
 mod questions;
 mod row_scan;
@@ -33,8 +34,8 @@ use rankfs_store::SharedStore;
 
 pub use self::census::Heard;
 use self::{
-    balance::Balancer, census::Overdue, drain::Drain, expiry::Expiry, purge::Purger, row_scan::RowScan,
-    writers::WriterCensus,
+    balance::Balancer, census::Overdue, drain::Drain, expiry::Expiry, places::Places, purge::Purger,
+    row_scan::RowScan, writers::WriterCensus,
 };
 use crate::{
     coherence::{Cause, Coherence, Unclaimed},
@@ -50,8 +51,6 @@ use crate::{
 };
 
 const ROWS_PER_LOOK: usize = 64;
-/// Most of them are waiting, for clients to empty their caches or for a vote.
-const EXPORTS_AT_ONCE: usize = 1024;
 const EXPORT_REST: Duration = Duration::from_millis(100);
 const WITHOUT_ROOM_REST: Duration = Duration::from_secs(1);
 const SHADOW_REST: Duration = Duration::from_secs(20);
@@ -61,7 +60,7 @@ pub const STUCK_AFTER: Duration = Duration::from_secs(20);
 pub struct Background {
     exports: RowScan,
     /// The rows that it found whose tasks are running. It does not wait for those before it goes on.
-    exporting: BTreeSet<Key>,
+    exporting: Places,
     last_pass_found_exports: bool,
     shadows: RowScan,
     /// The files whose locks are being swept, and whether that step is done.
@@ -80,7 +79,7 @@ impl Background {
     pub fn new(now: Instant, rank: RankId, epoch: u64, data: SharedStore, ledger: &Ledger) -> Background {
         Background {
             exports: RowScan::new(Table::Exports.start(), Table::Exports.end(), now),
-            exporting: BTreeSet::new(),
+            exporting: Places::default(),
             last_pass_found_exports: true,
             shadows: RowScan::new(Table::Shadows.start(), Table::Shadows.end(), now + SHADOW_REST),
             lock_sweeps: BTreeMap::new(),
@@ -142,10 +141,12 @@ impl Background {
     }
 
     pub fn migration_waits_for(&self, cx: &Context) -> Option<String> {
-        let waits =
-            !cx.db.has_room_to_migrate() && self.exporting.iter().any(|key| matches!(key, Key::Export(_)));
+        let waits = !cx.db.has_room_to_migrate()
+            && (cx.heir().is_some()
+                || self.exporting.keys().any(|key| matches!(key, Key::Export(_) | Key::Recount(_))));
         waits.then(|| {
-            "more room in the metadata pool, or fewer snapshots, before a migration can go on".into()
+            "more room in the store, or fewer snapshots, before a migration or a quota's count can go on"
+                .into()
         })
     }
 
@@ -254,7 +255,7 @@ impl Background {
 
     /// An export leaves more of them behind, so another pass follows at once.
     fn export_finished(&mut self, key: &Key) {
-        self.exporting.remove(key);
+        self.exporting.free(key);
         self.last_pass_found_exports = true;
         self.balancer.moved = true;
         self.exports.noticed();
@@ -330,13 +331,13 @@ impl Background {
     }
 
     fn look_for_exports(&mut self, cx: &mut Context) {
-        let room = ROWS_PER_LOOK.min(EXPORTS_AT_ONCE - self.exporting.len());
+        let room = ROWS_PER_LOOK.min(self.exporting.room(cx.now.instant));
         let Some(rows) = self.exports.next(&mut cx.db, cx.now.instant, room) else {
             return;
         };
-        for (key, _) in rows {
+        for (key, value) in rows {
             let Some(work) = Work::for_migration(&key) else { continue };
-            if self.exporting.insert(key) {
+            if self.exporting.take(key, &value) {
                 cx.spawn(Goal::background(work, None));
             }
         }
@@ -379,7 +380,10 @@ impl Background {
         remote: &mut RemoteRows,
     ) -> Progress<Option<Proposal>> {
         cx.admit_change()?;
-        if matches!(work, Work::Export(_)) && !cx.db.has_room_to_migrate() {
+        // A count rewrites every inode of its tree, and a snapshot keeps the old ones.
+        let copies = matches!(work, Work::Export(_) | Work::Evacuate { .. })
+            || (matches!(work, Work::Recount(_)) && cx.db.has_snapshots());
+        if copies && !cx.db.has_room_to_migrate() {
             return Err(Wait::Until(cx.now.instant + WITHOUT_ROOM_REST).into());
         }
         let (heir, closed, published) = (cx.heir(), self.is_closed(), cx.db.is_published());

@@ -108,6 +108,8 @@ impl Rank {
             may_move_files = space == ChangesRoom::Any || !self.cx.db.has_snapshots();
         }
 
+        let may_copy = replay.is_some() || self.cx.db.has_room_to_copy();
+
         let mut edits = Edits::new();
         let actor = if replay.is_some() { Actor::Replay(no) } else { Actor::Session(no) };
         let (ran, mut plan) = self.operate(actor, remote, |view| {
@@ -132,7 +134,8 @@ impl Rank {
                 None => changes::run(view, &author, &request.change)?,
             };
             let moves_files = view.plan.remote.values().any(|part| part.inodes_added > 0);
-            if !may_add_name || (moves_files && !may_move_files) {
+            let copies = !may_copy && copied_bytes(&request.change, &view.plan) > 0;
+            if !may_add_name || (moves_files && !may_move_files) || copies {
                 view.plan.safe_only = true;
                 return Err(Errno::NoSpace.into());
             }
@@ -182,6 +185,7 @@ impl Rank {
         let revoked = self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some(), kept);
         self.coherence.recall_pages(&mut self.cx, &plan, Cause::Change(no, &request.change), revoked)?;
         self.quotas.note_transaction(added);
+        self.cx.db.count_copy(copied_bytes(&request.change, &plan));
         if !plan.blocks_used.is_empty() {
             edits.push(Edit::UseBlocks { session: no, ids: std::mem::take(&mut plan.blocks_used) });
         }
@@ -201,6 +205,18 @@ fn room_for(change: &Change, room: ContentsRoom) -> Progress<Step<()>> {
         ContentsRoom::None => Ok(require(!write.is_bulky, Errno::Bulky)),
         ContentsRoom::Now | ContentsRoom::Soon => Ok(Ok(())),
     }
+}
+
+/// The contents that a change writes again, although it adds none.
+fn copied_bytes(change: &Change, plan: &Plan) -> u64 {
+    if matches!(change, Change::Write { write, .. } if !matches!(write.kind, WriteKind::Erase(_))) {
+        return 0;
+    }
+    let rows = plan.remote.values().chain([&plan.local]).flat_map(|part| &part.writes);
+    let chunks = rows
+        .filter(|(key, _)| matches!(key, rankfs_namespace::rows::Key::Chunk(..)))
+        .filter_map(|(_, value)| value.as_ref());
+    chunks.map(|value| value.len()).filter(|&bytes| bytes > BYTES_LIKE_METADATA).sum::<usize>() as u64
 }
 
 /// A full store has room only for what deletes, replaces, ends with its session or is stored already.

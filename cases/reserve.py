@@ -1,0 +1,110 @@
+"""Work that stores things a second time must leave a full store its reserve, or nothing can be deleted any more."""
+
+import os
+import shutil
+import subprocess
+
+from full import soon
+from rig import MIB, case, create, fails, on, sync
+
+
+def disk(size, place="store"):
+    def prepare(cluster):
+        cluster.disk = cluster.folder / "cluster" / place
+        cluster.disk.mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", cluster.disk], check=True)
+        cluster.undo.append(["umount", "-l", cluster.disk])
+        return []
+
+    return prepare
+
+
+def start(cluster, *words):
+    return subprocess.Popen([*cluster.command, *map(str, words)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
+def free(cluster):
+    """In MiB, the reserve included."""
+    return shutil.disk_usage(cluster.disk).free // MIB
+
+
+def leave(cluster, above_the_reserve):
+    total, _, left = shutil.disk_usage(cluster.disk)
+    os.posix_fallocate(create(cluster.disk / "ballast"), 0, left - total // 8 - above_the_reserve)
+
+
+def says(cluster, words):
+    return words in str(cluster.status())
+
+
+def small_files(directory, count):
+    paths = [directory / str(n) for n in range(count)]
+    for path in paths:
+        path.write_bytes(os.urandom(60_000))
+    sync(directory)
+    return paths
+
+
+def waits_for_room(cluster, *words):
+    """Beside a snapshot, the command must come to wait before it has taken the store's room."""
+    before, command = free(cluster), start(cluster, *words)
+    soon(lambda: says(cluster, "fewer snapshots") or command.poll() is not None or free(cluster) < 5, 300)
+    left = free(cluster)
+    is_well = says(cluster, "fewer snapshots") and left >= before - 20
+    if is_well:
+        cluster.run("snapshot", "remove", "kept").check_returncode()
+    return is_well and command.wait(600) == 0, f"{before} MiB were free before, and then {left}"
+
+
+def copies_are_refused(cluster, a, b, command):
+    (a / "from").mkdir()
+    paths = small_files(a / "from", 1000)[::4]
+    leave(cluster, -4 * MIB)
+    assert soon(lambda: fails(os.mkdir, a / f"from/{os.urandom(4).hex()}"))
+    job = subprocess.run([*command, *paths], capture_output=True, text=True, timeout=200, check=False)
+    refused = job.stderr.count("No space left")
+    can_delete = not fails(os.truncate, b / "from/1", 0) and not fails(os.unlink, b / "from/2")
+    return 0 < refused < len(paths) and can_delete, f"{refused} of {len(paths)} got ENOSPC"
+
+
+@case("E1512")
+@on(disk("200m"))
+def renames_between_ranks_spare_the_reserve(cluster, a, b):
+    (a / "to").mkdir()
+    cluster.run("pin", "/to", 1).check_returncode()
+    return copies_are_refused(cluster, a, b, ["mv", "-t", a / "to"])
+
+
+@case("E1512")
+@on(disk("200m"))
+def cuts_of_small_files_spare_the_reserve(cluster, a, b):
+    return copies_are_refused(cluster, a, b, ["truncate", "-s", "59900"])
+
+
+@case("E1513")
+@on(disk("100m"))
+def a_drain_of_linked_files_beside_a_snapshot_waits_for_room(cluster, a, b):
+    (a / "p").mkdir()
+    cluster.run("pin", "/p", 1).check_returncode()
+    for path in small_files(a / "p", 100):
+        os.link(path, f"{path}.link")
+    cluster.run("pin", "/p", 0).check_returncode()
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    return waits_for_room(cluster, "rank", "drain", 1)
+
+
+@case("E1513")
+@on(disk("100m", "store/data"))
+def a_pin_beside_a_snapshot_waits_for_room_in_the_data_pool(cluster, a, b):
+    (a / "p").mkdir()
+    small_files(a / "p", 100)
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    return waits_for_room(cluster, "pin", "/p", 1)
+
+
+@case("E1513")
+@on(disk("100m"))
+def a_quotas_count_beside_a_snapshot_waits_for_room(cluster, a, b):
+    cluster.run("import", "--generate", 10_000, "/archive").check_returncode()
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    return waits_for_room(cluster, "quota", "set", "/archive", "--files", 100_000)
