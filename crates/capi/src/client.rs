@@ -61,7 +61,7 @@ pub fn paths(fs: Fs) -> Result<Paths> {
 }
 
 thread_local! {
-    static CONNECT_ERROR: RefCell<CString> = RefCell::default();
+    pub(crate) static CONNECT_ERROR: RefCell<CString> = RefCell::default();
 }
 
 #[unsafe(no_mangle)]

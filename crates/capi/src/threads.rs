@@ -2,6 +2,7 @@
 //! of a process's clients, so a call that reaches a rank has one hand-off, for its reply.
 
 use std::{
+    cell::Cell,
     pin::pin,
     thread::{self, available_parallelism},
     time::Duration,
@@ -9,6 +10,7 @@ use std::{
 
 use futures::FutureExt;
 use rankfs_net::{PerProcess, Spinner, Threads};
+use rankfs_proto::probe::Breach;
 use tokio::runtime::Handle;
 
 const CORES_PER_READER: usize = 4;
@@ -24,6 +26,7 @@ static BACKGROUND: PerProcess<Handle> = PerProcess::new(|| READERS.get().next().
 
 thread_local! {
     static REPLIES: Spinner = const { Spinner::new(LONGEST_SPIN) };
+    static IS_PREPARED: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn run<T: Send>(call: impl Future<Output = T>) -> T {
@@ -48,9 +51,20 @@ impl<F: Future> SendCall<F> {
 
 fn run_here<T>(call: impl Future<Output = T>) -> T {
     let background = BACKGROUND.get();
+    if !IS_PREPARED.replace(true) {
+        make_thread_variables(background);
+    }
     let (_context, mut call) = (background.enter(), pin!(call));
     let mut look = || (&mut call).now_or_never();
     look().or_else(|| REPLIES.with(|replies| replies.spin(look))).unwrap_or_else(|| background.block_on(call))
+}
+
+/// A thread's variables go in the reverse order of their first use. If ours are made together, no destructor of the
+/// program's can run while only some of them are gone.
+fn make_thread_variables(background: &Handle) {
+    background.block_on(async {});
+    rankfs_net::prepare_caller();
+    _ = (rand::rng(), Breach::NoRevoke.planted(), crate::client::CONNECT_ERROR.with(|_| ()));
 }
 
 /// A client's sockets are read by the thread that connected it.

@@ -11,8 +11,8 @@ mod transport;
 pub use config::{ClusterConfig, ConfigError, Tuning};
 pub use credential::{Authority, Credential, CredentialError, DAY, Issued};
 pub use driver::{
-    Driver, Threads, run_ahead_of_other_threads, spin_before_sleeping, start_threads_for_jobs,
-    start_threads_for_replay,
+    Driver, Threads, prepare_caller, run_ahead_of_other_threads, spin_before_sleeping,
+    start_threads_for_jobs, start_threads_for_replay,
 };
 pub use rankfs_store::PerProcess;
 pub use spin::Spinner;

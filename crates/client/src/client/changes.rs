@@ -50,7 +50,17 @@ impl Client {
         name: &[u8],
         node: NewNode,
     ) -> Result<Reply<Attr>> {
-        self.change(caller, Change::Make { dir, name: Name::new(name), node }).await?.node()
+        match self
+            .change(caller, Change::Make { dir, name: Name::new(name), node })
+            .await
+            .and_then(|reply| reply.node())
+        {
+            // As on a read-only disk, a name that is taken gives EEXIST first, which `O_CREAT` and `mkdir -p` count on.
+            Err(error) if error.errno() == Errno::ReadOnly && self.step(caller, dir, name).await.is_ok() => {
+                Err(Errno::Exists.into())
+            }
+            made => made,
+        }
     }
 
     /// Makes an empty file. It fails if the name exists.

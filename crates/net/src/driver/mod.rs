@@ -25,7 +25,7 @@ use rankfs_proto::{
 
 use self::shared::Shared;
 pub use self::threads::{
-    Threads, run_ahead_of_other_threads, spin_before_sleeping, start_threads_for_jobs,
+    Threads, prepare_caller, run_ahead_of_other_threads, spin_before_sleeping, start_threads_for_jobs,
     start_threads_for_replay,
 };
 use crate::{Credential, Refusal, clock};

@@ -32,6 +32,11 @@ thread_local! {
     static SEALED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
+pub fn prepare_to_send() {
+    PLAIN.with(|_| ());
+    SEALED.with(|_| ());
+}
+
 pub struct Wire {
     /// None once it has been taken, or lost in a move.
     socket: RwLock<Option<TcpStream>>,

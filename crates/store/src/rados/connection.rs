@@ -31,6 +31,7 @@ use super::{
     cluster::{Cluster, Login},
     exit,
     exit_helper::{Action, Errand},
+    forks,
     pool::Pool,
     translate,
 };
@@ -177,6 +178,7 @@ fn try_threads() -> io::Result<()> {
 /// It reads the configuration and the keyring afresh.
 fn connect(login: &Login, pool: &str) -> Result<Arc<Pool>, SetupError> {
     let conf = login.ceph_conf.display();
+    let _no_forks = forks::hold_back();
     let _staying = exit::stay().map_err(|error| SetupError::Wrong(error.to_string()))?;
     try_threads()
         .map_err(|error| SetupError::Silent(format!("cannot start the threads for Ceph: {error}")))?;

@@ -12,6 +12,8 @@ mod exit;
 mod exit_helper;
 #[allow(unsafe_code, reason = "loads librados")]
 mod ffi;
+#[allow(unsafe_code, reason = "registers handlers for `fork`")]
+mod forks;
 mod osds;
 mod ping;
 #[allow(unsafe_code, reason = "calls librados")]
@@ -22,7 +24,7 @@ use std::{
     collections::HashMap,
     ffi::{CStr, CString},
     fs, io,
-    sync::{LazyLock, atomic::Ordering::Relaxed},
+    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
@@ -44,7 +46,8 @@ use self::{
     pool::{Snapshot, Step},
 };
 use crate::{
-    BYTES_PER_OBJECT, Guard, Pending, Reserve, SetupError, Space, Store, StoreError, off_thread, sleep,
+    BYTES_PER_OBJECT, Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError, off_thread,
+    sleep,
 };
 
 const EPOCH: &CStr = c"rankfs.epoch";
@@ -63,12 +66,11 @@ const MOST_SHARED_RESERVE_BYTES: u64 = 1 << 30;
 #[derive(Clone, Copy)]
 pub struct RadosStore(&'static Connection, Reserve);
 
-/// The configuration's text tells a cluster from an earlier one in the same place. A forked child has
-/// none of the threads of its parent's connection.
-type Key = (u32, Login, String, String);
+/// The configuration's text tells a cluster from an earlier one in the same place.
+type Key = (Login, String, String);
 
-/// It is locked during each attempt to connect.
-static STORES: LazyLock<Mutex<Stores>> = LazyLock::new(Mutex::default);
+/// It is locked during each attempt to connect. A forked child has none of the threads of its parent's connections.
+static STORES: PerProcess<Mutex<Stores>> = PerProcess::new(Mutex::default);
 
 #[derive(Default)]
 struct Stores {
@@ -81,7 +83,7 @@ impl Stores {
         let text = fs::read_to_string(&login.ceph_conf).map_err(|error| {
             SetupError::Wrong(format!("cannot read Ceph's configuration from {conf}: {error}"))
         })?;
-        let key = (std::process::id(), login.clone(), text, pool.to_owned());
+        let key = (login.clone(), text, pool.to_owned());
         if let Some(store) = self.open.get(&key) {
             return Ok(*store);
         }
@@ -95,7 +97,7 @@ impl RadosStore {
     /// It waits about 10 s if the cluster does not answer. A connection costs a dozen threads, so
     /// a process makes one for each login and pool, and keeps it.
     pub fn connect(login: &Login, pool: &str) -> Result<Self, SetupError> {
-        STORES.lock().connect(login, pool)
+        STORES.get().lock().connect(login, pool)
     }
 
     /// The reserve is what lies beyond Ceph's full ratio, or the pool's quota.

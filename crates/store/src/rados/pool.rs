@@ -24,7 +24,7 @@ use super::{
     exit,
     ffi::{self, Api, Handle, check},
 };
-use crate::Reserve;
+use crate::{PerProcess, Reserve};
 
 /// Further operations wait their turn, without holding a thread.
 const MAX_IN_FLIGHT: usize = 2048;
@@ -80,7 +80,7 @@ unsafe impl Send for Snapshot {}
 /// The operations that librados has, by the number that their callback gets. What they write to is kept here, and
 /// not by their futures, which may be dropped. A connection that is shut down makes no more callbacks, so its entries
 /// are then removed.
-static IN_FLIGHT: Mutex<BTreeMap<usize, InFlight>> = Mutex::new(BTreeMap::new());
+static IN_FLIGHT: PerProcess<Mutex<BTreeMap<usize, InFlight>>> = PerProcess::new(Mutex::default);
 static NEXT_NUMBER: AtomicUsize = AtomicUsize::new(0);
 
 struct InFlight {
@@ -133,12 +133,12 @@ impl Pool {
     pub async fn has_lost_a_write(&self, object: &str) -> bool {
         let is_meant =
             |it: &InFlight| Arc::ptr_eq(&it.slots, &self.slots) && it.forced.as_deref() == Some(object);
-        let oldest = IN_FLIGHT.lock().iter().find(|(_, it)| is_meant(it)).map(|(number, _)| *number);
+        let oldest = IN_FLIGHT.get().lock().iter().find(|(_, it)| is_meant(it)).map(|(number, _)| *number);
         let Some(oldest) = oldest else { return false };
         _ = self.write(object, &[Step::MustExist, Step::MustBeNew], Reserve::Used).await;
         // Callbacks run on several threads.
         crate::sleep(Duration::from_millis(500)).await;
-        IN_FLIGHT.lock().contains_key(&oldest)
+        IN_FLIGHT.get().lock().contains_key(&oldest)
     }
 
     /// The object's size, with up to `length` bytes from `offset`, and its attributes if they are wanted.
@@ -199,14 +199,14 @@ impl Pool {
                 drop(slot);
                 _ = done.send((code, output));
             });
-            IN_FLIGHT.lock().insert(number, InFlight { slots: self.slots.clone(), forced, finish });
+            IN_FLIGHT.get().lock().insert(number, InFlight { slots: self.slots.clone(), forced, finish });
             let mut completion = null_mut();
             let mut code = (api.aio_create_completion2)(number as *mut c_void, complete, &mut completion);
             if code >= 0 {
                 code = start(completion, place);
                 (api.aio_release)(completion);
             }
-            check(code).inspect_err(|_| drop(IN_FLIGHT.lock().remove(&number)))?;
+            check(code).inspect_err(|_| drop(IN_FLIGHT.get().lock().remove(&number)))?;
         }
         let (code, mut output) = finished.await.map_err(io::Error::other)?;
         check(code).map(|()| output.swap_remove(0))
@@ -248,20 +248,20 @@ impl Drop for Pool {
             let cluster = ManuallyDrop::into_inner(cluster);
             let Ok(_staying) = exit::stay() else { return };
             drop(cluster);
-            IN_FLIGHT.lock().retain(|_, operation| !Arc::ptr_eq(&operation.slots, &slots));
+            IN_FLIGHT.get().lock().retain(|_, operation| !Arc::ptr_eq(&operation.slots, &slots));
         });
     }
 }
 
 /// Fails every operation that is open. No connection may be left that could still write to them.
 pub fn end_operations() {
-    let open = std::mem::take(&mut *IN_FLIGHT.lock());
+    let open = std::mem::take(&mut *IN_FLIGHT.get().lock());
     drop(open);
 }
 
 /// Runs on a thread of librados's, and must not block.
 unsafe extern "C" fn complete(completion: Handle, number: *mut c_void) {
-    let operation = IN_FLIGHT.lock().remove(&(number as usize));
+    let operation = IN_FLIGHT.get().lock().remove(&(number as usize));
     if let (Some(operation), Ok(api)) = (operation, ffi::api()) {
         // SAFETY: the completion is live during its callback.
         (operation.finish)(unsafe { (api.aio_get_return_value)(completion) });

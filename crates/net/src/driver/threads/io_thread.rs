@@ -63,6 +63,12 @@ thread_local! {
     static OWN: RefCell<Option<Local>> = const { RefCell::new(None) };
 }
 
+/// Makes now all the variables of this thread that a call through a driver can need.
+pub fn prepare_caller() {
+    OWN.with(|_| ());
+    crate::transport::wire::prepare_to_send();
+}
+
 fn with_own<R>(act: impl FnOnce(&mut Local) -> R) -> Option<R> {
     OWN.with_borrow_mut(|own| own.as_mut().map(act))
 }

@@ -17,7 +17,7 @@ use rustix::{
 use tokio::runtime::{Builder, Handle, Runtime};
 
 pub use self::io_thread::{
-    FlushBatch, IoThread, await_turn_for_bulk, flush_all, note_work, spin_before_sleeping,
+    FlushBatch, IoThread, await_turn_for_bulk, flush_all, note_work, prepare_caller, spin_before_sleeping,
 };
 use crate::PerProcess;
 

@@ -1,0 +1,83 @@
+"""The C library in programs with threads and children."""
+
+import subprocess
+import time
+from pathlib import Path
+
+from outages import own_ceph
+from rig import case, on, sync
+
+HEADER = Path(__file__).resolve().parent.parent / "include/rankfs.h"
+INCLUDES = ["assert.h", "fcntl.h", "unistd.h", "sys/wait.h", "thread", "filesystem", "fstream", HEADER]
+
+CLOSES_IN_A_DESTRUCTOR = r"""
+static struct rankfs *fs;
+struct Output {
+    int file = rankfs_open(fs, "/out", O_WRONLY, 0);
+    ~Output() { assert(rankfs_close(fs, file) == 0); }
+};
+int main(int, char **words) {
+    struct stat seen;
+    assert(rankfs_connect(words[1], 0, &fs) == 0);
+    // So that the thread's first call is answered from the cache.
+    for (int n = 0; n < 5; n++) assert(rankfs_stat(fs, "/out", &seen) == 0), usleep(50000);
+    std::thread([] {
+        thread_local Output output;
+        assert(rankfs_write(fs, output.file, "results", 7, 0) == 7);
+        assert(rankfs_mkdir(fs, "/other", 0755) == 0);
+    }).join();
+    return -rankfs_disconnect(fs);
+}
+"""
+
+FORKS_WHILE_CONNECTING = r"""
+static struct rankfs *fs;
+static char bytes[1 << 20];
+static int save(struct rankfs *fs, const char *path) {
+    int file = rankfs_open(fs, path, O_WRONLY | O_CREAT, 0644);
+    return rankfs_write(fs, file, bytes, sizeof bytes, 0) < 0 || rankfs_fsync(fs, file) || rankfs_close(fs, file);
+}
+static bool librados_is_starting() {
+    for (auto &task : std::filesystem::directory_iterator("/proc/self/task")) {
+        std::string name;
+        if (std::ifstream(task.path() / "comm") >> name && name == "ms_dispatch") return true;
+    }
+    return false;
+}
+int main(int, char **words) {
+    assert(rankfs_connect(words[1], 0, &fs) == 0);
+    std::thread other([] { assert(!save(fs, "/parent")); });
+    while (!librados_is_starting()) usleep(100);
+    if (!fork()) {
+        alarm(90);
+        struct rankfs *own;
+        _exit(rankfs_connect(words[1], 0, &own) || save(own, "/child") || rankfs_disconnect(own));
+    }
+    int status;
+    other.join(), wait(&status);
+    return rankfs_disconnect(fs) || status;
+}
+"""
+
+
+def run_program(cluster, source):
+    path, folder = cluster.folder / "program", cluster.binary.parent
+    words = ["g++", "-pthread", "-xc++", "-", "-o", path, f"-L{folder}", "-lrankfs", f"-Wl,-rpath,{folder}"]
+    subprocess.run(words, input="".join(f'#include "{it}"\n' for it in INCLUDES) + source, text=True, check=True)
+    return subprocess.run([path, cluster.folder / "cluster"], timeout=200, cwd=cluster.folder, check=False).returncode
+
+
+@case("C1517")
+def a_threads_destructor_can_close_its_file(cluster, a, b):
+    (a / "out").touch()
+    sync(a)
+    time.sleep(2.5)  # Until the mount's intent has ended, nobody else may cache the name.
+    status = run_program(cluster, CLOSES_IN_A_DESTRUCTOR)
+    return (status, held := (b / "out").read_bytes()) == (0, b"results"), f"it ended with {status}, and left {held}"
+
+
+@case("C1518")
+@on(own_ceph())
+def a_child_that_is_forked_during_a_first_write_can_connect(cluster, a, b):
+    status = run_program(cluster, FORKS_WHILE_CONNECTING)
+    return status == 0, f"it ended with {status}"
