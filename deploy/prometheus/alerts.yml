@@ -22,7 +22,8 @@ groups:
         annotations:
           summary: No monitor leads, or none can be scraped. Ranks go on serving, but none can be taken over.
       - alert: RankfsMonitorDown
-        expr: max by (monitor) (rankfs_monitor_up) == 0
+        # One that is cut off still hears itself, and misses the others.
+        expr: avg by (monitor) (rankfs_monitor_up) <= 0.5
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -95,10 +95,20 @@ fn carry_store(
 }
 
 fn client_settings(conf: &str) -> String {
-    let wanted =
-        |line: &&str| CEPH_SETTINGS.iter().any(|name| line.replace([' ', '-'], "_").starts_with(name));
-    let lines = ["global", "client"].into_iter().flat_map(|name| section(conf, name)).filter(wanted);
-    ["[global]"].into_iter().chain(lines).flat_map(|line| [line, "\n"]).collect()
+    let conf = conf.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace("\\\n", "");
+    let settings = |name, wanted: &'static [&str]| {
+        section(&conf, name)
+            .filter(|line| wanted.iter().any(|it| line.replace([' ', '-'], "_").starts_with(it)))
+    };
+    let mut lines = vec!["[global]"];
+    lines.extend(["global", "client"].into_iter().flat_map(|name| settings(name, &CEPH_SETTINGS)));
+    // Without `mon_host`, each of Ceph's monitors has a section.
+    for line in conf.lines().map(str::trim) {
+        if let Some(name) = heading(line).filter(|name| name.starts_with("mon.")) {
+            lines.extend([line].into_iter().chain(settings(name, &["mon_addr"])));
+        }
+    }
+    lines.join("\n") + "\n"
 }
 
 /// A keyring with this user's key alone.
@@ -111,15 +121,15 @@ fn key_of((user, keyring): &CephUser) -> Result<String> {
 }
 
 /// The trimmed lines under each `[name]`.
-fn section<'a>(ini: &'a str, name: &str) -> impl Iterator<Item = &'a str> + use<'a> {
-    let (header, mut inside) = (format!("[{name}]"), false);
-    ini.lines().map(str::trim).filter(move |line| {
-        if line.starts_with('[') {
-            inside = line.starts_with(&header);
-            return false;
-        }
-        inside
-    })
+fn section<'a>(ini: &'a str, name: &'a str) -> impl Iterator<Item = &'a str> {
+    let mut inside = false;
+    ini.lines()
+        .map(str::trim)
+        .filter(move |line| heading(line).inspect(|it| inside = *it == name).is_none() && inside)
+}
+
+fn heading(line: &str) -> Option<&str> {
+    Some(line.strip_prefix('[')?.split_once(']')?.0.trim())
 }
 
 fn read(path: &Path) -> Result<String> {
@@ -129,6 +139,14 @@ fn read(path: &Path) -> Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_kit_names_cephs_monitors_however_they_are_written() {
+        let continued = "\u{feff}[ global ]\r\nmon_host = a, \\\r\n [v2:b]\r\n";
+        assert_eq!(client_settings(continued), "[global]\nmon_host = a,  [v2:b]\n");
+        let in_sections = "[mon.a]\nmon addr = a\nkey = secret\n";
+        assert_eq!(client_settings(in_sections), "[global]\n[mon.a]\nmon addr = a\n");
+    }
 
     #[test]
     fn no_other_secret_travels_with_a_kit() {

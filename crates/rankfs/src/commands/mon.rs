@@ -1,8 +1,8 @@
 //! `rankfs mon`: a monitor's process.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rankfs_admin::runtime::{StopRequests, block_on};
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_net::{ClusterConfig, Driver, Threads};
@@ -10,6 +10,8 @@ use rankfs_proto::Role;
 
 use super::daemon::{self, DaemonArgs, Location};
 use crate::web;
+
+const LOOK_FOR_REVOCATION_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,13 +43,14 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let listener = daemon::listen(args.listen.as_ref().unwrap_or(&monitors[index]))?;
     tracing::info!("monitor {} listens on {}", args.name, listener.local_addr()?);
 
+    let own_name = credential.identity().name.clone();
     let config = MonitorConfig {
         initial_key: rankfs_proto::token::ClusterKey(rand::random()),
         index,
         rack: args.location.rack,
         monitors,
         initial_ranks,
-        credential: credential.identity().name.clone(),
+        credential: own_name.clone(),
         pid: std::process::id(),
         build: crate::BUILD.to_owned(),
         incarnation: rand::random(),
@@ -68,7 +71,15 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
                 driver.read(|monitor, now| monitor.status(now.instant))
             }));
         }
-        stop.next().await;
-        daemon::exit()
+        let revoked = async {
+            while !driver.read(|monitor, _| monitor.map().is_some_and(|map| map.revoked.contains(&own_name)))
+            {
+                tokio::time::sleep(LOOK_FOR_REVOCATION_EVERY).await;
+            }
+        };
+        tokio::select! {
+            _ = stop.next() => daemon::exit(),
+            () = revoked => bail!("the credential {own_name} has been revoked: issue a new one for this monitor"),
+        }
     })
 }
