@@ -192,7 +192,8 @@ impl ClientMachine {
             Ending::Retired | Ending::Closed => !session.new && session.window.is_empty(),
         };
         if done_with_it {
-            let has_untold_uses = self.censuses.has_used_files() || !self.held.is_empty();
+            let heir_can_ask = *why == Ending::Retired && self.may_hold_any();
+            let has_untold_uses = !heir_can_ask && (self.censuses.has_used_files() || !self.held.is_empty());
             self.goodbyes.start(
                 session.host,
                 session.token,
