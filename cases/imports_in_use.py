@@ -41,8 +41,8 @@ def a_second_import_brings_later_times_of_access(cluster, a, _):
 def what_a_listing_has_just_brought_is_not_unchanged_for_a_month(cluster, *_):
     (file := source_in(cluster) / "__init__.py").touch(), os.utime(file, (LONG_AGO, LONG_AGO))
     list_and_import(cluster, file.parent, "/lab")
-    found = run(cluster, "find", "/lab", "--unchanged-for", "30d").split()
-    return not found, f"a purge would take {found}"
+    found = [test for test in ("--unchanged-for", "--unused-for") if run(cluster, "find", "/lab", test, "30d")]
+    return not found, f"a purge would take it by {found}"
 
 
 @case("E1308")
@@ -73,6 +73,8 @@ def no_command_of_roots_follows_a_users_link(cluster, a, _):
         (top / "bob/ssh").mkdir(parents=True), (top / "alice").mkdir(), os.chown(top / "alice", 1234, 1234)
         (top / "alice/data").symlink_to("../bob/ssh"), (top / "alice/up").symlink_to("../bob")
         os.lchown(top / "alice/data", 1234, 1234)
+    (a / "sticky").mkdir(), (a / "sticky").chmod(0o1777), (a / "alice/roots").symlink_to("/bob/ssh")
+    (a / "alice/roots").rename(a / "sticky/moved")
     commands = [
         ("import", "/alice/data", "--tree", source),
         ("import", "/alice/up/ssh", "--tree", source),
@@ -85,11 +87,39 @@ def no_command_of_roots_follows_a_users_link(cluster, a, _):
         ("seal", "/alice/data"),
         ("seal", a / "alice/data"),
         ("seal", "--remove", a / "alice/up/ssh"),
+        ("backup", cluster.folder / "alice/data"),
+        ("credential", "issue", "node", "--out", cluster.folder / "alice/data/kit"),
+        ("import", "/sticky/moved", "--tree", source),
     ]
     followed = [words for words in commands if "a user may have put there" not in cluster.run(*words).stderr]
+    cluster.undo.append(["umount", "-lq", view := cluster.folder / "view"]), view.mkdir()
+    followed += ["mount"] * (cluster.run("mount", "-o", "root=/alice/data", view).returncode == 0)
     a.chmod(0o755), (a / "own").symlink_to("alice"), (cluster.folder / "own").symlink_to("source")
     run(cluster, "import", "/own/new", "--tree", cluster.folder / "own")
     return not followed and not os.listdir(a / "bob/ssh"), f"these followed it: {followed}"
+
+
+@case("E1312")
+def an_import_through_proc_copies_that_processs_tree(cluster, a, _):
+    source = source_in(cluster)
+    script = f"mount -t tmpfs none {source} && touch {source}/inside && echo && read -r _"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], **pipes) as container:
+        container.stdout.readline()
+        run(cluster, "import", "/lab", "--tree", f"/proc/{container.pid}/root{source}")
+    return (names := os.listdir(a / "lab")) == ["inside"], f"{names} arrived"
+
+
+@case("E1313")
+def a_tree_replaces_the_symlinks_and_empty_files_of_a_listing(cluster, a, _):
+    source = source_in(cluster)
+    (source / "latest").symlink_to("old"), (source / "log").touch(), (source / "own").touch()
+    list_and_import(cluster, source, "/lab")
+    (source / "latest").unlink(), (source / "latest").symlink_to("log"), (source / "log").write_text("new")
+    (a / "lab/own").write_text("mine")
+    cluster.run("import", "/lab", "--tree", source)
+    found = [os.readlink(a / "lab/latest"), (a / "lab/log").read_text(), (a / "lab/own").read_text()]
+    return found == ["log", "new", "mine"], str(found)
 
 
 @case("H1311")
@@ -108,6 +138,17 @@ def a_listing_opens_nothing_to_a_group_that_a_list_shut_out(cluster, a, _):
     list_and_import(cluster, source, "/plain", "--no-acls")
     seen = [modes(a / "lab"), modes(a / "plain")]
     return seen == [modes(source)] * 2, f"after --tree, and with --no-acls: {seen}"
+
+
+@case("H1314")
+def a_listed_directory_is_not_given_to_another_owner_of_its_number(cluster, a, _):
+    """A chown stands for a new directory that has been given the old one's inode number."""
+    source = source_in(cluster)
+    (source / "work").mkdir(0o750), (source / "work/secret").touch(), os.chown(source / "work", 1001, 1001)
+    list_and_import(cluster, source, "/lab")
+    (source / "work/secret").unlink(), os.chown(source / "work", 1002, 1002)
+    cluster.run("import", "/lab", "--tree", source)
+    return (owner := (a / "lab/work").stat().st_uid) == 1001, f"it belongs to {owner}"
 
 
 @case("E1303")

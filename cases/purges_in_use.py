@@ -129,6 +129,16 @@ def nothing_goes_after_an_interrupted_purge_has_ended(cluster, a, b):
     return (listed, os.listdir(a)) == ([], ["old"]), f"it listed {listed}, and {os.listdir(a)} is left"
 
 
+@case("E1337")
+def two_signals_at_once_are_one_request_to_stop(cluster, a, b):
+    """As `timeout` and a hang-up send them. Both are waiting when it wakes."""
+    make_old(a / "old")
+    command = purge_held_up_by(cluster, b)
+    for number in (signal.SIGSTOP, signal.SIGTERM, signal.SIGINT, signal.SIGCONT):
+        command.send_signal(number)
+    return "may yet be removed" not in (said := command.stderr.read()), repr(said)
+
+
 @case("E1325")
 def a_purge_does_not_list_what_a_user_has_removed(cluster, a, b):
     make_old(a / "purged", a / "by-hand")
@@ -166,16 +176,31 @@ def a_purge_of_a_relative_path_is_refused(cluster, a, _):
     return 0 not in statuses and (a / "data/old").exists(), f"it gave {statuses}"
 
 
-@case("E1329")
-@on(lambda cluster: on_a_small_store(cluster, "64M"))
-def a_purge_that_runs_out_of_room_lists_what_it_has_removed(cluster, a, b):
+def purge_until_there_is_no_room(cluster, a):
     """Beside a snapshot, each removal takes room."""
-    names = {os.urandom(100).hex() for _ in range(8000)}
+    names = {os.urandom(100).hex() for _ in range(30000)}
     records = ["d 755 0 0 0 1 2 1 1 \0\0", *(f"f 644 0 0 0 1 1 1 2 {name}\0\0" for name in names)]
     (listing := cluster.folder / "listing").write_text("".join(records))
     run(cluster, "import", "/old", "--listing", listing), run(cluster, "snapshot", "create", "kept")
     fill_the_store(cluster, a)
     done = cluster.run("find", "/old", "--older-than", "30d", "--delete", "--rate", 1000, timeout=600)
+    return names, done
+
+
+@case("A1320")
+@expected_to_fail
+@on(lambda cluster: on_a_small_store(cluster, "64M"))
+def a_read_counts_on_a_store_that_has_no_room_at_all(cluster, a, b):
+    make_old(a / "read"), purge_until_there_is_no_room(cluster, a)
+    (b / "read").read_text(), cluster.mounts[b].kill()
+    return (has_moved := (a / "read").stat().st_atime > LONG_AGO[0]), f"its time of access has moved: {has_moved}"
+
+
+@case("E1329")
+@on(lambda cluster: on_a_small_store(cluster, "64M"))
+def a_purge_that_runs_out_of_room_lists_what_it_has_removed(cluster, a, b):
+    names, done = purge_until_there_is_no_room(cluster, a)
+    assert done.returncode != 0, "it had room to the end"
     time.sleep(2)
     listed, gone = {path[5:] for path in done.stdout.split()}, names - set(os.listdir(b / "old"))
     return listed == gone, f"{len(gone)} have gone, and {len(listed)} are listed: {done.stderr!r}"

@@ -77,6 +77,16 @@ def a_limit_holds_back_no_append(cluster, a, _):
     return status == 0, f"the job gave {status}"
 
 
+@case("E1338")
+def status_names_a_limit_that_keeps_a_call_waiting(cluster, a, _):
+    run(cluster, "limit", "--job", "4711", 1)
+    for number in range(30):
+        (a / str(number)).mkdir()
+    job = f"for n in $(seq 0 29); do while mktemp -dp {a}/$n; do true; done & done >/dev/null 2>&1; wait"
+    subprocess.Popen(["env", "SLURM_JOB_ID=4711", "sh", "-c", job])
+    return until(lambda: "over its limit" in cluster.run("status").stdout, 60), cluster.run("status").stdout[-200:]
+
+
 @case("G1327")
 @by_hand
 def deleted_files_leave_their_quota_though_a_command_was_killed(cluster, a, _):

@@ -6,7 +6,7 @@
  * child its calls fail with -ENOTCONN, and the child may connect for itself.
  *
  * A change is seen by every client once its call returns, and written bytes once their file is closed.
- * Either is lost only if this client is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
+ * Either is lost only if this client dies or is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
  * wait until that can no longer happen, and give -EIO if it has. A client that an eviction has robbed of a
  * change, bytes, a lock or an open file stops: every later call fails with -EIO, for good. Disconnect, connect again, and
  * start over from what is there.

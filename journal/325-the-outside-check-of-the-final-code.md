@@ -152,7 +152,7 @@ No run was repeated or left out. Attempts that began before the program was in p
 
 ### Runs that need a word
 - **34158 and 34174** are put down to F652 by inference. The client that they waited for had about the process id of the mount that reads `.snap`, and the case shows the same wait.
-- **34172 is not explained.** A purge waited 150 s, probably for a killed import that had not been evicted. The next purge ended at once, yet 70 s later a quota still counted 192 files where a walk found 169. `rankfs check` found no damage, so the rest were probably deleted files that had not been freed.
+- **34172 is not explained.** A purge waited 150 s, probably for a killed import that had not been evicted. The next purge ended at once, yet 70 s later a quota still counted 192 files where a walk found 169. `rankfs check` found no damage, so the rest were probably deleted files that had not been freed. A killed import does just that when it is staged, until it is evicted ([G1327](bug-G1327-a-killed-command-holds-up-purges.md)). That it was the cause here is inferred, and the seed was not run again.
 - In 34162 and 34187 a purge also ran into the recorder's limit of 150 s. Their last purges ended, so they passed, and their records were not kept.
 - Three runs were not whole. In 34158 the recorder's evictor of dead commands failed on a label that it did not expect, and was mended for later runs. In 34169 one of its readers died of a fault of its own. In 34179 the machine ran out of process ids.
 - A few purges and scans exited with an error and no full store. Those whose records were kept had found no monitor, or in 34179 could start no thread.

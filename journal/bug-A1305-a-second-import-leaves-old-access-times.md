@@ -12,4 +12,6 @@ State: mended
 
 **Cost.** One change for each file or directory that has been read at the source.
 
+**Review.** Another tester found that a directory which was made before the import then kept that time, and not its source's. A directory that has been filled gets its source's again.
+
 **Test.** `a_second_import_brings_later_times_of_access`.

@@ -8,6 +8,6 @@ State: mended
 
 **Cause.** `import --listing` gave each inode its mtime as its ctime.
 
-**Mend.** The ctime is the time of the import, for `--generate` too.
+**Mend.** The ctime is the time of the import, for `--generate` too. So is a listed file's time of access, since a listing does not say when it was read. Another tester found that.
 
 **Test.** `what_a_listing_has_just_brought_is_not_unchanged_for_a_month`.

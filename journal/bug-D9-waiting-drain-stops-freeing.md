@@ -12,7 +12,7 @@ State: partly mended
 
 **Cost.** During a drain, the purge of a stub at the heir reads a row of the other rank.
 
-**What is left.** A deleted file that was once on the drained rank stays until the drain ends. `an_heir_purges_a_file_of_the_drained_rank_while_the_drain_waits_for_a_lock` shows that, and is expected to fail.
+**What is left.** A file that was once on the drained rank, and is deleted after that has moved everything and asked its clients to leave, stays until the drain ends. [D1339](bug-D1339-a-drain-keeps-a-full-store-full.md) has mended the time before that. `an_heir_purges_a_file_of_the_drained_rank_while_the_drain_waits_for_a_lock` shows that, and is expected to fail.
 
 **Tried and failed.** A closed rank was made to take the order to expire a stub, and to drop it after a census of its own. The expected failure then passed, but an open file was lost: its client came to the heir after the heir's census, and left the drained rank before that one's.
 The change was taken out, and `a_client_that_goes_to_the_heir_while_the_drain_waits_keeps_its_deleted_file` guards against it. A sound mend would keep the stub, mark it as released, and have the heir take one more census.

@@ -10,4 +10,6 @@ State: mended
 
 **Mend.** Every command's paths come from one place, which as root follows only a link that nobody else can have put there: root's own, in a directory of root's that others cannot write to, or that is sticky (`client/src/paths.rs`). An import's source and a seal's path in a mount go by the same rule, and are opened a name at a time (`admin/src/local_paths.rs`).
 
+**Review.** Another tester (`m-one/m_one.py`) found that `mount -o root=` and `backup` still followed such links, and that a user could move a link of root's into a sticky directory. Those are mended, and `credential issue --out` with them. `mount --sealed` still follows any link, since it shows only a tree that everybody can reach. The folders of `backup` and `credential issue` are checked and then used by name, so keep them where no user can write.
+
 **Test.** `no_command_of_roots_follows_a_users_link`.

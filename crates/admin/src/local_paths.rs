@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Result, ensure};
 use rankfs_client::{MAX_SYMLINKS_FOLLOWED, UntrustedLink, is_roots_link};
 use rankfs_proto::{Errno, Name};
-use rustix::fs::{CWD, Mode, OFlags, openat, readlinkat};
+use rustix::fs::{CWD, Mode, OFlags, PROC_SUPER_MAGIC, fstatfs, openat, readlinkat};
 
 const FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
@@ -23,6 +23,11 @@ pub fn open(path: &Path) -> Result<File> {
     ensure!(!path.as_os_str().is_empty(), Errno::NotFound);
     let start = if path.is_absolute() { "/" } else { "." };
     open_from(openat(CWD, start, FLAGS, Mode::empty())?.into(), path, &mut links_left)
+}
+
+/// For a path that a command may yet have to make, and goes on to use by its name. Any other fault is for that use to find.
+pub fn refuse_users_links(path: &Path) -> Result<()> {
+    open(path).err().filter(anyhow::Error::is::<UntrustedLink>).map_or(Ok(()), Err)
 }
 
 fn open_from(mut at: File, path: &Path, links_left: &mut usize) -> Result<File> {
@@ -37,9 +42,17 @@ fn open_from(mut at: File, path: &Path, links_left: &mut usize) -> Result<File> 
         }
         let dir = at.metadata()?;
         let is_trusted = !rustix::process::geteuid().is_root()
-            || is_roots_link((link.uid(), link.nlink()), (dir.uid(), dir.mode() as u16));
+            || is_roots_link(
+                (link.uid(), (link.ctime(), link.ctime_nsec()) == (link.mtime(), link.mtime_nsec())),
+                (dir.uid(), dir.mode() as u16),
+            );
         ensure!(is_trusted, UntrustedLink(Name::new(name.as_bytes())));
         *links_left = links_left.checked_sub(1).ok_or(Errno::Loop)?;
+        // One such as /proc/PID/root does not lead where its text says.
+        if fstatfs(&at)?.f_type == PROC_SUPER_MAGIC {
+            at = openat(&at, name, FLAGS - OFlags::NOFOLLOW, Mode::empty())?.into();
+            continue;
+        }
         let target = readlinkat(&next, "", Vec::new())?;
         at = open_from(at, OsStr::from_bytes(target.as_bytes()).as_ref(), links_left)?;
     }

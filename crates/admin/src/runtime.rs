@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{self, Write},
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -26,12 +27,19 @@ pub fn exit(status: i32) -> ! {
     signal_hook::low_level::exit(status)
 }
 
+/// `timeout` signals its child and then the whole group, and at a hang-up both the shell and the kernel do.
+const ONE_REQUEST_WITHIN: Duration = Duration::from_secs(1);
+
 /// SIGTERM and SIGINT.
-pub struct StopRequests(Vec<Signal>);
+pub struct StopRequests {
+    signals: Vec<Signal>,
+    last_at: Option<Instant>,
+}
 
 impl StopRequests {
     pub fn new() -> Result<StopRequests> {
-        Ok(StopRequests(vec![signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+        let signals = vec![signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        Ok(StopRequests { signals, last_at: None })
     }
 
     /// SIGHUP too, unless the process was started to ignore it, as by `nohup`.
@@ -40,12 +48,17 @@ impl StopRequests {
         let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
         let ignored = ignored.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
         if ignored.is_some_and(|mask| mask & 1 << (libc::SIGHUP - 1) == 0) {
-            self.0.push(signal(SignalKind::hangup())?);
+            self.signals.push(signal(SignalKind::hangup())?);
         }
         Ok(self)
     }
 
     pub async fn next(&mut self) {
-        select_all(self.0.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+        loop {
+            select_all(self.signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
+            if self.last_at.is_none_or(|last| last.elapsed() >= ONE_REQUEST_WITHIN) {
+                return self.last_at = Some(Instant::now());
+            }
+        }
     }
 }

@@ -235,6 +235,12 @@ fn fall_back(client: &Client, accepts_unsaved_syncs: bool, why: String) -> Strin
 }
 
 async fn directory(client: &Client, path: &str) -> rankfs_client::Result<Handle> {
-    let entry = client.paths(Caller::root()).resolve(path, true).await?;
+    let paths = client.paths(Caller::root());
+    // Root's mount lets its users skip the way to its top.
+    let paths = if rustix::process::geteuid().is_root() { paths.distrusting_links() } else { paths };
+    let entry = paths
+        .resolve(path, true)
+        .await
+        .inspect_err(|_| paths.refused_link().into_iter().for_each(|link| tracing::error!("{link}")))?;
     if entry.kind == Kind::Directory { Ok(entry.handle) } else { Err(Errno::NotDirectory.into()) }
 }

@@ -227,6 +227,8 @@ pub enum Breach {
     UndurableReadNote,
     /// A batch of removals goes on after its command has withdrawn it.
     UnwithdrawnExpiry,
+    /// A rank that is being drained drops a stub by a census, although its clients may have left for the heir.
+    CensusAfterClosing,
     /// A new holder knows of no quota until rank 0 tells it.
     ForgottenQuotas,
     /// A recount ends a tree's old id before its top has the new one.

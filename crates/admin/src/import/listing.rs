@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rankfs_proto::{Core, Kind, Timestamp, access::NO_ID};
 use serde::{Deserialize, Serialize};
 
-use super::rows::Attributes;
+use super::{rows::Attributes, tree::Stamp};
 
 /// For `find DIR -printf`: type, mode, owner, group, size, time, links, device, inode, path and link target.
 pub const FIND_FORMAT: &str = r"%y %m %U %G %s %T@ %n %D %i %P\0%l\0";
@@ -37,6 +37,17 @@ pub struct Found {
     pub attributes: Attributes,
     /// Its device and inode at the source, if it has several names there.
     pub shared: Option<[u64; 2]>,
+}
+
+impl Found {
+    /// A symlink or an empty file arrives whole, so only its stamp tells a later import that no user has made it.
+    pub fn stamped(mut self, top: &[u8]) -> Found {
+        let core = &mut self.attributes.core;
+        if core.kind == Kind::Symlink || (core.kind, core.size) == (Kind::File, 0) {
+            core.version = Stamp::of(&[top, b"/", &self.path].concat()).version();
+        }
+        self
+    }
 }
 
 /// `has_no_acls` says that no file of the source has an access control list.

@@ -84,14 +84,22 @@ pub async fn import(
     let rank = rank.unwrap_or(parent.rank);
     check_serves(client, rank)?;
 
-    let tree = spawn_blocking(move || read(source)).await??;
+    let (top, may_be_in_use) = (path.to_vec(), matches!(source, Source::Listing { .. }));
+    let tree = spawn_blocking(move || read(source, &top)).await??;
     let inodes = tree.most_inodes();
     ensure!(inodes <= MAX_INODES, "one import takes {MAX_INODES} entries at most");
     let Reply::Begun { layer, first } = ask(client, rank, Request::Begin { inodes }).await? else {
         bail!(LOST)
     };
-    let site =
-        Site { rank, top: first, parent, name: name.clone(), pinned, begun: rankfs_net::clock::now().wall };
+    let site = Site {
+        rank,
+        top: first,
+        parent,
+        name: name.clone(),
+        pinned,
+        may_be_in_use,
+        begun: rankfs_net::clock::now().wall,
+    };
     let (layer, inodes) = select! {
         loaded = load(tree, site, Loader::new(store, rank, layer, Tuning::default())) => loaded?,
         lost = keep_reserved(client, rank, layer) => return Err(lost),
@@ -112,11 +120,11 @@ fn check_serves(client: &Client, rank: RankId) -> Result<()> {
     Ok(())
 }
 
-fn read(source: Source) -> Result<Box<dyn Tree>> {
+fn read(source: Source, top: &[u8]) -> Result<Box<dyn Tree>> {
     Ok(match source {
-        Source::Listing { file, has_no_acls } => {
-            Box::new(sorted::Sorted::new(listing::parse(&file, has_no_acls)?)?)
-        }
+        Source::Listing { file, has_no_acls } => Box::new(sorted::Sorted::new(
+            listing::parse(&file, has_no_acls)?.map(|found| Ok(found?.stamped(top))),
+        )?),
         Source::Generated(archive) => Box::new(archive),
     })
 }

@@ -54,6 +54,8 @@ pub struct Site {
     pub pinned: bool,
     /// Every ctime. An older one would let a purge by `--unchanged-for` take what has only just arrived.
     pub begun: Timestamp,
+    /// A listing has no times of access, and any of its files may just have been read.
+    pub may_be_in_use: bool,
 }
 
 impl Site {
@@ -79,7 +81,8 @@ impl Site {
         let directory =
             (core.kind == Kind::Directory).then(|| Directory { name, pinned, ..Directory::default() });
         let inode = Inode::new(core.clone(), parent, directory);
-        let counts = Counts { links, entries, atime: mtime, mtime, ctime: self.begun };
+        let atime = if self.may_be_in_use { self.begun } else { mtime };
+        let counts = Counts { links, entries, atime, mtime, ctime: self.begun };
         let ino = self.handle(number).ino;
         sink((Key::Inode(ino).encode(), encode(&Place::Here(inode))))?;
         sink((Key::Counts(ino).encode(), encode(&StoredCounts::from(counts))))?;

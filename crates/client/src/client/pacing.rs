@@ -130,12 +130,14 @@ impl Client {
         let line = self.line_of(caller.uid, job);
         // The table has one clone, and this call another.
         let ahead = Arc::strong_count(&line) as u32 - 2;
-        let turn = Instant::now() + left + spacing * ahead;
+        let began = Instant::now();
+        let turn = began + left + spacing * ahead;
         loop {
             sleep_until(turn.min(Instant::now() + LONGEST_SLEEP)).await;
             if turn <= Instant::now() || look().is_none() {
                 return;
             }
+            self.0.driver.with(|shell, now, _| shell.machine.note_put_off(now.instant, began.elapsed()));
         }
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Waits {
     /// The latest stretch of time that slow calls have filled, but for short gaps.
     slow_spell: Option<Range<Instant>>,
     outside: Option<(Duration, String)>,
+    /// From when to when a call has lately been put off by a limit, for the longest such.
+    put_off: Option<Range<Instant>>,
     next_review: Instant,
 }
 
@@ -67,6 +69,16 @@ impl ClientMachine {
         self.env.waits.outside = wait;
     }
 
+    /// For a call that a limit on rates is still keeping from this machine. It must be repeated at least once a second.
+    pub fn note_put_off(&mut self, now: Instant, waited: Duration) {
+        if waited >= REPORT_AFTER {
+            let others = self.env.waits.put_off.take().filter(|it| now <= it.end + LONGEST_GAP);
+            let began = now.minus(waited);
+            self.env.waits.put_off = Some(others.map_or(began, |it| it.start.min(began))..now);
+            self.env.wake_by(self.env.waits.next_review);
+        }
+    }
+
     /// Tells the monitors, now and whenever it connects to one, something that `status` shows of this client.
     pub fn introduce(&mut self, news: rankfs_proto::control::Control, out: &mut super::Out) {
         self.monitors.introduce(news, &mut self.env);
@@ -83,6 +95,9 @@ impl ClientMachine {
             let own = late.map(|(began, rank)| (now - began, self.cause_of_wait(rank)));
             oldest.inspect(|&(began, _)| self.env.waits.note(began, now));
             let spell = self.env.waits.long_spell(now);
+            let put_off = self.env.waits.put_off.as_ref().filter(|it| now <= it.end + LONGEST_GAP);
+            let limited =
+                put_off.map(|it| (now - it.start, "a job is over its limit: see `rankfs limit`".to_owned()));
             let in_turn = || Some((spell?, "one call after another has been slow".to_owned()));
             let report = |has_stopped, (waited, cause): (Duration, String)| {
                 let client = self.env.config.label.clone();
@@ -90,7 +105,7 @@ impl ClientMachine {
             };
             let stop = self.stop.as_ref().map(|stop| report(true, (now - stop.since, stop.loss.to_string())));
             let wait = stop.or_else(|| {
-                let wait = own.or_else(|| self.env.waits.outside.clone()).or_else(in_turn)?;
+                let wait = own.or_else(|| self.env.waits.outside.clone()).or_else(in_turn).or(limited)?;
                 mark!("client: reported a long wait");
                 Some(report(false, wait))
             });

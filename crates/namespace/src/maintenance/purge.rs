@@ -23,6 +23,10 @@ pub struct Purging {
     items: Vec<Item>,
     /// What the last step got done: so many items, and the rest of the next.
     progress: (usize, Option<Purge>),
+    /// Whatever needs one of these ranks is left for a later round.
+    shunned: BTreeSet<RankId>,
+    /// The ranks being drained that this step has had an order for. One that has closed refuses it, so each gets one try.
+    tried: BTreeSet<RankId>,
 }
 
 struct Item {
@@ -46,27 +50,40 @@ impl Purging {
     /// None if nothing is queued.
     pub fn new(queued: impl Iterator<Item = (Key, Purge)>) -> Option<Purging> {
         let items: Vec<_> = queued.map(|(key, purge)| Item { key, purge }).collect();
-        (!items.is_empty()).then_some(Purging { items, progress: (0, None) })
+        (!items.is_empty()).then_some(Purging {
+            items,
+            progress: (0, None),
+            shunned: BTreeSet::new(),
+            tried: BTreeSet::new(),
+        })
+    }
+
+    /// For a rank that is down.
+    pub fn do_without(&mut self, rank: RankId) {
+        self.shunned.insert(rank);
     }
 
     /// Moves on to what the step that has just ended left undone, and says whether there is any.
     pub fn advance(&mut self) -> bool {
         let (done, rest) = std::mem::take(&mut self.progress);
         self.items.drain(..done);
+        self.tried.clear();
         if let Some(rest) = rest {
             self.items[0].purge = rest;
         }
         !self.items.is_empty()
     }
 
-    /// What cannot go yet is queued again, for a later round.
-    pub fn run(&mut self, view: &mut View, draining: bool) -> Step<()> {
+    /// What cannot go yet is queued again, for a later round. A rank `has_closed` if a drain may have sent its clients away.
+    pub fn run(&mut self, view: &mut View, has_closed: bool) -> Step<()> {
+        self.shunned.append(&mut self.tried);
+        let shunned = &self.shunned;
         let items = &self.items[..self.items.len().min(view.budget.limits().step.div_ceil(WORK_PER_ITEM))];
-        let mut orphans = load_orphans(view, items)?;
+        let mut orphans = load_orphans(view, items, shunned)?;
         for (done, item @ Item { key, purge }) in items.iter().enumerate() {
             let rest = match *purge {
-                // A rank that is draining passes its stubs to its heir.
-                Purge::Stub(..) if draining => None,
+                // Its census proves nothing, so it passes its stubs to its heir.
+                Purge::Stub(..) if has_closed => None,
                 Purge::Orphan(ino) | Purge::Unnamed(ino) | Purge::Stub(ino, _) | Purge::Remains(ino, _)
                     if !view.host.begin(TaskName("the purge of", Some(ino))) =>
                 {
@@ -80,7 +97,7 @@ impl Purging {
                     view.plan.local.purges.push(purge.clone());
                     None
                 }
-                Purge::Stub(ino, _) if is_being_inherited(view, ino)? => {
+                Purge::Stub(ino, _) if is_being_inherited(view, ino, shunned)? => {
                     view.plan.local.purges.push(purge.clone());
                     None
                 }
@@ -90,7 +107,7 @@ impl Purging {
                     None
                 }
                 Purge::Orphan(ino) | Purge::Unnamed(ino) => {
-                    orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, &node))?
+                    orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, &node, shunned))?
                 }
                 Purge::Remains(ino, ref from) => purge_rows(view, ino, from)?,
                 Purge::Cut(ino) => view.sweep_cuts(ino)?.then_some(Purge::Cut(ino)),
@@ -105,19 +122,24 @@ impl Purging {
                 break;
             }
         }
+        let ordered = view.plan.remote.keys().copied();
+        self.tried = ordered.filter(|&rank| view.map.service(rank) != Some(Service::Serving)).collect();
         Ok(())
     }
 }
 
 /// It starts on every row that the step will need, so that the step waits for them once and not for each in turn.
-fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
+fn load_orphans(view: &mut View, items: &[Item], shunned: &BTreeSet<RankId>) -> Step<BTreeMap<Ino, Node>> {
     let items: Vec<_> = items.iter().filter(|item| !item.is_held(view)).collect();
     for item in &items {
         if let Purge::Orphan(ino) | Purge::Unnamed(ino) | Purge::Stub(ino, _) = item.purge {
             view.prefetch(view.rank, Key::Inode(ino));
         }
         if let Purge::Stub(ino, _) = item.purge {
-            testators(view).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(ino)));
+            testators(view)
+                .into_iter()
+                .filter(|rank| !shunned.contains(rank))
+                .for_each(|rank| view.prefetch(rank, Key::Inode(ino)));
         }
     }
     let mut orphans = BTreeMap::new();
@@ -126,7 +148,9 @@ fn load_orphans(view: &mut View, items: &[Item]) -> Step<BTreeMap<Ino, Node>> {
             && let Some(orphan) = view.local(ino)?
             && (matches!(item.purge, Purge::Orphan(_)) || orphan.core().is_unnamed())
         {
-            former_ranks(view, &orphan).into_iter().for_each(|rank| view.prefetch(rank, Key::Inode(ino)));
+            former_ranks(view, &orphan)
+                .difference(shunned)
+                .for_each(|&rank| view.prefetch(rank, Key::Inode(ino)));
             if may_have_chunks(&orphan) {
                 view.prefetch_rows_of(ino);
             } else {
@@ -158,9 +182,9 @@ fn testators(view: &View) -> Vec<RankId> {
 }
 
 /// Whether a stub here must stand for one of a rank that is being drained, whose clients may not have come yet.
-fn is_being_inherited(view: &mut View, ino: Ino) -> Step<bool> {
+fn is_being_inherited(view: &mut View, ino: Ino, shunned: &BTreeSet<RankId>) -> Step<bool> {
     for rank in testators(view) {
-        if view.peek_raw(rank, &Key::Inode(ino))?.is_some() {
+        if shunned.contains(&rank) || view.peek_raw(rank, &Key::Inode(ino))?.is_some() {
             return Ok(true);
         }
     }
@@ -189,14 +213,11 @@ fn expire_stubs(view: &mut View, orphan: &Node) -> Step<bool> {
             stubs.push((rank, expires.is_some() && view.map.resolve(to) == here));
         }
     }
-    // A rank that is draining passes its stub to its heir first.
-    if stubs.iter().all(|&(rank, _)| view.map.service(rank) == Some(Service::Serving)) {
-        let stamp = (here, view.host.last_record());
-        for &(rank, _) in stubs.iter().filter(|(_, expiring)| !expiring) {
-            view.rely_on(rank, key.clone())?;
-            view.put(rank, key.clone(), &Place::Moved { to: here, expires: Some(stamp) })?;
-            view.part(rank).purges.push(Purge::Stub(orphan.ino, stamp));
-        }
+    let stamp = (here, view.host.last_record());
+    for &(rank, _) in stubs.iter().filter(|(_, expiring)| !expiring) {
+        view.rely_on(rank, key.clone())?;
+        view.put(rank, key.clone(), &Place::Moved { to: here, expires: Some(stamp) })?;
+        view.part(rank).purges.push(Purge::Stub(orphan.ino, stamp));
     }
     Ok(!stubs.is_empty())
 }
@@ -215,13 +236,14 @@ fn is_open_to_a_claimant(view: &mut View, orphan: &Node) -> Step<bool> {
 }
 
 /// The inode goes in the first step, so that no old handle ever reads a file that has lost some of its rows.
-fn purge_orphan(view: &mut View, orphan: &Node) -> Step<Option<Purge>> {
+fn purge_orphan(view: &mut View, orphan: &Node, shunned: &BTreeSet<RankId>) -> Step<Option<Purge>> {
     if view.exact_counts(orphan)?.links > 0 {
         return Ok(None);
     }
     // A client that opened it on another rank may have no session here.
     if orphan.inode.leaving_for.is_some()
         || is_open_to_a_claimant(view, orphan)?
+        || !former_ranks(view, orphan).is_disjoint(shunned)
         || expire_stubs(view, orphan)?
     {
         view.plan.local.purges.push(orphan.purge());

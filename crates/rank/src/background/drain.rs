@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rankfs_database::Key as RawKey;
+use rankfs_database::{Key as RawKey, Seq};
 use rankfs_namespace::rows::{self, Key, Place, SessionNo};
 use rankfs_proto::{
     Ino, Instant, mark,
@@ -13,7 +13,7 @@ use super::{Background, STUCK_AFTER, row_scan::RowScan};
 use crate::{
     collector,
     context::Context,
-    ledger::{Ledger, Tombstone},
+    ledger::{Edit, Ledger, Tombstone},
     sessions::Sessions,
     tasks::Work,
     txn::Transactions,
@@ -67,6 +67,8 @@ pub struct Drain {
     last_pass_ended: Instant,
     /// When its clients were first asked to leave.
     closed_at: Option<Instant>,
+    /// The record that tells a successor so.
+    closing_in: Option<Seq>,
     /// The tombstones that the heir has been sent. A successor sends them all again.
     bequeathed: BTreeSet<SessionNo>,
 }
@@ -85,6 +87,7 @@ impl Drain {
             furthest: None,
             last_pass_ended: now,
             closed_at: None,
+            closing_in: None,
             bequeathed: BTreeSet::new(),
         }
     }
@@ -232,7 +235,10 @@ impl Background {
             _ if std::mem::take(&mut drain.reopen) => Stage::Directories,
             Stage::Imports if !found => Stage::Directories,
             Stage::Directories if !found => Stage::Files,
-            Stage::Files if !found && settled => Stage::Stubs,
+            Stage::Files if !found && settled => {
+                let closing_in = *drain.closing_in.get_or_insert_with(|| cx.edit_ledger(Edit::Closing));
+                if closing_in <= cx.db.durable() { Stage::Stubs } else { Stage::Files }
+            }
             Stage::Stubs => Stage::Leftovers,
             stage => stage,
         };

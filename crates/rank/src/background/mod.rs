@@ -395,6 +395,8 @@ impl Background {
             Work::Expire(expiring) => self.expiry.begin_step(cx, &coherence.unclaimed, expiring)?,
             _ => Vec::new(),
         };
+        let has_closed =
+            cx.db.ledger().has_closed && !rankfs_proto::probe::Breach::CensusAfterClosing.planted();
         let mut hottest = None;
         let (ran, plan) = operate((cx, coherence, locks), Actor::Rank, remote, |view| {
             match work {
@@ -419,7 +421,7 @@ impl Background {
                 Work::PassOnWatched(keys, cuts) => {
                     heir.map_or(Ok(()), |heir| maintenance::pass_on_watched(view, keys, heir, cuts))?
                 }
-                Work::Purge(purging) => purging.run(view, heir.is_some())?,
+                Work::Purge(purging) => purging.run(view, has_closed)?,
                 Work::Expire(expiring) => expiring.run(view, &idle)?,
             }
             // It may have shown each of its items under a name of its own.

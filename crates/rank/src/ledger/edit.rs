@@ -190,6 +190,8 @@ pub enum Edit {
     Departure(Timestamp),
     Command(SessionNo),
     Standing(Account, Option<Standing>),
+    /// A drain is about to ask clients to leave.
+    Closing,
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -285,6 +287,7 @@ impl rankfs_database::Ledger for Ledger {
             Edit::Tombstone(Tombstone(record)) => self.adopt(record),
             Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
             Edit::Departure(time) => self.last_departure = self.last_departure.max(Some(time)),
+            Edit::Closing => self.has_closed = true,
             Edit::Command(session) => _ = self.commands.insert(session),
             Edit::Standing(account, Some(standing)) => _ = self.standings.insert(account, standing),
             Edit::Standing(account, None) => _ = self.standings.remove(&account),

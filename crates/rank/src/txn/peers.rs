@@ -11,7 +11,7 @@ use super::{PeerMessage, Transactions};
 use crate::{
     context::Context,
     outbox::Link,
-    tasks::{Task, Wait},
+    tasks::{BackgroundTask, Goal, Task, Wait, Work},
 };
 
 const PING_AFTER: Duration = Duration::from_millis(500);
@@ -57,6 +57,13 @@ impl Transactions {
     /// Runs the task afresh when the peer is there. A retired one never will be: only stale rows can name it.
     pub(super) fn await_peer(&mut self, cx: &mut Context, rank: RankId, mut task: Task) {
         if cx.has_retired(rank) {
+            return cx.retry(task);
+        }
+        // A rank has one such task at a time, and its other deleted files must not wait.
+        if let Goal::Background(BackgroundTask { work: Work::Purge(purging), .. }) = &mut task.goal {
+            if self.is_down(cx, rank) {
+                purging.do_without(rank);
+            }
             return cx.retry(task);
         }
         task.remote = Default::default();

@@ -31,6 +31,7 @@ pub struct Args {
 }
 
 pub async fn run(dir: &Path, Args { folder, keep, list }: Args) -> Result<()> {
+    rankfs_admin::local_paths::refuse_users_links(&folder)?;
     if list {
         let backups = backup::list(dir, &folder)?;
         ensure!(!backups.is_empty(), "{} has no finished backup", folder.display());

@@ -201,6 +201,11 @@ fn expiry_without_proof() {
 }
 
 #[test]
+fn census_after_closing() {
+    is_noticed_by_script(Breach::CensusAfterClosing, crate::censuses::a_rank_that_has_closed_drops_no_stub);
+}
+
+#[test]
 fn lapsed_quotas() {
     is_noticed_by_script(
         Breach::ForgottenQuotas,

@@ -141,6 +141,68 @@ fn a_client_that_goes_to_the_heir_while_the_drain_waits_keeps_its_deleted_file()
     }
 }
 
+/// Rank 1 has had a file, which is now on rank 0 and is open only at rank 1.
+fn with_a_moved_file(scene: &mut Scene) -> (usize, Handle) {
+    let (d0, d1, job) = (scene.dirs[0], scene.dirs[1], scene.add_client(0));
+    let file = scene.by(B).make(d1, "f", Kind::File);
+    let file = scene.by(job).open(file);
+    scene.by(B).change(rename((d1, "f"), (d0, "f")));
+    (job, file)
+}
+
+#[test]
+fn a_drain_that_cannot_move_on_keeps_only_open_files_from_being_purged() {
+    let mut scene = Scene::new(3, 0);
+    let ((job, file), d0) = (with_a_moved_file(&mut scene), scene.dirs[0]);
+    let (drained, heir) = (scene.server(1), scene.server(2));
+    scene.block(drained, &[heir]);
+    scene.order(Action::Drain { rank: 1, heir: 2 });
+    scene.by(B).change(unlink(d0, "f"));
+    scene.run_for(seconds(40));
+    assert!(scene.by(job).read(Read::GetAttr { node: file }).is_ok());
+    scene.close(job, file.ino);
+    scene.run_for(seconds(40));
+    assert!(scene.live_ranks().contains(&1) && is_purged(&mut scene, Handle { rank: 0, ..file }));
+}
+
+/// The order to drop the stub comes just before the rank closes, and another client's lock then keeps it from retiring.
+#[test]
+pub fn a_rank_that_has_closed_drops_no_stub() {
+    for pause in 0..24 {
+        let mut scene = Scene::new(3, 0);
+        let ((job, file), d0, d1) = (with_a_moved_file(&mut scene), scene.dirs[0], scene.dirs[1]);
+        let locked = scene.by(A).make(d1, "lock", Kind::File);
+        let lock = FileLock {
+            family: LockFamily::Fcntl,
+            mode: LockMode::Exclusive,
+            owner: 1,
+            pid: 1,
+            first: 0,
+            last: 9,
+        };
+        scene.by(A).open(locked);
+        scene.by(A).change(Change::Lock { file: locked, lock });
+        scene.by(B).change(unlink(d0, "f"));
+        scene.run_for(millis(500 * pause));
+        scene.order(Action::Drain { rank: 1, heir: 2 });
+        scene.run_for(seconds(60));
+        let is_there = scene.by(job).read(Read::GetAttr { node: file }).is_ok();
+        rankfs_sim::promise!(is_there, "an open file was purged in a drain, after a pause of {pause}");
+    }
+}
+
+#[test]
+fn a_file_whose_former_rank_is_down_holds_up_no_other_files_purge() {
+    let mut scene = Scene::new(2, 0);
+    let ((_, moved), d0) = (with_a_moved_file(&mut scene), scene.dirs[0]);
+    let own = scene.by(B).make(d0, "own", Kind::File);
+    scene.kill(1);
+    scene.run_for(seconds(5));
+    ["f", "own"].into_iter().for_each(|name| _ = scene.by(C).change(unlink(d0, name)));
+    scene.run_for(seconds(40));
+    assert!(is_purged(&mut scene, own) && !is_purged(&mut scene, Handle { rank: 0, ..moved }));
+}
+
 #[test]
 fn a_drain_ends_although_readers_keep_coming() {
     let mut scene = Scene::new(2, 0);

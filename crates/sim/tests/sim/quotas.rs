@@ -84,6 +84,19 @@ pub fn a_limit_binds_a_successor_while_rank_0_is_down() {
 }
 
 #[test]
+#[should_panic(expected = "E1334 is open")]
+fn ranks_share_the_room_that_is_left_while_rank_0_is_down() {
+    let mut scene = Scene::new(3, 0);
+    let top = scene.dirs[1];
+    let far = scene.by(A).mkdir_on(top, "far", 2);
+    limit_files(&mut scene, top, Owner::Anyone, 10);
+    scene.kill(0);
+    assert_eq!(fill(&mut scene, top, "f"), 8);
+    scene.run_for(seconds(10));
+    assert_eq!(fill(&mut scene, far, "f"), 0, "E1334 is open");
+}
+
+#[test]
 pub fn a_limit_binds_after_a_recount_that_was_cut_short() {
     let mut scene = Scene::new(2, 0);
     let top = scene.dirs[1];

@@ -25,7 +25,6 @@ use rankfs_client::{Client, Paths, file::Files};
 use rankfs_proto::{Attr, Caller, Errno, Handle, Kind, Name, RankId};
 use tokio::{select, sync::Semaphore, task::spawn_blocking};
 
-pub(super) use self::origins::note_for_listed;
 pub use self::tally::Totals;
 use self::{
     attributes::XattrFilter,
@@ -34,10 +33,10 @@ use self::{
     review::Listed,
     source::Original,
     stage::Stage,
-    stamps::Stamp,
     tally::{Done, Tally},
     walk::{DIRECTORIES_AT_ONCE, Directory, NAMES_AT_ONCE},
 };
+pub(super) use self::{origins::note_for_listed, stamps::Stamp};
 use crate::subtree::{locate, pin};
 
 pub struct Options {

@@ -31,7 +31,7 @@ pub async fn adopt(client: &Client, options: &Options, original: &Original, copy
     if !is_empty && !may_let_more_in(original, &copy.core) {
         return Ok(());
     }
-    if copy.core.has_xattrs && is_copy_of(client, original, copy.handle).await? {
+    if copy.core.has_xattrs && is_copy_of(client, original, copy).await? {
         return Ok(());
     }
     ensure!(
@@ -50,9 +50,15 @@ pub fn note_for_listed(number: u64, since: Timestamp) -> Result<Bytes> {
     Ok(postcard::to_stdvec(&Origin { original: Birth::listed(number), since })?.into())
 }
 
-async fn is_copy_of(client: &Client, original: &Original, copy: Handle) -> Result<bool> {
-    let origin = postcard::from_bytes::<Origin>(&note_of(client, copy).await?);
-    Ok(origin.is_ok_and(|origin| origin.original.fits(original)))
+async fn is_copy_of(client: &Client, original: &Original, copy: &Attr) -> Result<bool> {
+    let Ok(origin) = postcard::from_bytes::<Origin>(&note_of(client, copy.handle).await?) else {
+        return Ok(false);
+    };
+    // A listing's note may only give back what that took away.
+    let but_for_the_group = |core: &Core| (core.uid, core.gid, core.mode & !0o070);
+    let is_as_listed = but_for_the_group(&original.core) == but_for_the_group(&copy.core);
+    Ok(origin.original == original.birth()
+        || (is_as_listed && origin.original == original.birth().as_listed()))
 }
 
 /// Empty if no import has made one.

@@ -63,14 +63,13 @@ pub struct Identity([u64; 3], Timestamp);
 pub struct Birth(u64, Option<Duration>);
 
 impl Birth {
-    /// A listing has only the number.
+    /// A listing has only the number, which another directory may have been given since. So this is no original's.
     pub fn listed(number: u64) -> Birth {
-        Birth(number, None)
+        Birth(number, Some(Duration::MAX))
     }
 
-    pub fn fits(&self, original: &Original) -> bool {
-        let Birth(number, time) = original.birth();
-        self.0 == number && (self.1.is_none() || self.1 == time)
+    pub fn as_listed(&self) -> Birth {
+        Birth::listed(self.0)
     }
 }
 

@@ -67,7 +67,7 @@ impl Importer {
         let found = if dir.is_new { None } else { Some(self.client.getattr(root, dir.copy).await?) };
         let are_wrong = found.as_ref().is_none_or(|found| found.counts.mtime != dir.original.mtime());
         if are_wrong {
-            self.client.setattr(root, dir.copy, times_of(&dir.original, found.as_ref())).await?;
+            self.client.setattr(root, dir.copy, times_of(&dir.original, None)).await?;
         } else if let Some(found) = &found {
             pass_on_read(&self.client, &dir.original, found).await?;
         }
