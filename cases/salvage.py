@@ -9,11 +9,13 @@ import random
 import shutil
 import stat
 import subprocess
+import time
 
 from bad_disk import make_unreadable
+from durable import kill, servers
 from repairs import BULLSEYE, HEADER_BYTES, damage, files_of, fill, fingerprint, repair, run, stored
 from retention import start, stop
-from rig import case, fails, sync
+from rig import by_hand, case, fails, sync
 from upgrades import settings
 
 # The least of a block that can be verified.
@@ -212,6 +214,51 @@ def add_matrix(kind, is_serving):
 
 for each in KINDS:
     add_matrix(each, False), add_matrix(each, True)
+
+
+def repair_through_kills(cluster, dice):
+    """Returns one report of all that any try has shown."""
+    shown = []
+    for tries in range(1000):
+        attempt = subprocess.Popen([*cluster.command, "repair", "--yes", "--json"], stdout=subprocess.PIPE, text=True)
+        # Nothing is changed before the report is set aside.
+        known = len(list(cluster.folder.glob("cluster/repairs/*/report.json")))
+        while attempt.poll() is None and len(list(cluster.folder.glob("cluster/repairs/*/report.json"))) == known:
+            time.sleep(0.002)
+        time.sleep(dice.random() * 0.1 * 1.5**tries)
+        attempt.kill()
+        shown += map(json.loads, attempt.communicate()[0].splitlines())
+        if attempt.returncode >= 0:
+            assert attempt.returncode == 0
+            break
+    return {key: [it for report in shown for it in report[key]] for key, value in shown[0].items() if type(value) is list}
+
+
+def add_random_damage(seed):
+    def attempt(cluster, a, _):
+        """Three kinds at once, with the holders serving, killed or stopped, and repairs that are killed until one ends."""
+        dice = random.Random(seed)
+        populate(cluster, a)
+        before, state = everything(cluster, a), ["serving", "killed", "stopped"][seed % 3]
+        stop(cluster)
+        if state != "stopped":
+            run(cluster, "up")
+        if state == "killed":
+            kill(servers(cluster))
+        done = {kind: dice.choice(WAYS) for kind in dice.sample(sorted(KINDS), 3)}
+        print(f"     seed {seed}: {state}, {done}", flush=True)
+        for parts, way in [(aim(cluster, *KINDS[kind][0]), way) for kind, way in done.items()]:
+            harm(cluster, parts, way)
+        report = repair_through_kills(cluster, dice)
+        lost = judge(cluster, start(cluster), before, report)
+        return lost <= sum(KINDS[kind][1].get(way, 0) for kind, way in done.items()), f"{lost} pieces lost"
+
+    attempt.__name__ = f"all_is_kept_or_told_of_random_damage_{seed}"
+    by_hand(case("E1226")(attempt))
+
+
+for each in range(36):
+    add_random_damage(each)
 
 
 @case("E1213")

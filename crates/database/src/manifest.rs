@@ -65,8 +65,7 @@ impl Manifest {
 
     /// The present's and the snapshots'. A compaction may have trimmed one since, so the oldest snapshot's entry counts.
     pub fn all_tables(&self) -> BTreeMap<TableId, &StoredTable> {
-        let of_snapshots = self.snapshots.all.values().rev().flat_map(|snapshot| &snapshot.tables);
-        self.tables.iter().chain(of_snapshots).map(|table| (table.id, table)).collect()
+        self.tables.iter().map(|table| (table.id, table)).chain(self.snapshots.tables()).collect()
     }
 
     /// Checks a journal that was read after this manifest, and has `volume` at its end in the segment `last`.

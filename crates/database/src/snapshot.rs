@@ -12,7 +12,7 @@ use crate::{
     manifest::Checkpoint,
     objects::{Id, Object},
     pack::PackId,
-    table::StoredTable,
+    table::{StoredTable, TableId},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +43,11 @@ impl Snapshots {
     /// Those in the metadata pool.
     pub fn objects(&self) -> BTreeSet<Object> {
         self.all.values().flat_map(StoredSnapshot::objects).collect()
+    }
+
+    /// A compaction may have trimmed one between two snapshots, so the oldest one's entry counts.
+    pub fn tables(&self) -> BTreeMap<TableId, &StoredTable> {
+        self.all.values().rev().flat_map(|snapshot| &snapshot.tables).map(|table| (table.id, table)).collect()
     }
 
     pub fn has_pack(&self, pack: PackId) -> bool {

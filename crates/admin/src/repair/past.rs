@@ -68,7 +68,7 @@ pub struct Search<'a> {
 
 impl Search<'_> {
     /// Each pack or block in which these ranks' snapshots have lost bytes, with those snapshots. What the present has
-    /// too is not read again, unless it is among the `suspects`.
+    /// too is not read again, unless it is among the `suspects`, which count even if they have been given up before.
     pub fn lost_contents(
         &self,
         ranks: &[RankId],
@@ -79,11 +79,12 @@ impl Search<'_> {
             return Ok(lost);
         }
         let kept = self.blocks_kept_for_snapshots()?;
-        suspects.extend(in_parallel("snapshots", ranks, |&rank| self.suspects(rank, &kept))?.concat());
-        if !suspects.is_empty() {
+        let mut found = in_parallel("snapshots", ranks, |&rank| self.suspects(rank, &kept))?.concat();
+        if !found.is_empty() {
             let marks = block_on(self.store.list(&mark_of("")))?;
-            suspects.retain(|object| marks.binary_search(&mark_of(object)).is_err());
+            found.retain(|object| marks.binary_search(&mark_of(object)).is_err());
         }
+        suspects.extend(found);
         // Only now is it worth reading each snapshot by itself.
         if !suspects.is_empty() {
             let found = in_parallel("snapshots", ranks, |&rank| self.losses(rank, &suspects))?.concat();

@@ -94,7 +94,7 @@ impl Past {
         mut visit: impl FnMut(&[u8], &[u8], Option<Pointer>),
     ) -> Result<(), Failure> {
         let manifest = &self.inspector.manifest;
-        let mut tables = Vec::from_iter(manifest.all_tables().into_values().cloned());
+        let mut tables = Vec::from_iter(manifest.snapshots.tables().into_values().cloned());
         tables.sort_by(|a, b| (a.layer, a.id.writer, &a.first).cmp(&(b.layer, b.id.writer, &b.first)));
         let (mut all, mut present) =
             (self.walk(tables, Key::new()), self.walk(manifest.tables.clone(), Key::new()));
