@@ -11,6 +11,7 @@ from durable import kill, servers, stall_rank_one
 from repairs import HEADER_BYTES, damage, repair, run, stored
 from retention import (
     IN_A_BLOCK,
+    await_collection,
     backups,
     blocks,
     restore,
@@ -20,7 +21,7 @@ from retention import (
     wait_until,
     write_block,
 )
-from rig import MIB, case, on
+from rig import MIB, case, expected_to_fail, on
 from salvage import aim, everything, judge, populate
 from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
 
@@ -192,7 +193,7 @@ def a_ledger_that_is_lost_twice_gives_no_number_twice(cluster, a, _):
 @case("E1220")
 @on(one_rank)
 def a_repair_straight_after_a_restore_begins_the_new_generation(cluster, a, _):
-    write_block(cluster, a / "file")
+    (a / "file").write_bytes(os.urandom(5 * MIB))
     run(cluster, "backup", cluster.folder / "backup")
     run(cluster, "import", "/later", "--generate", 1)
     used = {path.stat().st_ino for path in a.rglob("*")}
@@ -340,3 +341,22 @@ def losses_that_a_repair_could_not_show_are_shown_by_the_next(cluster, a, _):
     assert not (a / "file").exists()
     told = [[it["path"] for it in repair(cluster, "--yes")["lost"]] for _ in range(2)]
     return told == [["/file"], []], f"the next two repairs reported {json.dumps(told)}"
+
+
+@case("E1226")
+def a_repair_with_nothing_to_do_does_not_wait_for_dead_servers(cluster, *_):
+    kill(servers(cluster))
+    done = cluster.run("repair", "--yes", timeout=300)
+    return done.returncode == 0, done.stdout + done.stderr
+
+
+@case("E1228")
+@expected_to_fail
+def a_repair_frees_the_blocks_that_only_lost_rows_named(cluster, a, _):
+    write_block(cluster, a / "file")
+    run(cluster, "snapshot", "create", "passing"), run(cluster, "snapshot", "remove", "passing")
+    stop(cluster)
+    damage(stored(cluster, "rank.0.table.*")[-1], "missing")
+    assert repair(cluster, "--yes")["lost"]
+    await_collection(cluster, start(cluster), [0])
+    return not blocks(cluster), f"no file is left, and these are: {blocks(cluster)}"

@@ -108,7 +108,8 @@ def add_journal_on_rados(way):
         report = repair(cluster, "--yes")
         run(cluster, "up")
         lost = judge(cluster, before, report, "c")
-        return of_the_journal(way.replace("unreadable", "missing"), lost), f"{len(lost)} paths lost, {len(report['gaps'])} gaps"
+        is_expected = of_the_journal(way.replace("unreadable", "missing"), lost)
+        return is_expected, f"{len(lost)} paths lost, {len(report['gaps'])} gaps"
 
     attempt.__name__ = f"repair_of_a_journal_on_rados_{way.replace(' ', '_')}"
     case("E570")(by_hand(on(own_ceph())(attempt)))

@@ -154,6 +154,14 @@ class History:
         return []
 
 
+def without_backups(cluster, top, at_first):
+    """Once the release's backup is restored and all are given up, what came later goes, and nothing else."""
+    run(cluster, "snapshot", "remove", "restored")
+    wait_until(lambda: not stored(cluster, "rank.0.leftovers.*"), "the leftovers are deleted")
+    run(cluster, "check")
+    return differences(cluster, top / "tree", "backup") + [f"{it} is leaked" for it in blocks(cluster) - at_first]
+
+
 def add_history(seed, rounds, mark):
     def upgraded(cluster):
         unpack(cluster, FIXTURES[seed % len(FIXTURES)])
@@ -163,9 +171,11 @@ def add_history(seed, rounds, mark):
         evict_the_absent(cluster)
         run(cluster, "balancer", "off")
         (of_the_release,) = backups(cluster)
-        history = History(cluster, a, seed)
+        at_first, history = blocks(cluster), History(cluster, a, seed)
         wrong = history.go(rounds)
-        wrong = wrong or differences(cluster, restore(cluster, "--snapshot", of_the_release) / "tree", "backup")
+        top = restore(cluster, "--snapshot", of_the_release)
+        wrong += differences(cluster, top / "tree", "backup")
+        wrong = wrong or without_backups(cluster, top, at_first)
         return not wrong, "; ".join(wrong) or f"{len(history.kept)} backups outlasted {len(history.steps)} steps"
 
     attempt.__name__ = f"every_backup_outlasts_random_history_{seed}"
@@ -241,3 +251,30 @@ def a_drain_makes_no_snapshot_keep_later_blocks(cluster, a, _):
         discard(path)
     wait_until(lambda: blocks(cluster) <= needed, "the later blocks are deleted")
     return blocks(cluster) == needed, f"{len(blocks(cluster))} blocks are stored, and the snapshot has {len(needed)}"
+
+
+@case("F1208")
+def what_was_written_after_a_backup_goes_with_the_restores_snapshot(cluster, a, _):
+    """Rank 2 is added after the first backup, so its pack has no rank once that is restored."""
+
+    def contents():
+        return {parts[0].name for kind in ("block.*", "rank.*.pack.*") for parts in stored(cluster, kind)}
+
+    def back_up_some_files(folder, rank):
+        folder.mkdir()
+        run(cluster, "pin", f"/{folder.name}", rank)
+        write_block(cluster, folder / "large"), (folder / "small").write_bytes(os.urandom(3000))
+        run(cluster, "backup", cluster.folder / "backup")
+        return contents()
+
+    first = back_up_some_files(a / "early", 1)
+    run(cluster, "rank", "add")
+    both = back_up_some_files(a / "late", 2)
+    top = restore(cluster, "--snapshot", backups(cluster)[0])
+    run(cluster, "snapshot", "create", "other"), run(cluster, "snapshot", "remove", "other")
+    await_collection(cluster, top, [0])
+    kept = contents()
+    run(cluster, "snapshot", "remove", "restored")
+    wait_until(lambda: not stored(cluster, "rank.0.leftovers.*"), "the leftovers are deleted")
+    run(cluster, "check")
+    return kept == both and contents() == first, f"gone too soon: {both - kept}; leaked: {contents() - first}"

@@ -58,7 +58,9 @@ def repair_as_advised(cluster):
         assert named, line
         silent.append(named[2])
         group = json.loads(tool(cluster, "ceph", "osd", "map", *named.groups(), "-f", "json"))["pgid"]
-        wait_until(lambda group=group: silent[-1] in tool(cluster, "ceph", "pg", group, "list_unfound"), "it is unfound")
+        wait_until(
+            lambda group=group: silent[-1] in tool(cluster, "ceph", "pg", group, "list_unfound"), "it is unfound"
+        )
         tool(cluster, "ceph", "pg", group, "mark_unfound_lost", "delete")
     raise AssertionError("it gave no report")
 
@@ -71,7 +73,7 @@ def add_rot(store, kind, pool, part, is_cached, most_lost):
         if not is_cached:
             stop(cluster), start(cluster)
         all_of_the_kind = [contents_of(cluster, pool, name) for name in objects(cluster, pool, part)]
-        data = max(all_of_the_kind, key=lambda it: (BULLSEYE.encode() in it, len(it)))
+        data = max(reversed(all_of_the_kind), key=lambda it: (BULLSEYE.encode() in it, len(it)))
         at = max(data.find(BULLSEYE.encode()) - 2 * SHARD, len(data) // 2) // (2 * SHARD) * 2 * SHARD + 100
         rot(cluster, [data[at + shard * SHARD :][:400] for shard in range(2 if store == "rados-ec" else 1)])
         report, silent = repair_as_advised(cluster)

@@ -231,7 +231,9 @@ def repair_through_kills(cluster, dice):
         if attempt.returncode >= 0:
             assert attempt.returncode == 0
             break
-    return {key: [it for report in shown for it in report[key]] for key, value in shown[0].items() if type(value) is list}
+    return {
+        key: [it for report in shown for it in report[key]] for key, value in shown[0].items() if type(value) is list
+    }
 
 
 def add_random_damage(seed):

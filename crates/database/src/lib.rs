@@ -20,6 +20,7 @@ pub mod fuzz;
 pub mod inspect;
 mod journal;
 mod ledger;
+pub mod leftovers;
 mod manifest;
 mod memory;
 mod objects;

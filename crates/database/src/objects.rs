@@ -56,6 +56,8 @@ pub enum Object {
     Ledger(Id, u32),
     /// A copy of a ledger that a repair has recovered, by that one's epoch. Only a later repair reads it.
     RecoveredLedger(Epoch),
+    /// A list of [`leftovers`](crate::leftovers), by the first epoch of its restore.
+    Leftovers(Id),
     /// The only kind that lies in the data pool.
     Pack(PackId),
     /// Empty. This pack may exist, though no manifest names it.
@@ -75,6 +77,7 @@ impl Object {
             Object::Manifest => format!("{prefix}manifest"),
             Object::SpareManifest(id) => format!("{prefix}spare.{:08}.{:08}", id.epoch, id.number),
             Object::GivenUp(id, part) => format!("{prefix}given-up.{:08}.{:08}.{part}", id.epoch, id.number),
+            Object::Leftovers(id) => format!("{prefix}leftovers.{:08}.{:08}", id.epoch, id.number),
             Object::Formatted => format!("{prefix}formatted"),
             Object::Fence(number) => format!("{prefix}fence.{number}"),
             Object::Bookmark(generation) => format!("{prefix}bookmark.{generation}"),
@@ -117,6 +120,7 @@ impl Objects {
         let id = Id { epoch: fields.get(1)?.parse().ok()?, number: fields.get(2)?.parse().ok()? };
         match (fields[0], &fields[3..]) {
             ("journal", []) => Some(Object::Segment(id)),
+            ("leftovers", []) => Some(Object::Leftovers(id)),
             ("spare", []) => Some(Object::SpareManifest(id)),
             ("recovered", []) => Some(Object::RecoveredLedger(id.epoch)),
             ("given-up", [part]) => Some(Object::GivenUp(id, part.parse().ok()?)),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-use crate::{Guard, Pending, SharedStore, Space, Store};
+use crate::{Guard, NameFilter, Pending, SharedStore, Space, Store};
 
 pub trait Layer: Send + Sync + 'static {
     /// `object` is None for an operation on the whole store. Nothing has been sent until `operation` is polled.
@@ -65,6 +65,10 @@ impl<L: Layer> Store for Layered<L> {
 
     fn list(&self, prefix: &str) -> Pending<Vec<String>> {
         self.0.around(None, self.1.list(prefix))
+    }
+
+    fn list_where(&self, wanted: NameFilter) -> Pending<Vec<String>> {
+        self.0.around(None, self.1.list_where(wanted))
     }
 
     fn space(&self) -> Pending<Space> {

@@ -42,6 +42,8 @@ pub type Pending<T> = BoxFuture<'static, Result<T, StoreError>>;
 
 pub type SharedStore = Arc<dyn Store>;
 
+pub type NameFilter = Box<dyn Fn(&str) -> bool + Send + Sync>;
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum StoreError {
     #[error("no such object")]
@@ -133,6 +135,12 @@ pub trait Store: Send + Sync + 'static {
 
     /// Sorted names. It may cost as much as the whole pool is large: never call it during a takeover.
     fn list(&self, prefix: &str) -> Pending<Vec<String>>;
+
+    /// The names that `wanted` accepts, in any order. It is for a pool whose names would not all fit in memory.
+    fn list_where(&self, wanted: NameFilter) -> Pending<Vec<String>> {
+        let all = self.list("");
+        Box::pin(async move { Ok(all.await?.into_iter().filter(|name| wanted(name)).collect()) })
+    }
 
     fn space(&self) -> Pending<Space>;
 

@@ -7,6 +7,7 @@ mod claims;
 mod copies;
 mod folder;
 mod index;
+mod named;
 mod restore;
 mod retention;
 

@@ -11,7 +11,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::executor::block_on;
 use itertools::Itertools;
-use rankfs_database::inspect::{RankImage, erase_ranks, find_a_holder, last_epoch};
+use rankfs_database::{
+    inspect::{RankImage, erase_ranks, find_a_holder, last_epoch},
+    leftovers,
+};
 use rankfs_monitor::backup::{restore_map, stored_generation, stored_map};
 use rankfs_namespace::audit::BlocksInUse;
 use rankfs_net::ClusterConfig;
@@ -19,7 +22,7 @@ use rankfs_proto::{control::MAP_OBJECT, ids::Generation, snapshot::Snapshot, tok
 use rankfs_rank::Ledger;
 use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 
-use super::{claims, folder::Folder, in_parallel, index::Index};
+use super::{claims, folder::Folder, in_parallel, index::Index, named::Named};
 use crate::{
     contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
     repair::silence::{self, Then},
@@ -84,11 +87,14 @@ pub fn restore(
 
     let epoch = generation.first_epoch();
     // A frozen holder may be about to delete these, if the backup's snapshot has been removed.
-    in_parallel("sealing", &index.ranks, |image| {
+    let named = in_parallel("sealing", &index.ranks, |image| {
         // No file needs what only hidden rows point to, but a repacking reads it.
         block_on(find_lost(&data, Look::Sealing(epoch), image.packs().map(|it| ((), Needed::pack(it)))))?;
         verify(image, &folder, &data, Look::Sealing(epoch), contents)
     })?;
+    let named = named.into_iter().fold(Named::default(), Named::join);
+    let left_over = block_on(data.list_where(Box::new(move |it| named.is_left_over(it))));
+    let left_over = left_over.context("cannot list the data pool")?;
     // So may sealing, and until now the cluster could be started.
     ensure_stopped(&config, &store)?;
     block_on(claims::confirm(&data, generation))?;
@@ -101,6 +107,7 @@ pub fn restore(
     })?;
     let ranks = index.ranks.len();
     index.ranks.into_iter().try_for_each(|image| block_on(image.install(store.clone(), generation)))?;
+    block_on(leftovers::store(store.clone(), generation, &left_over))?;
     block_on(restore_map(&store, index.map, generation, ClusterKey(rand::random())))
         .map_err(anyhow::Error::msg)?;
     ensure!(
@@ -133,7 +140,9 @@ fn verify(
     data: &SharedStore,
     look: Look,
     contents: Contents,
-) -> Result<()> {
+) -> Result<Named> {
+    let mut named = Named::default();
+    named.packs.extend(image.packs().map(|(pack, _)| pack));
     let (sender, needed) = mpsc::sync_channel(LOOKS_AT_ONCE);
     let (read, lost) = thread::scope(|scope| {
         let lost = scope.spawn(|| {
@@ -147,6 +156,7 @@ fn verify(
         let look_for = move |needed| _ = is_wanted && sender.send(needed).is_ok();
         let mut blocks = BlocksInUse::default();
         let visit = |key: &[u8], value: &[u8]| {
+            named.see(key, value);
             blocks
                 .see(key, value)
                 .into_iter()
@@ -165,7 +175,7 @@ fn verify(
              Nothing was erased. Use another backup, or --accept-lost-contents"
         );
     }
-    Ok(())
+    Ok(named)
 }
 
 /// Fails if the file system that has the data pool lives on in another metadata pool. Each of the two would delete

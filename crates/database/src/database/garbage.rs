@@ -4,12 +4,15 @@
 //! can never be needed again, and it leaves those of later epochs alone. Only a restore brings old objects back,
 //! and gives them an epoch that no deletion by an earlier generation reaches.
 
+use std::collections::BTreeSet;
+
 use rankfs_proto::{Instant, ids::Generation, machine::Job, mark};
 
 use super::{Database, Finished};
 use crate::{
     Ledger,
     failure::Fallible,
+    leftovers,
     objects::{Id, Object},
     work::Jobs,
 };
@@ -22,6 +25,9 @@ pub const ROUTINE_LISTING: u32 = 20;
 pub struct Garbage {
     doomed: Vec<Object>,
     deleting: usize,
+    /// Lists that are due. Each takes long, so they go one at a time, and apart from the other deletions.
+    leftovers: BTreeSet<Object>,
+    is_deleting_leftovers: bool,
     list_at: Instant,
     /// A job has failed, or a predecessor may have died in one, since the last listing came back.
     pub has_suspicions: bool,
@@ -29,7 +35,14 @@ pub struct Garbage {
 
 impl Garbage {
     pub fn new(list_at: Instant) -> Garbage {
-        Garbage { doomed: Vec::new(), deleting: 0, list_at, has_suspicions: true }
+        Garbage {
+            doomed: Vec::new(),
+            deleting: 0,
+            leftovers: BTreeSet::new(),
+            is_deleting_leftovers: false,
+            list_at,
+            has_suspicions: true,
+        }
     }
 
     pub fn doom(&mut self, objects: impl Iterator<Item = Object>) {
@@ -42,8 +55,17 @@ impl Garbage {
     }
 
     pub fn suspect_leak(&mut self, list_at: Instant) {
-        self.list_at = self.list_at.min(list_at);
+        self.list_by(list_at);
         self.has_suspicions = true;
+    }
+
+    pub fn list_by(&mut self, at: Instant) {
+        self.list_at = self.list_at.min(at);
+    }
+
+    /// A list that could not be worked off is found again by a listing.
+    pub fn leftovers_deleted(&mut self) {
+        self.is_deleting_leftovers = false;
     }
 
     /// What could not be deleted is found again by a listing.
@@ -63,6 +85,18 @@ impl<L: Ledger> Database<L> {
             let (objects, generation) = (self.objects.clone(), Generation::of(self.last_id.epoch));
             jobs.run(Job::light(async move { objects.delete(object, generation).await }), Finished::Deletion);
         }
+        if !garbage.is_deleting_leftovers
+            && let Some(list) = garbage.leftovers.pop_first()
+        {
+            garbage.is_deleting_leftovers = true;
+            let (objects, data) = (self.objects.clone(), self.packs.data_pool().clone());
+            let generation = Generation::of(self.last_id.epoch);
+            let job = Job::light(async move {
+                leftovers::delete(&objects, &data, list, generation).await?;
+                objects.delete(list, generation).await
+            });
+            jobs.run(job, |_| Finished::Leftovers);
+        }
         if now >= garbage.list_at {
             garbage.list_at = now + self.tuning.tidy_after * ROUTINE_LISTING;
             let objects = self.objects.clone();
@@ -78,7 +112,10 @@ impl<L: Ledger> Database<L> {
                 continue;
             }
             mark!("database: a leaked object was found");
-            if !matches!(object, Object::Marker(pack) if !self.packs.settle_marker(pack, now, &self.tuning)) {
+            if matches!(object, Object::Leftovers(_)) {
+                self.garbage.leftovers.insert(object);
+            } else if !matches!(object, Object::Marker(pack) if !self.packs.settle_marker(pack, now, &self.tuning))
+            {
                 self.garbage.doomed.push(object);
             }
         }
@@ -108,6 +145,11 @@ impl<L: Ledger> Database<L> {
             | Object::Abandoned(_)
             | Object::RecoveredLedger(_)
             | Object::Pack(_) => true,
+            // A holder from before the restore knows nothing of its snapshot.
+            Object::Leftovers(id) => {
+                let restored = Generation::of(id.epoch).first_version();
+                is_unfinished(id) || self.snapshots.stored.all.contains_key(&restored)
+            }
             Object::Marker(pack) => is_unfinished(pack.writer),
             Object::Segment(id) => self.journal.needs(id),
             Object::SpareManifest(id) => id >= self.publisher.spare,

@@ -82,6 +82,7 @@ pub enum Finished {
     Compaction(Id, Fallible<Stepped>),
     Manifest(Fallible<()>),
     Deletion(Fallible<()>),
+    Leftovers,
     Listing(Fallible<Vec<Object>>),
     Space(Pool, Result<Space, StoreError>),
     Pages(FetchedPages),
@@ -209,6 +210,7 @@ impl<L: Ledger> Database<L> {
             Finished::Compaction(id, result) => (Lane::Compaction, self.stepped(id, result)),
             Finished::Manifest(result) => (Lane::Manifest, self.published(result)),
             Finished::Deletion(result) => (Lane::Garbage, self.garbage.deleted(result)),
+            Finished::Leftovers => return self.garbage.leftovers_deleted(),
             Finished::Listing(result) => (Lane::Garbage, self.listed(now, result)),
             Finished::Pages(pages) => {
                 let (Packs { cache, catalog, .. }, tick) = (&mut self.packs, self.rows.tables.tick);

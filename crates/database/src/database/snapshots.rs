@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rankfs_proto::{Epoch, Instant, machine::Job, mark, snapshot::SnapshotId};
+use rankfs_proto::{Epoch, Instant, ids::Generation, machine::Job, mark, snapshot::SnapshotId};
 
 use super::{
     Database, Finished,
@@ -221,6 +221,10 @@ impl<L: Ledger> Database<L> {
         let had = std::mem::replace(&mut keeper.objects, keeper.stored.objects());
         let needless: Vec<_> = had.into_iter().filter(|object| !self.is_in_use(*object)).collect();
         self.publisher.change(needless.into_iter().chain(packs.into_iter().map(Object::Pack)));
+        if id == Generation::of(self.last_id.epoch).first_version() {
+            // The leftovers of the restore are due now.
+            self.garbage.list_by(self.last_poll);
+        }
     }
 
     /// None if there is no such snapshot.

@@ -157,3 +157,19 @@ fn a_holder_that_wakes_during_a_restore_takes_nothing_that_it_finds_for_garbage(
     world.run(200);
     assert!(world.is_holder(holder) && world.objects("table") == [restored]);
 }
+
+/// Only rank 0 is given such lists.
+#[test]
+fn a_holder_from_before_a_restore_leaves_its_leftovers_alone() {
+    let mut world = World::new(1, Tuning::tiny());
+    world.rank = 0;
+    let holder = world.cold_takeover();
+    world.data.create("block", 0, "contents".into()).now_or_never().unwrap().unwrap();
+    let (store, names) = (Arc::new(world.store.clone()), ["block".to_owned()]);
+    let stored = rankfs_database::leftovers::store(store, rankfs_proto::ids::Generation(1), &names);
+    stored.now_or_never().unwrap().unwrap();
+    world.log.clear();
+    world.run_until(|world| world.log.iter().any(|(node, verb, ..)| (*node, *verb) == (holder, "list")));
+    world.run(1000);
+    assert!(world.data.guard("block").now_or_never().unwrap().is_ok());
+}

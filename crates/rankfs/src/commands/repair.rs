@@ -16,19 +16,21 @@ use rankfs_admin::{
 };
 use rankfs_proto::{
     Epoch, RankId,
-    control::Phase,
+    control::{Phase, RankInfo},
     manage::{MAX_RESCUED, Manage},
 };
 use rankfs_testbed::{Launch, LocalCluster};
 use tokio::{
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Format, session, survey};
 
 /// For a checkpoint, or a takeover.
 const PATIENCE: Duration = Duration::from_secs(90);
+/// A rank that has had no live server for this long, with no standby, has none to wait for.
+const VACANT_AFTER: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -142,16 +144,19 @@ async fn save_from_memory(
 
 /// Waits for the ranks only if the cluster is running, and has servers to spare.
 async fn reopen(admin: &Admin, repair: &Arc<Repair>, ranks: BTreeMap<RankId, Epoch>) -> Result<()> {
+    let began = Instant::now();
     loop {
         // The word of a server that met the repair may reach the monitors only now, and stop the rank again.
         let all = ranks.clone();
         step(repair, move |it| it.reopen(&all)).await?;
         let Ok(status) = admin.status().await else { return Ok(()) };
-        let is_awaited = |it: &&rankfs_proto::control::RankInfo| {
+        let is_awaited = |it: &&RankInfo| {
             ranks.get(&it.rank).is_some_and(|&least| it.epoch < least || it.phase != Some(Phase::Active))
         };
         let mut awaited = status.ranks.iter().filter(is_awaited);
-        if awaited.all(|it| it.server.is_none() && it.damage.is_none() && status.standbys.is_empty()) {
+        let is_vacant =
+            |it: &RankInfo| it.server.is_none() || (it.phase.is_none() && began.elapsed() >= VACANT_AFTER);
+        if awaited.all(|it| is_vacant(it) && it.damage.is_none() && status.standbys.is_empty()) {
             return Ok(());
         }
         sleep(LOOK_EVERY).await;

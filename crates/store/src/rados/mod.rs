@@ -263,11 +263,15 @@ impl Store for RadosStore {
         let prefix = prefix.to_owned();
         self.0.run(None, |pool| {
             off_thread(move || {
-                let mut names = pool.list(&prefix).map_err(translate)?;
+                let mut names = pool.list(|name| name.starts_with(&prefix)).map_err(translate)?;
                 names.sort_unstable();
                 Ok(names)
             })
         })
+    }
+
+    fn list_where(&self, wanted: crate::NameFilter) -> Pending<Vec<String>> {
+        self.0.run(None, |pool| off_thread(move || pool.list(wanted).map_err(translate)))
     }
 
     fn space(&self) -> Pending<Space> {

@@ -213,7 +213,7 @@ impl Pool {
     }
 
     /// Blocks while it walks the whole pool.
-    pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+    pub fn list(&self, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<String>> {
         let (api, mut listing, mut entry, mut names) = (self.cluster.api, null_mut(), null(), Vec::new());
         let _staying = exit::stay()?;
         // SAFETY: an entry is valid until the next call, and the listing is closed once.
@@ -226,7 +226,7 @@ impl Pool {
                     break error;
                 }
                 let name = CStr::from_ptr(entry).to_string_lossy();
-                if name.starts_with(prefix) {
+                if wanted(&name) {
                     names.push(name.into_owned());
                 }
             };
