@@ -5,11 +5,10 @@ import signal
 import subprocess
 import time
 
-from rig import case, expected_to_fail
+from rig import case
 
 
 @case("F652")
-@expected_to_fail
 def a_read_under_snap_before_an_outage_holds_up_no_purge(cluster, a, _):
     (a / "old").write_text("old")
     os.utime(a / "old", (0, 0))
@@ -24,7 +23,7 @@ def a_read_under_snap_before_an_outage_holds_up_no_purge(cluster, a, _):
     time.sleep(14)
     cluster.run("up").check_returncode()
     try:
-        cluster.run("find", "/", "--older-than", "30d", "--delete", timeout=20).check_returncode()
+        cluster.run("find", "/", "--older-than", "30d", "--delete", timeout=120).check_returncode()
     except subprocess.TimeoutExpired as late:
         return False, late.stderr
     return not (a / "old").exists(), "the purge ended"

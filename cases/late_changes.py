@@ -1,8 +1,10 @@
 """A killed job's change undoes nothing that came after it, and living jobs do not pay for that with a flood of tries."""
 
 import ctypes
+import fcntl
 import multiprocessing
 import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,7 +12,7 @@ from threading import Barrier
 
 from full import soon
 from locks import firewall, mount_in_group, start
-from rig import case, sync
+from rig import case, create, fails, sync
 
 GROUP = 7000
 NODES = 100
@@ -27,6 +29,13 @@ def changes_taken(cluster):
 
     assert soon(is_steady)
     return counts[-1]
+
+
+def await_call(job):
+    """For a job that has been waiting for an event, and whose next call cannot be answered."""
+    assert soon(lambda: "futex" not in Path(f"/proc/{job.pid}/wchan").read_text())
+    time.sleep(0.3)
+    assert job.is_alive(), "its call did not wait"
 
 
 @case("A11")
@@ -50,9 +59,7 @@ def a_killed_jobs_truncation_spares_a_file_whose_directory_was_published(cluster
     assert is_calling.wait(120)
     firewall(f"meta skgid {GROUP} meta l4proto tcp drop")
     is_cut.set()
-    assert soon(lambda: "futex" not in Path(f"/proc/{job.pid}/wchan").read_text())
-    time.sleep(0.3)
-    assert job.is_alive(), "the truncation did not wait"
+    await_call(job)
     job.kill()
     job.join(120)
     assert not job.is_alive(), "the job stayed for as long as its node was cut off"
@@ -90,3 +97,31 @@ def nodes_that_rewrite_one_file_send_a_few_changes_each(cluster, a, _):
     each = (changes_taken(cluster) - before) / NODES
     assert each >= 4, "the rank has not reported all the changes"
     return each <= 15 and (a / "status").read_bytes() == b"done\n", f"each node sent {each} changes"
+
+
+@case("A1104")
+def a_killed_worker_is_closed_though_its_job_has_directories_open(cluster, a, b):
+    """The mount looks at those for locks before most calls. Its launcher keeps the file open."""
+    file = create(a / "out")
+    for _ in range(300):
+        os.open(a, os.O_RDONLY | os.O_DIRECTORY)
+    has_written, is_stalled = multiprocessing.Event(), multiprocessing.Event()
+
+    def work():
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        os.write(file, b"killed")
+        has_written.set()
+        is_stalled.wait()
+        (a / "next").mkdir()
+
+    holder, worker = cluster.status()["ranks"][0]["pid"], start(work)
+    assert has_written.wait(120)
+    os.kill(holder, signal.SIGSTOP)
+    is_stalled.set()
+    await_call(worker)
+    worker.kill()
+    os.waitid(os.P_PID, worker.pid, os.WEXITED | os.WNOWAIT)
+    os.kill(holder, signal.SIGCONT)
+    rerun = create(b / "out")
+    is_free = soon(lambda: not fails(fcntl.lockf, rerun, fcntl.LOCK_EX | fcntl.LOCK_NB))
+    return is_free, f"the lock of the killed worker is {'free' if is_free else 'still held'}"

@@ -67,6 +67,12 @@ impl Monitor {
                     self.appeals.hear(now, conn, &seats, secret, &settled);
                 }
             }
+            (Role::Client | Role::Admin, Control::Goodbye { rank, session }) => {
+                self.accepted
+                    .get(&conn)
+                    .into_iter()
+                    .for_each(|peer| self.goodbyes.hear(&peer.name, rank, session));
+            }
             (Role::Client | Role::Admin, Control::AskForLull { rank, asked_at }) => {
                 let (length, monitor, majority) =
                     (self.watch.lull(now, rank), self.config.index, self.quorum.majority());

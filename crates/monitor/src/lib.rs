@@ -10,6 +10,7 @@
 
 pub mod backup;
 mod connections;
+mod goodbyes;
 mod map_store;
 mod osds;
 mod pace;
@@ -37,6 +38,7 @@ use rankfs_proto::{
 use rankfs_store::{SharedStore, osds::Osds};
 
 use self::{
+    goodbyes::Goodbyes,
     map_store::MapStore,
     osds::OsdWatch,
     quorum::{Quorum, View},
@@ -98,6 +100,7 @@ pub struct Monitor {
     requests: Requests,
     waits: Waits,
     appeals: Appeals,
+    goodbyes: Goodbyes,
     osds: OsdWatch,
     /// None unless the store is Ceph.
     ceph: Option<Box<dyn Osds>>,
@@ -120,6 +123,7 @@ impl Monitor {
             requests: Requests::default(),
             waits: Waits::default(),
             appeals: Appeals::default(),
+            goodbyes: Goodbyes::default(),
             osds: OsdWatch::new(&config.monitors),
             ceph: None,
             published: None,
@@ -187,6 +191,7 @@ impl Monitor {
         }
         self.waits.expire(now.instant);
         if let Some(record) = self.map_store.record() {
+            self.goodbyes.pass_on(now.instant, &record.map, &self.watch, out);
             self.appeals.review(now.instant, &record.map);
             for (rank, clients) in self.appeals.vouch(now.instant, &record.map, &record.key) {
                 if let Some(holder) = &record.map.ranks[usize::from(rank)].holder {

@@ -202,6 +202,12 @@ impl Watch {
         }
     }
 
+    /// Whether it says that it serves a rank.
+    pub fn is_active(&self, now: Instant, server: &ServerId) -> bool {
+        let beacon = self.servers.get(server).filter(|it| it.is_alive(now)).and_then(|it| it.beacon.as_ref());
+        beacon.is_some_and(|beacon| matches!(beacon.standing.duty, Duty::Holding { active: true, .. }))
+    }
+
     fn news(&self, now: Instant, appeals: &[AppealCount]) -> News {
         let mut living: Vec<_> = self.servers.values().filter(|watched| watched.is_alive(now)).collect();
         living.sort_by_key(|watched| !watched.holds_rank);

@@ -342,7 +342,8 @@ impl fuser::Filesystem for Filesystem {
         if is_past(id) { return self.settle(req, reply, Ok(())) }
         self.0.kernel.note_close(id, req.pid());
         if self.0.sealed.kernel_decides { return self.never_ask_again(req, reply) }
-        self.0.serve(req, reply, |call| call.flush(file, owner.0));
+        // It waits for no limit and no directory's lock first, or a killed process's would be dropped before it had begun.
+        self.0.serve_on(self.0.runtime_for(0), IfKilled::Abandon, req, reply, |call| call.flush(file, owner.0));
     }
 
     fn fsync(&self, req: &Request, id: INodeNo, file: FileHandle, _: bool, reply: ReplyEmpty) {

@@ -215,7 +215,7 @@ fn id_of(change: &ChangeTask) -> ChangeId {
 }
 
 fn wait_for((session, request): ChangeId) -> Wait {
-    Wait::caller(session, request)
+    Wait::Caller(session, request)
 }
 
 fn await_answer(cx: &mut Context, id: ChangeId) -> Interrupt {

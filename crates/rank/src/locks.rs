@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rankfs_namespace::{Holders, Mode};
-use rankfs_proto::{Instant, Resource, Timestamp, TxnId, hash::HashMap};
+use rankfs_proto::{Instant, Resource, Timestamp, TxnId, hash::HashMap, time::Latency};
 use smallvec::SmallVec;
 
 /// When the operation was first tried. Clocks that disagree cost fairness, nothing more.
@@ -14,7 +14,8 @@ pub type Age = (Timestamp, TxnId);
 /// moments, because a holder may be in doubt for long.
 const GATE_CLOSED: Duration = Duration::from_millis(50);
 const GATE_PERIODS: u32 = 4;
-/// Holders on busy ranks may need longer than that, so it doubles each time that it was not enough.
+/// Holders on busy ranks may need longer than that, so it doubles each time that it was not enough. Behind a slow
+/// store they leave in batches that are further apart still, and it then stays closed for [as long as they need](Lock::time_to_leave).
 const MOST_GATE_CLOSED: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -26,7 +27,10 @@ pub struct Locks {
 
 #[derive(Default)]
 struct Lock {
-    holders: SmallVec<[(Age, Mode); 1]>,
+    /// Each with the time at which it took the lock.
+    holders: SmallVec<[(Age, Mode, Instant); 1]>,
+    /// How long the last that left had held it.
+    held_for: Latency,
     /// How many of them have each mode.
     counts: [u32; Mode::ALL.len()],
     /// When the gate's last moment began, and how long that is.
@@ -34,6 +38,11 @@ struct Lock {
 }
 
 impl Lock {
+    /// By then one of the holders will have left, unless they are all in doubt.
+    fn time_to_leave(&self) -> Duration {
+        2 * self.held_for.usual()
+    }
+
     fn has(&self, mode: Mode) -> bool {
         self.counts[mode as usize] > 0
     }
@@ -52,11 +61,11 @@ impl Locks {
     }
 
     pub fn holder(&self, resource: Resource) -> Option<TxnId> {
-        self.held.get(&resource)?.holders.iter().map(|&(age, _)| age).min().map(|(_, txn)| txn)
+        self.held.get(&resource)?.holders.iter().map(|&(age, ..)| age).min().map(|(_, txn)| txn)
     }
 
     pub fn has_older_holder(&self, resource: Resource, than: Age) -> bool {
-        self.held.get(&resource).is_some_and(|lock| lock.holders.iter().any(|&(age, _)| age < than))
+        self.held.get(&resource).is_some_and(|lock| lock.holders.iter().any(|&(age, ..)| age < than))
     }
 
     /// The first of these resources on which a waiter has closed the gate.
@@ -71,13 +80,24 @@ impl Locks {
         })
     }
 
+    /// When the resource's gate opens, unless a holder leaves before that.
+    pub fn gate_opens_at(&self, resource: Resource) -> Option<Instant> {
+        self.held.get(&resource)?.gate.map(|(at, closed)| at + closed)
+    }
+
+    pub fn time_to_leave(&self, resource: Resource) -> Duration {
+        self.held.get(&resource).map_or(Duration::ZERO, Lock::time_to_leave)
+    }
+
     /// Returns when the waiter should try again: when the gate opens, or may be closed anew.
     pub fn close_gate(&mut self, resource: Resource, now: Instant) -> Option<Instant> {
         let lock = self.held.get_mut(&resource)?;
         if let Some((at, closed)) = lock.gate.filter(|&(at, closed)| now < at + GATE_PERIODS * closed) {
             return Some(if now < at + closed { at + closed } else { at + GATE_PERIODS * closed });
         }
-        let closed = lock.gate.map_or(GATE_CLOSED, |(_, closed)| MOST_GATE_CLOSED.min(2 * closed));
+        let closed = lock
+            .gate
+            .map_or(GATE_CLOSED, |(_, closed)| MOST_GATE_CLOSED.min(2 * closed).max(lock.time_to_leave()));
         lock.gate = Some((now, closed));
         Some(now + closed)
     }
@@ -101,10 +121,10 @@ impl Locks {
         self.reserved.retain(|_, until| now < *until);
     }
 
-    pub fn take(&mut self, age: Age, claims: &[(Resource, Mode)]) {
+    pub fn take(&mut self, age: Age, claims: &[(Resource, Mode)], now: Instant) {
         for &(resource, mode) in claims {
             let lock = self.held.entry(resource).or_default();
-            lock.holders.push((age, mode));
+            lock.holders.push((age, mode, now));
             lock.counts[mode as usize] += 1;
         }
     }
@@ -119,11 +139,13 @@ impl Locks {
     ) {
         for &(resource, mode) in claims {
             let Some(lock) = self.held.get_mut(&resource) else { continue };
-            let Some(at) = lock.holders.iter().position(|&((_, holder), held)| (holder, held) == (txn, mode))
+            let Some(at) =
+                lock.holders.iter().position(|&((_, holder), held, _)| (holder, held) == (txn, mode))
             else {
                 continue;
             };
-            lock.holders.swap_remove(at);
+            let (.., taken_at) = lock.holders.swap_remove(at);
+            lock.held_for.record(now - taken_at);
             lock.counts[mode as usize] -= 1;
             lock.gate = lock.gate.map(|(at, closed)| (if now < at + closed { now } else { at }, closed));
             if !lock.has(mode) {

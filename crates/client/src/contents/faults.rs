@@ -1,7 +1,7 @@
 //! Bytes that are refused for a *fault*, such as a damaged row or a key that may not write, are not dropped unheard.
 //!
 //! They are [held](super::full) as for a full store, so a close whose error would reach nobody waits for them. But a fault
-//! may never be mended. So they are held only while some writer counts on them. Once each has had the error or has gone,
+//! may never be mended. So they are held only for writers that have not had the error, killed ones too. Once each has had it,
 //! or the file has been removed, they are lost, and that is [reported](super::failures) like any loss.
 
 use rankfs_proto::{Errno, Ino, mark};
@@ -25,8 +25,12 @@ impl Contents {
             return self.hold(ino, serial, None);
         }
         self.hurry(ino);
+        let backlog = &self.files[&ino].backlog;
+        // Damage and keys can be mended. Any other refusal, as by a seal, is held only until a living writer has heard of it.
+        let is_kept =
+            backlog.is_counted_on_by(None) || (errno == Errno::Io && backlog.has_unrefused_writes());
         // A stale file has been purged.
-        if errno == Errno::Stale || !self.files[&ino].backlog.is_counted_on_by(None) {
+        if errno == Errno::Stale || !is_kept {
             return self.lose_from(ino, serial, errno);
         }
         mark!("contents: bytes are held for a fault");
@@ -79,7 +83,9 @@ impl Contents {
             // It would otherwise wait for itself. It learns of the loss by failing.
             Op::Read { opening, .. } => {
                 self.woken(ino).backlog.note_told(Writer::by(opening, None));
-                Some(false)
+                // No living writer will bring a killed job's to an end.
+                let file = &self.files[&ino];
+                (file.is_awaited_by(None) || !file.backlog.has_unrefused_writes()).then_some(false)
             }
             // The client is ending, and says what it has lost.
             Op::CommitAll => {
@@ -97,10 +103,10 @@ impl Contents {
     /// Gives up the bytes that are held for a fault, if nobody counts on them any more.
     pub(super) fn review_fault(&mut self, client: &ClientMachine, ino: Ino) {
         let file = &self.files[&ino];
-        if let Some(errno) = self.fault_of(ino)
-            && file.is_refused()
-            && (!file.is_awaited_by(None) || client.has_stopped())
-        {
+        let Some(errno) = self.fault_of(ino).filter(|_| file.is_refused()) else { return };
+        let is_for_a_killed_job =
+            errno == Errno::Io && !file.is_removed && file.backlog.has_unrefused_writes();
+        if !(file.is_awaited_by(None) || is_for_a_killed_job) || client.has_stopped() {
             self.lose_from(ino, 0, errno);
         }
     }

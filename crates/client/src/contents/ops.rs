@@ -688,7 +688,7 @@ impl Contents {
                 let file = self.files.get_mut(&ino).expect("it was just there");
                 let gives_up = match run.op {
                     _ if passes.is_some() => passes == Some(true),
-                    Op::Read { .. } => file.is_held() && fault.is_none(),
+                    Op::Read { .. } if fault.is_none() => file.is_held(),
                     Op::FlushBy { if_held: IfHeld::Wait | IfHeld::Exit, .. } => {
                         file.is_refused() && !file.is_awaited_by(run.flushes())
                     }

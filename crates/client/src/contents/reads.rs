@@ -150,7 +150,7 @@ impl Contents {
                 mark!("contents: a read meets held bytes that only the rank can place");
 
                 // Waiting could be for the room that its own job is about to make.
-                return Err(Errno::NoSpace.into());
+                return Err(self.fault_of(ino).unwrap_or(Errno::NoSpace).into());
             };
             if core.version > version {
                 run.begin_again();

@@ -120,6 +120,7 @@ impl ClientMachine {
             }
         }
         self.goodbyes.tick(&self.routes.map, &mut self.env);
+        self.goodbyes.tell_monitors(&self.monitors, &mut self.env);
     }
 
     pub(super) fn start_closing(&mut self, ticket: Ticket, patience: Duration) {
@@ -142,8 +143,9 @@ impl ClientMachine {
         let out_of_time = self.env.is_due(deadline);
         for rank in self.ranks() {
             let session = &self.sessions[&rank];
-            let reached_or_absent = session.link.is_welcomed() || (session.new && session.link.is_down());
-            if out_of_time || (reached_or_absent && !session.has_changes()) {
+            // A first hello that is on its way may yet open a session.
+            let is_joining = session.new && !session.link.is_down();
+            if out_of_time || (!is_joining && !session.has_changes()) {
                 self.end_session(rank, Ending::Closed, None);
             }
         }

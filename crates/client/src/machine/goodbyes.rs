@@ -1,16 +1,21 @@
 //! Saying goodbye to a rank. A session that the rank still has keeps its intents through a takeover,
 //! and blocks others until it is evicted, so a goodbye that may have been lost is said again. No time is long
-//! enough to give that up, since a rank that is down evicts nobody.
+//! enough to give that up, since a rank that is down evicts nobody. A process does end, so the monitors are told too, and pass it on.
+
+use std::time::Duration;
 
 use rankfs_proto::{
     Instant, RankId,
-    control::RankMap,
+    control::{Control, RankMap},
     machine::Conn,
     mark,
     session::{SessionToken, ToRank},
 };
 
-use super::{env::Env, link::Link, session::OVERDUE};
+use super::{env::Env, link::Link, monitors::Monitors, session::OVERDUE};
+
+/// More of them answer once a goodbye is overdue.
+const TELL_MONITORS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Goodbyes(Vec<Goodbye>);
@@ -20,6 +25,7 @@ struct Goodbye {
     token: SessionToken,
     link: Link,
     began: Instant,
+    tell_monitors_at: Instant,
     has_untold_uses: bool,
 }
 
@@ -49,7 +55,8 @@ impl Goodbyes {
         env: &mut Env,
     ) {
         say(&link, has_untold_uses, env);
-        self.0.push(Goodbye { rank, token, link, began: env.now, has_untold_uses });
+        let tell_monitors_at = env.now + OVERDUE;
+        self.0.push(Goodbye { rank, token, link, began: env.now, tell_monitors_at, has_untold_uses });
         env.wake_by(env.now);
     }
 
@@ -73,6 +80,16 @@ impl Goodbyes {
                 mark!("client: said goodbye again");
                 link.say_hello(*rank, *token, false, env);
                 say(link, *has_untold_uses, env);
+            }
+        }
+    }
+
+    pub fn tell_monitors(&mut self, monitors: &Monitors, env: &mut Env) {
+        for Goodbye { rank, token, tell_monitors_at, .. } in &mut self.0 {
+            if env.is_due(*tell_monitors_at) {
+                monitors.tell(&Control::Goodbye { rank: *rank, session: *token }, env);
+                *tell_monitors_at = env.now + TELL_MONITORS_EVERY;
+                env.wake_by(*tell_monitors_at);
             }
         }
     }

@@ -225,3 +225,13 @@ fn a_user_whose_blocks_are_never_committed_leaves_ids_for_another() {
     assert_eq!((0..20).filter(|_| writers.upload(1)).count(), 6);
     assert!(writers.upload(2));
 }
+
+#[test]
+fn uncommitted_bytes_of_a_closed_file_count_as_a_writer_for_a_seal() {
+    let mut jobs = Jobs::new();
+    let opening = jobs.write(&job(1, 1), 0);
+    jobs.contents.close(&mut jobs.stage.machine, opening);
+    jobs.contents.poll(Now::default(), &mut jobs.stage.machine);
+    jobs.stage.tell(1, ToClient::WriterCensus(1));
+    assert_eq!(jobs.stage.sent(1), [ToRank::Writing { census: 1, open: vec![(jobs.attr.handle.ino, None)] }]);
+}

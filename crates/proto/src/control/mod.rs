@@ -20,7 +20,7 @@ pub use self::{
     admin::*, beacon::*, map::*, map_update::*, monitor_list::*, paths::*, public_status::*, rack::*,
     rank::*, status::*,
 };
-use crate::{Epoch, Instant, RankId};
+use crate::{Epoch, Instant, RankId, session::SessionToken};
 
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
 
@@ -90,6 +90,13 @@ pub enum Control {
     FallenBack(Fallback),
     /// From a mount, to each monitor that it listens to.
     Mounted(MountsBuild),
+    /// From a client to the monitors, about a session whose rank has not answered its goodbye.
+    Goodbye {
+        rank: RankId,
+        session: SessionToken,
+    },
+    /// From a monitor to a holder: those sessions, each with the name of the credential that has said so.
+    Goodbyes(Vec<(String, SessionToken)>),
 }
 
 /// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.

@@ -20,8 +20,6 @@ use crate::{context::Context, sessions::Sessions};
 /// Among this many renewals a correct client has answered, or said all that it holds, however late they arrive. A
 /// welcome that crosses the question can let it begin its count once more.
 const ENOUGH_RENEWALS: u32 = 2 * BLIND_RENEWALS + 2;
-/// For a session that is heard and hardly ever renews. A correct one does so every few seconds while a connection stands.
-const LONGEST_TALK: Duration = Duration::from_secs(600);
 
 const SESSIONS_PER_TURN: usize = 256;
 
@@ -36,7 +34,7 @@ pub enum Heard {
 /// Why a session need not be waited for any longer.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Overdue {
-    /// It may only be unable to hear.
+    /// It may only be unable to hear, and has said unasked what it holds.
     Deaf,
     /// It has broken the protocol, by renewing and saying nothing of what it holds.
     Defiant,
@@ -163,15 +161,12 @@ impl<Q: Questions> Census<Q> {
             Heard::Unasked => chances.has_spoken_unasked = true,
             Heard::Other => {}
         }
-        if Q::NEED_ANSWERS {
-            chances.in_touch = Duration::ZERO;
-        }
         let has_renewed = chances.renewals >= ENOUGH_RENEWALS;
         // What it says unasked may be from before the question, so it is given time to say it afresh.
-        let patience = if has_renewed && !Q::NEED_ANSWERS { EVICT_AFTER } else { LONGEST_TALK };
+        let has_said_enough = has_renewed && !Q::NEED_ANSWERS && chances.in_touch >= EVICT_AFTER;
         let overdue = if has_renewed && !chances.has_spoken_unasked {
             Overdue::Defiant
-        } else if chances.in_touch >= patience {
+        } else if has_said_enough {
             Overdue::Deaf
         } else {
             return None;

@@ -52,7 +52,7 @@ impl Search {
 }
 
 impl Questions for Search {
-    /// A writer that is overlooked gets an error.
+    /// What a client says unasked has all the files that it is writing, and one that hears nothing can open no more.
     const NEED_ANSWERS: bool = false;
 
     fn at(&self, place: u64) -> impl IntoIterator<Item = ToClient> {

@@ -46,6 +46,8 @@ pub struct PageLeases {
     sessions: HashMap<SessionNo, Holder>,
     /// The files for which no lease is granted, since a change is waiting, each with the time at which that ends.
     recalls: HashMap<Ino, Instant>,
+    /// The same for the files of a change that is waiting for others of its files.
+    kept_free: HashMap<Ino, Instant>,
     truncations: HashMap<Ino, Truncation>,
 }
 
@@ -103,6 +105,7 @@ impl PageLeases {
         let is_leased = |file| {
             self.files.contains_key(&file)
                 || self.recalls.contains_key(&file)
+                || self.kept_free.contains_key(&file)
                 || self.truncations.contains_key(&file)
         };
         cause.ends_leases(plan, is_leased).collect()
@@ -143,10 +146,11 @@ impl Coherence {
     /// A waiting change goes before new leases, or readers could hold it up for ever. A session that has the lease already
     /// does not wait, since it puts a recall off until it has its answer. Nor does one that is trying to lock the file.
     pub fn await_turn_for_pages(&self, no: SessionNo, file: Ino) -> Progress<()> {
-        let PageLeases { files, recalls, truncations, .. } = &self.pages;
+        let PageLeases { files, recalls, kept_free, truncations, .. } = &self.pages;
         let has_pages =
             files.get(&file).is_some_and(|it| it.unrecalled.contains(&no) || it.recalled.contains(&no));
-        let is_change_waiting = recalls.contains_key(&file) || truncations.contains_key(&file);
+        let is_change_waiting =
+            recalls.contains_key(&file) || kept_free.contains_key(&file) || truncations.contains_key(&file);
         if is_change_waiting && !has_pages && !self.pages.is_size_recalled(no, file) {
             mark!("rank: a lease on pages waits for a change");
             return Err(Wait::Recalled(file).into());
@@ -210,8 +214,17 @@ impl Coherence {
         if let (true, &[(file, Some(author))]) = (plan.shortens, &files[..]) {
             self.recall_size(cx, file, author)?;
         }
-        self.recall_files(cx, &files, revoked)?;
+        let recalled = self.recall_files(cx, &files, revoked);
+        if recalled.is_err() && files.len() > 1 {
+            // It needs them all free at once, and comes again when the recall that it waits for has ended or lapsed.
+            let until = cx.now.instant + 2 * RECALL_PATIENCE;
+            self.pages.kept_free.extend(files.iter().map(|&(file, _)| (file, until)));
+        }
+        recalled?;
         for (file, spared) in files {
+            if self.pages.kept_free.remove(&file).is_some() {
+                cx.tasks.wake(Wait::Recalled(file));
+            }
             let mut writes = plan.local.writes.iter();
             if plan.shortens {
                 self.pages.end_truncation(cx, file);
@@ -270,6 +283,10 @@ impl Coherence {
 
     pub fn lapse_recalls(&mut self, cx: &mut Context) {
         self.lapse_size_recalls(cx);
+        let unwanted = self.pages.kept_free.extract_if(|_, until| *until <= cx.now.instant);
+        for file in unwanted.map(|(file, _)| file).collect::<BTreeSet<_>>() {
+            cx.tasks.wake(Wait::Recalled(file));
+        }
         let due = self.pages.recalls.iter().filter(|(_, until)| **until <= cx.now.instant);
         for file in due.map(|(&file, _)| file).collect::<BTreeSet<_>>() {
             self.pages.recalls.remove(&file);

@@ -17,6 +17,7 @@ use crate::{
     ledger::{Edit, Edits},
     outbox::Held,
     tasks::{ChangeTask, Goal, Progress, Task, Wait, Work},
+    txn::Seniority,
 };
 
 impl Rank {
@@ -39,7 +40,12 @@ impl Rank {
         if matches!(&task.goal, Goal::Change(change) if change.replay.is_some()) {
             return Ok(());
         }
-        txns.give_way(cx, plan, (!plan.remote.is_empty()).then_some(task.born))?;
+        let seniority = if plan.remote.is_empty() {
+            Seniority::Local(task.began)
+        } else {
+            Seniority::Transaction(task.born)
+        };
+        txns.give_way(plan, seniority)?;
         match &task.goal {
             Goal::Change(_) if outcome.is_refusal() => Ok(()),
             Goal::Change(change) => {

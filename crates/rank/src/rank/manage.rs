@@ -174,6 +174,7 @@ impl Rank {
             Wait::Recalled(_) => "other nodes to drop a file's pages".into(),
             Wait::Vacated(_) => "clients to empty their caches".into(),
             Wait::Shadows(_) => "another rank to learn the long path to a directory".into(),
+            Wait::Caller(no, _) => format!("{} to say that its change is still wanted", self.cx.name_of(no)),
             Wait::Peer(rank) => format!("rank {rank}"),
             Wait::Quarantine => "`rankfs rank resume`".into(),
             Wait::RoomForContents => "the journal and the packs to catch up with small files".into(),

@@ -7,7 +7,7 @@ use rankfs_proto::{
     control::Vouched,
     hash::HashMap,
     machine::Conn,
-    session::{Deferred, Hello, ToClient, ToRank},
+    session::{Deferred, Hello, SessionToken, ToClient, ToRank},
     time::CACHE_LEASE,
 };
 
@@ -119,6 +119,29 @@ impl Rank {
         }
     }
 
+    /// These sessions' clients have said goodbye to a monitor, each under the credential with this name.
+    pub fn hear_goodbyes(&mut self, now: Now, sessions: &[(String, SessionToken)]) {
+        if self.has_stopped() {
+            return;
+        }
+        self.cx.now = now;
+        for (credential, token) in sessions {
+            let ledger = self.cx.db.ledger();
+            let is_its_own = |no: &_| ledger.sessions.get(no).is_some_and(|it| it.credential == *credential);
+            if let Some(no) = ledger.tokens.get(token).copied().filter(is_its_own) {
+                // What it had open, it has told only the rank that did not answer.
+                self.sessions.set_untold_uses(no, true);
+                self.goodbye(no);
+            }
+        }
+    }
+
+    fn goodbye(&mut self, no: SessionNo) {
+        self.takeover.reconnected(no);
+        self.sessions.goodbye(&mut self.cx, &mut self.coherence, no);
+        self.background.session_ended(no);
+    }
+
     fn expect_answers(&mut self, no: SessionNo, heard: Heard) {
         if let Some(identity) = self.sessions.identity(no).filter(|identity| identity.is_limited()) {
             let (now, unclaimed) = (self.cx.now.instant, &mut self.coherence.unclaimed);
@@ -135,7 +158,7 @@ impl Rank {
         bytes: usize,
     ) -> Result<(), Violation> {
         let (welcomed, serving) = (self.sessions.is_welcomed_on(no, conn), self.is_serving());
-        let Rank { cx, coherence, sessions, background, takeover, .. } = self;
+        let Rank { cx, coherence, sessions, background, .. } = self;
         sessions.hear(no, cx.now.instant);
         cx.counters.upkeep_messages_total += u64::from(is_upkeep(&message));
         if message.request().is_some() {
@@ -248,15 +271,11 @@ impl Rank {
             ToRank::UsesNoMore(file, how) => self.programs.remove(no, (file, how)),
             ToRank::Withdraw(request) => {
                 sessions.withdraw(no, request);
-                cx.tasks.wake(Wait::caller(no, request));
+                cx.tasks.wake(Wait::Caller(no, request));
             }
             ToRank::Wanted { id, question, deadline } => self.callers.hear(cx, (no, id), question, deadline),
             ToRank::Flush => sessions.hurry(cx, no),
-            ToRank::Goodbye => {
-                takeover.reconnected(no);
-                sessions.goodbye(cx, coherence, no, conn);
-                background.session_ended(no);
-            }
+            ToRank::Goodbye => self.goodbye(no),
             ToRank::Hello(_) => return Err(Violation("a second hello")),
         }
         Ok(())

@@ -241,6 +241,9 @@ impl Server {
         let Message::Control(control) = message else { return };
         let mut orders = match *control {
             Control::Orders(orders) => orders,
+            Control::Goodbyes(sessions) => {
+                return self.post.rank_mut().into_iter().for_each(|rank| rank.hear_goodbyes(now, &sessions));
+            }
             Control::Vouch(clients) => return self.hear_vouching(now, &clients),
             _ => return,
         };

@@ -13,10 +13,13 @@ impl Sessions {
         self.sessions.get_mut(&no).is_some_and(|it| std::mem::replace(&mut it.has_untold_uses, has_any))
     }
 
-    pub fn goodbye(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo, conn: Conn) {
+    pub fn goodbye(&mut self, cx: &mut Context, coherence: &mut Coherence, no: SessionNo) {
+        let conn = self.conn(no);
         let seq = self.end_session(cx, coherence, no, false);
-        cx.outbox.set_link(conn, Link::Ended(None));
-        cx.send_after(seq, conn, ToClient::Farewell);
+        if let Some(conn) = conn {
+            cx.outbox.set_link(conn, Link::Ended(None));
+            cx.send_after(seq, conn, ToClient::Farewell);
+        }
     }
 
     /// An evicted client has read its tombstone.

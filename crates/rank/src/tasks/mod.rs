@@ -92,6 +92,16 @@ impl Tasks {
         self.park(Wait::Until(now.instant + Duration::from_micros((pause + jitter) / 2)), task);
     }
 
+    /// Runs the task that was born then at once, if it is pausing between two tries.
+    pub fn end_pause_of(&mut self, born: Timestamp) {
+        let is_its = |wait: &Wait| {
+            matches!(wait, Wait::Until(_))
+                && self.parked.get(wait).into_iter().flatten().any(|task| task.born == born)
+        };
+        let pauses: Vec<_> = self.alarms.iter().map(|&(_, wait)| wait).filter(is_its).collect();
+        pauses.into_iter().for_each(|pause| self.wake(pause));
+    }
+
     /// The task needs a row that cannot be read, here or on another rank. A change then ends with an error. Other work
     /// holds up no caller, and keeps trying until the row has been restored.
     pub fn fail_for_damage(&mut self, now: Now, mut task: Task) {
@@ -154,7 +164,7 @@ impl Tasks {
             return;
         }
         let woken = self.parked.remove(&wait).into_iter().flatten();
-        if let Wait::Unlock(_) = wait {
+        if let Wait::Unlock(_) | Wait::Caller(..) = wait {
             // In the order in which they came, or a stream of peers would always get the lock first. And a change that went
             // through the queue again could be late again.
             // A limited credential could make thousands wait for one lock, so only the oldest few of those go first.

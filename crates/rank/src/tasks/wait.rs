@@ -24,6 +24,8 @@ pub enum Wait {
     LockSweep(Ino),
     /// For a background task to cast the shadows of this directory.
     Shadows(Ino),
+    /// For a client to say that this change is still wanted, or for the change to be out of the way.
+    Caller(SessionNo, RequestId),
     Peer(RankId),
     /// For a background task to be let out of quarantine.
     Quarantine,
@@ -33,13 +35,6 @@ pub enum Wait {
     /// For the journal to have room for more of files' bytes.
     RoomForContents,
     Until(Instant),
-}
-
-impl Wait {
-    /// For a client to say that this change is still wanted, or for the change to be out of the way.
-    pub fn caller(session: SessionNo, request: RequestId) -> Wait {
-        Wait::Unlock(Resource::part(Ino(request), &session.to_le_bytes()))
-    }
 }
 
 impl From<Obstacle> for Wait {

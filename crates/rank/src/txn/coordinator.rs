@@ -77,6 +77,12 @@ impl Transactions {
         let locks = proposal.plan.locks();
         if let Some(resource) = self.locks.gated(locks.iter().map(|&(resource, _)| resource), cx.now.instant)
         {
+            // The waiter that has closed the gate may go away.
+            self.locks
+                .gate_opens_at(resource)
+                .filter(|&at| at > cx.now.instant)
+                .into_iter()
+                .for_each(|at| cx.tasks.wake_at(at, Wait::Unlock(resource)));
             return cx.tasks.park(Wait::Unlock(resource), task);
         }
         let mut background_bytes = 0;
@@ -89,7 +95,7 @@ impl Transactions {
         self.background_bytes += background_bytes;
 
         let txn = TxnId { coordinator: cx.id, epoch: cx.epoch, serial: self.next_serial() };
-        self.locks.take((task.born, txn), &locks);
+        self.locks.take((task.born, txn), &locks, cx.now.instant);
         let is_of_names = matches!(&task.goal, Goal::Change(it)
             if matches!(it.request.change, Change::Link { .. } | Change::Unlink { .. } | Change::Rename { .. }));
         for (&rank, part) in &mut proposal.plan.remote {
@@ -161,7 +167,7 @@ impl Transactions {
         cx.budget.count(rows.len());
         let name_lock = name_locks::needed_for(&undecided.proposal.plan, undecided.task.born);
         // Before the other locks go, or a waiter would lose its place.
-        name_lock.iter().for_each(|name_lock| self.lock_names(txn, name_lock.clone()));
+        name_lock.iter().for_each(|name_lock| self.lock_names(cx.now.instant, txn, name_lock.clone()));
         let Some(Undecided { task, mut proposal, early_votes, .. }) = self.close_transaction(cx, txn) else {
             return Ok(None);
         };
@@ -216,7 +222,10 @@ impl Transactions {
     /// The predecessor may or may not have heard from the participants.
     pub fn inherit_decisions(&mut self, cx: &mut Context) {
         for (txn, decision) in cx.db.ledger().decisions.clone() {
-            decision.name_lock.into_iter().for_each(|name_lock| self.lock_names(txn, name_lock));
+            decision
+                .name_lock
+                .into_iter()
+                .for_each(|name_lock| self.lock_names(cx.now.instant, txn, name_lock));
             self.announce_commit(cx, txn);
         }
     }

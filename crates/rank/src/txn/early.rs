@@ -213,7 +213,7 @@ impl Transactions {
                     mark!("rank: gets a lost share back from its coordinator");
                     cx.hear_of_snapshots(snapshots);
                     journal(cx, txn, &vote);
-                    self.lock_again(txn, &vote.prepared);
+                    self.lock_again(cx.now.instant, txn, &vote.prepared);
                 }
             }
             EarlyMessage::Replayed => {

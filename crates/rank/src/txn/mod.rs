@@ -27,7 +27,10 @@ use rankfs_proto::{
 use serde::{Deserialize, Serialize};
 
 use self::peers::Peers;
-pub use self::snapshot_messages::{Order, Report, SnapshotMessage};
+pub use self::{
+    priority::Seniority,
+    snapshot_messages::{Order, Report, SnapshotMessage},
+};
 use crate::{
     accounts::Tenant,
     context::Context,
@@ -101,6 +104,8 @@ pub enum PeerMessage {
     },
     Carrying(CarryingMessage),
     Early(early::EarlyMessage),
+    /// From a participant: it holds a row for the operation that was born then, which should be tried again at once.
+    Turn(Timestamp),
     /// From rank 0.
     RateLimits(std::sync::Arc<rankfs_proto::load::RateLimits>),
 }
@@ -180,7 +185,7 @@ impl Transactions {
         self.give_up_slow_prepares(cx);
         self.check_peers(cx);
         self.locks.sweep(cx.now.instant);
-        self.priorities.sweep(cx.now.instant, cx.db.durable());
+        self.priorities.sweep(cx, &self.locks);
     }
 
     pub fn drop_idle_intents(&mut self, cx: &mut Context) {
@@ -265,6 +270,7 @@ impl Transactions {
                 cx.spawn_for(tenant, Goal::Prepare(txn));
             }
             PeerMessage::Early(message) => self.early_message(cx, from, conn, message),
+            PeerMessage::Turn(born) => cx.tasks.end_pause_of(born),
             PeerMessage::Vote { txn, yes } => self.vote(cx, from, txn, yes),
             PeerMessage::DamagedRow { id } => self.fetch_met_damage(cx, id),
             PeerMessage::DamagedShare { txn } => self.abort_for_damage(cx, txn),

@@ -4,7 +4,7 @@
 //! the commit, and tells the other participants nothing, until the file's rank has applied it.
 
 use rankfs_namespace::{Mode, Plan, rows::Key};
-use rankfs_proto::{RankId, Resource, Timestamp, TxnId};
+use rankfs_proto::{Instant, RankId, Resource, Timestamp, TxnId};
 
 use super::Transactions;
 use crate::{context::Context, ledger::NameLock, tasks::Wait};
@@ -21,8 +21,8 @@ pub fn needed_for(plan: &Plan, born: Timestamp) -> Option<NameLock> {
 }
 
 impl Transactions {
-    pub(super) fn lock_names(&mut self, txn: TxnId, name_lock: NameLock) {
-        self.locks.take((name_lock.born, txn), &name_lock.locks);
+    pub(super) fn lock_names(&mut self, now: Instant, txn: TxnId, name_lock: NameLock) {
+        self.locks.take((name_lock.born, txn), &name_lock.locks, now);
         self.name_locks.insert(txn, name_lock);
     }
 

@@ -11,7 +11,7 @@ use rankfs_proto::{
     Counts, Ino, Instant, Resource, Timestamp, TxnId, control::Service, machine::Conn, mark, probe::Breach,
 };
 
-use super::{PeerMessage, Transactions, early};
+use super::{PeerMessage, Seniority, Transactions, early};
 use crate::{
     callers::Callers,
     coherence::{Cause, Coherence},
@@ -74,11 +74,19 @@ impl Transactions {
                 if self.locks.has_older_holder(resource, (incoming.born, txn)) =>
             {
                 mark!("rank: a younger transaction gives way");
+                // While a line lasts, the lock is hardly ever free for anybody else.
+                if self.priorities.has_line(resource) {
+                    self.priorities.lost(cx, resource, incoming.born, incoming.conn);
+                }
             }
             Err(Interrupt::Wait(wait)) => {
                 // Reading blocks is progress, and another attempt might have to read them all again.
                 incoming.give_up_at = match wait {
                     Wait::Block(_) => Instant::NEVER,
+                    // It has closed the gate, and would lose its place if it gave up before the holders could leave.
+                    Wait::Unlock(resource) if self.locks.time_to_leave(resource) > PATIENCE => {
+                        incoming.arrived + self.locks.time_to_leave(resource)
+                    }
                     _ => incoming.give_up_at.min(cx.now.instant + PATIENCE),
                 };
                 self.incoming.insert(txn, incoming);
@@ -91,6 +99,7 @@ impl Transactions {
             Err(_) => mark!("rank: a transaction's rows have changed"),
         }
         cx.send_without_lease(incoming.conn, PeerMessage::Vote { txn, yes: false });
+        self.priorities.call(cx);
         Ok(())
     }
 
@@ -123,7 +132,7 @@ impl Transactions {
             },
         );
         if let Some(resource) = changed {
-            self.priorities.lost(resource, incoming.born, cx.now.instant, cx.db.submitted());
+            self.priorities.lost(cx, resource, incoming.born, incoming.conn);
         }
         let acknowledged_durably = staged?;
         let locks = plan.locks();
@@ -131,24 +140,17 @@ impl Transactions {
         {
             return Err(Wait::Unlock(resource).into());
         }
-        self.give_way(cx, &plan, Some(incoming.born))?;
-        if part
-            .reads
-            .keys()
-            .any(|key| self.priorities.is_held_for(key.resource(), incoming.born, cx.now.instant))
-        {
+        self.give_way(&plan, Seniority::Transaction(incoming.born))?;
+        if part.reads.keys().any(|key| self.priorities.is_held_for(key.resource(), incoming.born)) {
             callers.overtake(cx, &plan);
         }
         callers.give_way(cx, incoming.arrived, &plan)?;
         let revoked = coherence.clear_caches(cx, &plan, None, false, &[]);
         coherence.recall_pages(cx, &plan, Cause::Transaction, revoked)?;
-        for key in part.reads.keys() {
-            if self.priorities.won(key.resource(), incoming.born) {
-                cx.tasks.wake(Wait::Unlock(key.resource()));
-            }
-        }
+        part.reads.keys().for_each(|key| self.priorities.won(cx, key.resource(), incoming.born));
+        self.priorities.call(cx);
 
-        self.locks.take((incoming.born, txn), &locks);
+        self.locks.take((incoming.born, txn), &locks, cx.now.instant);
         let share = Share {
             part: Part { reads: Default::default(), ..part.clone() },
             tombstones: tombstones.clone(),
@@ -200,6 +202,8 @@ impl Transactions {
         }
         for locks in prepared.iter().flat_map(|prepared| [prepared.locks.clone(), doubts(prepared)]) {
             locks.iter().for_each(|&(resource, _)| coherence.unlocked(resource, cx.db.submitted()));
+            let written = locks.iter().filter(|(_, mode)| *mode == Mode::Exclusive);
+            written.for_each(|&(resource, _)| self.priorities.note_unlock(cx, resource));
             self.unlock(cx, txn, &locks);
         }
         self.early.note_finished(txn);
@@ -245,13 +249,13 @@ impl Transactions {
     pub fn restore_locks(&mut self, cx: &mut Context) {
         for (&txn, prepared) in &cx.db.ledger().prepared {
             mark!("rank: inherits a prepared transaction");
-            self.lock_again(txn, prepared);
+            self.lock_again(cx.now.instant, txn, prepared);
         }
     }
 
-    pub(super) fn lock_again(&mut self, txn: TxnId, prepared: &Prepared) {
-        self.locks.take((prepared.born, txn), &prepared.locks);
-        self.locks.take((prepared.born, txn), &doubts(prepared));
+    pub(super) fn lock_again(&mut self, now: Instant, txn: TxnId, prepared: &Prepared) {
+        self.locks.take((prepared.born, txn), &prepared.locks, now);
+        self.locks.take((prepared.born, txn), &doubts(prepared), now);
     }
 }
 

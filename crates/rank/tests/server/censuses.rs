@@ -333,6 +333,17 @@ fn writers_beside(
     identity: Identity,
     holds: impl Fn(Ino) -> Option<Vec<(OpenToken, bool)>>,
 ) -> Option<(u64, Option<Ino>)> {
+    writers_beside_one_that(identity, |rig, deaf, file| {
+        holds(file).into_iter().for_each(|held| rig.say(deaf, ToRank::Unasked(held)));
+        renew(rig, deaf);
+    })
+}
+
+/// The same for a session that `speaks` in any way every three seconds.
+fn writers_beside_one_that(
+    identity: Identity,
+    speaks: impl Fn(&mut Rig, Conn, Ino),
+) -> Option<(u64, Option<Ino>)> {
     let mut rig = Rig::holder(&MemoryStore::new());
     let (sealer, deaf) = (rig.join(0, 1), rig.join_as(identity));
     rig.run(100);
@@ -348,8 +359,7 @@ fn writers_beside(
     for second in (0..700).step_by(3) {
         let query = Query::Writers { seal, search };
         rig.say(sealer, ToRank::Query { id: second, caller: Caller::root(), query, snapshot: None });
-        holds(file.ino).into_iter().for_each(|held| rig.say(deaf, ToRank::Unasked(held)));
-        renew(&mut rig, deaf);
+        speaks(&mut rig, deaf, file.ino);
         rig.run(3000);
         assert!(rig.is_welcome(deaf));
         for told in rig.told.remove(&sealer).unwrap_or_default() {
@@ -373,6 +383,12 @@ fn a_seal_waits_for_a_deaf_client_only_as_far_as_that_could_be_writing() {
     assert_eq!(writers_beside(node.clone(), |_| None), None);
     assert_eq!(writers_beside(Identity { read_only: true, ..node }, |_| None), Some((3, None)));
     assert!(matches!(writers_beside(confined("lab", "/lab"), |_| None), Some((..30, None))));
+}
+
+#[test]
+fn a_seal_never_passes_over_a_confined_client_that_has_had_no_chance_to_say_what_it_writes() {
+    let is_barely_heard = |rig: &mut Rig, deaf, _| rig.say(deaf, ToRank::Flush);
+    assert_eq!(writers_beside_one_that(confined("lab", "/lab"), is_barely_heard), None);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use rankfs_client::machine::{Call, Read, SessionId, Value};
 use rankfs_proto::{
-    Caller, Handle, Instant, Kind as NodeKind,
+    Caller, Handle, Instant, Kind as NodeKind, Name,
     block::BlockName,
     control::Phase,
     ops::{Change, Outcome, RenameMode, SetAttr},
@@ -44,8 +44,8 @@ pub struct Workload {
     workers: Vec<Worker>,
     clients: BTreeMap<ClientId, Client>,
     wakeups: Agenda<usize>,
-    /// The calls whose deposited directories another client has been sent into.
-    entered: std::collections::BTreeSet<CallId>,
+    /// The deposited directories that another client has been sent into, by the calls that made them.
+    entered: BTreeMap<CallId, Handle>,
 }
 
 struct Worker {
@@ -312,12 +312,18 @@ impl Workload {
                     (&record.call, record.outcome())
                 && made.core.kind == NodeKind::Directory
                 && let Some(&other) = self.clients.keys().find(|&&other| other != record.client)
-                && self.entered.insert(id)
+                && self.entered.insert(id, made.handle).is_none()
             {
-                let look = Read::Lookup { dir: made.handle, name: rankfs_proto::Name::new("done") };
-                self.clients.entry(record.client).or_default().watch(&Caller::root(), &look);
                 cluster.submit(other, change(make(made.handle, "done", NodeKind::File)));
             }
+        }
+        let safe: Vec<_> =
+            self.entered.extract_if(.., |&id, _| cluster.history.records[id].is_finished()).collect();
+        for (id, dir) in safe {
+            let (maker, read) =
+                (cluster.history.records[id].client, Read::Lookup { dir, name: Name::new("done") });
+            self.clients.entry(maker).or_default().watch(&Caller::root(), &read);
+            cluster.submit(maker, Call::Read { caller: Caller::root(), read });
         }
     }
 

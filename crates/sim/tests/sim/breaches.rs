@@ -71,7 +71,11 @@ fn unread_deposits() {
 
 #[test]
 fn unheeded_replayed_grant() {
-    is_noticed_by_script(Breach::UnheededReplayedGrant, order::cache_a_directory_that_a_deposit_makes);
+    is_noticed_among(
+        Jobs::Appeals,
+        Breach::UnheededReplayedGrant,
+        order::cache_a_directory_that_a_deposit_makes,
+    );
 }
 
 #[test]

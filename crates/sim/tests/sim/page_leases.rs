@@ -458,3 +458,29 @@ fn after_a_silent_holder_names_are_served_at_once_and_contents_wait_for_the_hell
     node.check(version_made_by(&scene, change));
     scene.end();
 }
+
+/// Each takes its lease again at once, and the two are never without one at the same time by themselves.
+#[test]
+fn slow_readers_of_two_files_do_not_keep_their_directory_from_moving() {
+    let mut scene = Scene::new(2, 0);
+    let dir = scene.own_dir(C, 0);
+    let mut nodes = [(A, "one"), (B, "other")].map(|(client, name)| {
+        let file = scene.by(C).make(dir, name, Kind::File);
+        scene.exists(client, dir, name);
+        Node::new(client, file)
+    });
+    for step in 0..2000 {
+        if step == 100 {
+            scene.begin(C, Change::Move { dir, to: 1, pinned: true });
+        }
+        // They are at work in turn, for 0.3 s each.
+        let node = &mut nodes[step / 60 % 2];
+        node.serve(&mut scene, Duration::ZERO);
+        node.read(&mut scene);
+        scene.run_for(millis(5));
+    }
+    let look = scene.begin_read(C, Read::GetAttr { node: dir });
+    scene.run_for(millis(20));
+    let found = scene.history.records[look].result();
+    assert!(matches!(found, Some(Ok(Value::Attr(attr))) if attr.handle.rank == 1), "{found:?}");
+}

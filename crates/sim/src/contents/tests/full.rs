@@ -292,3 +292,16 @@ fn what_a_parent_writes_after_its_childs_exit_goes_on_top() {
     }
     assert_eq!(script.contents_on(1, file), Ok(bytes(3, 0..30)));
 }
+
+#[test]
+fn a_killed_jobs_bytes_are_held_until_uploads_work_again() {
+    let (mut script, file, exit) = exit_after_failed_uploads(12);
+    script.clients.abandon(&mut script.cluster, exit);
+    let writer = script.clients.record.calls[exit].opening;
+    script.clients.close(&mut script.cluster, writer);
+    script.run_for(5);
+    assert_eq!(script.contents_on(0, file), Ok(bytes(1, 0..30)));
+    assert_eq!(script.contents_on(1, file), Ok(vec![]), "the uploads have worked too soon for this test");
+    script.run_for(200);
+    assert_eq!(script.contents_on(1, file), Ok(bytes(1, 0..30)));
+}
