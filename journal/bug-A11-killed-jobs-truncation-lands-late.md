@@ -12,4 +12,6 @@ State: mended
 
 **Cost.** None.
 
-**What is left.** A holder that was only slow still runs the request that it had been sent, unless the file's contents have changed.
+**What that left.** A holder that was only slow still ran the request that it had been sent, unless the file's contents had changed. A model that reviewed the mends showed the loss by renaming the file's directory: `review/killed-jobs-truncation-empties-a-published-file.py`.
+
+**Second mend.** [A change expires](350-a-change-expires.md), and a mount keeps its killed job until then. The case is `a_killed_jobs_truncation_spares_a_file_whose_directory_was_published`. For the library, see [A1103](bug-A1103-a-killed-library-programs-change-lands-late.md).

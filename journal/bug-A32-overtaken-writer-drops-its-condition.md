@@ -13,3 +13,5 @@ State: mended
 **Cost.** Those waits; not measured. A client that needs over 6.4 s for two trips to its rank can still be starved, and so can a commit whose blocks were reserved at another rank than the file's.
 
 **Review.** A slow client did starve: that is [A38](bug-A38-slow-writer-starves.md), which makes the turn grow.
+
+**Later.** Turns let one writer through in each round, so [many writers collapsed](bug-G1100-nodes-that-rewrite-one-file-collapse.md). A change that has lost once is now [confirmed](350-a-change-expires.md), and the test asks for a version or a confirmation.

@@ -1,6 +1,6 @@
 # A45. A killed job's appends land after its rerun's
 
-State: partly mended
+State: mended
 
 **How it showed.** A job appended to its log, and was killed while its node was cut off. Its rerun appended and synced on another node. When the first node came back, the first attempt's line went after the rerun's. No byte was lost.
 
@@ -17,8 +17,8 @@ An append now waits at once for a rank that is down or a store that is slow. Wri
 If its caller lives, it is sent again. If not, it is withdrawn (`client/src/contents/commits.rs`). The tests are `an_append_that_was_overtaken_is_withdrawn_only_if_its_caller_has_gone` and the case `killed_jobs_unfinished_append_lands_after_its_reruns`.
 An append that loses such a race costs two more trips. That was not measured.
 
-**What is left.** For a second after a refusal, that node's appends to that file name no version. So the unacknowledged append can still come last in a log that another node was appending to just then.
-The case `killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns` shows that, and is expected to fail.
+**What that left.** For a second after a refusal, that node's appends to that file named no version. So the unacknowledged append could still come last in a log that another node was appending to just then.
+Now the rank [asks whether such an append's caller lives](350-a-change-expires.md), and the case `killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns` passes.
 
 **Tried and failed.** Every append was made to name a version, and that case then passed. But only one or two nodes get through in each round of refusals, and each round waits for the store.
 Twelve mounts made 290 to 430 appends a second between them, where they had made 1,160 to 1,680. A tester found that 60 clients made 190, from 2,240. With a journal that took appends only every half second, 150 clients had 241 of their 450 lines in after 70 s,

@@ -11,7 +11,8 @@ State: mended
 **Mend.** A grant that a replay gives goes into the index (`rank/src/coherence/absent_readers.rs`).
 
 **Why the simulator missed it.** It takes a lost tail, a deposited `mkdir`, and a client that for 45 s can appeal and cannot connect. The simulator's clients with deposits died, paused or were cut off from everybody, and so were evicted, which empties a cache. Its clients that were cut off from one server seldom owed a replay, and a standby soon took that server's rank.
-The workload `appeals` now has just this fault.
+And its jobs used another's directory only once the maker knew it to be safe, which an absent maker never does.
+The workload `appeals` now has just this fault, and jobs that do not wait so. It meets the cause in 3 of its first 300 seeds.
 
 **Cost.** None.
 

@@ -22,12 +22,12 @@ Two older tests wanted an eviction, and were replaced. Their deaf client is now 
 
 **Cost.** A new message, which a limited client sends with every third renewal while its rank is slow to answer: 26 bytes or so for each open file. Not measured. While a node is heard and hears nothing, its ranks free no deleted file, and unless it has limits they seal no tree.
 
-**What is left.** A confined credential that passes for a deaf node, by speaking unasked or by never renewing, stops its ranks' purges until it is revoked. `status` names its client. It can also delay each seal, by 45 s or by ten minutes, as can a squashed one.
+**What is left.** A confined credential that passes for a deaf node, by speaking unasked or by never renewing, stops its ranks' purges until it is revoked. `status` names its client. It can also delay each seal, by 45 s or until it is revoked, as can a squashed one.
 By reading, one that does answer can keep removed sealed trees outside its path, and files that have moved between ranks or whose directory is on another.
 To tell it from an honest node, the rank would have to remember every token that it gave. Three tests in `censuses` are expected to fail: `a_confined_credential_does_not_delay_a_seal_outside_its_path`,
 `a_confined_client_that_only_speaks_unasked_keeps_what_it_has_a_token_for_and_no_more` and `a_confined_client_that_is_at_work_and_never_renews_has_ten_minutes_for_a_question`.
 
-A seal that passes over a client of which only hellos have arrived for ten minutes can overlook a writer, who then gets an error.
+A seal used to pass over a client of which only hellos had arrived for ten minutes, and could overlook a writer: [A1105](bug-A1105-a-seal-passes-over-uncommitted-bytes.md).
 
 **Tried and failed.** The first mend evicted the session after 45 s. That hit honest clients ([A50](bug-A50-slow-client-is-evicted-by-a-census.md), [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md)), and broke the promise that only silence gets a client evicted.
 The second let a purge pass over a deaf client too, which could lose its file.

@@ -1,0 +1,16 @@
+# A1106. A killed job's bytes are dropped for a fault that is mended a moment later
+
+State: mended
+
+**Found by.** The guide to compatibility admitted it. There was no script.
+
+**How it showed.** Uploads or commits were refused, for damage or for a key that may not write. A job whose writes had all succeeded was killed, and its bytes were dropped at once. Its node logged that, and failed the file's next `fsync`.
+
+**Cause.** Such bytes were held only while a living writer counted on them.
+
+**Mend.** They are held for every writer that has not had the error, so for a killed one until they land or the file goes (`client/src/contents/faults.rs`).
+Bytes whose writer has had the error are still given up, as on a local disk. An unmount gives up all, and says so.
+
+**Cost.** Their memory, until the fault is mended.
+
+**Test.** `a_killed_jobs_bytes_are_held_until_uploads_work_again`.
