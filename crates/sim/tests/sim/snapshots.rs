@@ -152,7 +152,7 @@ fn a_migration_waits_while_a_snapshot_would_have_it_fill_the_store() {
     scene.by(A).change(Change::Move { dir, to: 1, pinned: true });
     scene.run_for(seconds(10));
     assert_eq!(scene.by(B).make(dir, "meanwhile", Kind::File).rank, 0);
-    assert!(format!("{:?}", scene.status()).contains("before a migration can go on"));
+    assert!(format!("{:?}", scene.status()).contains("before a migration or a quota's count can go on"));
     snapshotter.ask(&mut scene, SnapshotRequest::Remove(snapshot));
     scene.by(A).await_move(dir, 1);
 }
