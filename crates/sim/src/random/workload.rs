@@ -317,8 +317,10 @@ impl Workload {
                 cluster.submit(other, change(make(made.handle, "done", NodeKind::File)));
             }
         }
-        let safe: Vec<_> =
-            self.entered.extract_if(.., |&id, _| cluster.history.records[id].is_finished()).collect();
+        let safe: BTreeMap<_, _>;
+        (safe, self.entered) = std::mem::take(&mut self.entered)
+            .into_iter()
+            .partition(|&(id, _)| cluster.history.records[id].is_finished());
         for (id, dir) in safe {
             let (maker, read) =
                 (cluster.history.records[id].client, Read::Lookup { dir, name: Name::new("done") });
