@@ -71,6 +71,21 @@ def a_repair_without_monitors_takes_nothing_from_a_holder(cluster, a, _):
     return refused.returncode and not lost, f"{lost} pieces lost; it said {refused.stderr!r}"
 
 
+@case("E1214")
+@on(lambda _: ["--standbys", 0])
+def a_repair_takes_nothing_from_a_holder_that_is_frozen(cluster, a, _):
+    populate(cluster, a)
+    before, holder = everything(cluster, a), cluster.status()["ranks"][1]["pid"]
+    damage(aim(cluster, "rank.1.journal.*", -1), "flipped")
+    os.kill(holder, signal.SIGSTOP)
+    wait_until(lambda: not cluster.status()["ranks"][1]["phase"], "the monitors miss it")
+    refused = cluster.run("repair", "--yes")
+    os.kill(holder, signal.SIGCONT)
+    wait_until(lambda: cluster.status()["ranks"][1]["phase"] == "active", "it serves again")
+    lost = judge(cluster, start(cluster), before, repair(cluster, "--yes"))
+    return refused.returncode and not lost, f"{lost} pieces lost; it said {refused.stderr!r}"
+
+
 @case("E1216")
 def no_old_name_or_descriptor_leads_to_zeros(cluster, a, b):
     """One file loses a part of its block, and the other all of it."""
@@ -339,8 +354,8 @@ def losses_that_a_repair_could_not_show_are_shown_by_the_next(cluster, a, _):
             [*cluster.command, "repair", "--yes"], check=False, stdout=nowhere, stderr=nowhere
         ).returncode
     assert not (a / "file").exists()
-    told = [[it["path"] for it in repair(cluster, "--yes")["lost"]] for _ in range(2)]
-    return told == [["/file"], []], f"the next two repairs reported {json.dumps(told)}"
+    told = [[it["path"] for it in repair(cluster, *words)["lost"]] for words in ([], ["--yes"], ["--yes"])]
+    return told == [["/file"], ["/file"], []], f"a dry run and two repairs reported {json.dumps(told)}"
 
 
 @case("E1226")

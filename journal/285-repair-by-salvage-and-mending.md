@@ -59,7 +59,7 @@ With 6,000 files and a job that linked and renamed across both ranks, repairs of
 
 ## What is left
 The pause grows with the whole file system, and one thread does the reading. Reading only the damaged rank, and looking up the rest, would end that.
-A segment that is missing under a running holder stops it, and its standby then starts afresh, so neither's memory helps.
+A segment that was missing under a running holder stopped it, until [361](361-restarting-a-journal.md). [360](360-reading-round-damage.md) has what real disks added to this.
 The matrix runs only on the local store, and [320](320-a-shared-site-point-by-point.md#repair) has larger trials on both. By hand on RADOS, a running rank's flipped table, flipped pack and missing manifest were each repaired in about a second, and a missing ledger showed the first half of E551.
 
 ## Review

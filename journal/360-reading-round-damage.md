@@ -33,6 +33,15 @@ After a repair, any difference that the report does not name fails, as does an u
 
 With the holders serving and their caches warm, only the block lost any, and as many.
 
+`cases/rot.py` garbles the disks of real OSDs under the same judge, by hand. Pieces lost:
+
+| Pool | Object | Lost | |
+|---|---|---|---|
+| Erasure-coded | One stripe of a pack | 4 | EIO for that stripe |
+| | One stripe of a block | 1 | |
+| Replicated | A block | 19, which is all of it | No answer, until it was given up as the repair advised |
+| | A pack or a table that its holder had cached, or its journal | 0 | The same |
+
 ## What went wrong
 - Clipping an extent was not enough. A streaming reader fetches whole steps around what it needs, so the sound part of a repaired file would still have given EIO.
 - The first thought for silence was a timeout that counts as damage. An outage of Ceph would then have had a repair delete every file. So silence is only ever named.

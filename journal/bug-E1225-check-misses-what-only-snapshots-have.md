@@ -12,4 +12,9 @@ State: mended
 
 **Test.** `all_is_kept_or_told_of_a_snapshots_block_stopped` and `_serving`, and `check_and_repair_see_a_retired_ranks_pack`.
 
-**Cost.** With any snapshot, both read the tables twice more, and those contents once.
+**Cost.** With any snapshot, both read the tables twice more, and those contents once. With 500,000 names and three backups, each of 1,000 rewritten files, in a development build on a busy machine:
+
+| Seconds | Before | After |
+|---|---|---|
+| `check` | 1.78, 1.46, 1.13 | 2.94, 2.33, 2.80 |
+| `repair` | 3.03, 3.33, 3.30 | 5.32, 4.65, 5.37 |

@@ -12,4 +12,4 @@ State: mended
 
 **Test.** `what_was_written_after_a_backup_goes_with_the_restores_snapshot`, the end of each `every_backup_outlasts_random_history_N`, and `a_holder_from_before_a_restore_leaves_its_leftovers_alone`.
 
-**Cost.** One listing of the data pool for each restore, which already looks for and seals each object that it needs. It needs memory for a bit for each id, in words of 64, and for the leftovers' names. What restores by older builds have left goes only with the next one.
+**Cost.** One listing of the data pool for each restore, which already looks for and seals each object that it needs. With 750 blocks, on a busy machine, it took 4.14, 4.30 and 4.22 s, against 4.21, 3.96 and 3.85. A large pool was not measured. It needs memory for a bit for each id, in words of 64, and for the leftovers' names. What restores by older builds have left goes only with the next one.

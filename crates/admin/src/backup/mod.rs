@@ -37,12 +37,12 @@ use rankfs_rank::Ledger;
 use rankfs_store::Pools;
 use tokio::task::spawn_blocking;
 
-pub(crate) use self::copies::Copies;
 pub use self::{
     claims::without_abandoned_restores,
     index::Index as BackupIndex,
     restore::{Contents, Restored, restore},
 };
+pub(crate) use self::{copies::Copies, restore::is_listening};
 use self::{
     folder::{Backup, Folder},
     index::Index,

@@ -118,13 +118,14 @@ pub fn restore(
     Ok(Restored { snapshot: index.snapshot, ranks })
 }
 
+pub fn is_listening(address: &str) -> bool {
+    let mut addresses = address.to_socket_addrs().into_iter().flatten();
+    addresses.any(|address| TcpStream::connect_timeout(&address, DIAL_PATIENCE).is_ok())
+}
+
 /// A holder goes on without monitors, and would go on freeing blocks.
 fn ensure_stopped(config: &ClusterConfig, store: &SharedStore) -> Result<()> {
-    let answers = |address: &&String| {
-        let mut addresses = address.to_socket_addrs().into_iter().flatten();
-        addresses.any(|address| TcpStream::connect_timeout(&address, DIAL_PATIENCE).is_ok())
-    };
-    if let Some(monitor) = config.monitors.iter().find(answers) {
+    if let Some(monitor) = config.monitors.iter().find(|it| is_listening(it)) {
         bail!("the monitor at {monitor} is running: stop every monitor, server and mount first");
     }
     if let Some(segment) = block_on(find_a_holder(store))? {

@@ -80,9 +80,10 @@ impl Aside {
         Ok(())
     }
 
-    pub fn untold(&self) -> Result<Vec<Report>> {
+    pub fn untold(&self, were_released: bool) -> Result<Vec<Report>> {
         let read = |path: &Path| anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
-        let paths = self.list(UNTOLD)?.into_iter();
+        let decided = self.list(UNDECIDED)?.into_iter().filter(|_| were_released);
+        let paths = self.list(UNTOLD)?.into_iter().chain(decided);
         paths
             .map(|(_, path)| read(&path).with_context(|| format!("cannot read {}", path.display())))
             .collect()

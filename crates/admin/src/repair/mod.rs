@@ -47,7 +47,7 @@ use self::{
     unopenable::{Unopenable, is_contents},
 };
 use crate::{
-    backup::{Copies, in_parallel},
+    backup::{Copies, in_parallel, is_listening},
     contents::Look,
     revocations,
 };
@@ -109,15 +109,23 @@ impl Repair {
         self.finish_replacements()?;
         let ranks = self.record()?.map.living().collect_vec();
         block_on(finish_interrupted(&self.store, &ranks))?;
-        let held: Vec<_> = ranks.iter().map(|&rank| block_on(is_held(&self.store, rank))).try_collect()?;
-        self.aside.decide(!held.contains(&true))
+        self.aside.decide(!self.holds_any_rank()?)
     }
 
-    /// Adds the losses that a killed repair has not shown. They are kept until `show` has succeeded.
-    pub fn tell(&self, mut report: Report, show: impl FnOnce(&Report) -> Result<()>) -> Result<()> {
-        self.aside.untold()?.into_iter().for_each(|untold| report.add_losses(untold));
-        show(&report)?;
+    /// Adds the losses that a killed repair has made final, and not shown.
+    pub fn with_untold(&self, mut report: Report) -> Result<Report> {
+        self.aside.untold(!self.holds_any_rank()?)?.into_iter().for_each(|untold| report.add_losses(untold));
+        Ok(report)
+    }
+
+    /// For once they have been shown.
+    pub fn forget_untold(&self) -> Result<()> {
         self.aside.forget_untold()
+    }
+
+    fn holds_any_rank(&self) -> Result<bool> {
+        let held = |rank| block_on(is_held(&self.store, rank));
+        Ok(self.record()?.map.living().map(held).process_results(|mut all| all.any(|it| it))?)
     }
 
     /// Changes nothing. `active` are the ranks that the monitors call so.
@@ -178,17 +186,25 @@ impl Repair {
         })
     }
 
-    /// The ranks that a server writes to, though no monitor says so. It may have in memory what the store has lost.
+    /// The ranks that have a holder, though no monitor says so. It may have in memory what the store has lost.
     fn unreported_holders(&self, plan: &Plan, active: &BTreeSet<RankId>) -> Result<BTreeSet<RankId>> {
         let matters = !plan.changed_ranks().is_empty() || plan.ranks.values().any(|it| !it.harm.is_empty());
         let unsure =
             plan.ranks.iter().filter(|(rank, it)| matters && !active.contains(rank) && !it.was_handed_over);
-        let found =
-            in_parallel("looking for servers", &unsure.map(|(&rank, _)| rank).collect_vec(), |&rank| {
-                Ok((!block_on(is_held(&self.store, rank))? && block_on(has_a_holder(&self.store, rank))?)
-                    .then_some(rank))
-            })?;
+        let look = |&rank: &RankId| Ok(self.may_have_a_holder(rank)?.then_some(rank));
+        let found = in_parallel("looking for servers", &unsure.map(|(&rank, _)| rank).collect_vec(), look)?;
         Ok(found.into_iter().flatten().collect())
+    }
+
+    fn may_have_a_holder(&self, rank: RankId) -> Result<bool> {
+        if block_on(is_held(&self.store, rank))? {
+            return Ok(false);
+        }
+        let is_writing = block_on(has_a_holder(&self.store, rank))?;
+        // One that is frozen, or cut off from the store, writes nothing. But its machine still takes connections for it.
+        let (Record { map, notes, .. }, at) = (self.record()?, usize::from(rank));
+        let holder = map.ranks[at].holder.as_ref().filter(|_| notes[at].damage.is_none());
+        Ok(is_writing || holder.is_some_and(|holder| is_listening(&holder.address)))
     }
 
     /// Keeps all damaged bytes aside, and mends what needs no rank to stop.

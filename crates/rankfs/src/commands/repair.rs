@@ -78,11 +78,13 @@ pub async fn run(dir: &Path, Args { yes, backup, aside, skim, format }: Args) ->
         let reopened = timeout(PATIENCE, reopen(&admin, &repair, all)).await;
         reopened.context("nothing is damaged, but not every rank serves: `rankfs status` says why")??;
     }
-    if !yes {
-        return show(&diagnosis.report, false, has_backup, &format);
-    } else if diagnosis.report.is_clean() {
-        return repair
-            .tell(diagnosis.report, |report| show(report, report.has_losses(), has_backup, &format));
+    let tell = async |report| {
+        let report = step(&repair, |it| it.with_untold(report)).await?;
+        show(&report, yes && !report.is_clean(), has_backup, &format)?;
+        if yes { repair.forget_untold() } else { Ok(()) }
+    };
+    if !yes || diagnosis.report.is_clean() {
+        return tell(diagnosis.report).await;
     }
     let diagnosis = step(&repair, |it| it.put_back(&mut diagnosis).map(|()| diagnosis)).await?;
     for &rank in BTreeSet::from_iter(diagnosis.to_refresh.iter().chain(diagnosis.to_rescue.keys())) {
@@ -96,7 +98,7 @@ pub async fn run(dir: &Path, Args { yes, backup, aside, skim, format }: Args) ->
     }
     let (report, ranks) = step(&repair, |it| it.salvage(diagnosis)).await?;
     let reopened = timeout(PATIENCE, reopen(&admin, &repair, ranks)).await;
-    repair.tell(report, |report| show(report, true, has_backup, &format))?;
+    tell(report).await?;
     reopened.context("the store is repaired, but not every rank serves yet: `rankfs status` says why")?
 }
 
@@ -131,7 +133,8 @@ async fn save_from_memory(
     diagnosis: &Diagnosis,
     rank: RankId,
 ) -> Result<()> {
-    admin.status().await?;
+    let is_served = admin.status().await?.ranks.iter().any(|it| it.rank == rank && it.phase.is_some());
+    ensure!(is_served, "the monitors do not hear it");
     let keys = diagnosis.to_rescue.get(&rank).into_iter().flat_map(|keys| keys.chunks(MAX_RESCUED));
     let refresh = diagnosis.to_refresh.contains(&rank).then_some(Manage::Refresh);
     ask(dir, rank, keys.map(|keys| Manage::Rescue(keys.to_vec())).chain(refresh.clone())).await?;
