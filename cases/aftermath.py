@@ -14,6 +14,7 @@ from retention import (
     await_collection,
     backups,
     blocks,
+    discard,
     restore,
     snapshots,
     start,
@@ -331,6 +332,32 @@ add_damage_to_an_estate("manifest_and_spare", ["rank.1.manifest", "rank.1.spare.
 add_damage_to_an_estate("table", ["rank.1.table.*"], [], True)
 add_damage_to_an_estate("table_in_a_backup", ["rank.1.table.*"], ["--backup", "backup"], False)
 add_damage_to_an_estate("pack", ["rank.1.pack.*"], [], True)
+
+
+@case("E1225")
+def damage_is_found_in_the_part_of_a_block_that_only_a_snapshot_uses(cluster, a, _):
+    _, (block,) = write_block(cluster, a / "file")
+    run(cluster, "snapshot", "create", "whole")
+    os.truncate(a / "file", IN_A_BLOCK // 4)
+    run(cluster, "snapshot", "create", "cut")
+    damage(stored(cluster, block)[0], "flipped")
+    said, report = cluster.run("check").stdout, repair(cluster, "--yes")
+    run(cluster, "check")
+    return block in said and report["damaged_snapshots"] == ["whole"] and not report["lost"], f"{said!r}; {report}"
+
+
+@case("E1225")
+def new_damage_is_found_in_a_block_that_a_repair_has_met(cluster, a, _):
+    _, (block,) = write_block(cluster, a / "file")
+    run(cluster, "snapshot", "create", "old")
+    damage(stored(cluster, block)[0], "flipped")
+    (loss,) = repair(cluster, "--yes")["lost"]
+    run(cluster, "snapshot", "create", "new")
+    discard(a / loss["found_at"][1:])
+    run(cluster, "check")
+    damage(stored(cluster, block)[0], "missing")
+    said = cluster.run("check").stdout
+    return "need it: old, new" in said, said
 
 
 @case("E1224")

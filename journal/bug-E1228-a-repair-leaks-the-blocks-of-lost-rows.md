@@ -4,7 +4,7 @@ State: open
 
 **Found by** its authors, who are models. The guide admits it.
 
-**How it showed.** After a repair that has lost rows of a table or a journal, the blocks of those files take up room, though no file has them. Nothing is lost or misread.
+**How it showed.** After a repair that has lost rows of a table or a journal, the blocks of those files take up room, though no file has them. Nothing is lost or misread, but `check` does not verify them for a snapshot that still has them.
 
 **Cause.** Their ids were only in those rows.
 

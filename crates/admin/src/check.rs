@@ -43,7 +43,7 @@ use tokio::task::spawn_blocking;
 pub use crate::contents::Look;
 use crate::{
     Admin,
-    contents::{LOOKS_AT_ONCE, Needed, find_lost},
+    contents::{Flaws, LOOKS_AT_ONCE, Needed, find_lost},
     repair::{
         past,
         silence::{self, Then},
@@ -152,23 +152,38 @@ pub async fn check_metadata(dir: &Path, scope: Scope) -> Result<Vec<String>> {
     Ok(damage)
 }
 
-/// Looks in the data pool for every block that a file needs. Returns what is lost, in words.
-pub async fn check_blocks(dir: &Path, client: &Client, scope: Scope, look: Look) -> Result<Vec<String>> {
+/// Looks in the data pool for every block that a file needs. Returns what is lost, in words, and all the damage
+/// that it has seen.
+pub async fn check_blocks(
+    dir: &Path,
+    client: &Client,
+    scope: Scope,
+    look: Look,
+) -> Result<(Vec<String>, Flaws)> {
     let (_, data) = open_pools(dir).await?;
-    let lost =
+    let (lost, mut flaws) =
         with_scan(client, Unapplied::Apply, move |scan| find_lost_blocks(scan, &data, scope, look)).await?;
     // A block that a file has let go of may be deleted at any time, and no file ever has it again.
     let mut report = Vec::new();
     for ((rank, ino), missing) in lost {
         let still_needed = first_needed(client, (rank, ino), &missing).await?;
+        if still_needed.is_none() {
+            flaws.retain(|block, _| !missing.contains(block));
+        }
         report.extend(still_needed.map(|block| lost_contents(ino, &block)));
     }
-    Ok(report)
+    Ok((report, flaws))
 }
 
 /// Reads what only snapshots have: retired ranks' parts, and the contents of files that have changed since. Returns what is
 /// lost, in words.
-pub async fn check_snapshots(dir: &Path, client: &Client, scope: Scope, look: Look) -> Result<Vec<String>> {
+pub async fn check_snapshots(
+    dir: &Path,
+    client: &Client,
+    scope: Scope,
+    look: Look,
+    seen: Flaws,
+) -> Result<Vec<String>> {
     let ((metadata, data), map) = (open_pools(dir).await?, client.map());
     let listed = snapshots::ask(client, SnapshotRequest::List).await?.snapshots;
     let search = move || {
@@ -177,9 +192,12 @@ pub async fn check_snapshots(dir: &Path, client: &Client, scope: Scope, look: Lo
             (Sources { store: &metadata, backup: &|_| None, reached: None }, listed.iter().map(|it| it.id));
         let retired = ranks.iter().filter(|&&rank| map.resolve(rank) != rank);
         let estates = past::read_estates(sources, retired.map(|&rank| (rank, ids.clone().collect())))?;
-        let lost = past::Search { store: &metadata, data: &data, map: &map, look }
-            .lost_contents(&ranks, BTreeSet::new())?;
-        let of_contents = lost.into_iter().filter_map(|(object, ids)| {
+        let found = past::Search { store: &metadata, data: &data, map: &map, look }.lost_contents(
+            &ranks,
+            seen,
+            &BTreeSet::new(),
+        )?;
+        let of_contents = found.needed_by.into_iter().filter_map(|(object, ids)| {
             let names = listed.iter().filter(|it| ids.contains(&it.id)).map(|it| &it.name).join(", ");
             (!names.is_empty())
                 .then(|| format!("{object} is missing or damaged, and these snapshots need it: {names}"))
@@ -195,14 +213,11 @@ async fn open_pools(dir: &Path) -> Result<(SharedStore, SharedStore)> {
 }
 
 /// The objects that each file lacks.
-fn find_lost_blocks(
-    scan: &Scan,
-    data: &SharedStore,
-    scope: Scope,
-    look: Look,
-) -> Result<BTreeMap<(RankId, Ino), BTreeSet<String>>> {
+type Lacks = BTreeMap<(RankId, Ino), BTreeSet<String>>;
+
+fn find_lost_blocks(scan: &Scan, data: &SharedStore, scope: Scope, look: Look) -> Result<(Lacks, Flaws)> {
     scan.announce("blocks", scan.inode_pieces().len());
-    let lost = Mutex::new(BTreeMap::<_, BTreeSet<_>>::new());
+    let found = Mutex::new((Lacks::new(), Flaws::new()));
     // Each has many whole blocks in memory, so they are as many as the ranks and not as the cores.
     let readers = scan.cut().ranks.iter().map(|_| Mutex::new(())).collect_vec();
     scan.inode_pieces().into_par_iter().with_max_len(1).try_for_each(|piece| {
@@ -218,13 +233,17 @@ fn find_lost_blocks(
         })?;
         for batch in blocks.chunks(LOOKS_AT_ONCE) {
             let _reader = readers[piece % readers.len()].lock();
-            for (file, missing, _) in scan.block_on(find_lost(data, look, batch.iter().cloned()))? {
-                lost.lock().entry(file).or_default().insert(missing.object);
+            for (file, needed, lost) in scan.block_on(find_lost(data, look, batch.iter().cloned()))? {
+                let (lacks, flaws) = &mut *found.lock();
+                if needed.uses_any_of(&lost) {
+                    lacks.entry(file).or_default().insert(needed.object.clone());
+                }
+                flaws.insert(needed.object, lost);
             }
         }
         anyhow::Ok(())
     })?;
-    Ok(lost.into_inner())
+    Ok(found.into_inner())
 }
 
 /// One of these blocks that the file needs now, by its rank's account.

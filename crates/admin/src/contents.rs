@@ -1,6 +1,6 @@
 //! Whether the data pool still has the objects that files need.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -33,8 +33,10 @@ pub struct Needed {
     block: Option<(Block, Vec<Range<u32>>)>,
 }
 
-/// The ranges of an object that cannot be read. There are none if all is there that is needed.
+/// The ranges of an object that cannot be read.
 pub type Lost = Vec<Range<u32>>;
+/// Objects, each with those.
+pub type Flaws = BTreeMap<String, Lost>;
 const ALL: Range<u32> = 0..u32::MAX;
 
 impl Needed {
@@ -50,11 +52,17 @@ impl Needed {
         Needed { object, bytes: bytes.into(), block: None }
     }
 
+    pub fn uses_any_of(&self, lost: &Lost) -> bool {
+        let overlaps =
+            |used: &Range<u32>| lost.iter().any(|lost| used.start < lost.end && lost.start < used.end);
+        self.block.as_ref().is_none_or(|(_, used)| used.iter().any(overlaps))
+    }
+
     async fn look(&self, data: &SharedStore, look: Look) -> Result<Lost> {
         let mut tries = 1;
         loop {
             let lost = match (look, &self.block) {
-                (Look::Throughout, Some((block, used))) => bad_segments(data, block, used).await,
+                (Look::Throughout, Some((block, _))) => bad_segments(data, block).await,
                 (Look::AtTheEnd | Look::Throughout, _) => {
                     let last_byte = data.read(&self.object, self.bytes.saturating_sub(1), 1);
                     last_byte.await.map(|byte| Vec::from_iter(byte.is_empty().then_some(ALL)))
@@ -74,8 +82,8 @@ impl Needed {
     }
 }
 
-/// Those that are used. Each segment of a block is verified by itself, so one that is bad costs no other.
-async fn bad_segments(data: &SharedStore, block: &Block, used: &[Range<u32>]) -> Result<Lost, StoreError> {
+/// Each segment of a block is verified by itself, so one that is bad costs no other.
+async fn bad_segments(data: &SharedStore, block: &Block) -> Result<Lost, StoreError> {
     let index_after = async |range, index| match rankfs_blocks::get(&**data, block, range, index).await {
         Err(ReadError::Store(error)) => Err(error),
         read => Ok(read.ok().map(|(_, index)| index)),
@@ -87,15 +95,15 @@ async fn bad_segments(data: &SharedStore, block: &Block, used: &[Range<u32>]) ->
     let mut lost = Lost::new();
     for start in (0..block.size).step_by(SEGMENT_BYTES as usize) {
         let segment = start..block.size.min(start + SEGMENT_BYTES);
-        let is_used = used.iter().any(|range| range.start < segment.end && start < range.end);
-        if is_used && index_after(segment.clone(), Some(index.clone())).await?.is_none() {
+        if index_after(segment.clone(), Some(index.clone())).await?.is_none() {
             lost.push(segment);
         }
     }
     Ok(lost)
 }
 
-/// Those that are missing, cut short, or found to be damaged, each with its label.
+/// Those that are missing, cut short, or found to be damaged, each with its label. The damage may lie
+/// in a part that is not [used](Needed::uses_any_of), which a snapshot may still need.
 pub async fn find_lost<T>(
     data: &SharedStore,
     look: Look,

@@ -34,12 +34,15 @@ impl Scope<'_> {
     }
 }
 
-/// What one chunk lacks of one pack or block.
-pub struct Lack {
+/// Damage in a pack or a block that a chunk names.
+pub struct Flaw {
     pub object: String,
+    pub lost: Lost,
     pub chunk: Key,
     /// None for a pack, which has all of a chunk's inline bytes or none.
-    pub in_block: Option<(BlockId, Lost)>,
+    pub block: Option<BlockId>,
+    /// Whether the chunk uses any of the lost bytes.
+    pub is_needed: bool,
 }
 
 pub struct Verifier<'a> {
@@ -50,7 +53,7 @@ pub struct Verifier<'a> {
     blocks: Vec<((Key, BlockId), Needed)>,
     tails: Vec<(PackPointer, RawKey)>,
     /// It looks at nothing more once the store has failed.
-    found: Result<Vec<Lack>>,
+    found: Result<Vec<Flaw>>,
 }
 
 impl<'a> Verifier<'a> {
@@ -75,22 +78,25 @@ impl<'a> Verifier<'a> {
         }
     }
 
-    pub fn finish(mut self) -> Result<Vec<Lack>> {
+    pub fn finish(mut self) -> Result<Vec<Flaw>> {
         let last = self.look()?;
         Ok(self.found?.into_iter().chain(last).collect())
     }
 
-    fn look(&mut self) -> Result<Vec<Lack>> {
+    fn look(&mut self) -> Result<Vec<Flaw>> {
         let lost = block_on(find_lost(self.data, self.look, self.blocks.drain(..)))?.into_iter();
-        let mut found = Vec::from_iter(lost.map(|((chunk, id), it, lost)| Lack {
+        let mut found = Vec::from_iter(lost.map(|((chunk, id), it, lost)| Flaw {
+            is_needed: it.uses_any_of(&lost),
             object: it.object,
+            lost,
             chunk,
-            in_block: Some((id, lost)),
+            block: Some(id),
         }));
         let packs = &self.packs;
         block_on(packs.read_tails(std::mem::take(&mut self.tails), |key, pointer, tail| {
-            let chunk = Key::decode(key).filter(|_| tail.is_none());
-            found.extend(chunk.map(|chunk| Lack { object: packs.name(pointer), chunk, in_block: None }))
+            let Some(chunk) = Key::decode(key).filter(|_| tail.is_none()) else { return };
+            let (object, lost) = (packs.name(pointer), Vec::from_iter(Some(pointer.offset..pointer.end())));
+            found.push(Flaw { object, lost, chunk, block: None, is_needed: true })
         }))?;
         Ok(found)
     }

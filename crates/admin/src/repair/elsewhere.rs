@@ -15,7 +15,7 @@ use rankfs_rank::{Ledger, deposits_object, find_damaged_deposits, replace_deposi
 use rankfs_store::remains;
 
 use super::{Damaged, Repair, Report, past, plan::Plan};
-use crate::revocations;
+use crate::{contents::Flaws, revocations};
 
 #[derive(Default)]
 pub struct Elsewhere {
@@ -27,13 +27,13 @@ pub struct Elsewhere {
     estates: BTreeMap<RankId, Salvage<Ledger>>,
     /// Of those that are damaged.
     heirs: BTreeSet<RankId>,
-    /// Packs and blocks in which snapshots have lost bytes.
-    lost_to_snapshots: Vec<String>,
+    /// Those in packs and blocks that no earlier repair has given up.
+    new_flaws: Flaws,
     unopenable: BTreeSet<String>,
 }
 
 impl Elsewhere {
-    pub fn examine(repair: &Repair, plan: &Plan) -> Result<Elsewhere> {
+    pub fn examine(repair: &Repair, plan: &Plan, seen: Flaws) -> Result<Elsewhere> {
         let mut found = Elsewhere::default();
         found.has_bad_map = found.note(MAP_OBJECT, block_on(find_damage(&repair.store)), Remedy::Rebuild);
         let problem = block_on(revocations::find_damage(&repair.data))?;
@@ -48,7 +48,7 @@ impl Elsewhere {
                 found.report.gaps.push(gap);
             }
         }
-        found.examine_snapshots(repair, plan)?;
+        found.examine_snapshots(repair, plan, seen)?;
         // All has been read by now.
         for object in repair.unopenable.take() {
             found.note(
@@ -61,7 +61,7 @@ impl Elsewhere {
         Ok(found)
     }
 
-    fn examine_snapshots(&mut self, repair: &Repair, plan: &Plan) -> Result<()> {
+    fn examine_snapshots(&mut self, repair: &Repair, plan: &Plan, seen: Flaws) -> Result<()> {
         let (map, catalog) = (&*plan.record.map, &plan.ledgers[&0]);
         let needing =
             |rank| catalog.snapshots().map(|it| it.id).filter(move |&id| catalog.may_have_a_part(id, rank));
@@ -79,10 +79,11 @@ impl Elsewhere {
         }
         let search = past::Search { store: &repair.store, data: &repair.data, map, look: repair.look };
         let ranks = (0..).take(map.ranks.len()).collect_vec();
-        for (object, ids) in search.lost_contents(&ranks, plan.lost_contents.clone())? {
+        let found = search.lost_contents(&ranks, seen, &plan.lost_contents)?;
+        self.new_flaws = found.new_flaws;
+        for (object, ids) in found.needed_by {
             self.report.damaged.push(Damaged::contents(&object, Remedy::GiveUp));
             self.report.add_damaged_snapshots(plan, &ids);
-            self.lost_to_snapshots.push(object);
         }
         Ok(())
     }
@@ -123,6 +124,6 @@ impl Elsewhere {
             block_on(estate.rebuild_estate())?;
             block_on(estate.give_up_in_snapshots())?;
         }
-        self.lost_to_snapshots.iter().try_for_each(|object| past::give_up(store, object))
+        past::give_up(store, &self.new_flaws)
     }
 }

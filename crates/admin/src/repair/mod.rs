@@ -131,6 +131,7 @@ impl Repair {
     /// Changes nothing. `active` are the ranks that the monitors call so.
     pub fn examine(&self, active: &BTreeSet<RankId>) -> Result<Diagnosis> {
         let mut plan = Plan::make(self, Scope::All)?;
+        let (mut flaws, seemed_lost) = (std::mem::take(&mut plan.flaws), plan.lost_contents.clone());
         let serving = active | &self.unreported_holders(&plan, active)?;
         let is_whole = plan.lost_contents.is_empty() && plan.ranks.values().all(|it| it.harm.is_empty());
         for _ in 0..if is_whole { CONFIRMATIONS_WITHOUT_DAMAGE } else { 1 } {
@@ -139,7 +140,9 @@ impl Repair {
             }
             plan = plan.confirmed_by(Plan::make(self, Scope::Only(&plan.lost_contents))?);
         }
-        let elsewhere = Elsewhere::examine(self, &plan)?;
+        // The others were deleted while they were being read.
+        flaws.retain(|object, _| !seemed_lost.contains(object) || plan.lost_contents.contains(object));
+        let elsewhere = Elsewhere::examine(self, &plan, flaws)?;
         let (mut to_refresh, mut to_hold, mut in_memory) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (&rank, salvage) in &plan.ranks {

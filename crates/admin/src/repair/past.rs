@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_database::{
@@ -21,10 +20,14 @@ use rankfs_proto::{
     snapshot::SnapshotId,
 };
 use rankfs_rank::{Edit, Ledger};
-use rankfs_store::{SharedStore, create_exactly};
+use rankfs_store::{SharedStore, StoreError, create_exactly};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::contents::{Scope, Verifier};
-use crate::{backup::in_parallel, contents::Look};
+use super::contents::{Flaw, Scope, Verifier};
+use crate::{
+    backup::in_parallel,
+    contents::{Flaws, Look, Lost},
+};
 
 /// Each retired rank comes with the snapshots that may have a part there.
 pub fn read_estates(
@@ -50,13 +53,46 @@ fn existing(store: &SharedStore) -> Result<BTreeSet<SnapshotId>> {
     Ok(block_on(Past::open(store.clone(), 0))?.iter().flat_map(Past::snapshots).collect())
 }
 
-/// An empty object of this name says that an administrator has accepted what snapshots have lost in a pack or a block.
-fn mark_of(object: &str) -> String {
-    format!("{RANK_OBJECTS}0.lost.{object}")
+/// Each object whose name begins so has the [`Flaws`] that one repair has given up.
+fn given_up_prefix() -> String {
+    format!("{RANK_OBJECTS}0.lost.")
 }
 
-pub fn give_up(store: &SharedStore, object: &str) -> Result<()> {
-    Ok(block_on(create_exactly(store, &mark_of(object), 0, Bytes::new()))?)
+pub fn give_up(store: &SharedStore, flaws: &Flaws) -> Result<()> {
+    if flaws.is_empty() {
+        return Ok(());
+    }
+    let bytes = postcard::to_extend(flaws, Vec::new())?;
+    let name = name_of(&bytes);
+    // A damaged one may have that name.
+    block_on(store.delete(&name))?;
+    Ok(block_on(create_exactly(store, &name, 0, bytes.into()))?)
+}
+
+/// It is also their checksum.
+fn name_of(flaws: &[u8]) -> String {
+    format!("{}{:016x}", given_up_prefix(), xxh3_64(flaws))
+}
+
+/// What a damaged list had is reported again.
+fn given_up(store: &SharedStore) -> Result<Flaws> {
+    let mut all = Flaws::new();
+    for name in block_on(store.list(&given_up_prefix()))? {
+        let (bytes, _) = match block_on(store.load(&name)) {
+            Err(StoreError::Missing | StoreError::Damaged(_)) => continue,
+            loaded => loaded?,
+        };
+        let flaws = postcard::from_bytes::<Flaws>(&bytes).ok().filter(|_| name_of(&bytes) == name);
+        flaws.into_iter().flatten().for_each(|(object, lost)| all.entry(object).or_default().extend(lost));
+    }
+    Ok(all)
+}
+
+pub struct Found {
+    /// Each pack or block in which snapshots have lost bytes, with those snapshots.
+    pub needed_by: BTreeMap<String, BTreeSet<SnapshotId>>,
+    /// All the damage that has not been given up, whether or not it costs any.
+    pub new_flaws: Flaws,
 }
 
 pub struct Search<'a> {
@@ -67,33 +103,44 @@ pub struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Each pack or block in which these ranks' snapshots have lost bytes, with those snapshots. What the present has
-    /// too is not read again, unless it is among the `suspects`, which count even if they have been given up before.
+    /// Searches these ranks' snapshots. What the present has too is not read again, so `seen` is the damage in that.
+    /// Damage that files still suffer counts though it has been given up, since each new snapshot shares it.
     pub fn lost_contents(
         &self,
         ranks: &[RankId],
-        mut suspects: BTreeSet<String>,
-    ) -> Result<BTreeMap<String, BTreeSet<SnapshotId>>> {
-        let mut lost = BTreeMap::<_, BTreeSet<_>>::new();
-        if existing(self.store)?.is_empty() {
-            return Ok(lost);
-        }
-        let kept = self.blocks_kept_for_snapshots()?;
-        let mut found = in_parallel("snapshots", ranks, |&rank| self.suspects(rank, &kept))?.concat();
-        if !found.is_empty() {
-            let marks = block_on(self.store.list(&mark_of("")))?;
-            found.retain(|object| marks.binary_search(&mark_of(object)).is_err());
-        }
-        suspects.extend(found);
-        // Only now is it worth reading each snapshot by itself.
-        if !suspects.is_empty() {
-            let found = in_parallel("snapshots", ranks, |&rank| self.losses(rank, &suspects))?.concat();
-            let left = existing(self.store)?;
-            for (object, id) in found.into_iter().filter(|(_, id)| left.contains(id)) {
-                lost.entry(object).or_default().insert(id);
+        mut seen: Flaws,
+        of_files: &BTreeSet<String>,
+    ) -> Result<Found> {
+        if !existing(self.store)?.is_empty() {
+            let kept = self.blocks_kept_for_snapshots()?;
+            for flaw in
+                in_parallel("snapshots", ranks, |&rank| self.flaws(rank, &kept))?.into_iter().flatten()
+            {
+                seen.entry(flaw.object).or_default().extend(flaw.lost);
             }
         }
-        Ok(lost)
+        let known = if seen.is_empty() { Flaws::new() } else { given_up(self.store)? };
+        let is_new = |object: &String, lost: &Lost| {
+            let known = known.get(object).filter(|_| !of_files.contains(object)).map_or(&[][..], |it| it);
+            !lost
+                .iter()
+                .all(|lost| known.iter().any(|known| known.start <= lost.start && lost.end <= known.end))
+        };
+        seen.retain(|object, lost| is_new(object, lost));
+        let mut needed_by = BTreeMap::<_, BTreeSet<_>>::new();
+        // Only now is it worth reading each snapshot by itself.
+        if !seen.is_empty() {
+            let suspects = seen.keys().cloned().collect();
+            let losses =
+                in_parallel("snapshots", ranks, |&rank| self.losses(rank, &suspects))?.into_iter().flatten();
+            let left = existing(self.store)?;
+            for (flaw, id) in losses.filter(|(it, id)| left.contains(id) && is_new(&it.object, &it.lost)) {
+                seen.entry(flaw.object.clone()).or_default().extend(flaw.lost);
+                needed_by.entry(flaw.object).or_default().insert(id);
+            }
+        }
+        seen.values_mut().for_each(|lost| *lost = lost.drain(..).unique().collect());
+        Ok(Found { needed_by, new_flaws: seen })
     }
 
     fn open(&self, rank: RankId) -> Result<Option<Past>> {
@@ -118,17 +165,17 @@ impl Search<'_> {
         Ok(BlockIds::union(freed.iter().flatten()))
     }
 
-    fn suspects(&self, rank: RankId, kept: &BlockIds) -> Result<Vec<String>> {
+    fn flaws(&self, rank: RankId, kept: &BlockIds) -> Result<Vec<Flaw>> {
         let Some(past) = self.open(rank)? else { return Ok(Vec::new()) };
         let mut verifier =
             Verifier::new(self.data, self.look, past.packs(self.data.clone()), Scope::PacksAnd(kept));
         block_on(
             past.rows_of_all(self.map.resolve(rank) != rank, |key, head, tail| verifier.see(key, head, tail)),
         )?;
-        Ok(verifier.finish()?.into_iter().map(|lack| lack.object).collect())
+        verifier.finish()
     }
 
-    fn losses(&self, rank: RankId, suspects: &BTreeSet<String>) -> Result<Vec<(String, SnapshotId)>> {
+    fn losses(&self, rank: RankId, suspects: &BTreeSet<String>) -> Result<Vec<(Flaw, SnapshotId)>> {
         let (Some(past), mut found) = (self.open(rank)?, Vec::new()) else { return Ok(Vec::new()) };
         for id in past.snapshots() {
             let mut verifier =
@@ -139,7 +186,7 @@ impl Search<'_> {
                     verifier.see(key, head, tail);
                 }
             }))?;
-            found.extend(verifier.finish()?.into_iter().map(|lack| (lack.object, id)));
+            found.extend(verifier.finish()?.into_iter().filter(|it| it.is_needed).map(|it| (it, id)));
         }
         Ok(found)
     }

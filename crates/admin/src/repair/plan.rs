@@ -22,10 +22,10 @@ use rankfs_store::SharedStore;
 
 use super::{
     Repair,
-    contents::{Lack, Scope, Verifier},
+    contents::{Flaw, Scope, Verifier},
     shares::Shares,
 };
-use crate::{backup::in_parallel, external_sort::ExternalSort};
+use crate::{backup::in_parallel, contents::Flaws, external_sort::ExternalSort};
 
 pub struct Plan {
     pub record: Record,
@@ -44,6 +44,8 @@ pub struct Plan {
     pub mended: Mended,
     /// Packs and blocks.
     pub lost_contents: BTreeSet<String>,
+    /// The damage in those, and in parts of blocks that no file uses.
+    pub flaws: Flaws,
 }
 
 fn health_of(salvage: &Salvage<Ledger>) -> Health {
@@ -81,7 +83,7 @@ impl Plan {
 
         let mut survey = Survey::new(ranks.iter().map(|(&rank, it)| (rank, health_of(it))).collect());
         let (mut clues, mut lost_contents) = (ExternalSort::new(), BTreeSet::new());
-        let mut lost_rows = BTreeMap::<_, Vec<_>>::new();
+        let (mut lost_rows, mut flaws) = (BTreeMap::<_, Vec<_>>::new(), Flaws::new());
         let progress =
             ProgressBar::no_length().with_style(ProgressStyle::with_template("reading  {human_pos} rows")?);
         for (&rank, salvage) in &mut ranks {
@@ -123,13 +125,16 @@ impl Plan {
                     keep(Some((ino, Clue::FollowsGap)))?;
                 }
             }
-            for Lack { object, chunk, in_block } in verifier.finish()? {
+            for Flaw { object, lost, chunk, block, is_needed } in verifier.finish()? {
+                flaws.entry(object.clone()).or_default().extend(lost.clone());
+                if !is_needed {
+                    continue;
+                }
                 lost_contents.insert(object);
-                if in_block.is_none() {
+                if block.is_none() {
                     lost_rows.entry(rank).or_default().push(Bytes::copy_from_slice(&chunk.encode()));
                 }
-                let clue =
-                    in_block.map_or(Clue::Lost(rank, chunk.clone()), |(id, lost)| Clue::LostBytes(id, lost));
+                let clue = block.map_or(Clue::Lost(rank, chunk.clone()), |id| Clue::LostBytes(id, lost));
                 keep(chunk.bulk_owner().zip(Some(clue)))?;
             }
         }
@@ -178,6 +183,7 @@ impl Plan {
             lost_rows,
             mended,
             lost_contents,
+            flaws,
         })
     }
 

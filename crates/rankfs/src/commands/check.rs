@@ -44,8 +44,9 @@ pub async fn run(dir: &Path, Args { skim, rank, format: Format { json } }: Args)
         let mut damage: Vec<_> = damage.iter().map(ToString::to_string).collect();
         damage.extend(check_packs(dir, &paths.client().map(), scope).await?);
         let look = if skim { Look::AtTheEnd } else { Look::Throughout };
-        damage.extend(check_blocks(dir, paths.client(), scope, look).await?);
-        damage.extend(check_snapshots(dir, paths.client(), scope, look).await?);
+        let (of_files, flaws) = check_blocks(dir, paths.client(), scope, look).await?;
+        damage.extend(of_files);
+        damage.extend(check_snapshots(dir, paths.client(), scope, look, flaws).await?);
         damage.extend(rankfs_admin::quotas::verify(paths.client()).await?);
         report(json, totals, &damage, unverified)?;
         ensure!(damage.is_empty(), "the namespace is damaged: see `rankfs repair`");

@@ -31,6 +31,8 @@ use super::{Format, session, survey};
 const PATIENCE: Duration = Duration::from_secs(90);
 /// A rank that has had no live server for this long, with no standby, has none to wait for.
 const VACANT_AFTER: Duration = Duration::from_secs(5);
+/// A holder that is merely starved, or being replaced, is heard again sooner.
+const UNHEARD_AFTER: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -133,8 +135,11 @@ async fn save_from_memory(
     diagnosis: &Diagnosis,
     rank: RankId,
 ) -> Result<()> {
-    let is_served = admin.status().await?.ranks.iter().any(|it| it.rank == rank && it.phase.is_some());
-    ensure!(is_served, "the monitors do not hear it");
+    let began = Instant::now();
+    while !admin.status().await?.ranks.iter().any(|it| it.rank == rank && it.phase.is_some()) {
+        ensure!(began.elapsed() < UNHEARD_AFTER, "the monitors do not hear it");
+        sleep(LOOK_EVERY).await;
+    }
     let keys = diagnosis.to_rescue.get(&rank).into_iter().flat_map(|keys| keys.chunks(MAX_RESCUED));
     let refresh = diagnosis.to_refresh.contains(&rank).then_some(Manage::Refresh);
     ask(dir, rank, keys.map(|keys| Manage::Rescue(keys.to_vec())).chain(refresh.clone())).await?;
