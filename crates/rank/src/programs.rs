@@ -63,13 +63,7 @@ impl Programs {
         token: Option<OpenToken>,
     ) {
         let needed = if how == ProgramUse::Run { Access::Read } else { Access::Write };
-        let is_believed = sessions.identity(no).is_some_and(|identity| {
-            let proves = |it: OpenToken| {
-                it.file == file && it.access >= needed && cx.key.has_signed(&identity.name, &it)
-            };
-            (!identity.needs_tokens() || token.is_some_and(proves))
-                && (how == ProgramUse::Run || !identity.read_only)
-        });
+        let is_believed = could_open(cx, sessions, no, (file, needed), token);
         let files = self.by_session.entry((no, how)).or_default();
         if is_believed && files.len() < MAX_PROGRAMS && files.insert(file) {
             self.users.insert((file, how, no), Stage::Announced);
@@ -167,6 +161,22 @@ impl Programs {
         let ended = self.by_session.keys().filter(|(no, _)| !cx.db.ledger().sessions.contains_key(no));
         ended.copied().collect::<Vec<_>>().into_iter().for_each(|(no, _)| self.forget(no));
     }
+}
+
+/// Whether the session's credential allows that, as a limited one must prove by its token.
+pub fn could_open(
+    cx: &Context,
+    sessions: &Sessions,
+    no: SessionNo,
+    (file, needed): (Ino, Access),
+    token: Option<OpenToken>,
+) -> bool {
+    sessions.identity(no).is_some_and(|identity| {
+        let proves =
+            |it: OpenToken| it.file == file && it.access >= needed && cx.key.has_signed(&identity.name, &it);
+        (!identity.needs_tokens() || token.is_some_and(proves))
+            && (needed < Access::Write || !identity.read_only)
+    })
 }
 
 /// A session that has been silent for long enough to be evicted does not count, so a dead node blocks no file for good.

@@ -8,11 +8,17 @@
 //! connection, and doubts all its leases. So a lapse leaves a node with old pages only until it next opens or locks the file,
 //! and nothing here needs to be journaled.
 //!
+//! But a store to an old page can be lost. So a recall lapses only after a long time if its node is a [storer](storers).
+//!
 //! A lease also covers the file's [size](sizes), which only a truncation that shortens it recalls.
 
 mod sizes;
+mod storers;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rankfs_namespace::{
     Plan,
@@ -28,7 +34,10 @@ use rankfs_proto::{
     time::RECALL_PATIENCE,
 };
 
-use self::sizes::Truncation;
+use self::{
+    sizes::Truncation,
+    storers::{LOOK_AT_STORERS_EVERY, Silence},
+};
 use super::Coherence;
 use crate::{
     context::Context,
@@ -57,6 +66,8 @@ struct Leases {
     holders: BTreeSet<SessionNo>,
     unrecalled: BTreeSet<SessionNo>,
     recalled: BTreeSet<SessionNo>,
+    /// Those of both sets that may store to their pages, each with the time at which its recall would have lapsed, once it has.
+    storers: BTreeMap<SessionNo, Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -127,6 +138,7 @@ impl PageLeases {
     fn note_pages_dropped(&mut self, cx: &mut Context, no: SessionNo, file: Ino) {
         let Some(leases) = self.files.get_mut(&file) else { return };
         leases.unrecalled.remove(&no);
+        leases.storers.remove(&no);
         // The last may be the author of one of the waiting changes, which does not wait for itself.
         if leases.recalled.remove(&no) && leases.recalled.len() <= 1 {
             if leases.recalled.is_empty() {
@@ -266,7 +278,7 @@ impl Coherence {
         for no in holders.copied().filter(|&no| Some(no) != spared).collect::<Vec<_>>() {
             mark!("rank: recalls a lease on pages");
             self.tell(cx, no, ToClient::RecallPages(file));
-            if self.is_gone_deaf(no, cx.now.instant) {
+            if self.is_gone_deaf(no, file, cx.now.instant) {
                 self.pages.note_pages_dropped(cx, no, file);
             } else if let Some(leases) = self.pages.files.get_mut(&file) {
                 leases.unrecalled.remove(&no);
@@ -277,12 +289,12 @@ impl Coherence {
     }
 
     /// A dead node costs one wait, and not one for each file that it had read.
-    fn is_gone_deaf(&self, no: SessionNo, now: Instant) -> bool {
-        self.pages.sessions[&no].is_deaf && self.has_lapsed(no, now)
+    fn is_gone_deaf(&self, no: SessionNo, file: Ino, now: Instant) -> bool {
+        self.pages.sessions[&no].is_deaf && self.has_lapsed(no, now) && !self.pages.is_storer(no, file)
     }
 
-    pub fn lapse_recalls(&mut self, cx: &mut Context) {
-        self.lapse_size_recalls(cx);
+    pub fn lapse_recalls(&mut self, cx: &mut Context, silence: impl Silence) {
+        self.lapse_size_recalls(cx, &silence);
         let unwanted = self.pages.kept_free.extract_if(|_, until| *until <= cx.now.instant);
         for file in unwanted.map(|(file, _)| file).collect::<BTreeSet<_>>() {
             cx.tasks.wake(Wait::Recalled(file));
@@ -292,6 +304,10 @@ impl Coherence {
             self.pages.recalls.remove(&file);
             cx.tasks.wake(Wait::Recalled(file));
             for no in self.pages.files.get(&file).map(|leases| leases.recalled.clone()).unwrap_or_default() {
+                if self.pages.waits_for_storer(no, file, cx.now.instant, &silence) {
+                    self.pages.recalls.insert(file, cx.now.instant + LOOK_AT_STORERS_EVERY);
+                    continue;
+                }
                 mark!("rank: a recall of pages lapses unanswered");
                 self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = true);
                 self.pages.note_pages_dropped(cx, no, file);

@@ -9,6 +9,7 @@ use rankfs_proto::{
     machine::Conn,
     session::{Deferred, Hello, SessionToken, ToClient, ToRank},
     time::CACHE_LEASE,
+    token::Access,
 };
 
 use super::Rank;
@@ -238,6 +239,18 @@ impl Rank {
             ToRank::HoldPages(files) => {
                 files.into_iter().for_each(|file| coherence.claim_pages(cx, no, file))
             }
+            ToRank::HoldPagesByTokens(mut tokens) => {
+                tokens.retain(|token| {
+                    sessions.identity(no).is_some_and(|it| cx.key.has_signed(&it.name, token))
+                });
+                tokens.into_iter().for_each(|token| coherence.claim_pages(cx, no, token.file))
+            }
+            ToRank::MayStore { file, token } => {
+                if crate::programs::could_open(cx, sessions, no, (file, Access::Write), token) {
+                    coherence.note_storer(no, file)
+                }
+            }
+            ToRank::RecallMayLapse(file) => coherence.end_storer(no, file),
             ToRank::ReleasePages(file) => coherence.release_pages(cx, no, file),
             ToRank::KeepOnlySize(file) => coherence.keep_only_size(cx, no, file),
             ToRank::Holding { census, open } => background.count_open(

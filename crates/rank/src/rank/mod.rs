@@ -337,7 +337,9 @@ impl Rank {
         self.next_tick = self.cx.now.instant + TICK;
         self.ticks += 1;
         self.coherence.lapse_revokes(&mut self.cx);
-        self.coherence.lapse_recalls(&mut self.cx);
+        self.coherence.lapse_recalls(&mut self.cx, |no, now| {
+            self.sessions.contact(no, now).map(|(_, silence)| silence)
+        });
         self.cx.tasks.drop_orphans(|goal| self.sessions.is_awaited(goal));
         self.callers.sweep(&mut self.cx, |no, id| self.sessions.is_running(no, id));
         self.txns.tick(&mut self.cx);

@@ -282,6 +282,11 @@ fn unrecalled_loans() {
 }
 
 #[test]
+fn storer_is_passed() {
+    is_noticed_by_script(Breach::StorerIsPassed, page_leases::changes_beside_a_silent_storer);
+}
+
+#[test]
 fn undoubted_pages() {
     is_noticed_by_script(Breach::UndoubtedPages, page_leases::only_a_recall_is_lost);
 }

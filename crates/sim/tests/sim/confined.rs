@@ -13,7 +13,7 @@ use rankfs_sim::{
 use crate::scene::{A, C, Scene, at_every_step, chmod, create, link, rename, unlink};
 
 /// Returns a client that may not leave `/d0`.
-fn tenant(scene: &mut Scene) -> ClientId {
+pub fn tenant(scene: &mut Scene) -> ClientId {
     let path = Some("/d0".to_owned());
     scene.add_client_as(Identity { path, ..Identity::unrestricted(Role::Client, "tenant") }, 1000)
 }

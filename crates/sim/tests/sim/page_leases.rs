@@ -3,6 +3,7 @@
 //! The promises:
 //! - When a change has been answered, no node that is in touch can still read an older page.
 //! - When a truncation has been answered, no node that is in touch can still go by an older size.
+//! - If its programs may store to the pages, that holds too while it has been out of touch for less time than an eviction takes.
 //! - A node that has opened the file keeps no page that is older than a change which was answered before, whatever has failed.
 
 use std::time::Duration;
@@ -11,7 +12,7 @@ use rankfs_client::machine::{ClientMachine, PageNews, Read, Value};
 use rankfs_proto::{
     Handle, Instant, Kind,
     ops::{Change, Outcome, SetAttr, Write, WriteKind},
-    time::RECALL_PATIENCE,
+    time::{EVICT_AFTER, RECALL_PATIENCE},
 };
 use rankfs_sim::{
     check::history::{CallId, ClientId},
@@ -108,6 +109,14 @@ impl Node {
         (self.pages, self.size) = (None, None);
         let (node, file) = (scene.clients[self.client], self.file.ino);
         scene.world.with(node, |machine: &mut ClientMachine, _, out| machine.release_pages(file, out));
+    }
+
+    fn note_storing(&self, scene: &mut Scene, may_store: bool) {
+        let (node, file) = (scene.clients[self.client], self.file.ino);
+        scene
+            .world
+            .with(node, |machine: &mut ClientMachine, _, out| machine.note_storing(file, may_store, out));
+        scene.run_for(millis(20));
     }
 
     fn is_settled(&self) -> bool {
@@ -305,6 +314,19 @@ fn a_successor_knows_the_leases_before_it_serves() {
 }
 
 #[test]
+fn a_successor_knows_a_confined_clients_leases_too() {
+    let mut scene = Scene::new(1, 2);
+    let (tenant, dir) = (crate::confined::tenant(&mut scene), scene.dirs[0]);
+    let file = scene.by(tenant).make(dir, "f", Kind::File);
+    scene.by(B).change(resize(file, 100));
+    let mut node = Node::new(tenant, file);
+    node.cache(&mut scene);
+    scene.kill(0);
+    change_beside(&mut scene, &mut node, millis(300));
+    scene.end();
+}
+
+#[test]
 fn a_file_leaves_no_lease_behind_when_it_moves() {
     let (mut scene, mut node) = cached_file(2);
     let renaming = scene.begin(B, rename((scene.dirs[0], "f"), (scene.dirs[1], "f")));
@@ -325,6 +347,68 @@ fn a_dead_node_costs_one_second_for_all_its_files() {
     files.iter().for_each(|&file| _ = scene.by(B).change(resize(file, 7)));
     let took = scene.now() - began;
     assert!((RECALL_PATIENCE..millis(1400)).contains(&took), "{took:?}");
+    scene.end();
+}
+
+pub fn changes_beside_a_silent_storer() {
+    let (mut scene, mut node) = cached_file(1);
+    node.note_storing(&mut scene, true);
+    for round in 0..6 {
+        let pause = Fault::Pause(scene.clients[A]);
+        let away = if round < 2 { scene.inflict(pause) } else { scene.cut_off(A) };
+        let change =
+            scene.begin(B, if round % 2 == 0 { erase(node.file) } else { resize(node.file, 50 - round) });
+        scene.run_for(seconds(20));
+        if scene.is_answered(change) {
+            node.check_pages(version_made_by(&scene, change));
+        }
+        if round >= 4 {
+            break_connections(&mut scene, A);
+        }
+        scene.lift(away);
+        node.serve_until(&mut scene, millis(300), |scene, _| scene.is_answered(change));
+        node.check_pages(version_made_by(&scene, change));
+        node.open(&mut scene);
+        scene.run_for(millis(20));
+    }
+    scene.end();
+}
+
+#[test]
+fn no_change_goes_past_a_silent_storer() {
+    changes_beside_a_silent_storer();
+}
+
+#[test]
+fn a_dead_storer_costs_one_evictions_time_for_all_its_files_and_a_former_one_a_second() {
+    let mut scene = Scene::new(1, 1);
+    let dir = scene.dirs[0];
+    let mut nodes = ["f", "g", "h"].map(|name| Node::new(A, long_file(&mut scene, dir, name)));
+    for node in &mut nodes {
+        node.cache(&mut scene);
+        node.note_storing(&mut scene, true);
+    }
+    nodes[0].note_storing(&mut scene, false);
+    scene.cut_off(A);
+    let [former, first, second] = nodes.map(|node| {
+        let (began, change) = (scene.now(), scene.begin(B, erase(node.file)));
+        while !scene.is_answered(change) && scene.now() - began < 2 * EVICT_AFTER {
+            scene.run_for(millis(10));
+        }
+        scene.now() - began
+    });
+    assert!(former.max(second) < millis(1400), "{former:?}, {second:?}");
+    assert!((seconds(38)..EVICT_AFTER).contains(&first), "{first:?}");
+    scene.end();
+}
+
+#[test]
+fn a_storer_that_is_in_touch_and_cannot_drop_its_pages_costs_a_second() {
+    let (mut scene, mut node) = cached_file(1);
+    node.note_storing(&mut scene, true);
+    let (began, change) = (scene.now(), scene.begin(B, erase(node.file)));
+    node.serve_until(&mut scene, seconds(600), |scene, _| scene.is_answered(change));
+    assert!(scene.now() - began < millis(1400));
     scene.end();
 }
 

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Ino, Instant, mark, probe::Breach, session::ToClient, time::RECALL_PATIENCE};
 
-use super::{Coherence, PageLeases};
+use super::{Coherence, LOOK_AT_STORERS_EVERY, PageLeases, Silence};
 use crate::{
     context::Context,
     tasks::{Progress, Wait},
@@ -60,7 +60,7 @@ impl Coherence {
         for no in untold {
             mark!("rank: recalls a lease on a size");
             self.tell(cx, no, ToClient::RecallSize(file));
-            if self.is_gone_deaf(no, cx.now.instant) {
+            if self.is_gone_deaf(no, file, cx.now.instant) {
                 self.take_lease_away(cx, no, file);
                 continue;
             }
@@ -78,9 +78,17 @@ impl Coherence {
         }
     }
 
-    pub(super) fn lapse_size_recalls(&mut self, cx: &mut Context) {
+    pub(super) fn lapse_size_recalls(&mut self, cx: &mut Context, silence: &impl Silence) {
         let due = self.pages.truncations.iter().filter(|(_, it)| it.lapses <= cx.now.instant);
         for file in due.map(|(&file, _)| file).collect::<BTreeSet<_>>() {
+            let (now, awaited) = (cx.now.instant, self.pages.truncations[&file].awaited.clone());
+            // Each is asked about, so that their times run side by side.
+            if awaited.into_iter().filter(|&no| self.pages.waits_for_storer(no, file, now, silence)).count()
+                > 0
+            {
+                self.pages.truncations.entry(file).and_modify(|it| it.lapses = now + LOOK_AT_STORERS_EVERY);
+                continue;
+            }
             for no in self.pages.end_truncation(cx, file).into_iter().flat_map(|it| it.awaited) {
                 mark!("rank: a recall of a size lapses unanswered");
                 self.pages.sessions.entry(no).and_modify(|holder| holder.is_deaf = true);
