@@ -17,7 +17,7 @@ from pathlib import Path
 from full import OUTPUT, leave_room, make_room, small_pool, soon, waits_for_room
 from locks import end, is_free, outcome, start, within
 from odd_callers import LIBC, UNSEEING, mount_by
-from rig import MIB, become, case, create, expected_to_fail, fails, on, sync
+from rig import MIB, as_user, become, case, create, expected_to_fail, fails, on, sync
 
 
 def read_under_the_lock(node, name, offset=0):
@@ -40,8 +40,8 @@ def holding(work):
 def kill_a_holder_on_a_full_store(cluster, a, b, write):
     (a / "lock").touch(), (a / "table").write_bytes(b"o" * OUTPUT), sync(a / "table"), leave_room(cluster)
     holding(lambda: (fcntl.flock(create(a / "lock"), fcntl.LOCK_EX), write(create(a / "table")))).kill()
-    assert soon(lambda: is_free(b / "lock") or waits_for_room(cluster), 120)
-    has_passed = is_free(b / "lock")
+    waits, has_passed = soon(lambda: waits_for_room(cluster), 120), is_free(b / "lock")
+    assert waits or has_passed
     make_room(cluster)
     seen = read_under_the_lock(b, "table", OUTPUT - 3)
     return not has_passed and seen == b"nnn", f"the lock passed without room: {has_passed}; its next holder read {seen}"
@@ -235,3 +235,70 @@ def getlk_shows_no_kept_bytes(cluster, a, b):
         record(owner, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 10)
         lengths.add(record(asker, fcntl.F_GETLK, fcntl.F_WRLCK, 1)[3])
     return lengths == {10}, f"a lock on 10 bytes was shown with the lengths {lengths}"
+
+
+@case("A1017")
+@on(small_pool)
+def a_childs_close_does_not_make_an_unlock_skip_held_bytes(cluster, a, b):
+    lock, table = create(a / "lock"), os.open(a / "table", os.O_WRONLY | os.O_CREAT)
+    fcntl.flock(lock, fcntl.LOCK_EX), leave_room(cluster)
+    assert os.write(table, b"n" * OUTPUT) == OUTPUT
+    start(lambda: None).join()
+    unlocked = ThreadPoolExecutor().submit(outcome, fcntl.flock, lock, fcntl.LOCK_UN)
+    has_passed = soon(unlocked.done, 3)
+    make_room(cluster)
+    found = has_passed, unlocked.result(), read_under_the_lock(b, "table")
+    return found == (False, "ok", b"nnn"), f"whether it passed without room, its result, and what came next: {found}"
+
+
+@case("B1018")
+def roots_grant_renews_the_files_of_its_child_of_another_user(cluster, a, b):
+    (b / "f").write_bytes(b"old")
+    ours, theirs = multiprocessing.Pipe()
+
+    def work():
+        os.pread(file := os.open(a / "f", os.O_RDONLY), 3, 0)
+        theirs.send(0), theirs.recv(), theirs.send(os.sendfile(os.memfd_create("copy"), file, 3, 100))
+
+    as_user(work), ours.recv()
+    with open(b / "f", "ab") as file:
+        file.write(b" and new")
+    fcntl.flock(create(a / "lock"), fcntl.LOCK_EX), ours.send(0)
+    return (sent := ours.recv()) == 8, f"under the lock, sendfile copied {sent} of the 8 new bytes"
+
+
+@case("C1019")
+@on(small_pool)
+def an_exec_that_closes_a_lock_and_held_bytes_ends(cluster, a, b):
+    """It can fail only on kernels that close those descriptors under the lock that `/proc` needs, such as 6.1.170."""
+    (a / "state").write_text("state")
+
+    def job():
+        lock, state = create(a / "lock"), create(a / "state")
+        os.read(state, 5)
+        for how in [fcntl.LOCK_EX, fcntl.LOCK_UN] * 10 + [fcntl.LOCK_EX]:
+            fcntl.flock(lock, how)
+        os.write(create(a / "out"), b"x" * OUTPUT), os.execv("/bin/true", ["true"])
+
+    leave_room(cluster)
+    process = start(job)
+    assert soon(lambda: waits_for_room(cluster), 120)
+    make_room(cluster)
+    has_ended = soon(lambda: process.exitcode == 0, 120)
+    return has_ended, f"the job ended once there was room: {has_ended}"
+
+
+@case("C1030")
+@expected_to_fail
+def a_cached_read_does_not_wait_for_a_directorys_lock(cluster, a, b):
+    (a / "d").mkdir(), (a / "d/counter").write_text("0")
+    holder = holding(lambda: (fcntl.flock(os.open(a / "d", os.O_RDONLY), fcntl.LOCK_EX), (a / "d/counter").stat()))
+
+    def read():
+        file = create(b / "d/counter")
+        fcntl.flock(os.open(b / "d", os.O_RDONLY), fcntl.LOCK_EX)
+        return os.pread(file, 1, 0)
+
+    seen = within(10, read)
+    end(holder)
+    return seen == "waits", f"while another node had the lock, the read: {seen}"

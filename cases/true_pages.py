@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -118,3 +119,40 @@ def berkeley_dbs_regions_are_for_one_node_at_a_time(cluster, a, b):
         meanwhile == wanted and later,
         f"its node, another and a reader got {meanwhile}; the other got it later: {later}",
     )
+
+
+def resume_after(seconds, mount):
+    """Not by a thread, since Python keeps its lock during `msync`."""
+    start(lambda: (time.sleep(seconds), os.kill(mount.pid, signal.SIGCONT)))
+
+
+@case("B1028")
+def a_killed_jobs_late_punch_leaves_no_old_page(cluster, a, b):
+    """The punch waits for a node that is paused. Its job is killed, and another on its node reads the file meanwhile."""
+    (a / "f").write_bytes(b"x" * 8192), sync(a / "f")
+    reader, writer = os.open(a / "f", os.O_RDONLY), os.open(a / "f", os.O_WRONLY)
+    holding(lambda: os.pread(create(b / "f"), 1, 0))
+    cluster.mounts[b].send_signal(signal.SIGSTOP)
+    job = start(ctypes.CDLL(None).fallocate, writer, 3, ctypes.c_int64(0), ctypes.c_int64(4096))
+    assert soon(lambda: "fuse_file_fallocate" in Path(f"/proc/{job.pid}/stack").read_text())
+    job.kill(), resume_after(0.6, cluster.mounts[b])
+    assert soon(lambda: os.pread(reader, 1, 0) and not job.is_alive(), 120)
+    # The punch may also expire, and never be made.
+    soon(lambda: (b / "f").read_bytes()[:1] != b"x", 3)
+    seen = [(node / "f").read_bytes()[:1] for node in (b, a)]
+    return seen[0] == seen[1], f"once the job had gone, new openings on the two nodes read {seen}"
+
+
+@case("B24")
+def no_change_goes_past_a_paused_node_that_can_store(cluster, a, b):
+    """Its job puts the old value back as soon as the other node has synced a new one."""
+    (a / "f").write_bytes(b"0")
+    mapping, theirs = mmap.mmap(create(a / "f"), 0), os.open(b / "f", os.O_WRONLY)
+    assert mapping[:] == b"0"
+    # The rank has heard of the mapping by the time that it answers this.
+    (a / "g").mkdir(), cluster.mounts[a].send_signal(signal.SIGSTOP)
+    resume_after(5, cluster.mounts[a])
+    os.pwrite(theirs, b"1", 0), os.fsync(theirs)
+    mapping[:] = b"0"
+    mapping.flush()
+    return (flag := (b / "f").read_bytes()) == b"0", f"the flag is {flag}"

@@ -15,10 +15,11 @@ import time
 from pathlib import Path
 
 from full import soon
-from locks import end, outcome, start, within
+from handovers import holding
+from locks import end, firewall, mount_in_group, outcome, start, within
 from odd_callers import LIBC, UNSEEING, UNTRACING, FullRing, mount_by, program_of_32_bits
 from pages import submit_a_bad_buffer
-from rig import MIB, as_user, become, case
+from rig import MIB, as_user, become, case, expected_to_fail, sync
 
 APPEND_BY_FLAG = r"""
 long part[2] = {(long)"ours\n", 5}, done;
@@ -315,3 +316,59 @@ def a_core_dump_is_whole_without_default_permissions(cluster, a, b):
     assert dump_in(cluster.folder / "local"), "this machine's core_pattern names no file in the working directory"
     size = dump_in(mount_by(cluster, "c", [], "-o", "nodefault_permissions") / "job")
     return size > 0, f"the core file has {size} bytes"
+
+
+@case("A1031")
+def an_untraced_reruns_truncation_covers_a_killed_jobs_bytes(cluster, a, b):
+    """The first run is killed while its node is cut off, so the file is still empty when the rerun empties it."""
+    node, untracing = mount_in_group(cluster, "node", 7000), mount_by(cluster, "c", UNTRACING)
+    (b / "out").touch(), (b / "out").chmod(0o666)
+    job = holding(lambda: os.write(os.open(node / "out", os.O_WRONLY), b"old " * 10))
+    firewall("meta skgid 7000 meta l4proto tcp drop"), job.kill(), job.join()
+    assert (b / "out").stat().st_size == 0
+
+    def rerun():
+        file = os.open(untracing / "out", os.O_WRONLY)
+        os.ftruncate(file, 0), os.write(file, b"new\n"), os.fsync(file)
+
+    as_user(rerun).join(), firewall(), sync(node / "out")
+    left = (b / "out").read_bytes()
+    return left == b"new\n", f"the rerun's output is now {left}"
+
+
+@case("C1032")
+def an_untraced_job_does_not_wait_for_its_neighbours_lock(cluster, a, b):
+    untracing, seen = mount_by(cluster, "c", UNTRACING), []
+
+    def stand_by():
+        become(1235), os.open(untracing / "d", os.O_RDONLY)
+        return outcome(os.stat, untracing / "d/holder")
+
+    under_anothers_lock(b, lambda: as_user(enter, untracing / "d", "rival"), lambda: seen.append(within(60, stand_by)))
+    return seen == ["ok"], f"a job that only has the directory open: {seen}"
+
+
+@case("B1033")
+@expected_to_fail
+def an_unseen_shells_echo_is_refused_after_another_nodes(cluster, a, b):
+    script = f"{{ echo theirs > {b}/status; echo mine; }} > {mount_by(cluster, 'c', UNSEEING)}/status"
+    shell = subprocess.run(["bash", "-c", script], capture_output=True, text=True, check=False)
+    return shell.returncode == 0, f"the shell said: {shell.stderr.strip()}"
+
+
+@case("B1033")
+def a_plain_write_of_32_bits_is_not_refused(cluster, a, b):
+    program = program_of_32_bits(cluster.folder / "program", 'return call3(WRITE, 1, "ours", 4) != 4;')
+    file = os.open(a / "f", os.O_WRONLY | os.O_CREAT)
+    sync_at(b / "f", 0, b"theirs")
+    status = subprocess.run([program], stdout=file, check=False).returncode
+    return status == 0, f"its write over another node's bytes ended with {status}"
+
+
+@case("B5")
+@expected_to_fail
+def an_unseen_append_by_flag_lands_in_another_nodes_hole(cluster, a, b):
+    file = os.open(mount_by(cluster, "c", UNSEEING) / "f", os.O_WRONLY | os.O_CREAT)
+    os.truncate(b / "f", 100), append_by_flag(file), os.fsync(file)
+    at = (b / "f").read_bytes().find(b"ours")
+    return at == 100, f"the append to a file of 100 bytes is at {at}"

@@ -1,6 +1,6 @@
 # B12. Appends of under 1 MiB are torn
 
-State: partly mended
+State: open
 
 **How it showed.** Another node's records came inside a `write` of 1,047,576 bytes, and inside a `writev` of 30 KB in 300 buffers.
 
@@ -26,3 +26,5 @@ would have to return before its commit, which is [B46](bug-B46-appends-by-io-uri
 The case with io_uring went from 125 broken runs to none, and the race `long-appends` from failing every round to none. What is left is a recall that lapses. Each change of hands costs a recall and an errand of the helper's.
 
 **Checked in the kernel's source.** The loop of `fuse_get_user_pages` ends at `max_pages`.
+
+**A silent appender is waited for** as a storer is, for 45 s ([341](341-no-change-goes-past-a-silent-storer.md)). An append can still be torn by a longer silence, by a takeover, or if its thread stalls for a second in the middle of it on a node that is in touch.

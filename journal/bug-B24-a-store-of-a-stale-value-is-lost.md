@@ -1,6 +1,6 @@
 # B24. A store of the value that a stale page already has is lost
 
-State: mended, but for a limit
+State: open
 
 **How it showed.** It came with the mend of [B2](bug-B2-write-back-commits-whole-pages.md). One node had a flag mapped, and another set it and synced. With no lock or
 `open` between, the first cleared it and synced. It stayed set.
@@ -45,3 +45,5 @@ go before the change. A mount that was stopped or cut off could then fail the wr
   A build that never gave a lease back early ended each such circle by the lapse, which leaves the same stale pages: B382's case made 3 rounds in 5 s, against 52.
 
 Failing the write-back of every page that has been stale would report it. But it would lose the stores of nodes that use different bytes of one page, which are promised to be kept.
+
+**A silent storer is waited for.** A recall no longer lapses after a second for a node that can store, but after 45 s of its silence. `no_change_goes_past_a_paused_node_that_can_store` fails on `938540b6`. [341](341-no-change-goes-past-a-silent-storer.md) has the design, its cost and what is left. The case that is expected to fail now shows a pause of over 45 s.

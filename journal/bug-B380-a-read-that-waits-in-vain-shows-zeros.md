@@ -1,6 +1,6 @@
 # B380. A read that waits in vain for a smaller size shows zeros
 
-State: mended, but for a limit
+State: open
 
 **How it showed.** It came with [the lease on pages](172-a-lease-on-pages.md). Four readers opened a file with no holes, and another node then kept lengthening and cutting it. With no fault, up to 2 of 128 plain reads had zeros, and 29 of 2,617 when the readers' node appended too.
 The build before the lease had none in 16,363, and ext4 had 5 in 30 million. Each such read had taken over a second.
@@ -18,3 +18,5 @@ One guess was that the fence gives up after a second, while a touch has yet to c
 **Mend.** A truncation now waits until each reading node has locked the file, and the other zeros came from a fence that was skipped. [200](200-a-truncation-locks-the-file-on-every-node.md) has both, and what FUSE forces on a node that misses the recall.
 
 **Test.** Its cases in `cases/cached_reads.py`, of which the two steady ones fail without the mend. They and the race tester count EINTR as a failure.
+
+**Less is left.** A truncation now waits 45 s for a silent node that has pages of a file which it also writes ([341](341-no-change-goes-past-a-silent-storer.md)). A fill that has waited in vain fails, unless its caller is seen to be in a page fault. A reader's grace period no longer ends after a second. The race tester's judge excused zeros beside a truncation for every call, and now does so only for `sendfile` and mappings.

@@ -1,6 +1,6 @@
 # B5. Appends by `RWF_APPEND` overwrite each other
 
-State: mended
+State: open
 
 **How it showed.** Two mounts appended with `pwritev2` and synced each line. Three of six were lost.
 
@@ -40,7 +40,9 @@ It makes io_uring slow at lengthening a file without `O_APPEND`: 2.2 ms for 4 Ki
 - *A caller that the mount cannot trace.* `fuse_write_flags` makes its flagged append and its plain `write` the same request, and `/proc` shows nothing. The rule above would therefore give EAGAIN to ordinary blocking writes, as when a job and its rerun both write an output from the start, and make all output on such a mount 6 to 11 times slower.
 - *An append that follows its own node's plain, uncommitted write at the end.* That write has been accepted for its offset, and covers whatever another node appends there before its commit. Only a writer's lease would order them, and it must lapse after a second. The file is by then being overwritten with no lock.
 
-**Fourth mend, for every unknown call.** A reviewer, a model, showed that a program of 32 bits was enough (`review/append-by-flag-of-32-bits-overwrites.py`). The rule for io_uring now holds for every write whose call is not seen to be plain, and every write at the end is looked at. So neither rest above remains: both were prices, and no proofs.
+**Fourth mend, for every unknown call.** A reviewer, a model, showed that a program of 32 bits was enough (`review/append-by-flag-of-32-bits-overwrites.py`). The rule for io_uring now holds for every write whose call is not seen to be plain, and every write at the end is looked at. Both rests above were prices, and no proofs.
 A blocking call is refused with EINTR, and its repeat succeeds. Whether another node has written there is asked of the extents, since its zeros are no hole. [340](340-what-proc-does-not-prove-is-unknown.md) has the costs.
 
 Three more cases fail on `938540b6`: `an_append_whose_flag_is_unknown_overwrites_nothing`, `an_append_by_flag_after_a_plain_write_takes_its_place_at_once` and `another_nodes_zeros_in_a_sparse_file_are_no_hole`. `a_lone_writer_is_never_refused_for_being_unknown` guards the mend.
+
+**What a tester of that mend left standing** (`m-two/m_two.py`, T4 and T5). An unknown caller's append by flag lands at the old end if another node has only put a hole there, and that node may then fill its region. Refusing it would fail every node that fills its own region of a shared file, which sends the same request. `an_unseen_append_by_flag_lands_in_another_nodes_hole` is expected to fail. And such an append through the cache can return a short count at a page's end, with another node's record after it.

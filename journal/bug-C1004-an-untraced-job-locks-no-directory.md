@@ -12,4 +12,4 @@ State: mended
 
 **Test.** `an_untraced_jobs_lock_on_a_directory_excludes_other_nodes`, which fails on `938540b6`.
 
-**Cost.** Each request of such a job reads `/proc/locks` while it has a directory open. It may wait for a lock that is a neighbour's. Not measured.
+**Cost.** Each request of such a job reads `/proc/locks` while it has a directory open. It may wait for a lock that is a neighbour's ([C1032](bug-C1032-untraced-jobs-wait-for-neighbours-locks.md)). Not measured.

@@ -24,7 +24,7 @@ pub use self::{
     calls::{SystemCall, waiting_call},
     directories::{held_by_path, unopened_directories},
     family::{
-        Descriptor, Look, children, files_in_use, flock_in, has_a_file_on, living_thread,
+        Descriptor, Look, children, files_in_use, flock_in, has_a_file_on, has_no_code, living_thread,
         mappings_of_program, open_files, threads, uses_of,
     },
     files::{Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read},
@@ -105,6 +105,11 @@ pub fn may_override_modes(pid: u32) -> bool {
 pub fn with_parent(pid: u32) -> Known<Option<(u32, u32)>> {
     let status = read(pid, "status")?;
     Ok(field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok()))
+}
+
+/// Its real, effective, saved and file system's user.
+pub fn users(pid: u32) -> Known<Vec<u32>> {
+    Ok(field(&read(pid, "status")?, "Uid:").split_whitespace().filter_map(|uid| uid.parse().ok()).collect())
 }
 
 /// A thread gives up its memory before it closes its files. This may be one of several, but only the last closes any.
@@ -359,7 +364,7 @@ pub async fn is_in_close(pid: u32) -> bool {
 
 /// Whether it surely does.
 pub async fn is_in_call(pid: u32, wanted: libc::c_long) -> bool {
-    SystemCall::of(pid).await.is_ok_and(|call| call.number == wanted)
+    has_no_code(pid) == Ok(false) && SystemCall::of(pid).await.is_ok_and(|call| call.number == wanted)
 }
 
 /// What tells the call in which a thread waits from its later ones.

@@ -117,6 +117,8 @@ pub enum Breach {
     UnnamedIsAnOrphan,
     /// A client trusts its leases on pages after it has lost the connection on which they would have been recalled.
     UndoubtedPages,
+    /// A rank lets a recall lapse though its node may store to the pages.
+    StorerIsPassed,
     /// A change goes past a silent client's cache, and no successor is told.
     UnrecordedLapse,
     /// A successor does not wait for the cache leases that its predecessor granted.

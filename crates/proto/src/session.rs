@@ -328,6 +328,15 @@ pub enum ToRank {
     HasUntoldUses,
     /// It is one of our own commands, and runs no job. So an expiry need not ask it, and nobody is patient with its silence.
     IsCommand,
+    /// A `HoldPages` of a confined client.
+    HoldPagesByTokens(Vec<OpenToken>),
+    /// Programs can store to the leased pages, or an append relies on them. A recall of that lease must not lapse.
+    MayStore {
+        file: Ino,
+        token: Option<OpenToken>,
+    },
+    /// It may lapse again. That also goes without saying once the pages have been given up.
+    RecallMayLapse(Ino),
 }
 
 impl ToRank {

@@ -36,6 +36,10 @@ impl Client {
         self.0.driver.read(|shell, _| shell.machine.is_size_recalled(file))
     }
 
+    pub fn note_storing(&self, file: Ino, may_store: bool) {
+        self.0.driver.with(|shell, _, out| shell.machine.note_storing(file, may_store, out));
+    }
+
     pub fn keep_only_size(&self, file: Ino) {
         self.0.driver.with(|shell, _, out| shell.machine.keep_only_size(file, out));
     }

@@ -374,7 +374,7 @@ impl ClientMachine {
     fn session(&mut self, rank: RankId) -> (&mut Session, &mut Env) {
         let session = self.sessions.entry(rank).or_insert_with(|| {
             let mut session = Box::new(Session::new(rank, &mut self.env));
-            session.follow(&self.routes.map, &mut self.env);
+            session.follow(&self.routes.map, &self.tokens, &mut self.env);
             session
         });
         (session, &mut self.env)
@@ -431,7 +431,7 @@ impl ClientMachine {
             if self.routes.map.resolve(rank) != rank && !was_joined {
                 self.end_session(rank, Ending::Retired, None);
             } else if let Some(session) = self.sessions.get_mut(&rank) {
-                session.follow(&self.routes.map, &mut self.env);
+                session.follow(&self.routes.map, &self.tokens, &mut self.env);
             }
         }
     }
@@ -572,7 +572,7 @@ impl ClientMachine {
             let speak =
                 |link: &_, env: &mut _| self.censuses.speak_unasked(held, writing, &self.tokens, link, env);
             let has_locks = session.link.may_rest.is_some() && self.locks.any_through(session.id);
-            session.tick(&self.routes.map, has_locks, speak, &mut self.env);
+            session.tick((&self.routes.map, &self.tokens), has_locks, speak, &mut self.env);
             worried |= session.is_overdue(&mut self.env);
         }
         if self.shut_out.is_none() {
@@ -587,6 +587,7 @@ impl ClientMachine {
         self.tick_reads();
         self.tick_changes();
         self.tick_kept_locks();
+        self.tick_recalls();
         self.tallies.tick(&mut self.env);
         self.tick_censuses();
         self.withdraw_programs(self.env.now);

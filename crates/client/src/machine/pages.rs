@@ -6,17 +6,27 @@
 //!
 //! An owner that gives up its pages may [keep the size](ClientMachine::keep_only_size). With the same exception, no other client then
 //! shortens the file before the owner has released that too.
+//!
+//! An owner whose programs [may store](ClientMachine::note_storing) to the pages is waited for much longer, unless it is in touch
+//! and still cannot drop them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use rankfs_proto::{
-    Core, Handle, Ino, RankId, mark,
+    Core, Handle, Ino, Instant, RankId, mark,
     probe::Breach,
     session::{MAX_RESOURCES, ToRank},
 };
 
-use super::{ClientMachine, Out, Ticket, Value, env::Env, link::Link};
+use super::{ClientMachine, Out, Ticket, Value, env::Env, link::Link, tokens::Tokens};
 use crate::Result;
+
+/// A storer's time for a recall is counted in looks, so that a pause of its own uses up only one. It is a little less than the rank's.
+const LOOKS_AT_A_RECALL: u32 = 8;
+const LOOK_AT_A_RECALL_EVERY: Duration = Duration::from_millis(100);
 
 /// What the owner must do about a file's pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,15 +63,39 @@ pub(super) struct PageLeases {
     asked_for: BTreeMap<Ino, Meanwhile>,
     /// Each with the rank that waits.
     size_recalls: BTreeMap<Ino, RankId>,
+    storing: BTreeSet<Ino>,
+    /// Those of them whose pages or size have been recalled.
+    owed: BTreeMap<Ino, Owed>,
     news: VecDeque<PageNews>,
+}
+
+struct Owed {
+    rank: RankId,
+    looks_left: u32,
+    look_at: Instant,
 }
 
 impl PageLeases {
     /// For a new connection. A successor knows of no lease, so it is told of them before it serves.
-    pub fn rejoin(env: &mut Env, rank: RankId, link: &Link) {
-        let files = env.pages.doubt(rank);
-        if !env.config.confined {
-            files.chunks(MAX_RESOURCES).for_each(|files| link.send(ToRank::HoldPages(files.to_vec()), env));
+    pub fn rejoin(env: &mut Env, rank: RankId, link: &Link, tokens: &Tokens) {
+        let mut files = env.pages.doubt(rank);
+        for files in files.chunks(MAX_RESOURCES) {
+            let claim = if env.config.confined {
+                ToRank::HoldPagesByTokens(files.iter().filter_map(|&file| tokens.get(file)).collect())
+            } else {
+                ToRank::HoldPages(files.to_vec())
+            };
+            link.send(claim, env);
+        }
+        files.retain(|file| env.pages.storing.contains(file));
+        files.into_iter().for_each(|file| link.send(ToRank::MayStore { file, token: tokens.get(file) }, env));
+    }
+
+    fn note_recall(env: &mut Env, rank: RankId, file: Ino) {
+        if env.pages.storing.contains(&file) {
+            let look_at = env.now + LOOK_AT_A_RECALL_EVERY;
+            env.pages.owed.entry(file).or_insert(Owed { rank, looks_left: LOOKS_AT_A_RECALL, look_at });
+            env.wake_by(look_at);
         }
     }
 
@@ -98,8 +132,48 @@ impl ClientMachine {
         self.env.pages.news.pop_front()
     }
 
+    /// Whether programs can store to the file's pages from now on. It outlasts the lease.
+    pub fn note_storing(&mut self, file: Ino, may_store: bool, out: &mut Out) {
+        if may_store {
+            self.env.pages.storing.insert(file);
+            self.announce_storing(file);
+        } else if self.env.pages.storing.remove(&file)
+            && let Some(&(rank, _)) = self.env.pages.leases.get(&file)
+        {
+            self.tell_lessor(rank, ToRank::RecallMayLapse(file));
+        }
+        out.append(&mut self.env.out);
+    }
+
+    fn announce_storing(&mut self, file: Ino) {
+        if let Some(&(rank, State::Held | State::Doubted)) = self.env.pages.leases.get(&file)
+            && self.env.pages.storing.contains(&file)
+        {
+            self.tell_lessor(rank, ToRank::MayStore { file, token: self.tokens.get(file) });
+            if self.is_size_recalled(file) {
+                PageLeases::note_recall(&mut self.env, rank, file);
+            }
+        }
+    }
+
+    /// The owner may be waiting for another node, which waits for it. So the rank is told when it has had its time.
+    pub(super) fn tick_recalls(&mut self) {
+        let now = self.env.now;
+        let is_over = |_: &Ino, owed: &mut Owed| {
+            if now >= owed.look_at {
+                (owed.looks_left, owed.look_at) = (owed.looks_left - 1, now + LOOK_AT_A_RECALL_EVERY);
+            }
+            owed.looks_left == 0
+        };
+        for (file, Owed { rank, .. }) in self.env.pages.owed.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.tell_lessor(rank, ToRank::RecallMayLapse(file));
+        }
+        self.env.pages.owed.values().map(|owed| owed.look_at).min().inspect(|&next| self.env.wake_by(next));
+    }
+
     /// Once nothing can read the file's pages any more, or go by its size.
     pub fn release_pages(&mut self, file: Ino, out: &mut Out) {
+        self.env.pages.owed.remove(&file);
         let (lease, recaller) =
             (self.env.pages.leases.remove(&file), self.env.pages.size_recalls.remove(&file));
         if let (Some((rank, State::Held)), None) = (lease, recaller)
@@ -117,6 +191,9 @@ impl ClientMachine {
     pub fn keep_only_size(&mut self, file: Ino, out: &mut Out) {
         let Some((rank, state)) = self.env.pages.leases.get_mut(&file) else { return };
         *state = State::OnlySize;
+        if !self.env.pages.size_recalls.contains_key(&file) {
+            self.env.pages.owed.remove(&file);
+        }
         if let Some(session) = self.sessions.get(rank) {
             session.link.send(ToRank::KeepOnlySize(file), &mut self.env);
             out.append(&mut self.env.out);
@@ -135,6 +212,7 @@ impl ClientMachine {
                 mark!("client: claims a lease on pages");
                 session.link.send_soon(ToRank::HoldPages(vec![file.ino]), &mut self.env);
                 self.env.pages.leases.insert(file.ino, (rank, State::Held));
+                self.announce_storing(file.ino);
             }
             None => _ = self.env.pages.asked_for.insert(file.ino, Meanwhile::default()),
         }
@@ -157,12 +235,14 @@ impl ClientMachine {
                 .into_iter()
                 .filter(|&(other, _)| other != rank)
                 .for_each(|(other, _)| self.send_release(other, file));
+            self.announce_storing(file);
         }
         recalled_by.into_iter().for_each(|rank| self.on_recall(rank, file));
         self.env.finish(ticket, result);
     }
 
     pub(super) fn on_recall(&mut self, rank: RankId, file: Ino) {
+        PageLeases::note_recall(&mut self.env, rank, file);
         let PageLeases { leases, asked_for, news, .. } = &mut self.env.pages;
         if let Some(meanwhile) = asked_for.get_mut(&file) {
             mark!("client: a recall of pages comes while their lease is asked for");
@@ -177,7 +257,8 @@ impl ClientMachine {
     }
 
     pub(super) fn on_size_recall(&mut self, rank: RankId, file: Ino) {
-        let PageLeases { leases, asked_for, size_recalls, news } = &mut self.env.pages;
+        PageLeases::note_recall(&mut self.env, rank, file);
+        let PageLeases { leases, asked_for, size_recalls, news, .. } = &mut self.env.pages;
         if !asked_for.contains_key(&file) && leases.get(&file).is_none_or(|(lessor, _)| *lessor != rank) {
             self.send_release(rank, file);
         } else if size_recalls.insert(file, rank).is_none() {
@@ -203,8 +284,12 @@ impl ClientMachine {
     }
 
     fn send_release(&mut self, rank: RankId, file: Ino) {
+        self.tell_lessor(rank, ToRank::ReleasePages(file));
+    }
+
+    fn tell_lessor(&mut self, rank: RankId, message: ToRank) {
         if let Some(session) = self.sessions.get(&rank) {
-            session.link.send(ToRank::ReleasePages(file), &mut self.env);
+            session.link.send(message, &mut self.env);
         }
     }
 }

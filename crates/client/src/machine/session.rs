@@ -26,6 +26,7 @@ use super::{
     pages::PageLeases,
     shadows::Patience,
     shares::{Placed, Shares},
+    tokens::Tokens,
     window::{Order, Sent, Window},
 };
 
@@ -161,7 +162,7 @@ impl Session {
 
     pub fn tick(
         &mut self,
-        map: &RankMap,
+        (map, tokens): (&RankMap, &Tokens),
         has_locks: bool,
         speak_unasked: impl FnOnce(&Link, &mut Env),
         env: &mut Env,
@@ -178,7 +179,7 @@ impl Session {
             }
             self.link.send(ToRank::Renew { sent: env.now, acked: self.window.acked() }, env);
         }
-        self.follow(map, env);
+        self.follow(map, tokens, env);
         self.meter.tick(&self.link, env);
         self.deferrals.take_due(env).into_iter().for_each(|request| self.send_again(request, env));
     }
@@ -213,7 +214,7 @@ impl Session {
     }
 
     /// Joins the rank's holder, if it is a new one or it is time to try again.
-    pub fn follow(&mut self, map: &RankMap, env: &mut Env) {
+    pub fn follow(&mut self, map: &RankMap, tokens: &Tokens, env: &mut Env) {
         // Only an evicted session outlives its rank, and the heir has its tombstone.
         let heir = map.resolve(self.id.rank);
         if mem::replace(&mut self.host, heir) != heir {
@@ -232,7 +233,7 @@ impl Session {
         for resources in capabilities.chunks(MAX_RESOURCES) {
             self.link.send(ToRank::Rejoin(resources.to_vec()), env);
         }
-        PageLeases::rejoin(env, self.id.rank, &self.link);
+        PageLeases::rejoin(env, self.id.rank, &self.link, tokens);
         self.link.send(ToRank::Ready, env);
         self.take_back_queries();
         self.deferrals = Deferrals::default();

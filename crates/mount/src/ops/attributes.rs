@@ -99,7 +99,7 @@ impl Call {
         // A program can itself make the look that marks a truncation as a caller's, and then write.
         if let Some(size) = set.size.filter(|_| set.opened && self.pid != UNSEEN)
             && self.mount.kernel.possible_sizes(id).contains(&size)
-            && !self.asks_for_truncation(id, size).await?
+            && !self.asks_for_truncation(id, size).await
         {
             return self.refuse_truncation(id, size).await;
         }
@@ -127,7 +127,7 @@ impl Call {
             kernel.write_back(id).await?;
         }
         let (pages, is_file) = (self.pages(id), kernel.directory(id).is_none());
-        let truncation = set.size.map(|_| pages.begin_truncation());
+        let truncation = set.size.map(|_| pages.begin_truncation(self.pid));
         // A truncation orders the writes of an `open` with `O_TRUNC` after all earlier ones, which saves them a request.
         let openings = if set.size.is_some() { self.own_writable_openings(handle.ino) } else { Vec::new() };
         let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
@@ -142,15 +142,26 @@ impl Call {
     }
 
     /// For a truncation by descriptor, to a size that the kernel may have, by a thread that has looked for capabilities.
-    async fn asks_for_truncation(&self, id: INodeNo, size: u64) -> Result<bool> {
-        match process::truncates_to(self.pid, size).await {
-            Ok(asks) => Ok(asks),
-            Err(_) if !self.mount.kernel.may_have_had_since_look(id, size) => Ok(true),
-            // If it does, the file had that size during its call, and only the times are left to set.
-            Err(_) => {
-                let now = SetAttr { mtime: Some(SetTime::Now), opened: true, ..SetAttr::default() };
-                self.mount.files.setattr(&self.caller, self.handle(id)?, now).await.map(|_| false)
-            }
+    async fn asks_for_truncation(&self, id: INodeNo, size: u64) -> bool {
+        let asks = process::truncates_to(self.pid, size).await;
+        asks.unwrap_or_else(|_| !self.mount.kernel.may_have_had_since_look(id, size))
+    }
+
+    /// Such a truncation takes no byte, whoever wants it. But it moves the times, and a killed job's late writes go beneath it.
+    async fn truncate_if_that_long(&self, file: Handle, size: u64) -> Result<()> {
+        let Shared { client, files, .. } = &*self.mount;
+        if files.commit(file.ino).await.is_err() {
+            return Ok(());
+        }
+        let core = client.core(&self.caller, file).await?;
+        if core.size != size {
+            return Ok(());
+        }
+        let (size, mtime, if_version) = (Some(size), Some(SetTime::Now), Some(core.version));
+        let set = SetAttr { size, mtime, if_version, opened: true, ..SetAttr::default() };
+        match client.setattr(&self.caller, file, set).await.map_err(Errno::from) {
+            Ok(_) | Err(Errno::Again) => Ok(()),
+            Err(errno) => Err(errno),
         }
     }
 
@@ -166,10 +177,14 @@ impl Call {
     /// For what may be the kernel's own truncation, after a write that failed. If the file has that size, or had it
     /// when an unseen caller looked, a caller has what it asked for: whatever else is there was written afterwards.
     pub async fn refuse_truncation(self, id: INodeNo, size: u64) -> Result<Attr> {
+        let may_be_callers = self.mount.kernel.size_at_unseen_look(id) == Some(size);
+        if may_be_callers {
+            self.truncate_if_that_long(self.handle(id)?, size).await?;
+        }
         let attr = self.mount.files.getattr(&self.caller, self.handle(id)?).await?;
-        if attr.core.size == size || self.mount.kernel.size_at_unseen_look(id) == Some(size) {
+        if attr.core.size == size || may_be_callers {
             let pages = self.pages(id);
-            pages.answer_truncation(pages.begin_truncation(), self.pid, attr.core.size).await;
+            pages.answer_truncation(pages.begin_truncation(self.pid), self.pid, attr.core.size).await;
             Ok(self.mount.kernel.answer_setattr(id, attr))
         } else {
             Err(Errno::Invalid)

@@ -263,7 +263,15 @@ impl Call {
                 self.name_process();
                 let unanswered = self.pages(open.id).doubt_growth_unless_defused();
                 match self.write_for_program(&open, offset, how, data).await {
-                    Err(Errno::Again) if self.repeats_after_eintr(how).await => return Ok(None),
+                    Err(Errno::Again) => {
+                        // The kernel has been given the true size, so that the repeat is not refused too.
+                        unanswered.defuse();
+                        return if self.repeats_after_eintr(how).await {
+                            Ok(None)
+                        } else {
+                            Err(Errno::Again)
+                        };
+                    }
                     written => written?,
                 }
                 self.mount.jobs.note_write(open.file.handle().ino, file, self.process());

@@ -217,9 +217,10 @@ impl Call {
     /// user's other processes, or from root's. Most are fresh already, so it is asked what it uses only if some are not.
     pub(super) async fn refresh_others(&self, locked: INodeNo, holders: &[Process]) {
         let mount = &self.mount;
+        let lenders = self.lenders(holders).await;
         let read_by =
-            |uid| mount.open_files.one_of_each(Group::Renewed(uid, 0)..=Group::Renewed(uid, u64::MAX));
-        let mut files: Vec<_> = self.lenders().flat_map(read_by).filter(|open| open.id != locked).collect();
+            |&uid: &u32| mount.open_files.one_of_each(Group::Renewed(uid, 0)..=Group::Renewed(uid, u64::MAX));
+        let mut files: Vec<_> = lenders.iter().flat_map(read_by).filter(|open| open.id != locked).collect();
         files.sort_unstable_by_key(|open| open.id);
         files.dedup_by_key(|open| open.id);
         let turn = if files.len() > MANY_FILES { Some(mount.wide_renewals.lock().await) } else { None };
@@ -227,9 +228,9 @@ impl Call {
         // The kernel writes dirty pages back one by one to drop them, for as long as their job goes on storing.
         let has_strangers_stores = |it: &Renewal| {
             mount.kernel.may_have_stores(it.open.id)
-                && !self
-                    .renewed_openings_of(it.open.id)
+                && !lenders
                     .iter()
+                    .flat_map(|&uid| mount.open_files.all_in(Group::Renewed(uid, it.open.id.0)))
                     .any(|open| open.locking.was_opened_to_store_by(holders))
         };
         let mut untried: Vec<_> = renewals.extract_if(.., |it| has_strangers_stores(it)).collect();
@@ -247,13 +248,18 @@ impl Call {
         join_all(renewals.into_iter().chain(untried).map(|it| self.finish_renewal(it, holders))).await;
     }
 
-    /// The users whose openings the caller's job may have.
-    fn lenders(&self) -> impl Iterator<Item = u32> {
-        [0].into_iter().chain(Some(self.caller.uid).filter(|&uid| uid != 0))
-    }
-
-    fn renewed_openings_of(&self, id: INodeNo) -> Vec<Arc<OpenFile>> {
-        self.lenders().flat_map(|uid| self.mount.open_files.all_in(Group::Renewed(uid, id.0))).collect()
+    /// The users whose openings the caller's job may have. Root's can have processes of any.
+    async fn lenders(&self, holders: &[Process]) -> Vec<u32> {
+        if !self.caller.is_root() {
+            return vec![0, self.caller.uid];
+        }
+        let mut users = self.mount.open_files.users_with_renewed_files();
+        if users.iter().any(|&uid| uid != 0)
+            && let Ok(of_job) = look_at_job(holders, LONG_PROC_PATIENCE, process::users).await
+        {
+            users.retain(|uid| *uid == 0 || of_job.contains(uid));
+        }
+        users
     }
 
     fn renewal(&self, renewed: Arc<OpenFile>) -> Renewal {

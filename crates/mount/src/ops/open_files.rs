@@ -68,6 +68,15 @@ impl OpenFiles {
         found
     }
 
+    pub(super) fn users_with_renewed_files(&self) -> Vec<u32> {
+        let by_group = self.by_group.read();
+        let first_from = |uid| match by_group.range((Group::Renewed(uid, 0), 0)..).next() {
+            Some((&(Group::Renewed(uid, _), _), _)) => Some(uid),
+            _ => None,
+        };
+        std::iter::successors(first_from(0), |uid| first_from(uid.checked_add(1)?)).collect()
+    }
+
     /// The open files, apart from those of sealed trees.
     pub fn unsealed(&self) -> BTreeSet<INodeNo> {
         self.by_group.read().values().filter(|open| !open.is_sealed).map(|open| open.id).collect()

@@ -73,6 +73,7 @@ impl Shared {
                 && holders.iter().all(|holder| holder.id() == Some(pid))
                 && openings
                     .all(|it| !it.locking.was_opened_to_store_by(holders) || it.locking.is_only_of(pid))
+                && process::has_no_code(pid) == Ok(false)
         });
         let Some(pid) = pid else { return Stores::Possible(None) };
         let known = known.filter(|known| known.pid == pid);

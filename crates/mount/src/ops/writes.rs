@@ -187,6 +187,10 @@ impl Call {
             // With `O_DIRECT`, the request may be a ring's all the same.
             return !how.is_direct;
         }
+        // The call of a program of 32 bits is unknown, but no call with flags goes through this function.
+        if call.is_err() && process::waits_in(pid, " vfs_write+").await == Ok(true) {
+            return true;
+        }
         pid != UNSEEN && process::aside(move || process::writes_for_the_kernel(pid)).await == Ok(true)
     }
 

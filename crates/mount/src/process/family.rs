@@ -13,8 +13,8 @@ use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::{
-    Known, Mapping, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in, path, read,
-    read_shared_mappings, transfers::device_in_maps,
+    Known, Mapping, UNSEEN, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in, path, read,
+    read_shared_mappings, transfers::device_in_maps, with_parent,
 };
 
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
@@ -99,12 +99,16 @@ impl Look {
     }
 
     /// The `flock` that the kernel keeps for it, if that is on the file which has this `name` in lists of locks. One that the
-    /// mount cannot see may have any `flock` that the file has.
+    /// mount cannot see may have any of the file's that no stranger is seen to have taken.
     pub fn flock(&mut self, descriptor: Descriptor, name: &str) -> Known<Option<LockMode>> {
         let find = |list: &str| list.lines().find_map(|line| flock_in(line, name));
         match self.info(descriptor).map(find) {
             Err(Unknown::Hidden) if !super::exists(descriptor.pid) => Ok(None),
-            Err(Unknown::Hidden) => borrowed(self.all_locks.get_or_insert_with(all_locks)).map(find),
+            Err(Unknown::Hidden) => {
+                let mut lines = borrowed(self.all_locks.get_or_insert_with(all_locks))?.lines();
+                Ok(lines
+                    .find_map(|line| flock_in(line, name).filter(|_| !is_a_strangers(line, descriptor.pid))))
+            }
             found => found,
         }
     }
@@ -122,6 +126,14 @@ impl Look {
     fn info(&mut self, descriptor: Descriptor) -> Known<&str> {
         borrowed(self.infos.entry(descriptor).or_insert_with(|| descriptor.info_again()))
     }
+}
+
+/// Whether the lock in this line of `/proc/locks` was surely taken by a process that is not this one, nor descends from it.
+fn is_a_strangers(line: &str, pid: u32) -> bool {
+    let own = with_parent(pid).ok().flatten().map(|(own, _)| own);
+    let taker = line.split_whitespace().nth(4).and_then(|it| it.parse().ok()).filter(|&it| it != UNSEEN);
+    let lineage: Vec<_> = std::iter::successors(taker, |&it| Some(with_parent(it).ok()??.1)).collect();
+    lineage.last() == Some(&UNSEEN) && own.is_some_and(|own| !lineage.contains(&own))
 }
 
 fn borrowed(text: &Known<String>) -> Known<&str> {
@@ -176,11 +188,15 @@ pub fn files_in_use(pid: u32) -> Known<Vec<u64>> {
     Ok(files)
 }
 
-/// Its shared ones. They cannot be read while `execve` closes its descriptors, which may be waiting for us. But by then
-/// it has none, and no code either.
+/// It has none while it closes its descriptors in `exit` or `execve`. On many kernels, a look at its call, its stack or its
+/// mappings waits for the end of an `execve`, which may be waiting for us.
+pub fn has_no_code(pid: u32) -> Known<bool> {
+    Ok(read(pid, "statm")?.split_whitespace().nth(3) == Some("0"))
+}
+
+/// Its shared ones.
 pub fn mappings_of_program(pid: u32) -> Known<Vec<Mapping>> {
-    let has_no_code = read(pid, "statm")?.split_whitespace().nth(3) == Some("0");
-    if has_no_code { Ok(Vec::new()) } else { read_shared_mappings(pid) }
+    if has_no_code(pid)? { Ok(Vec::new()) } else { read_shared_mappings(pid) }
 }
 
 /// How many descriptors of a file it has, or 1 if it only has that mapped.

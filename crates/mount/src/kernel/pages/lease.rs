@@ -93,6 +93,7 @@ impl Pages {
     /// back, so other nodes' changes are made to wait for that. One node at a time has such a lease: two would wait for each other.
     pub async fn guard_append(&self) -> Result<()> {
         if self.is_append_guarded() {
+            self.review_storing();
             return Ok(());
         }
         let pages = self.clone();
@@ -102,9 +103,24 @@ impl Pages {
             pages.give_up(&turn, file.ino).await;
             let version = pages.cache.client.lease_pages(&Caller::root(), file, true).await?.version;
             pages.with(|state| (state.lease.version, state.lease.guards_appends) = (Some(version), true));
+            pages.review_storing();
             Ok(())
         })
         .await
+    }
+
+    /// For whenever the file may have got its first page that can be stored to, or lost the last opening that needs one.
+    pub(super) fn review_storing(&self) {
+        let mut storing = self.cache.storing.lock();
+        let may_store = self.kernel().may_have_stores(self.id)
+            || self.with(|state| state.lease.guards_appends && state.openings > 0);
+        if !may_store {
+            storing.remove(&self.id).inspect(|&file| self.cache.client.note_storing(file, false));
+        } else if let Ok(file) = self.handle()
+            && storing.insert(self.id, file.ino).is_none()
+        {
+            self.cache.client.note_storing(file.ino, true);
+        }
     }
 
     pub(super) fn is_append_guarded(&self) -> bool {
@@ -231,6 +247,7 @@ impl Pages {
         self.with(|state| {
             (state.lease.releases, state.lease.guards_appends) = (state.lease.releases + 1, false)
         });
+        self.review_storing();
     }
 
     pub(super) fn release_lease_when_idle(&self) {

@@ -18,6 +18,8 @@
 //!    A recall does not wait long for it, since that commit may be waiting for the other node's pages. See [`writes`].
 //! 8. **Append.** If an append may have more parts and the mount cannot see its call, it takes the lease for itself alone, and
 //!    gives that back only under the file's lock.
+//! 9. **Storer.** While a file has pages that can be stored to, or such an append, the rank is told so. It then waits for this
+//!    node through a pause or a broken link, as it would for the holder of a lock.
 //!
 //! A wait for the [helper](super::helper) has a bound only where the helper may in turn be waiting for that very request.
 
@@ -40,11 +42,13 @@ use std::{
 };
 
 use fuser::INodeNo;
+use parking_lot::Mutex;
 use rankfs_client::{
     Client,
     file::{Access, Files},
 };
-use rankfs_proto::{Caller, Errno, Handle, probe::Breach};
+use rankfs_proto::{Caller, Errno, Handle, Ino, probe::Breach};
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 pub(super) use self::originals::Originals;
@@ -66,6 +70,8 @@ pub struct PageCache {
     client: Client,
     files: Files,
     runtime: tokio::runtime::Handle,
+    /// The files of which the client has been told that programs may store to their pages.
+    storing: Mutex<FxHashMap<INodeNo, Ino>>,
 }
 
 /// The same for one file. Its [`State`] lasts for as long as the kernel knows the inode, and so as long as the pages can.
@@ -125,7 +131,13 @@ pub struct Opening {
 
 impl PageCache {
     pub fn new(kernel: Arc<Kernel>, client: Client, files: Files) -> Arc<PageCache> {
-        let cache = Arc::new(PageCache { kernel, client, files, runtime: tokio::runtime::Handle::current() });
+        let cache = Arc::new(PageCache {
+            kernel,
+            client,
+            files,
+            runtime: tokio::runtime::Handle::current(),
+            storing: Mutex::default(),
+        });
         tokio::spawn(lease::follow_news(Arc::downgrade(&cache), cache.client.page_news()));
         cache
     }
@@ -192,6 +204,9 @@ impl Pages {
             let is_first = self.kernel().begin_keeping_originals(self.id);
             self.with(|state| state.lease.is_spoilt |= is_first && state.may_have_pages);
             guards.push(self.guard(|pages| pages.kernel().end_keeping_originals(pages.id)));
+        }
+        if access.write {
+            guards.push(self.guard(Pages::review_storing));
         }
         if access.read && is_direct {
             let following = self.cache.runtime.spawn(self.clone().follow_size());

@@ -85,12 +85,14 @@ impl Pages {
     /// For the answer to a read of whole pages into the cache.
     pub(super) async fn note_served(&self, range: Range<u64>, bytes: &[u8]) {
         self.kernel().note_pages_served(self.id, range, bytes).await;
+        self.review_storing();
         self.keep_within_bound();
     }
 
     /// For bytes of the kernel's own pages that have been written to the file.
     pub(super) fn note_written(&self, offset: u64, bytes: &[u8]) {
         self.kernel().originals.lock().amend(self.id, offset, bytes);
+        self.review_storing();
         self.keep_within_bound();
     }
 

@@ -15,7 +15,7 @@ use std::{
 };
 
 use fuser::INodeNo;
-use rankfs_proto::{Core, Errno, probe::Breach};
+use rankfs_proto::{Core, Errno, load::Thread, probe::Breach};
 use tokio::time::timeout;
 
 use super::{
@@ -64,8 +64,29 @@ pub(super) struct Size {
     /// The helper cannot touch the file, so there is no other way than to let an answer lower the size.
     is_lowered_by_look_ups: bool,
     /// The sizes that the kernel may have had since a caller that the mount cannot see last [looked](super::super::truncations).
-    since_look: RangeInclusive<u64>,
+    since_look: Sizes,
     at_look: Option<u64>,
+}
+
+/// A set of sizes. Once it is full, any may be in it.
+struct Sizes(Vec<u64>);
+
+impl Sizes {
+    const MOST: usize = 32;
+
+    fn only(size: u64) -> Sizes {
+        Sizes(vec![size])
+    }
+
+    fn add(&mut self, size: u64) {
+        if !self.may_have(size) {
+            self.0.push(size);
+        }
+    }
+
+    fn may_have(&self, size: u64) -> bool {
+        self.0.len() == Sizes::MOST || self.0.contains(&size)
+    }
 }
 
 struct Unfinished {
@@ -396,10 +417,10 @@ impl Pages {
 
     /// Until the result is answered or dropped, no fill begins and nobody is shown a size: another node may lengthen the file again
     /// at once, and the kernel is yet to cut its pages.
-    pub fn begin_truncation(&self) -> Truncation {
+    pub fn begin_truncation(&self, thread: u32) -> Truncation {
         let [held, counted] = self.begin_cutting();
         let _counted = [held, counted, self.count(|state| &mut state.size.own_truncations)];
-        Truncation { _counted, unanswered: self.spoil_unless_defused() }
+        Truncation { _counted, unanswered: self.spoil_unless_defused(thread) }
     }
 
     fn begin_cutting(&self) -> [Guard; 2] {
@@ -498,13 +519,21 @@ impl Pages {
     }
 
     /// For a change by this mount whose caller may be killed. It may then still happen, and no recall will tell of it.
-    pub(super) fn spoil_unless_defused(&self) -> Guard {
-        self.guard(|pages| {
+    /// So no page is filled until it has happened, or never will.
+    pub(super) fn spoil_unless_defused(&self, thread: u32) -> Guard {
+        self.guard(move |pages| {
             pages.with(|state| state.lease.is_spoilt = true);
-            if pages.with(|state| state.readers > 0 && state.may_have_pages) {
-                let own = pages.clone();
-                pages.cache.runtime.spawn(async move { own.sweep_all().await });
-            }
+            let (own, held) = (pages.clone(), pages.hold_fills());
+            pages.cache.runtime.spawn(async move {
+                if own.with(|state| state.readers > 0 && state.may_have_pages) {
+                    own.sweep_all().await;
+                }
+                own.cache.client.outwait_changes_of(Thread(thread)).await;
+                drop(held);
+                if own.with(|state| state.readers > 0) {
+                    own.catch_up().await;
+                }
+            });
         })
     }
 
@@ -516,7 +545,7 @@ impl Pages {
             if state.readers == 0 {
                 state.size.begin_watching();
             }
-            (state.size.since_look, state.size.at_look) = (seen.size..=seen.size, Some(seen.size));
+            (state.size.since_look, state.size.at_look) = (Sizes::only(seen.size), Some(seen.size));
         });
         self.extend_after_cuts(seen).await;
         self.raise_to(seen.size, !self.with(|state| state.size.reaching() == seen.size)).await;
@@ -540,7 +569,7 @@ impl Kernel {
 
     /// Whether the kernel may have had this size since the last look of a thread that the mount cannot see.
     pub fn may_have_had_since_look(&self, id: INodeNo, size: u64) -> bool {
-        self.inodes.with(id, |known| known.pages.size.since_look.contains(&size))
+        self.inodes.with(id, |known| known.pages.size.since_look.may_have(size))
     }
 
     /// A caller's truncation begins with a look, so the file had this size at some time during that call.
@@ -597,7 +626,7 @@ impl Size {
             raises: 0,
             cuts: 0,
             is_lowered_by_look_ups: false,
-            since_look: size..=size,
+            since_look: Sizes::only(size),
             at_look: None,
         }
     }
@@ -623,7 +652,8 @@ impl Size {
         self.finish_if(|it| matches!(it.effect, Effect::Sets(_)) || (it.thread != thread));
         // An append's later parts follow on from this one, whatever size the kernel has been given meanwhile.
         self.least_at_lock = self.least_at_lock.max(end).max(if is_append { 0 } else { self.least });
-        (self.most, self.since_look) = (self.most.max(end), widened(&self.since_look, end.max(self.least)));
+        self.most = self.most.max(end);
+        self.since_look.add(end.max(self.least));
         let effect = Effect::Reaches(match self.unfinished.as_ref().map(|it| &it.effect) {
             Some(Effect::Reaches(earlier)) => end.max(*earlier.start())..=end.max(*earlier.end()),
             _ => end..=end,
@@ -679,7 +709,7 @@ impl Size {
     fn allow(&mut self, size: u64) {
         (self.least, self.most) = (self.least.min(size), self.most.max(size));
         self.least_at_lock = self.least_at_lock.min(size);
-        self.since_look = widened(&self.since_look, size);
+        self.since_look.add(size);
         match self.unfinished.as_mut().map(|it| &mut it.effect) {
             Some(Effect::Sets(sizes)) => *sizes = widened(sizes, size),
             Some(Effect::Reaches(ends)) => *ends = size.min(*ends.start())..=*ends.end(),

@@ -84,7 +84,7 @@ impl Pages {
             // Earlier stores must come first. Later kernels see to that themselves.
             self.sweep(range.clone()).await;
         }
-        let unanswered = self.spoil_unless_defused();
+        let unanswered = self.spoil_unless_defused(thread);
         let placement = match write.await {
             Ok(placement) => placement,
             Err(errno) => {
@@ -168,7 +168,7 @@ impl Pages {
         zeroed: Range<u64>,
         allocate: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let unanswered = self.spoil_unless_defused();
+        let unanswered = self.spoil_unless_defused(thread);
         allocate.await?;
         self.grow_under_lock().await?;
         let has_pages = self.with(|state| {

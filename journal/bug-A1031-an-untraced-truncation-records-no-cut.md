@@ -1,0 +1,15 @@
+# A1031. A killed job's bytes show in the output of its untraced rerun
+
+State: mended
+
+**How it showed.** It came with the mend of [B86](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md). The rerun emptied a file that was still empty, wrote and synced. The first run's late bytes then followed its own.
+
+**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-two/m_two.py`, case T1.
+
+**Cause.** A truncation that may be the kernel's own was not carried out if the file had that size. So the late commit had no cut to go beneath.
+
+**Mend.** It is carried out, on condition that the file still has the version with that size. That holds for unseen callers too, and takes set-id bits as any truncation does. The same tester got EINVAL from 6 of 315 such calls beside another node's resizing. The mount now keeps the very sizes that the kernel has had since the look, and not all between them.
+
+**Test.** `an_untraced_reruns_truncation_covers_a_killed_jobs_bytes`, which fails without the mend.
+
+**Cost.** One change for each such call.

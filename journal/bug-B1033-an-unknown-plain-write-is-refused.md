@@ -1,0 +1,15 @@
+# B1033. An untraced caller's plain write gives EINTR after another node's
+
+State: open
+
+**How it showed.** It came with the mend of [B5](bug-B5-append-by-flag-overwrites.md). `echo mine > status` failed if another node wrote the file between its `open` and its `write`. Neither bash nor the C library's streams repeat the call.
+
+**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-two/m_two.py`, case T3.
+
+**Cause.** Its request is, byte for byte, that of an append by `RWF_APPEND`, which would destroy the other node's synced bytes.
+
+**Mend.** For a program of 32 bits, the kernel's stack now shows that its call is plain, so it is neither refused nor slowed. For a caller that the mount cannot trace there is none: the mount must refuse both calls or neither, and the refusal comes before any harm.
+
+**Test.** `a_plain_write_of_32_bits_is_not_refused` fails without the mend. `an_unseen_shells_echo_is_refused_after_another_nodes` is expected to fail.
+
+**Cost.** A look at the stack for each write at the end whose call is unknown. Not measured.
