@@ -6,6 +6,7 @@ import os
 import struct
 import subprocess
 
+from access import environment_for
 from full import soon
 
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -35,6 +36,7 @@ def mount_by(cluster, name, wrapper, *options):
     (path := cluster.folder / name).mkdir()
     cluster.mounts[path] = subprocess.Popen(
         [*wrapper, *cluster.command, "mount", "--foreground", path, *options],
+        env=environment_for(options),
         stderr=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
     )

@@ -131,7 +131,7 @@ def a_failed_write_in_an_unknown_call_truncates_nothing(cluster, a, b):
     ways = {
         "32 bits": (a, lambda what, file: subprocess.run([programs[what]], stdout=file, check=True)),
         "untraced": (
-            mount_by(cluster, "c", UNTRACING, "-o", "nodefault_permissions"),
+            mount_by(cluster, "c", UNTRACING),
             lambda what, file: as_user(calls[what], file).join(),
         ),
     }
@@ -214,7 +214,7 @@ def under_anothers_lock(b, begin, then=lambda: None):
 
 @case("C1004")
 def an_untraced_jobs_lock_on_a_directory_excludes_other_nodes(cluster, a, b):
-    untracing = mount_by(cluster, "c", UNTRACING, "-o", "nodefault_permissions")
+    untracing = mount_by(cluster, "c", UNTRACING)
     seen = under_anothers_lock(b, lambda: as_user(enter, untracing / "d", "rival"))
     return seen == (["holder"], ["holder", "rival"]), f"under the lock and after it, the directory had {seen}"
 
