@@ -159,13 +159,15 @@ impl ClientMachine {
     /// The owner may be waiting for another node, which waits for it. So the rank is told when it has had its time.
     pub(super) fn tick_recalls(&mut self) {
         let now = self.env.now;
-        let is_over = |_: &Ino, owed: &mut Owed| {
+        let mut over = Vec::new();
+        self.env.pages.owed.retain(|&file, owed| {
             if now >= owed.look_at {
                 (owed.looks_left, owed.look_at) = (owed.looks_left - 1, now + LOOK_AT_A_RECALL_EVERY);
             }
-            owed.looks_left == 0
-        };
-        for (file, Owed { rank, .. }) in self.env.pages.owed.extract_if(.., is_over).collect::<Vec<_>>() {
+            over.extend((owed.looks_left == 0).then_some((file, owed.rank)));
+            owed.looks_left > 0
+        });
+        for (file, rank) in over {
             self.tell_lessor(rank, ToRank::RecallMayLapse(file));
         }
         self.env.pages.owed.values().map(|owed| owed.look_at).min().inspect(|&next| self.env.wake_by(next));
