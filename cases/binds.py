@@ -1,11 +1,13 @@
 """What a container has mounted on a mount's files and directories, through another node's renames and seals."""
 
+import contextlib
 import os
+import signal
 import subprocess
 
-from access import mount_with
+from access import mount_with, result_of
 from containers import LIBC, apart, checked, outcome
-from rig import case, expected_to_fail
+from rig import case, expected_to_fail, on
 from snap_directories import shell
 
 MS_BIND = 0x1000
@@ -106,3 +108,107 @@ def a_bind_survives_its_directorys_visit_outside_the_mount(cluster, _, b):
 
     seen = apart(work)
     return seen == "EROFS", seen
+
+
+@contextlib.contextmanager
+def rank_1_stopped(cluster):
+    holder = cluster.status()["ranks"][1]["pid"]
+    os.kill(holder, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(holder, signal.SIGCONT)
+
+
+@case("C1419")
+@on(lambda _: ["--standbys", 0])
+def a_container_keeps_a_bound_files_other_names(cluster, a, b):
+    shell(b, "mkdir near far; echo good | tee near/paused near/removed")
+    cluster.run("pin", "/far", 1).check_returncode()
+    shell(b, "ln near/* far; sync far")
+
+    def work():
+        for name in "paused", "removed":
+            bind(a / "far" / name, a / "far" / name, "-o", "ro")
+        with rank_1_stopped(cluster):
+            # Until the cache no longer answers for that rank.
+            while result_of(0, os.stat, a / "far/paused", patience=1) != "no answer":
+                pass
+            (a / "near/paused").stat()
+        (a / "far/removed").stat(), (b / "far/removed").unlink(), (a / "far/removed").exists()
+        return [outcome((a / path).write_text, "new") for path in ("far/paused", "near/paused", "near/removed")]
+
+    seen = apart(work)
+    return seen == ["EROFS", 3, 3], seen
+
+
+@case("H1420")
+def a_bind_stays_read_only_when_its_old_directory_leaves_too(_cluster, a, b):
+    ways = [
+        ("in/data", "mv in/data done; rm -r in", "done/data"),
+        ("in/data", "mv in/data done; mv in old", "done/data"),
+        ("in/data", "mv in old; mkdir in; mv old/data in", "in/data"),
+        ("in/job/ref", "mv in/job done; rm -r in", "done/job/ref/new"),
+    ]
+
+    def work(home, bound, moves, new):
+        shell(a, f"mkdir -p {home}/in/job/ref {home}/done; echo good > {home}/in/data")
+        bind(a / home / bound, a / home / bound, "-o", "ro")
+        shell(b / home, moves), outcome(os.stat, a / home / bound)
+        return outcome((a / home / new).write_text, "bad")
+
+    seen = [apart(work, str(n), *way) for n, way in enumerate(ways)]
+    return set(seen) == {"EROFS"}, seen
+
+
+@case("C1414")
+def a_seal_spares_an_overlays_file_of_a_hundred_names(cluster, a, b):
+    shell(a, "mkdir layer; echo box > layer/0; for n in $(seq 99); do ln layer/0 layer/$n; done")
+
+    def work():
+        shell(
+            cluster.folder,
+            f"mkdir empty merged; mount -t overlay none -o lowerdir={a}/layer:empty merged; cat merged/*",
+        )
+        cluster.run("seal", b / "layer").check_returncode(), (a / "layer").stat()
+        return {outcome((cluster.folder / f"merged/{n}").read_text) for n in range(100)}
+
+    seen = apart(work)
+    return seen == {"box\n"}, seen
+
+
+@case("C1414")
+def a_seal_just_after_a_rename_leaves_a_bind_alone(cluster, a, b):
+    def work():
+        seen = set()
+        for n in range(5):
+            shell(a, f"mkdir old{n}; echo hidden > old{n}/settings"), bind("/dev/null", a / f"old{n}/settings")
+            cluster.run("seal", b / f"old{n}").check_returncode()
+            os.rename(b / f"old{n}", b / f"new{n}"), outcome(os.stat, a / f"old{n}")
+            seen.add((a / f"new{n}/settings").read_text())
+        return seen
+
+    seen = apart(work)
+    return seen == {""}, seen
+
+
+@case("H1415")
+def a_lost_binds_refusal_outlasts_the_containers_first_process(_cluster, a, b):
+    shell(a, "echo good > input")
+    script = f"""mount --bind -o ro input input; mv {b}/input {b}/moved; test -e input
+        (while kill -0 $$; do sleep 0.1; done; echo bad > moved) &"""
+    first = subprocess.Popen(["unshare", "-m", "sh", "-c", script], cwd=a, stderr=subprocess.PIPE, text=True)
+    first.wait()
+    said = first.stderr.read()
+    return (b / "moved").read_text() == "good\n" and "Read-only" in said, said
+
+
+@case("H1415")
+def a_covered_file_stays_hidden_through_a_rename_and_a_seal(cluster, a, b):
+    def work():
+        shell(a, "mkdir tree; echo hidden > tree/key"), bind("/dev/null", a / "tree/key")
+        os.rename(b / "tree/key", b / "tree/moved"), cluster.run("seal", b / "tree").check_returncode()
+        return outcome((a / "tree/moved").read_text)
+
+    seen = apart(work)
+    return seen == "EACCES", seen

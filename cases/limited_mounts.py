@@ -89,13 +89,25 @@ def a_squashed_mount_follows_a_move_in_a_private_tree(cluster, a, _):
     return set(seen.values()) == {("new", "new/renamed")}, seen
 
 
-@case("C15")
-@expected_to_fail
+@case("C1402")
 def a_squashed_mount_follows_a_move_below_a_directory_that_only_root_may_list(cluster, a, _):
     own = limited_mount(cluster, "squashed", "--root-squash")
     shell(a, f"mkdir -m 711 homes; install -d -o {ALICE} homes/old homes/new")
     shell(a / "homes", "mkdir old/job; echo old > old/result; echo new > new/result", ALICE)
     seen = after_a_move(own / "homes", a / "homes", "old/job", "new/job")
+    return seen == ("new", "new/job"), seen
+
+
+@case("C15")
+@expected_to_fail
+def a_mount_that_cannot_read_stacks_follows_a_move(cluster, a, _):
+    (own := cluster.folder / "untraced").mkdir()
+    subprocess.run(
+        ["setpriv", "--bounding-set", "-sys_ptrace", *cluster.command, "mount", own], check=True, capture_output=True
+    )
+    cluster.undo.append(["umount", "-lq", own])
+    shell(a, "mkdir -p old/job new; echo old > old/result; echo new > new/result", ALICE)
+    seen = after_a_move(own, a, "old/job", "new/job")
     return seen == ("new", "new/job"), seen
 
 

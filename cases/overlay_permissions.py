@@ -7,6 +7,8 @@ import os
 import random
 import struct
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from access import mount_with, result_of
 from containers import LIBC, OWNER, apart, checked, like_a_disk, outcome
@@ -171,3 +173,87 @@ def no_mount_lets_others_in_without_the_kernels_checks(cluster, _a, _b):
         apart(lambda: outcome(checked, LIBC.mount(b"none", bytes(private / "merged"), b"overlay", 0, layers))),
     ]
     return seen == ["EPERM", "EACCES", "EINVAL"], seen
+
+
+def status_of(folder, script):
+    return subprocess.run(["bash", "-ec", script], cwd=folder, check=False, timeout=300).returncode
+
+
+@case("H1416")
+def clearing_set_id_bits_undoes_no_other_nodes_chmod(cluster, a, b):
+    """Whichever comes first, the mode must end as 600. The pauses only vary that."""
+    (a / "tool").write_text("x")
+    writer = f"exec 3<> {a}/tool; while read; do echo >&3; echo; done"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    job, modes = subprocess.Popen(["setpriv", "--bounding-set", "-fsetid", "bash", "-c", writer], **pipes), set()
+    for turn in range(200):
+        (b / "tool").chmod(0o4755), (a / "tool").stat()
+        job.stdin.write(b"\n"), time.sleep(turn % 10 / 10_000)
+        (b / "tool").chmod(0o600), job.stdout.readline()
+        modes.add(oct((b / "tool").stat().st_mode & 0o7777))
+    job.kill()
+    return modes == {"0o600"}, modes
+
+
+@case("C1417")
+def lists_can_be_set_in_an_overlay_that_covers_or_outlives_its_layers_path(cluster, a, _):
+    copies = "cp -a src copy; touch listed/new; setfacl -m u:5:rwx src/file src; setfacl -m u:6:r $PWD/listed"
+
+    def work(name, place, is_last=False):
+        (home := a / name).mkdir()
+        shell(home, "mkdir -p lower/{src,listed} upper work; echo x > lower/src/file; setfacl -m u:5:rx lower/listed")
+        layers = f"lowerdir={home}/lower,upperdir={home}/upper,workdir={home}/work"
+        shell("/", f"mkdir -p {home / place}; mount -t overlay none -o {layers} {home / place}")
+        if is_last:
+            shell("/", f"nsenter -m -t {os.getppid()} umount -l {a}")
+        status = status_of(home / place, copies)
+        shell("/", f"umount {home / place}")
+        return status
+
+    seen = [work("one", "upper"), work("two", "."), apart(work, "three", cluster.folder / "merged", True)]
+    return seen == [0] * 3, seen
+
+
+@case("C1417")
+def a_list_can_be_set_in_an_overlay_while_a_directory_above_is_renamed(_cluster, a, _):
+    def work(top):
+        def move():
+            for _ in range(200):
+                os.rename(top / "x", top / "y"), os.rename(top / "y", top / "x")
+
+        (top / "x/inner").mkdir(parents=True)
+        inner, seen = os.open(top / "x/inner", os.O_RDONLY), set()
+        with ThreadPoolExecutor() as threads:
+            mover = threads.submit(move)
+            while not (mover.done() and seen):
+                seen |= {outcome(set_list, inner, mode) for mode in (0o750, 0o700)}
+        return seen | {mover.result()}
+
+    seen = in_an_overlay(a, work)
+    return seen == {None}, seen
+
+
+@case("H1412")
+def a_list_that_a_non_member_sets_in_an_overlay_clears_set_gid(cluster, a, _):
+    def work(top):
+        answers = []
+        for user, groups in (5, []), (5, [50]), (0, []):
+            (path := top / str(len(answers))).touch(), os.chown(path, 5, 50), path.chmod(0o2750)
+            answers.append((as_member(user, groups, set_list, path, 0o777), rights(path)))
+        return answers
+
+    return like_a_disk(cluster, a, lambda top: in_an_overlay(top, work) + in_an_overlay(top, work, 100))
+
+
+@case("C1418")
+def an_overlays_copy_keeps_set_id_bits_and_capabilities(cluster, a, _):
+    net_raw = struct.pack("<5I", 0x2000001, 1 << 13, 0, 0, 0)
+
+    def work(home):
+        shell(home, "mkdir lower upper work merged; install -m 6755 /bin/true lower/su; cp /bin/true lower/ping")
+        os.setxattr(home / "lower/ping", "security.capability", net_raw)
+        shell(home, "mount -t overlay none -o lowerdir=lower,upperdir=upper,workdir=work merged")
+        shell(home / "merged", "mv su moved; touch -h ping")
+        return [rights(home / "merged/moved"), outcome(os.getxattr, home / "merged/ping", "security.capability")]
+
+    return like_a_disk(cluster, a, lambda home: apart(work, home))

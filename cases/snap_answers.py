@@ -5,7 +5,8 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from access import mount_with
+from access import mount_with, result_of
+from binds import rank_1_stopped
 from cluster import seconds_until
 from containers import outcome
 from rig import case, on
@@ -103,3 +104,23 @@ def mkdir_p_under_snap_changes_nothing_and_tar_still_unpacks_a_real_one(cluster,
         return False, seen
     shell(a, "for tree in source empty; do tar -cC $tree . | tar -xC project; rm -r project/.snap; done", ALICE)
     return os.listdir(a / "project/.snap") == ["monday"], seen
+
+
+@case("F1408")
+@on(lambda _: ["--standbys", 0])
+def snap_of_a_new_root_waits_for_no_other_rank(cluster, a, _):
+    snapshot(cluster, "create", "monday"), (a / "lab").mkdir(), snapshot(cluster, "create", "tuesday")
+    lab = mount_with(cluster, "lab", "root=/lab")
+    with rank_1_stopped(cluster):
+        seen = result_of(0, os.listdir, lab / ".snap")
+    return seen == ["tuesday"], seen
+
+
+@case("H1421")
+def snap_of_a_root_that_was_in_a_closed_home_stays_closed(cluster, a, _):
+    shell(a, "mkdir -m 700 home; mkdir home/draft; echo secret > home/draft/key", ALICE)
+    snapshot(cluster, "create", "1")
+    shell(a, "rm home/draft/key; mv home/draft public", ALICE)
+    key = mount_with(cluster, "public", "root=/public") / ".snap/1/key"
+    seen = [result_of(user, key.read_text) for user in (ALICE, ALICE + 1)]
+    return seen == ["secret\n", "ENOENT"], seen

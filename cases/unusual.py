@@ -292,6 +292,18 @@ def a_renames_first_look_up_is_taken_for_its_second_after_another_nodes_rename(c
     return rename_again(cluster, lambda old, new: (os.rename(b / old, b / new), os.stat(new)))
 
 
+@case("C60")
+def the_first_look_up_of_a_rename_that_keeps_its_name_is_taken_for_its_second(cluster, a, b):
+    os.chdir(mount := mount_with(cluster, "unchecked", "noallow_other"))
+    os.mkdir("one"), os.mkdir("elsewhere")
+    worker, elsewhere = subprocess.Popen(["sleep", "60"], cwd="one"), os.open("elsewhere", os.O_PATH)
+    only_look_up("one"), os.rename(b / "one", b / "two"), start(os.stat, "two").join()
+    os.rename("two", "two", dst_dir_fd=elsewhere)
+    seen = os.readlink(f"/proc/{worker.pid}/cwd")
+    worker.kill()
+    return seen == str(mount / "elsewhere/two"), f"the other's working directory is {os.path.relpath(seen, mount)}"
+
+
 def rename_again(cluster, first_rename):
     os.chdir(mount := mount_with(cluster, "unchecked", "nodefault_permissions"))
     os.mkdir("one")

@@ -16,3 +16,5 @@ No data is at risk. The holder's log names a client that keeps a thousand files 
 
 **Review.** The proof holds for a credential without a path. Any limit on the number, bytes or age of what it keeps would take an open file from an honest node. A squashed one is no different, since `O_PATH` holds a file that it may not read.
 The proof does not cover the silence of `status`, which could name the client as the log does. Nor does it cover a confined credential, which is under H5.
+
+**The status.** It now names, for each rank, the client that has claimed the most deleted files in each of the last three censuses (`rank/src/background/keepers.rs`). That is no warning, since an honest job looks the same. The case `status_names_the_client_that_keeps_deleted_files` fails without it.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `a_seal_leaves_binds_and_overlays_alone`, which fails without the mend.
 
 **Cost.** On a mount that has had an overlay, files that the kernel knew before their seal are no faster until it has forgotten them.
+
+**Review.** A model that attacked the mends, with `m-one/m_one.py` (M9 and M17). Only 64 names of a file were known, and a search from before a directory's move was believed afterwards. Both are mended, and have cases.

@@ -14,7 +14,9 @@ The pair also ends once another call has had the first name's directory locked, 
 A rename's first look-up was still taken for its second, if the earlier call had made no other request and *another node* had then renamed the name. So the mount now reads the rename's new path from the
 thread's memory, and gives a stand-in only for that path's last name (`mount/src/process/paths.rs`).
 
-**What is left.** The same, if the mount may not trace the thread, or if the rename keeps the name and changes only the directory. FUSE does not say which call a look-up is for, so this is listed as a limit.
+The name that the thread looked up before must also be the last of the rename's old path. That tells a rename which keeps its name apart, with no need to resolve either path. The case `the_first_look_up_of_a_rename_that_keeps_its_name_is_taken_for_its_second` fails without it.
+
+**What is left.** By reading: the same if the mount may not trace the thread, or if the other node's rename kept the name too. FUSE does not say which call a look-up is for.
 
 **Test.** The cases of C60. `a_renames_first_look_up_is_taken_for_its_second_after_another_nodes_rename` failed until the path was read.
 

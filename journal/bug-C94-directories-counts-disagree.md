@@ -14,6 +14,9 @@ The other way was then tried: a `stat` of a directory waits while a transaction 
 `a_change_that_aborts_is_never_seen_and_leaves_no_trace` and `no_holder_of_any_rank_shows_a_changed_name_before_the_link_count_has_changed` failed at such a `stat`, so that was undone too.
 A rank that has prepared and hears nothing cannot tell a commit from an abort, and the coordinator cannot tell whether it has heard. So every mend makes some reader wait for a rank that is down. A wait with a limit would close the gap only while both are well, and was not tried.
 
+**Tried again.** Only a `stat` of a directory was made to wait, and no step of a path and no listing of its parent ([the patch](bug-C94-a-stat-waits.patch)). The scene below then no longer failed, and the random seeds passed. Three scenes failed: the same two, and `a_directory_move_in_doubt_leaves_its_new_parent_in_service`. Each demands that a directory on a healthy rank answers while another rank is down.
+Those scenes are right, so the patch stays out. Renames between ranks are promised to be all or nothing once recovery has ended, and other ranks to keep serving until then. With the patch, one rename in doubt would stop every `mkdir -p` and `ls -l` of that directory.
+
 **Test.** `a_name_does_not_leave_before_the_directory_that_gains_it_has_counted_it` among the simulator's scenes, which is expected to fail.
 
 **Cost.** None.

@@ -13,3 +13,5 @@ State: mended
 **Test.** The case `mkdir_p_under_snap_changes_nothing_and_tar_still_unpacks_a_real_one`, which fails without the mend.
 
 **Cost.** The first name in a real `.snap` needs rank 0, and cannot be that of a snapshot.
+
+**Review.** A model that attacked the mends, with `m-one/m_one.py` (M10). `mkdir -p` under a snapshot that has been removed makes a real `.snap` like any other. An archive of `.snap/monday` gives EROFS where `monday` is a snapshot. Neither was changed: each is the other's rule.

@@ -10,8 +10,10 @@ State: open
 
 **Mend.** The container is refused what the bind kept it from, by whatever name: EROFS for a change of a file that was bound read-only, and EACCES for one that something else had covered. That ends with its namespace ([381](381-binds-that-cannot-follow.md)).
 
-**What is left.** The bind itself still goes, and the log says so. Nothing is refused in the mount's own namespace, in one that it cannot see, or in one that the container makes afterwards.
+**What is left.** The bind itself still goes, and the log says so. Nothing is refused in the mount's own namespace, in one that it cannot see, or in one that the container makes afterwards. Before Linux 6.8, the refusal ends with the processes that the namespace had when the bind was lost.
 
 **Test.** The case `a_file_that_is_bound_read_only_stays_so_through_another_nodes_rename` fails without the mend. `a_bind_follows_its_file_through_another_nodes_rename` is expected to fail.
 
 **Cost.** A request when a look-up finds that another node has taken a file from its name, and a search of `/proc` if that file still exists. That entry has the figures.
+
+**Review.** A model that attacked the mends, with `m-one/m_one.py` (M17 and M18). The refusal ended when the container's first process exited, and never began if the tree was sealed after the rename. Both have cases now. See also [C1419](bug-C1419-a-container-loses-a-files-other-name.md) and [H1420](bug-H1420-a-bind-is-lost-with-its-old-directory.md).

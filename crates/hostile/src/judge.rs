@@ -42,6 +42,7 @@ impl Judge {
             | Query::Shadow { dir: ino, .. }
             | Query::GetAttr { node: ino, .. } => self.outside.contains(ino),
             Query::Parent { dir: ino }
+            | Query::OwnName { dir: ino }
             | Query::Outermost { dir: ino }
             | Query::List { dir: ino, .. }
             | Query::Directory { dir: ino, .. }

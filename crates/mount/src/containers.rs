@@ -9,29 +9,24 @@
 use std::{
     ops::Range,
     sync::{LazyLock, atomic::Ordering::Relaxed},
-    time::Duration,
 };
 
-use fuser::INodeNo;
 use rankfs_proto::{
     Caller, Errno,
     powers::{FSETID, OF_AN_OVERLAY, OVER_FILES},
 };
-use tokio::time::{sleep, timeout};
 
 use crate::{
     process::{self, SystemCall},
     serve::{Call, Result},
 };
 
-const PATIENCE_WITH_A_MODE: Duration = Duration::from_secs(60);
-const SHOW_AGAIN_AFTER: Duration = Duration::from_millis(2);
-
 /// A thread as it is by itself, whatever an overlay makes of it.
 pub struct Thread {
     pub user: Caller,
-    /// It has `CAP_FSETID`, and not only within a container.
-    pub may_keep_set_id: bool,
+    pub has_fsetid: bool,
+    /// Its capabilities count only within its user namespace.
+    pub is_in_a_container: bool,
 }
 
 /// For each range of a namespace's ids: its first, and what they are outside.
@@ -96,38 +91,14 @@ impl Call {
         Ok(())
     }
 
-    /// After a change of an access list, which sets the mode too. Its answer has no attributes, yet an overlay then copies the
-    /// kernel's mode, and judges its users by that copy. So the call does not succeed until the kernel has the new one.
-    pub async fn show_mode_to_overlay(&self, id: INodeNo) -> Result<()> {
-        if !self.mount.has_made_a_whiteout.load(Relaxed)
-            || process::stack(self.pid).await.is_some_and(|stack| !stack.is_under_an_overlay())
-        {
-            return Ok(());
-        }
-        let showing = async {
-            loop {
-                let mode = self.mount.client.core(&self.caller, self.handle(id).ok()?).await.ok()?.mode;
-                if self.mount.kernel.renew_mode(id).await.ok()? == mode {
-                    return Some(());
-                }
-                sleep(SHOW_AGAIN_AFTER).await;
-            }
-        };
-        timeout(PATIENCE_WITH_A_MODE, Box::pin(showing)).await.ok().flatten().ok_or_else(|| {
-            let path = self.mount.kernel.path(id);
-            tracing::warn!("an overlay may still go by the old mode of {path}: set it with chmod");
-            Errno::Io
-        })
-    }
-
     /// None if it cannot be seen.
     pub fn thread(&self) -> Option<Thread> {
         let (uid, gid) = process::own_ids(self.pid).ok()?;
         let own = process::membership(self.pid, uid, gid).ok()??;
         Some(Thread {
             user: Caller { uid, gid, groups: own.groups.into(), ..self.caller.clone() },
-            may_keep_set_id: own.capabilities as u32 & FSETID != 0
-                && id_map(self.pid, "uid_map") == *OWN_UIDS,
+            has_fsetid: own.capabilities as u32 & FSETID != 0,
+            is_in_a_container: id_map(self.pid, "uid_map") != *OWN_UIDS,
         })
     }
 

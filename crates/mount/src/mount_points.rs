@@ -11,6 +11,7 @@ use std::{
 use parking_lot::RwLock;
 use rankfs_proto::Ino;
 use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::{sync::Mutex, time::timeout};
 
 use crate::{readers::spawn_blocking, table::unescape};
@@ -63,15 +64,31 @@ pub struct Namespace {
     pub name: PathBuf,
     /// The directories in `/proc` of those that it had at the search.
     processes: Vec<PathBuf>,
+    /// The first one's [root mount](root_mount_of).
+    root: Option<u64>,
 }
 
 impl Namespace {
-    /// Its name can then go to another at once.
-    pub fn has_ended(&self) -> bool {
-        let has_left =
-            |process: &PathBuf| namespace_of(process).is_ok_and(|now| now.as_ref() != Some(&self.name));
-        self.processes.iter().all(has_left)
+    /// Whether the process that has this directory in `/proc` is in it. Its name alone does not tell, since that goes to a new
+    /// namespace as soon as it has ended.
+    pub fn has(&self, process: &Path) -> io::Result<bool> {
+        let has_the_name = |process: &Path| Ok(namespace_of(process)?.as_ref() == Some(&self.name));
+        let may_have_stayed = |process: &PathBuf| !matches!(has_the_name(process), io::Result::Ok(false));
+        Ok(has_the_name(process)?
+            && (self.processes.iter().any(may_have_stayed)
+                || self.root.is_some() && root_mount_of(process) == self.root))
     }
+
+    pub fn has_ended(&self) -> bool {
+        processes().is_ok_and(|all| all.iter().all(|process| matches!(self.has(process), Ok(false))))
+    }
+}
+
+/// A number that no other mount will ever have. None before Linux 6.8.
+fn root_mount_of(process: &Path) -> Option<u64> {
+    let unique = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
+    let found = statx(CWD, process.join("root"), AtFlags::STATX_DONT_SYNC, unique).ok()?;
+    (found.stx_mask & unique.bits() != 0).then_some(found.stx_mnt_id)
 }
 
 impl MountPoints {
@@ -113,9 +130,9 @@ fn tables() -> io::Result<Vec<(Namespace, Vec<u8>)>> {
     let mut all = FxHashMap::default();
     for process in processes()? {
         let Some(name) = namespace_of(&process)? else { continue };
-        let (namespace, table) = all
-            .entry(name.clone())
-            .or_insert_with(|| (Namespace { name, processes: Vec::new() }, Vec::new()));
+        let (namespace, table) = all.entry(name.clone()).or_insert_with(|| {
+            (Namespace { name, processes: Vec::new(), root: root_mount_of(&process) }, Vec::new())
+        });
         if table.is_empty() {
             *table = unless_gone(fs::read(process.join("mountinfo")))?.unwrap_or_default();
         }

@@ -28,7 +28,7 @@ pub use self::{
         mappings_of_program, open_files, threads, uses_of,
     },
     files::{Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read},
-    paths::{is_making, may_be_renaming_to, names_a_directory, unmounts},
+    paths::{Target, is_making, may_be_renaming, names_a_directory, target_of_setxattr, unmounts},
     purposes::{Purpose, has_left},
     transfers::{Mapping, Transfer, read_shared_mappings},
 };
@@ -422,6 +422,11 @@ pub struct Stack(String);
 impl Stack {
     pub fn is_under_an_overlay(&self) -> bool {
         self.0.contains(" ovl_")
+    }
+
+    /// An overlay is copying a file or a directory from a lower layer.
+    pub fn copies_up(&self) -> bool {
+        self.0.contains(" ovl_copy_up")
     }
 
     /// An overlay's caller has asked for `O_TMPFILE`, and not the overlay itself for a copy.

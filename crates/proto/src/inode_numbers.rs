@@ -41,6 +41,11 @@ fn code(mut value: u64, classes: Classes) -> (u64, u32) {
 }
 
 impl Ino {
+    /// The rank that gave it its number.
+    pub fn issuer(self) -> RankId {
+        (self.0 >> RANK_SHIFT) as RankId
+    }
+
     /// `st_ino` and `d_ino`. No two inodes have the same one.
     ///
     /// No rank makes an inode that lacks a [short number](Ino::short_number). If an earlier release has, that one keeps all
@@ -67,7 +72,7 @@ impl Ino {
 
     /// The first that its rank has in its generation, and how many.
     fn short_numbers(self) -> Option<(u64, u64)> {
-        let rank = (self.0 >> RANK_SHIFT) as RankId;
+        let rank = self.issuer();
         let (rank, rank_bits) = (rank < MAX_RANKS).then(|| code(rank.into(), RANK_CLASSES))?;
         let (generation, generation_bits) = code(self.generation().0.into(), GENERATION_CLASSES);
         let serial_bits = SHOWN_BITS - rank_bits - generation_bits;

@@ -160,6 +160,10 @@ pub enum Query {
     Expire(crate::expiry::Expire),
     /// For administrators, at rank 0. It sets a limit, or lifts it with a rate of 0. The answer is a `Report` of them all.
     Limit(Option<(crate::load::Subject, u32)>),
+    /// The directory's name in its parent, as `Names`. Like `Parent`, it is for whoever has the directory already.
+    OwnName {
+        dir: Ino,
+    },
 }
 
 /// A value, and whether a capability comes with it.
@@ -393,6 +397,7 @@ impl Query {
             | List { dir, .. }
             | Directory { dir, .. }
             | Sealed { dir, .. }
+            | OwnName { dir }
             | Outermost { dir } => Some(dir),
             GetAttr { node, .. }
             | ReadLink { node }
@@ -559,7 +564,20 @@ pub struct SetAttr {
 /// The most for [`SetAttr::min_version`]. It leaves room for all the writes that may follow.
 pub const MAX_RAISED_VERSION: u64 = 1 << 49;
 
+/// Above the set-id bits in [`SetAttr::mode`], it says to clear those and keep all others. No kind of file has these bits.
+const ONLY_CLEARS: u16 = 0o170_000;
+
 impl SetAttr {
+    /// Clears these set-id bits of whatever the mode is by then.
+    pub fn clearing(set_id: u16) -> SetAttr {
+        SetAttr { mode: Some(ONLY_CLEARS | set_id), ..SetAttr::default() }
+    }
+
+    /// The mode that it gives to an inode which has this one, if it sets any.
+    pub fn mode_after(&self, old: u16) -> Option<u16> {
+        self.mode.map(|mode| if mode & !0o6000 == ONLY_CLEARS { old & !mode } else { mode & 0o7777 })
+    }
+
     pub fn times(&self) -> Times {
         Times { atime: self.atime, mtime: self.mtime }
     }

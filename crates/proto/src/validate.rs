@@ -181,6 +181,7 @@ impl Query {
             Query::GetAttr { .. }
             | Query::Snapshots(_)
             | Query::Parent { .. }
+            | Query::OwnName { .. }
             | Query::Outermost { .. }
             | Query::Directory { .. }
             | Query::ReadLink { .. }

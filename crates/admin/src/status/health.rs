@@ -246,6 +246,7 @@ mod tests {
             lack_of_room: None,
             witnesses: Vec::new(),
             counters: RankCounters { inode_numbers_used_percent: 80, ..RankCounters::default() },
+            keeper: None,
             hot_subtrees: Vec::new(),
             busiest: <_>::default(),
         };

@@ -26,6 +26,7 @@ impl Display for Report<'_> {
             replies(status),
             packs(status),
             quotas::nearly_full(status),
+            keepers(status),
             standbys(status),
             monitors(status),
             racks(status),
@@ -108,6 +109,20 @@ fn packs(status: &ClusterStatus) -> String {
 fn fallbacks(status: &ClusterStatus) -> String {
     let rows = status.fallen_back.iter().map(|mount| [mount.client.clone(), mount.effect.clone()]);
     if status.fallen_back.is_empty() { String::new() } else { table(["MOUNT", "HAS FALLEN BACK"], rows) }
+}
+
+/// A job may well have a deleted file open, so it is no warning.
+fn keepers(status: &ClusterStatus) -> String {
+    let row = |info: &RankInfo| {
+        let keeper = info.status.as_ref()?.keeper.as_ref()?;
+        Some([
+            info.rank.to_string(),
+            keeper.deleted_files.to_string(),
+            keeper.client.escape_debug().to_string(),
+        ])
+    };
+    let rows: Vec<_> = status.ranks.iter().filter_map(row).collect();
+    if rows.is_empty() { String::new() } else { table(["RANK", "DELETED FILES", "KEPT BY"], rows) }
 }
 
 /// A site may have chosen this, so it is no warning.

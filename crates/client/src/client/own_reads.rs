@@ -4,9 +4,9 @@
 //! directory. A client may speak for any other user, so it then speaks for one who is let in.
 
 use rankfs_proto::{
-    Caller, Errno, Handle,
+    Caller, Errno, Handle, Name,
     access::{EXECUTE, READ},
-    ops::MAX_PAGE_ENTRIES,
+    ops::{Answer, MAX_PAGE_ENTRIES, Query},
 };
 
 use super::Client;
@@ -15,6 +15,17 @@ use crate::{Error, Page, Result, Step};
 impl Client {
     pub async fn own_step(&self, dir: Handle, name: &[u8]) -> Result<Step> {
         self.for_itself(dir, EXECUTE, |caller| async move { self.step(&caller, dir, name).await }).await
+    }
+
+    /// A directory's name, even if no user of the credential may list its parent. `Again` if it has just gone to another rank.
+    pub async fn name_of(&self, dir: Handle) -> Result<Name> {
+        let rank = self.machine(|machine| machine.rank_of(dir));
+        match self.query(rank, Query::OwnName { dir: dir.ino }).await? {
+            Answer::Names(mut names) => Ok(names.pop().ok_or(Errno::Io)?),
+            Answer::Moved(_) => Err(Errno::Again.into()),
+            Answer::Error(errno) => Err(errno.into()),
+            _ => Err(Errno::Io.into()),
+        }
     }
 
     /// Without attributes.

@@ -95,6 +95,7 @@ impl Puppet {
             lack_of_room: None,
             witnesses: Vec::new(),
             busiest: <_>::default(),
+            keeper: None,
             hot_subtrees: Vec::new(),
             phase,
             phase_micros: vec![(Phase::Replay, self.replay_micros)],

@@ -7,7 +7,7 @@
 //!
 //! The kernel keeps a directory's `flock` by itself, with the node id. So a locked one keeps its id, at that risk.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Instant};
 
 use fuser::INodeNo;
 use rankfs_proto::{Ino, Name};
@@ -29,6 +29,7 @@ pub struct Directories {
     /// The id of each opening.
     openings: FxHashMap<Ino, Vec<INodeNo>>,
     spare_ids_used: u64,
+    last_move: Option<Instant>,
 }
 
 /// Where the kernel has a directory.
@@ -46,6 +47,11 @@ impl Position {
 }
 
 impl Kernel {
+    /// When any directory last changed its place in the kernel's tree.
+    pub fn last_move(&self) -> Option<Instant> {
+        self.inodes.directories.lock().last_move
+    }
+
     pub fn note_directory_opening(&self, id: INodeNo) {
         self.inodes.directories.lock().note_opening(id);
     }
@@ -224,6 +230,9 @@ impl Directories {
 
     pub(super) fn put(&mut self, id: INodeNo, position: Position) {
         if self.positions.get(&id) != Some(&position) {
+            if self.positions.contains_key(&id) {
+                self.last_move = Some(Instant::now());
+            }
             self.forget(id);
         } else if let Some(moves) = self.moves.get_mut(&id) {
             moves.is_dropped = false;

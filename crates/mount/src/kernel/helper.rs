@@ -76,7 +76,7 @@ const OUTWAIT: &str = "outwait";
 const NO_ATTRIBUTE: &str = "system.rankfs.none";
 const FSYNC: &str = "fsync";
 const WALK: &str = "walk";
-/// A walk whose outcome is the mode that the kernel has at its end.
+/// Its outcome is the mode that the kernel has at a path, from the mount's top or from `/`.
 const MODE: &str = "mode";
 /// Also the name of the thread that does it.
 const OPEN_AGAIN: &str = "open-again";
@@ -213,7 +213,12 @@ impl Kernel {
             self.look_up_anew(id).await?;
             Path::new(&self.helper.directory_name).join(format!("{UNHEEDED}{}", id.0))
         };
-        self.helper.send(MODE, &hexadecimal(&path)).await.map(|mode| mode as u16 & 0o7777)
+        self.renew_mode_at(&path).await
+    }
+
+    /// The same by a path, which may also lead from `/` through an overlay.
+    pub async fn renew_mode_at(&self, path: &Path) -> io::Result<u16> {
+        self.helper.send(MODE, &hexadecimal(path)).await.map(|mode| mode as u16 & 0o7777)
     }
 
     /// The attributes with which to answer a touch.
@@ -481,7 +486,13 @@ fn kernels_size(path: &Path, flags: AtFlags) -> rustix::io::Result<i64> {
     statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).map(|found| found.stx_size as i64)
 }
 
-fn kernels_mode(node: &OwnedFd) -> rustix::io::Result<i64> {
+fn kernels_mode(top: &Path, path: &Path) -> rustix::io::Result<i64> {
+    let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let node = if path.is_absolute() {
+        open(path, flags, mode).and_then(|node| rustix::fs::fstat(&node).map(|_| node))
+    } else {
+        openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV)
+    }?;
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     statx(node, "", flags, StatxFlags::MODE).map(|found| found.stx_mode.into())
 }
@@ -509,8 +520,8 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let number = id.trim_start_matches(UNHEEDED).to_owned();
         let (outwaits, dirties, syncs) = (errand == OUTWAIT, errand == DIRTY, errand == SYNC);
         let fsyncs = errand == FSYNC;
-        let asks_mode = errand == MODE;
-        let walk = (errand == WALK || asks_mode).then(|| path_from_hexadecimal(id));
+        let mode_at = (errand == MODE).then(|| path_from_hexadecimal(id));
+        let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let (own_times, own_device, open_number) = (times.clone(), device.clone(), number.parse().ok());
         let asks_size = errand == LOOK_UP && id.starts_with(UNHEEDED);
         let (eviction, left) = (Eviction::parse(errand).map(Arc::new), Arc::new(OnceLock::new()));
@@ -539,8 +550,11 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             }
             if let Some(path) = &walk {
                 let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-                let end = openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS)?;
-                return if asks_mode { kernels_mode(&end) } else { Ok(0) };
+                return openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS)
+                    .map(|_| 0);
+            }
+            if let Some(path) = &mode_at {
+                return kernels_mode(top, path);
             }
             let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
             if (fsyncs || evicts || write_back_from.is_some()) && may_be_leased(&number) {

@@ -130,7 +130,7 @@ impl Call {
         let truncation = set.size.map(|_| pages.begin_truncation(self.pid));
         // A truncation orders the writes of an `open` with `O_TRUNC` after all earlier ones, which saves them a request.
         let openings = if set.size.is_some() { self.own_writable_openings(handle.ino) } else { Vec::new() };
-        let mut attr = self.mount.files.setattr(&self.caller, handle, set).await?;
+        let mut attr = self.setattr_sparing_copies(id, set).await?;
         if let Some(truncation) = truncation {
             openings.iter().for_each(|open| open.file.note_begun());
             pages.answer_truncation(truncation, self.pid, attr.core.size).await;

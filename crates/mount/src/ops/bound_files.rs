@@ -10,6 +10,8 @@ use std::{
 };
 
 use fuser::INodeNo;
+use futures::future::join_all;
+use rankfs_client::Step;
 use rankfs_proto::{Caller, Errno, Ino, Name};
 use tokio::time::timeout;
 
@@ -22,6 +24,8 @@ use crate::{
 
 /// The inode's rank may be another than that of the name, and down.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// Of the names that the kernel has for a file which is found by a new one.
+const MAX_NAMES_CHECKED: usize = 8;
 
 impl Call {
     /// For a look-up that is about to be told that this file has the name, or that nothing has.
@@ -33,8 +37,9 @@ impl Call {
             kernel.note_no_file_at(place);
         }
         if let Some(id) = found.filter(|_| kernel.file_at(place).is_none()) {
-            for other in kernel.other_names_of(id, place) {
-                Box::pin(self.mount.note_file_may_have_left(id, &other)).await;
+            let others = kernel.other_names_of(id, place, MAX_NAMES_CHECKED);
+            if !others.is_empty() {
+                self.mount.check_names(others).await;
             }
         }
     }
@@ -51,15 +56,16 @@ impl Call {
         }
         let thread = process::path(self.pid, "");
         let judge = move || {
-            let callers = namespace_of(thread.as_ref()).map_err(|_| Errno::Io)?;
-            let binds = |bind: &&LostBind| {
-                callers.as_ref() == Some(&bind.namespace.name) && !bind.namespace.has_ended()
-            };
-            match in_the_way.iter().find(binds).map(|bind| bind.allowed) {
-                Some(Allowed::Reading) => Err(Errno::ReadOnly),
-                Some(Allowed::Nothing) => Err(Errno::Denied),
-                Some(Allowed::All) | None => Ok(()),
+            for bind in in_the_way {
+                if bind.namespace.has(&thread).map_err(|_| Errno::Io)? {
+                    return Err(if bind.allowed == Allowed::Reading {
+                        Errno::ReadOnly
+                    } else {
+                        Errno::Denied
+                    });
+                }
             }
+            Ok(())
         };
         spawn_blocking(judge).await.map_err(|_| Errno::Io)?
     }
@@ -78,6 +84,11 @@ impl Call {
 }
 
 impl Shared {
+    /// A search from before a directory's move has its old path.
+    pub(super) async fn mounts_as_of(&self, since: Instant) -> Option<Arc<[Point]>> {
+        self.mount_points.within(self.kernel.device(), self.kernel.last_move().max(Some(since))).await
+    }
+
     /// Whether anything may be mounted on the file that was last found here at that time.
     pub async fn may_be_mounted_on(&self, place: &(INodeNo, Name), found_at: Instant) -> bool {
         let path = self.kernel.path_of(place);
@@ -85,41 +96,55 @@ impl Shared {
             points.is_none_or(|all| all.iter().any(|it| Some(&it.path) == path.as_ref()))
         };
         may_have_it(self.mount_points.within(self.kernel.device(), None).await)
-            || may_have_it(self.mount_points.within(self.kernel.device(), Some(found_at)).await)
+            || may_have_it(self.mounts_as_of(found_at).await)
     }
 
     /// A disk too detaches what is mounted on such an inode. To ask costs far less than to search for mounts.
     pub(super) async fn is_surely_deleted(&self, id: INodeNo) -> bool {
-        let Some(node) = self.kernel.handle(id).ok().filter(|&node| self.client.is_connected_for(node))
-        else {
-            return false;
-        };
-        match timeout(PATIENCE, self.client.getattr(&Caller::root(), node)).await {
-            Ok(Ok(attr)) => attr.counts.links == 0,
-            Ok(Err(error)) => Errno::from(error) == Errno::Stale,
-            Err(_) => false,
+        self.links_now(id).await == Some(0)
+    }
+
+    async fn links_now(&self, id: INodeNo) -> Option<u32> {
+        let node = self.kernel.handle(id).ok().filter(|&node| self.client.is_connected_for(node))?;
+        match timeout(PATIENCE, self.client.getattr(&Caller::root(), node)).await.ok()? {
+            Ok(attr) => Some(attr.counts.links),
+            Err(error) => (Errno::from(error) == Errno::Stale).then_some(0),
         }
     }
 
-    /// A mount is made just after a look-up of its place, so a search that is later than the last will do.
     async fn note_file_has_left(&self, id: INodeNo, place: &(INodeNo, Name), found_at: Instant) {
-        if !self.is_surely_deleted(id).await {
+        // If it has fewer names than it had, this one was removed and not renamed.
+        let had = self.kernel.last_counts(id).links.max(1);
+        if self.links_now(id).await.is_none_or(|links| links >= had) {
+            // A mount is made just after a look-up of its place, so a search that is later than the last will do.
             let binds = self.binds_at(id, place, found_at).await;
             self.note_lost(binds, place).await;
         }
     }
 
-    /// The file has been found by a new name, which may as well be a hard link.
-    async fn note_file_may_have_left(&self, id: INodeNo, place: &(INodeNo, Name)) -> Option<()> {
-        let (dir, (_, found_at)) = (self.kernel.handle(place.0).ok()?, self.kernel.file_at(place)?);
-        if self.client.is_connected_for(dir)
-            && let Ok(Ok(step)) = timeout(PATIENCE, self.client.own_step(dir, &place.1)).await
-            && self.kernel.id(step.entry.handle.ino) == id
-        {
-            return None;
+    /// Finds out which of these names their files have left. If a rank is slow, that goes on in the background.
+    pub(super) async fn check_names(self: &Arc<Self>, places: Vec<(INodeNo, Name)>) {
+        join_all(places.into_iter().map(|place| self.clone().check_name(place))).await;
+    }
+
+    async fn check_name(self: Arc<Self>, place: (INodeNo, Name)) -> Option<()> {
+        let (dir, (id, found_at)) = (self.kernel.handle(place.0).ok()?, self.kernel.file_at(&place)?);
+        let (client, name) = (self.client.clone(), place.1.clone());
+        let mut asking = Box::pin(async move { client.own_step(dir, &name).await.map_err(Errno::from) });
+        let prompt = timeout(PATIENCE, &mut asking).await;
+        let judge = move |step: Result<Step>| async move {
+            let has_left = match step {
+                Ok(step) => self.kernel.id(step.entry.handle.ino) != id,
+                Err(errno) => matches!(errno, Errno::NotFound | Errno::Stale),
+            };
+            if has_left {
+                self.note_file_has_left(id, &place, found_at).await;
+            }
+        };
+        match prompt {
+            Ok(step) => judge(step).await,
+            Err(_) => drop(tokio::spawn(async move { judge(asking.await).await })),
         }
-        let binds = self.binds_at(id, place, found_at).await;
-        self.note_lost(binds, place).await;
         Some(())
     }
 
@@ -127,7 +152,7 @@ impl Shared {
         let (Ok(file), Some(path)) = (self.kernel.handle(id), self.kernel.path_of(place)) else {
             return Vec::new();
         };
-        let Some(points) = self.mount_points.within(self.kernel.device(), Some(since)).await else {
+        let Some(points) = self.mounts_as_of(since).await else {
             tracing::warn!(
                 "cannot tell whether anything was mounted on {path:?}, which another node has renamed"
             );

@@ -16,6 +16,7 @@ mod mappings;
 mod moves;
 mod names;
 mod open_files;
+mod overlay_modes;
 mod removals;
 mod repeats;
 mod set_id;

@@ -10,9 +10,11 @@
 //! If the kernel has a second entry for the directory at its new place by then, the first gets an *alias* beside it.
 
 use std::{
+    collections::BTreeSet,
     ffi::OsStr,
     os::unix::ffi::OsStrExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -182,7 +184,16 @@ impl Call {
         let (Some(attr), Some(position)) = (kernel.directory(id), kernel.position(id)) else {
             return OldName::Truth;
         };
-        if self.mount.is_surely_deleted(id).await || !self.mount.has_mounts_inside(id).await {
+        // Directories are deleted far more often than moved, and mostly with all that was in them.
+        let is_deleted = self.mount.is_surely_deleted(id).await;
+        let Some(since) = (if is_deleted { kernel.last_found_in(id) } else { Some(Instant::now()) }) else {
+            return OldName::Truth;
+        };
+        let inside = self.mount.mounts_inside(id, since).await;
+        for path in inside.iter().flatten() {
+            self.mount.save_mount_that_has_left(id, path).await;
+        }
+        if is_deleted || inside.is_some_and(|paths| paths.is_empty()) {
             return OldName::Truth;
         }
         let stack = process::stack(self.pid).await;
@@ -275,7 +286,7 @@ impl Call {
 
 impl Shared {
     /// Has the helper look a directory up at its new place. Says whether the kernel's entry is there.
-    async fn follow(self: std::sync::Arc<Self>, id: INodeNo, old: Position) -> bool {
+    async fn follow(self: Arc<Self>, id: INodeNo, old: Position) -> bool {
         let kernel = &self.kernel;
         let mut rest = REST_IF_OUTRUN;
         for tries in 0..TRIES_TO_MOVE {
@@ -381,35 +392,57 @@ impl Shared {
     async fn path_to(&self, dir: Handle) -> Result<PathBuf> {
         let (mut path, mut parent) = (PathBuf::new(), self.kernel.handle(INodeNo::ROOT)?);
         for dir in self.ancestry(dir, parent.ino).await.ok_or(Errno::NotFound)?.into_iter().rev() {
-            path.push(OsStr::from_bytes(&self.name_in(parent, dir.ino).await?));
+            path.push(OsStr::from_bytes(&self.name_in(parent, dir).await?));
             parent = dir;
         }
         Ok(path)
     }
 
-    async fn name_in(&self, parent: Handle, dir: Ino) -> Result<Name> {
-        if let Some(name) = self.kernel.last_name(dir)
-            && self.client.own_step(parent, &name).await.is_ok_and(|step| step.entry.handle.ino == dir)
+    async fn name_in(&self, parent: Handle, dir: Handle) -> Result<Name> {
+        if let Some(name) = self.kernel.last_name(dir.ino)
+            && self.client.own_step(parent, &name).await.is_ok_and(|step| step.entry.handle.ino == dir.ino)
         {
             return Ok(name);
         }
-        let mut after = Name::default();
-        loop {
-            let page = self.client.own_list(parent, &after, rankfs_proto::ops::MAX_PAGE_ENTRIES).await?;
-            let mut directories = page.entries.into_iter().filter(|it| it.entry.kind == Kind::Directory);
-            if let Some(found) = directories.find(|it| it.entry.handle.ino == dir) {
-                return Ok(found.name);
-            }
-            after = page.next.ok_or(Errno::Again)?;
+        let name = self.client.name_of(dir).await?;
+        match self.client.own_step(parent, &name).await.map_err(Errno::from) {
+            Ok(step) if step.entry.handle.ino == dir.ino => Ok(name),
+            Ok(_) | Err(Errno::NotFound | Errno::Stale) => Err(Errno::Again),
+            Err(errno) => Err(errno),
         }
     }
 
     /// Also if that cannot be found out.
     async fn has_mounts_inside(&self, id: INodeNo) -> bool {
+        self.mounts_inside(id, Instant::now()).await.is_none_or(|paths| !paths.is_empty())
+    }
+
+    /// Their paths from this directory, by a search that began no earlier than `since`. None if that failed.
+    async fn mounts_inside(&self, id: INodeNo, since: Instant) -> Option<BTreeSet<PathBuf>> {
         let mut paths = self.kernel.directory_paths(id);
-        let points = self.mount_points.within(self.kernel.device(), Some(Instant::now())).await;
+        let points = self.mounts_as_of(since).await?;
         paths.extend(self.kernel.directory_paths(id));
-        may_have_any_below(points.as_deref(), &paths)
+        let from_here = |point: &Point| {
+            paths.iter().find_map(|path| Some(point.path.strip_prefix(path).ok()?.to_owned()))
+        };
+        Some(points.iter().filter_map(from_here).collect())
+    }
+
+    /// For a mount at this path from a directory that has left its name. What it lies on may have left that directory first.
+    async fn save_mount_that_has_left(self: &Arc<Self>, mut dir: INodeNo, path: &Path) -> Option<()> {
+        for name in path.iter().map(|name| Name::new(name.as_bytes())) {
+            let Some((id, _)) = self.kernel.directory_at(dir, &name) else {
+                self.check_names(vec![(dir, name)]).await;
+                break;
+            };
+            let (mount, position) = (self.clone(), self.kernel.position(id)?);
+            let following = async move {
+                mount.has_left(id, &position).await == Some(true) && mount.follow(id, position).await
+            };
+            timeout(PATIENCE, tokio::spawn(following)).await.ok()?.ok()?;
+            dir = id;
+        }
+        Some(())
     }
 }
 

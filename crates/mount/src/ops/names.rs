@@ -39,17 +39,6 @@ impl Call {
             Ok(entry) => self.moved_from((dir, &name), entry, asked_at).await,
             Err(_) => None,
         };
-        // The thread's last look-up may also have been for an earlier call, since which another has moved the file.
-        let moved_from = match moved_from {
-            Some(_)
-                if self.is_under_a_writable_overlay().await
-                    || !process::may_be_renaming_to(self.pid, &name).await =>
-            {
-                kernel.note_no_rename(self.pid);
-                None
-            }
-            from => from,
-        };
         // The kernel would say EEXIST by itself, though the old name has gone. If it finds nothing, it asks the rank.
         if moved_from.is_some() && process::renames_without_replacing(self.pid).await == Ok(true) {
             // This may also be the old name, if the last look-up was for an earlier call. A kernel that checks
@@ -132,7 +121,17 @@ impl Call {
             return kernel.may_end_a_rename(place, found, asked_at, has_a_way).await.then_some(place.0);
         }
         let (from, old) = kernel.same_inode_at(self.pid, place, found)?;
-        (!self.are_links([(from, &old), place]).await).then_some(from)
+        if self.are_links([(from, &old), place]).await {
+            return None;
+        }
+        // The thread's last look-up may also have been for an earlier call, since which another has moved the file.
+        if self.is_under_a_writable_overlay().await
+            || !process::may_be_renaming(self.pid, &old, place.1).await
+        {
+            kernel.note_no_rename(self.pid);
+            return None;
+        }
+        Some(from)
     }
 
     /// Whether one file has both names at once. A rename between the two looks would have changed its ctime.

@@ -6,11 +6,14 @@
 //! An overlay also runs programs by its own copy of the mode. Before a write it sends a `setattr` that sets nothing, and it
 //! copies the answer. So the bits must have gone by then.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use fuser::INodeNo;
+use rankfs_client::file::CAPABILITIES;
 use rankfs_proto::{
-    Kind,
+    Attr, Errno, Handle, Kind, Name,
     attr::{SET_GID, SET_UID},
-    ops::SetAttr,
+    ops::{SetAttr, XattrMode},
 };
 
 use crate::{
@@ -44,25 +47,58 @@ impl Call {
     /// A thread that cannot be seen has no right to keep them.
     async fn clear_set_id(&self, id: INodeNo) -> Result<()> {
         let thread = self.thread();
-        if thread.as_ref().is_some_and(|thread| thread.may_keep_set_id) {
+        if thread.as_ref().is_some_and(|thread| thread.has_fsetid && !thread.is_in_a_container) {
             return Ok(());
         }
         let node = self.handle(id)?;
         let core = self.mount.client.core(&self.caller, node).await?;
         let is_member = thread.is_some_and(|thread| thread.user.in_group(core.gid));
-        let doomed = match core.kind {
-            // An overlay sends the same request before a list is set by an owner who is not in the group.
-            _ if process::stack(self.pid).await.is_some_and(|stack| stack.is_in_any(&["setxattr"])) => {
-                SET_GID
-            }
-            Kind::File if is_member && core.mode & GROUP_MAY_RUN == 0 => SET_UID,
-            Kind::File => SET_UID | SET_GID,
-            _ => 0,
-        };
-        if core.mode & doomed != 0 {
-            let set = SetAttr { mode: Some(core.mode & !doomed), ..SetAttr::default() };
-            self.mount.files.setattr(&self.caller, node, set).await?;
+        let doomed = if is_member && core.mode & GROUP_MAY_RUN == 0 { SET_UID } else { SET_UID | SET_GID };
+        if core.kind == Kind::File && core.mode & doomed != 0 {
+            self.mount.files.setattr(&self.caller, node, SetAttr::clearing(doomed)).await?;
         }
         Ok(())
+    }
+
+    /// For a list that a thread has set in an overlay. Only a member of the group keeps the set-gid bit through that.
+    pub async fn clear_set_gid_after_list(&self, id: INodeNo) -> Result<()> {
+        let node = self.handle(id)?;
+        let core = self.mount.client.core(&self.caller, node).await?;
+        let keeps_it = || self.thread().is_some_and(|it| it.has_fsetid || it.user.in_group(core.gid));
+        if core.mode & SET_GID != 0 && !keeps_it() {
+            self.mount.files.setattr(&self.caller, node, SetAttr::clearing(SET_GID)).await?;
+        }
+        Ok(())
+    }
+
+    /// An overlay gives its copy of a lower file the size and the owner last, and does not mean to clear anything by that.
+    pub(super) async fn setattr_sparing_copies(&self, id: INodeNo, set: SetAttr) -> Result<Attr> {
+        let node = self.handle(id)?;
+        if (set.uid.is_some() || set.size.is_some())
+            && self.mount.has_made_a_whiteout.load(Relaxed)
+            && self.mount.kernel.last_core(id).is_some_and(|core| core.kind == Kind::File)
+            && process::stack(self.pid).await.is_some_and(|stack| stack.copies_up())
+        {
+            return Box::pin(self.change_copy(node, set)).await;
+        }
+        self.mount.files.setattr(&self.caller, node, set).await
+    }
+
+    /// Nobody else can reach the copy yet.
+    async fn change_copy(&self, copy: Handle, set: SetAttr) -> Result<Attr> {
+        let (files, caller) = (&self.mount.files, &self.caller);
+        let mode = self.mount.client.core(caller, copy).await?.mode;
+        let capabilities = match files.getxattr(caller, copy, &Name::new(CAPABILITIES)).await {
+            Err(Errno::NoAttribute) => None,
+            found => Some(found?),
+        };
+        let attr = files.setattr(caller, copy, set).await?;
+        if capabilities.is_some() {
+            files.setxattr(caller, copy, &Name::new(CAPABILITIES), capabilities, XattrMode::Any).await?;
+        }
+        if attr.core.mode == mode {
+            return Ok(attr);
+        }
+        files.setattr(caller, copy, SetAttr { mode: Some(mode), ..SetAttr::default() }).await
     }
 }

@@ -135,7 +135,7 @@ impl Call {
     }
 
     async fn walk(&self, client: &Client, path: &[Name], through: &mut Vec<Core>) -> Result<Attr> {
-        let mut at = self.mount.top_in(client).await?;
+        let mut at = self.mount.top_in(client, through).await?;
         for name in path {
             through.extend(Some(at.core).filter(|core| core.kind == Kind::Directory));
             at = client.lookup(&self.caller, at.handle, name).await?;

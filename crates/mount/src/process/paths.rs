@@ -6,7 +6,7 @@ use std::{
     ffi::{CStr, OsStr},
     fs::{self, File},
     os::unix::{ffi::OsStrExt, fs::FileExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use super::{SystemCall, files};
@@ -25,16 +25,40 @@ pub async fn unmounts(pid: u32, path: &Path) -> bool {
     matches!(spawn_blocking(look).await, Ok(Some(true)))
 }
 
-/// False only if it is seen to wait in a call that is no rename, or that gives another name than this.
-pub async fn may_be_renaming_to(pid: u32, name: &[u8]) -> bool {
-    let target = match call_of(pid).await {
+/// False only if it is seen to wait in a call that is no rename, or that is between other names than these.
+pub async fn may_be_renaming(pid: u32, old: &[u8], new: &[u8]) -> bool {
+    let (source, target) = match call_of(pid).await {
         None => return true,
         #[cfg(target_arch = "x86_64")]
-        Some((libc::SYS_rename, arguments)) => arguments[1],
-        Some((libc::SYS_renameat | libc::SYS_renameat2, arguments)) => arguments[3],
+        Some((libc::SYS_rename, arguments)) => (arguments[0], arguments[1]),
+        Some((libc::SYS_renameat | libc::SYS_renameat2, arguments)) => (arguments[1], arguments[3]),
         Some(_) => return false,
     };
-    path_at(pid, target).await.is_none_or(|path| ends_with(&path, name))
+    path_at(pid, source).await.is_none_or(|path| ends_with(&path, old))
+        && path_at(pid, target).await.is_none_or(|path| ends_with(&path, new))
+}
+
+/// How another process can reach, through `/proc`, what a thread has named.
+pub enum Target {
+    Descriptor(PathBuf),
+    Path(PathBuf),
+}
+
+pub async fn target_of_setxattr(pid: u32) -> Option<Target> {
+    match call_of(pid).await? {
+        (libc::SYS_fsetxattr, arguments) => {
+            Some(Target::Descriptor(files::path(pid, &format!("fd/{}", arguments[0] as i32))))
+        }
+        (libc::SYS_setxattr | libc::SYS_lsetxattr, arguments) => {
+            let named = path_at(pid, arguments[0]).await?;
+            let named = Path::new(OsStr::from_bytes(&named));
+            Some(Target::Path(match named.strip_prefix("/") {
+                Ok(from_root) => files::path(pid, "root").join(from_root),
+                Err(_) => files::path(pid, "cwd").join(named),
+            }))
+        }
+        _ => None,
+    }
 }
 
 /// Whether it is known to wait in a call that makes this name.

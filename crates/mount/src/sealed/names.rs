@@ -104,10 +104,15 @@ impl Call {
         let Attr { handle, ref core, .. } = parent.attr;
         parent.tree.check_not_lost()?;
         let is_name_kept = self.mount.sealed.kernel_decides || is_searchable_by_all(core);
-        match self.mount.client.sealed_lookup(&self.caller, handle, &name).await.map_err(Errno::from) {
+        let found = self.mount.client.sealed_lookup(&self.caller, handle, &name).await.map_err(Errno::from);
+        let place = (dir, name.clone());
+        if matches!(found, Ok(_) | Err(Errno::NotFound)) {
+            self.mind_binds(&place, found.as_ref().ok().map(|attr| attr.handle.ino)).await;
+        }
+        match found {
             Ok(attr)
                 if matches!(attr.core.kind, Kind::File | Kind::Directory | Kind::Symlink)
-                    && !self.mount.must_keep_entry(&(dir, name.clone())).await =>
+                    && !self.mount.must_keep_entry(&place).await =>
             {
                 let role = Role::Fixed { parent: handle.ino, is_name_kept };
                 let token = self.mount.client.token(attr.handle.ino);

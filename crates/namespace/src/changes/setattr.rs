@@ -45,11 +45,11 @@ pub fn setattr(view: &mut View, author: &Author, ino: Ino, set: &SetAttr) -> Ste
         chown(view, caller, &mut node, set)?;
     }
     let core = &mut node.inode.core;
-    if let Some(mode) = set.mode {
+    if let Some(mode) = set.mode_after(core.mode) {
         require(caller.owns(&old), Errno::NotPermitted)?;
         require(core.kind != Kind::Symlink, Errno::Unsupported)?;
         let foreign_group = !caller.may_set_gid(core);
-        core.mode = mode & 0o7777 & !if foreign_group { SET_GID } else { 0 };
+        core.mode = mode & !if foreign_group { SET_GID } else { 0 };
     }
     if set.min_version > core.version {
         require(caller.is_root(), Errno::NotPermitted)?;

@@ -60,6 +60,13 @@ pub fn parent(view: &mut View, dir: Ino) -> Step<Answer> {
     Ok(Answer::Entry(Entry { handle: dir.parent(), kind: Kind::Directory }))
 }
 
+pub fn own_name(view: &mut View, dir: Ino) -> Step<Answer> {
+    let dir = view.home(dir)?;
+    let directory = dir.directory()?;
+    require(!directory.removed && !is_hidden(&directory.name), Errno::NotFound)?;
+    Ok(Answer::Names(vec![directory.name.clone()]))
+}
+
 pub fn outermost(view: &mut View, dir: Ino) -> Step<Answer> {
     let dir = view.home(dir)?.handle();
     let mut handle = dir;

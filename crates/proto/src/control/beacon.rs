@@ -70,7 +70,7 @@ impl Beacon {
         }
         if let Some(status) = &mut self.status {
             status.hot_subtrees.clear();
-            status.busiest = <_>::default();
+            (status.busiest, status.keeper) = <_>::default();
             [&mut status.waiting_for, &mut status.stuck, &mut status.set_aside]
                 .into_iter()
                 .for_each(shorten_all);

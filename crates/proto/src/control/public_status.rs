@@ -44,6 +44,7 @@ fn public_rank(rank: RankStatus) -> RankStatus {
         stuck: rank.stuck,
         set_aside: rank.set_aside,
         lack_of_room: rank.lack_of_room,
+        keeper: rank.keeper,
         quotas: QuotaStatus { nearly_full, full, fullest: fullest.into_iter().map(public_quota).collect() },
         witnesses: rank.witnesses,
         counters: rank.counters,

@@ -41,6 +41,8 @@ pub struct RankStatus {
     pub set_aside: Vec<String>,
     /// In words, if a pool is full or nearly so.
     pub lack_of_room: Option<String>,
+    /// The client that has lately kept the most deleted files from being freed.
+    pub keeper: Option<Keeper>,
     /// Only rank 0 says.
     pub quotas: QuotaStatus,
     /// The addresses of the servers that keep a copy of what is not yet durable.
@@ -55,6 +57,12 @@ pub struct RankStatus {
 pub struct HotSubtree {
     pub path: String,
     pub requests_per_s: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keeper {
+    pub client: String,
+    pub deleted_files: u64,
 }
 
 /// The changes whose replies waited for the store, by the first reason that each had.

@@ -5,6 +5,7 @@ mod balance;
 mod census;
 mod drain;
 mod expiry;
+mod keepers;
 mod places;
 mod purge;
 mod questions;

@@ -9,9 +9,11 @@ use rankfs_namespace::{
     maintenance::Purging,
     rows::{self, Purge, SessionNo, Table},
 };
-use rankfs_proto::{Ino, Instant, RankId, machine::Conn, session::PartsMask, token::OpenToken};
+use rankfs_proto::{
+    Ino, Instant, RankId, control::Keeper, machine::Conn, session::PartsMask, token::OpenToken,
+};
 
-use super::{Background, census::Census, questions::Round, row_scan::RowScan};
+use super::{Background, census::Census, keepers::Keepers, questions::Round, row_scan::RowScan};
 use crate::{
     coherence::Unclaimed,
     context::Context,
@@ -45,6 +47,7 @@ pub struct Purger {
     /// The ranks that had not retired when the census began.
     living: Vec<RankId>,
     next_report: Instant,
+    keepers: Keepers,
     last_census_at: Instant,
     chosen_at: Instant,
     /// How long the round has taken to build up, and how many inodes it has.
@@ -74,6 +77,7 @@ impl Purger {
             next_number: epoch << 32,
             living: Vec::new(),
             next_report: now,
+            keepers: Keepers::default(),
             last_census_at: now,
             chosen_at: now,
             growth: <_>::default(),
@@ -82,6 +86,7 @@ impl Purger {
     }
 
     fn start_purging(&mut self, now: Instant) {
+        self.keepers.end_census();
         self.scan.restart(now);
         (self.state, self.next_task_at) = (State::Purging, now);
     }
@@ -151,7 +156,13 @@ impl Background {
             }
             let next = census.questions.next_place(no, place, None);
             census.answered(cx, (no, conn), next, true);
+            self.purge.keepers.note_claims(no, open.len());
         }
+    }
+
+    pub fn keeper(&self, cx: &Context) -> Option<Keeper> {
+        let (deleted_files, no) = self.purge.keepers.greatest()?;
+        Some(Keeper { client: cx.name_of(no), deleted_files })
     }
 
     /// Its answer to an outline.

@@ -41,6 +41,7 @@ impl Rank {
             set_aside: self.cx.quarantine.set_aside(),
             lack_of_room: self.cx.db.lack_of_room(),
             quotas: self.quota_leader.as_ref().map(|it| it.status(ledger.quotas())).unwrap_or_default(),
+            keeper: self.background.keeper(&self.cx),
             counters,
             witnesses: self.witnesses().map(String::from).collect(),
             hot_subtrees: self.background.hottest().to_vec(),

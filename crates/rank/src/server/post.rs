@@ -406,6 +406,7 @@ impl Post {
             lack_of_room: None,
             witnesses: Vec::new(),
             busiest: <_>::default(),
+            keeper: None,
             hot_subtrees: Vec::new(),
             phase: Phase::Replay,
             phase_micros: vec![(Phase::Replay, (now - since).as_micros() as u64)],

@@ -1,0 +1,17 @@
+# C1419. A container loses a bound file's other hard link, or waits for its rank
+
+State: mended
+
+**Found by.** A model that attacked the mends, with `m-one/m_one.py` (M4 and M6).
+
+**How it showed.** It came with the mend of [H1415](bug-H1415-a-rename-elsewhere-strips-a-files-bind.md). One name was bound read-only. The other gave EROFS once the first's rank had been paused, or the first had been removed. And a look-up waited 250 ms for each other name on a silent rank.
+
+**Cause.** A timeout counted as a rename, and so did a removal that left another name. The names were asked about in turn.
+
+**Mend.** They are asked about together, and a slow answer is awaited in the background. A file that has fewer names than the mount last saw has not been renamed.
+
+**What is left.** If this node has never seen the file's link count, a removal still counts as a rename. That errs towards refusing, and belongs to H1415.
+
+**Test.** The case `a_container_keeps_a_bound_files_other_names`, which fails without the mend.
+
+**Cost.** None.
