@@ -8,7 +8,7 @@ import signal
 import subprocess
 
 from durable import kill, servers, stall_rank_one
-from repairs import HEADER_BYTES, damage, repair, run, stored
+from repairs import HEADER_BYTES, damage, repair, run, stored, without_standbys
 from retention import (
     IN_A_BLOCK,
     await_collection,
@@ -22,7 +22,7 @@ from retention import (
     wait_until,
     write_block,
 )
-from rig import MIB, case, expected_to_fail, on
+from rig import MIB, by_hand, case, expected_to_fail, on
 from salvage import aim, everything, judge, populate
 from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
 
@@ -73,7 +73,7 @@ def a_repair_without_monitors_takes_nothing_from_a_holder(cluster, a, _):
 
 
 @case("E1214")
-@on(lambda _: ["--standbys", 0])
+@on(without_standbys)
 def a_repair_takes_nothing_from_a_holder_that_is_frozen(cluster, a, _):
     populate(cluster, a)
     before, holder = everything(cluster, a), cluster.status()["ranks"][1]["pid"]
@@ -85,6 +85,31 @@ def a_repair_takes_nothing_from_a_holder_that_is_frozen(cluster, a, _):
     wait_until(lambda: cluster.status()["ranks"][1]["phase"] == "active", "it serves again")
     lost = judge(cluster, start(cluster), before, repair(cluster, "--yes"))
     return refused.returncode and not lost, f"{lost} pieces lost; it said {refused.stderr!r}"
+
+
+def lose_the_manifest_and_the_journal(cluster, top, way):
+    populate(cluster, top)
+    before = everything(cluster, top)
+    damage(aim(cluster, "rank.1.manifest", 0), "missing")
+    damage(aim(cluster, "rank.1.journal.*", -1), way)
+    if way == "missing":
+        wait_until(lambda: cluster.status()["ranks"][1]["damage"], "the rank stops")
+    report = repair(cluster, "--yes")
+    lost = judge(cluster, start(cluster), before, report)
+    return not lost, f"{lost} pieces lost"
+
+
+@case("E1229")
+@expected_to_fail
+def a_holder_that_loses_its_manifest_and_its_segment_at_once_loses_nothing(cluster, a, _):
+    return lose_the_manifest_and_the_journal(cluster, a, "missing")
+
+
+@case("E1215")
+@by_hand
+def a_holder_without_its_manifest_still_replaces_a_damaged_journal(cluster, a, _):
+    """It must not store a routine manifest meanwhile, as it does 30 s after its last."""
+    return lose_the_manifest_and_the_journal(cluster, a, "flipped")
 
 
 @case("E1216")

@@ -9,7 +9,7 @@ import stat
 import subprocess
 import time
 
-from rig import MIB, as_user, by_hand, case, fails, sync
+from rig import MIB, as_user, by_hand, case, fails, on, sync
 
 WAYS = ["flipped", "cut short", "missing", "unreadable"]
 HEADER_BYTES = 48
@@ -26,6 +26,11 @@ def run(cluster, *words):
 
 def repair(cluster, *words):
     return json.loads(run(cluster, "repair", "--json", *words))
+
+
+def without_standbys(_):
+    """For a case that needs what a holder has cached. On a busy machine a standby could take its place."""
+    return ["--standbys", 0]
 
 
 def fill(top, age, count):
@@ -272,6 +277,7 @@ def repair_pauses_no_rank_of_a_sound_cluster_that_is_busy(cluster, a, b):
 
 
 @case("E571")
+@on(without_standbys)
 def repair_looks_at_thousands_of_files(cluster, a, _):
     """That is many batches of looks at the data pool."""
     populate(cluster, a)

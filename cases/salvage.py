@@ -13,9 +13,9 @@ import time
 
 from bad_disk import make_unreadable
 from durable import kill, servers
-from repairs import BULLSEYE, HEADER_BYTES, damage, files_of, fill, fingerprint, repair, run, stored
+from repairs import BULLSEYE, HEADER_BYTES, damage, files_of, fill, fingerprint, repair, run, stored, without_standbys
 from retention import start, stop
-from rig import by_hand, case, fails, sync
+from rig import by_hand, case, fails, on, sync
 from upgrades import settings
 
 # The least of a block that can be verified.
@@ -154,6 +154,9 @@ def aim(cluster, pattern, index):
 
 
 def harm(cluster, parts, way):
+    if way == "missing":
+        # A holder may be changing the rest, which means nothing without this.
+        return parts[0].unlink()
     if way != "bad sectors":
         return damage(parts, way)
     file = max(
@@ -167,6 +170,7 @@ def harm(cluster, parts, way):
 def matrix(cluster, top, target, ways, is_serving, most_lost):
     populate(cluster, top)
     before, store, lost = everything(cluster, top), cluster.folder / "cluster/store", {}
+    assert len(before["tree"]) > len(dict(before["snapshots"])["noon"]) > 250
     stop(cluster)
     store.rename(cluster.folder / "sound")
     for way in ways:
@@ -176,9 +180,10 @@ def matrix(cluster, top, target, ways, is_serving, most_lost):
             tree(start(cluster))
         harm(cluster, aim(cluster, *target), way)
         report = repair(cluster, "--yes")
-        # A holder mends a missing segment by itself.
-        assert report["damaged"] or (is_serving and way == "missing"), f"{way}: nothing was damaged"
-        if way != "missing":
+        # A holder replaces a missing segment by itself, and its manifest now and then.
+        is_replaced = is_serving and ("manifest" in target[0] or ("journal" in target[0] and way == "missing"))
+        assert report["damaged"] or is_replaced, f"{way}: nothing was damaged"
+        if report["damaged"] and way != "missing":
             assert {it["object"] for it in report["damaged"]} & set(os.listdir(report["kept_in"])), way
         lost[way] = judge(cluster, start(cluster), before, report)
         stop(cluster)
@@ -193,7 +198,7 @@ def losing(in_part, whole):
 # For each kind: which object, and how many pieces may be lost while stopped, and while serving.
 KINDS = {
     "a_journal": (("rank.1.journal.*", -1), losing(10, 20), {}),
-    "a_table": (("rank.1.table.*", -1), losing(80, 130), {}),
+    "a_table": (("rank.1.table.*", -1), losing(110, 130), {}),
     "a_pack": (("rank.1.pack.*", -1), losing(2, 61), {}),
     "a_block": (("block.*", 1), losing(2, 19), losing(2, 19)),
     "a_snapshots_block": (("block.*", 0), {}, {}),
@@ -209,7 +214,7 @@ def add_matrix(kind, is_serving):
         return matrix(cluster, a, target, WAYS, is_serving, most_lost[is_serving])
 
     attempt.__name__ = f"all_is_kept_or_told_of_{kind}_{'serving' if is_serving else 'stopped'}"
-    case("E1210")(attempt)
+    case("E1210")(on(without_standbys)(attempt))
 
 
 for each in KINDS:

@@ -28,7 +28,7 @@ use futures::executor::block_on;
 use itertools::Itertools;
 use rankfs_database::{
     inspect::Inspector,
-    salvage::{Harm, Hold, Remedy, finish_interrupted, has_a_holder, is_held},
+    salvage::{Harm, Hold, Remedy, Salvage, Sources, finish_interrupted, has_a_holder, is_held},
 };
 use rankfs_monitor::{backup::Record, repair as map};
 use rankfs_namespace::mend::Changes;
@@ -262,6 +262,13 @@ impl Repair {
             return Ok(false);
         };
         Ok(block_on(inspector.damage_since_the_checkpoint::<Ledger>())?.is_none())
+    }
+
+    /// The same by the spare, if the manifest is lost. It reads the rank's tables too.
+    pub fn has_left_a_sound_journal(&self, rank: RankId) -> Result<bool> {
+        let sources = Sources { store: &self.store, backup: &|_| None, reached: None };
+        let harm = block_on(Salvage::<Ledger>::read(sources, rank))?.into_iter().flat_map(|it| it.harm);
+        Ok(!harm.map(|it| it.remedy).contains(&Remedy::MemoryOrSalvage))
     }
 
     /// Does all the rest. Returns the report, and the first epoch that each rank may have which is to be [reopened](Self::reopen).

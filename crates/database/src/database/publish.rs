@@ -2,6 +2,9 @@
 //!
 //! Nothing else says which tables count, or in which order. So each manifest that names other objects than the last is
 //! followed by a **spare**, before anything is deleted.
+//!
+//! A holder whose manifest is lost must stop, since nothing fences it there. But if a repair has asked for what it has in
+//! memory, it first leaves that checkpoint in a spare, from which the repair makes the manifest anew.
 
 use bytes::Bytes;
 use rankfs_proto::{Instant, machine::Job, snapshot::SnapshotId};
@@ -26,6 +29,7 @@ pub struct Publisher {
     pub spare: Id,
     /// The stored manifest is from a release that wrote none.
     lacks_spare: bool,
+    pub is_asked_by_a_repair: bool,
     changed: bool,
     /// No longer in use, though the stored manifest may name them.
     dropped: Vec<Object>,
@@ -63,6 +67,7 @@ impl Publisher {
             version,
             spare: Id::default(),
             lacks_spare,
+            is_asked_by_a_repair: false,
             changed: false,
             dropped: Vec::new(),
             cache_changed: false,
@@ -145,13 +150,31 @@ impl<L: Ledger> Database<L> {
         if let Some(swap) = publisher.swap.as_mut().filter(|swap| !swap.running) {
             swap.running = true;
             let (objects, guard, bytes) = (self.objects.clone(), publisher.guard, swap.bytes.clone());
-            jobs.run(Job::light(store(objects, guard, bytes, swap.spare)), Finished::Manifest);
+            jobs.run(
+                Job::light(store(objects, guard, bytes, swap.spare, publisher.is_asked_by_a_repair)),
+                Finished::Manifest,
+            );
         }
     }
 
     pub(super) fn published(&mut self, result: Fallible<()>) -> Fallible<()> {
         let swap = self.publisher.swap.as_mut().expect("a swap was running");
         swap.running = false;
+        let checkpoints = &self.checkpoints;
+        let has_more_to_leave =
+            self.publisher.changed || checkpoints.is_ordered || checkpoints.writing.is_some();
+        if let Err(damage) = &result
+            && damage.is_damage()
+            && self.publisher.is_asked_by_a_repair
+            && has_more_to_leave
+        {
+            // The next try is a new one, under another version, and so with a spare of its own.
+            self.publisher.dropped.append(&mut swap.dropped);
+            self.publisher.changed |= swap.has_changes;
+            self.publisher.version = swap.version;
+            self.publisher.swap = None;
+            return Err(Failure::Store(StoreError::Damaged(damage.to_string())));
+        }
         result?;
         self.publisher.version = swap.version;
         self.checkpoints.note_published(swap.volume);
@@ -173,14 +196,21 @@ impl<L: Ledger> Database<L> {
     }
 }
 
-async fn store(objects: Objects, guard: Guard, manifest: Bytes, spare: Option<Id>) -> Fallible<()> {
-    objects.swap(Object::Manifest, guard, manifest.clone()).await?;
-    let Some(spare) = spare.map(Object::SpareManifest) else { return Ok(()) };
+async fn store(
+    objects: Objects,
+    guard: Guard,
+    manifest: Bytes,
+    spare: Option<Id>,
+    is_for_a_repair: bool,
+) -> Fallible<()> {
+    let swapped = objects.swap(Object::Manifest, guard, manifest.clone()).await;
+    let is_wanted = swapped.as_ref().err().is_none_or(|failure| failure.is_damage() && is_for_a_repair);
+    let Some(spare) = spare.filter(|_| is_wanted).map(Object::SpareManifest) else { return swapped };
     let mut bytes = Vec::new();
     Place { object: &objects.name(spare), offset: 0 }.wrap(&[&manifest[HEADER_BYTES..]], &mut bytes);
     match objects.ensure(spare, guard.epoch, bytes.into()).await {
         // Only the deletions that wait for this can make room.
-        Err(Failure::Store(StoreError::Full)) => Ok(()),
-        other => other,
+        Err(Failure::Store(StoreError::Full)) | Ok(()) => swapped,
+        failed => failed,
     }
 }

@@ -1,5 +1,6 @@
 //! Finds the newest manifest that can be read.
 
+use rankfs_proto::Epoch;
 use rankfs_store::Guard;
 
 use super::{Harm, Remedy, hold::Notice, problem_of};
@@ -23,11 +24,14 @@ pub async fn load(objects: &Objects, object: Object) -> Fallible<(Manifest, Opti
 /// None if the rank has never stored anything.
 pub async fn best(objects: &Objects) -> Fallible<Option<(Manifest, Option<Harm>)>> {
     // A spare is written after its manifest, so it is read before.
-    let (listed, mut spare) = (objects.list().await?, None::<Manifest>);
-    for &object in listed.iter().filter(|object| matches!(object, Object::SpareManifest(_))) {
+    let (listed, mut spare) = (objects.list().await?, None::<(Epoch, Manifest)>);
+    for &object in &listed {
+        let Object::SpareManifest(id) = object else { continue };
         let loaded = load(objects, object).await;
         problem_of(&loaded)?;
-        spare = spare.into_iter().chain(loaded.map(|(it, ..)| it)).max_by_key(|it| it.version);
+        // A deposed holder may have left one late, whose version says nothing.
+        let found = loaded.map(|(it, ..)| (id.epoch, it));
+        spare = spare.into_iter().chain(found).max_by_key(|(epoch, it)| (*epoch, it.version));
     }
     let (name, loaded) = (objects.name(Object::Manifest), load(objects, Object::Manifest).await);
     let mut problem = problem_of(&loaded)?;
@@ -35,11 +39,13 @@ pub async fn best(objects: &Objects) -> Fallible<Option<(Manifest, Option<Harm>)
         problem = problem_of(&Manifest::read(objects).await)?;
     }
     let manifest = match (loaded, spare) {
-        (Ok((stored, ..)), Some(spare)) if spare.version > stored.version => {
+        (Ok((stored, ..)), Some((epoch, spare)))
+            if spare.version > stored.version && epoch >= stored.checkpoint.position.segment.epoch =>
+        {
             problem = Some(format!("{name} is an older copy"));
             spare
         }
-        (Ok((manifest, ..)), _) | (Err(_), Some(manifest)) => manifest,
+        (Ok((manifest, ..)), _) | (Err(_), Some((_, manifest))) => manifest,
         (Err(_), None) => match before_any_checkpoint(objects, &listed).await? {
             Some(manifest) => manifest,
             None => return Ok(None),

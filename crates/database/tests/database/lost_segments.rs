@@ -1,11 +1,16 @@
 //! A holder whose last segment is lost stores its records anew. The world checks at every step that no epoch lacks a record
 //! which any has called durable, and that no two have a lease.
 
-use futures::FutureExt;
-use rankfs_database::Tuning;
-use rankfs_store::Store;
+use std::sync::Arc;
 
-use crate::world::World;
+use futures::FutureExt;
+use rankfs_database::{
+    Tuning,
+    salvage::{Salvage, Sources},
+};
+use rankfs_store::{SharedStore, Store};
+
+use crate::world::{History, World};
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
@@ -100,4 +105,21 @@ fn a_refresh_leaves_a_segment_that_cannot_be_read_though_it_takes_appends() {
     world.run_until(|world| !world.objects("journal").contains(&segment));
     let successor = world.cold_takeover();
     world.check_everything(successor);
+}
+
+#[test]
+fn a_refresh_without_a_manifest_leaves_every_record_under_a_spare() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Tuning::default());
+        let holder = world.cold_takeover();
+        world.write(holder, 20);
+        world.store.make_unreadable_at(&world.objects("journal")[0], 0..usize::MAX).unwrap();
+        world.store.delete(&world.objects("manifest")[0]).now_or_never().unwrap().unwrap();
+        world.database(holder).refresh();
+        world.run_until(|world| world.halted(holder).is_some());
+        let store: SharedStore = Arc::new(world.store.clone());
+        let sources = Sources { store: &store, backup: &|_| None, reached: None };
+        let left = Salvage::<History>::read(sources, world.rank).now_or_never().unwrap().unwrap().unwrap();
+        assert_eq!((left.ledger.0.len(), left.gaps), (20, vec![]));
+    }
 }

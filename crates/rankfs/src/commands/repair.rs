@@ -144,7 +144,13 @@ async fn save_from_memory(
     let refresh = diagnosis.to_refresh.contains(&rank).then_some(Manage::Refresh);
     ask(dir, rank, keys.map(|keys| Manage::Rescue(keys.to_vec())).chain(refresh.clone())).await?;
     while refresh.is_some() && !step(repair, move |it| it.has_a_sound_journal(rank)).await? {
-        ensure!(serving(admin).await.is_some_and(|ranks| ranks.contains(&rank)), "its server has stopped");
+        if !serving(admin).await.is_some_and(|ranks| ranks.contains(&rank)) {
+            ensure!(
+                step(repair, move |it| it.has_left_a_sound_journal(rank)).await?,
+                "its server has stopped"
+            );
+            break;
+        }
         sleep(LOOK_EVERY).await;
     }
     Ok(())
