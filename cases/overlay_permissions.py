@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from access import mount_with, result_of
 from containers import LIBC, OWNER, apart, checked, like_a_disk, outcome
-from rig import case
+from rig import case, expected_to_fail
 from snap_directories import ALICE, shell
 
 ACCESS, NO_ID = "system.posix_acl_access", 0xFFFFFFFF
@@ -257,3 +257,13 @@ def an_overlays_copy_keeps_set_id_bits_and_capabilities(cluster, a, _):
         return [rights(home / "merged/moved"), outcome(os.getxattr, home / "merged/ping", "security.capability")]
 
     return like_a_disk(cluster, a, lambda home: apart(work, home))
+
+
+@case("C1422")
+@expected_to_fail
+def a_members_write_in_a_users_overlay_keeps_a_set_gid_bit_that_grants_nothing(cluster, a, _):
+    def work(top):
+        (path := top / "file").touch(), os.chown(path, 5, 5), path.chmod(0o2767)
+        return [(as_member(5, [50], append, path), rights(path))]
+
+    return like_a_disk(cluster, a, lambda top: in_an_overlay(top, work, 100))

@@ -9,7 +9,7 @@ from access import mount_with, result_of
 from binds import rank_1_stopped
 from cluster import seconds_until
 from containers import outcome
-from rig import case, on
+from rig import case, expected_to_fail, on
 from snap_directories import ALICE, shell, snapshot
 
 
@@ -124,3 +124,22 @@ def snap_of_a_root_that_was_in_a_closed_home_stays_closed(cluster, a, _):
     key = mount_with(cluster, "public", "root=/public") / ".snap/1/key"
     seen = [result_of(user, key.read_text) for user in (ALICE, ALICE + 1)]
     return seen == ["secret\n", "ENOENT"], seen
+
+
+@case("F1409")
+@expected_to_fail
+def mkdir_p_under_a_removed_snapshot_hides_no_other(cluster, a, b):
+    shell(a, "mkdir -p project/results; echo 42 > project/results/table")
+    snapshot(cluster, "create", "monday"), shell(a, "mkdir -p project/.snap/sunday/results || true")
+    seen = outcome(os.listdir, b / "project/.snap/monday/results")
+    return seen == ["table"], seen
+
+
+@case("F1409")
+@expected_to_fail
+def tar_unpacks_a_path_through_snap_where_that_snapshot_shows(cluster, a, _):
+    shell(a, "mkdir project restore; echo 42 > project/table")
+    snapshot(cluster, "create", "monday")
+    shell(a, "tar -cC project .snap/monday | tar -xC restore || true")
+    seen = outcome((a / "restore/.snap/monday/table").read_text)
+    return seen == "42\n", seen

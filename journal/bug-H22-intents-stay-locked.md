@@ -22,4 +22,12 @@ Closing a connection that renews too early would stop only an attacker who does 
 - Give a limited credential no early replies. It then has nothing to replay, and any other can remove the whole tree anyway. But each change of each confined or squashed mount would wait for the store, which is worse than this defect.
 - Let each hello and each appeal carry the next piece of the replays, and count only those as signs of life. Whoever is heard then comes to an end, though a hostile one can take hours. [G29](bug-G29-an-appellant-keeps-its-directories-locked.md) needs the same.
 
-Neither was built. The test stages the easier half: a client that renews before it is ready, which no correct one does.
+The second was not built. The test stages the easier half: a client that renews before it is ready, which no correct one does.
+
+**The first was built, and stays out** ([the patch](bug-H22-no-intents.patch)). The simulator's and the rank's tests passed with its rule. But it costs more than speed.
+- Copying and removing `/usr/include/linux` took 12.6, 12.6 and 12.5 s on a confined mount, against 4.5, 3.4 and 3.6 s on a plain one. That was a debug build with the local store, on a busy machine.
+- Such a mount has nothing to deposit, so its jobs wait for a rank whose journal stalls. The fault test `deposits_of_a_limited_credential_are_kept_though_it_is_revoked` hung for that reason.
+- The case of H11 can no longer stage its lost reply.
+- A credential with no limits could still do the same.
+
+Every honest node of a careful site would pay that, so that a hostile one cannot lock directories which it could as well empty.
