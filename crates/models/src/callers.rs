@@ -1,8 +1,9 @@
 //! A job is killed while its change, which has no condition, is on its way or waits at its rank.
 //!
 //! Messages take any time. The rank makes the change only before its deadline, and only if its client has said that the caller
-//! lives, with no other change since the question. A mount keeps a killed caller until every deadline has passed. A program of
-//! the library goes at once, and takes its client along. Clocks run at one rate here, and the simulator lets them drift.
+//! lives, with no other change since the question. A mount needs no such question, since it keeps a killed caller until every
+//! deadline has passed. A program of the library goes at once, and takes its client along.
+//! Clocks run at one rate here, and the simulator lets them drift.
 
 use stateright::{Model, Property};
 
@@ -24,6 +25,7 @@ enum Flaw {
     WaitsOnlyForTheFirstDeadline,
     AnswersForAKilledCaller,
     KeepsAnOvertakenQuestion,
+    TakesALibraryForAMount,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -90,7 +92,8 @@ impl Model for Callers {
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
         let (mut state, now, has) = (before.clone(), before.now, |flaw| self.0 == Some(flaw));
         let may_go = !state.is_on_a_mount || now >= state.last_chance || has(Flaw::LetsTheCallerGoAtOnce);
-        let is_wanted = state.question == Some(Question { is_answered: true, is_overtaken: false });
+        let is_kept = state.is_on_a_mount || has(Flaw::TakesALibraryForAMount);
+        let is_wanted = state.question.is_some_and(|it| it.is_answered && (is_kept || !it.is_overtaken));
         match step {
             Step::Tick if now < TICKS => state.now += 1,
             Step::Kill if state.job == Job::Alive => state.job = Job::Killed,
@@ -160,7 +163,8 @@ fn each_flaw_lets_a_change_come_too_late() {
     ] {
         breaks(Callers(Some(flaw)), NOT_AFTER_ITS_JOB);
     }
-    for flaw in [Flaw::AnswersForAKilledCaller, Flaw::KeepsAnOvertakenQuestion] {
+    for flaw in [Flaw::AnswersForAKilledCaller, Flaw::KeepsAnOvertakenQuestion, Flaw::TakesALibraryForAMount]
+    {
         breaks(Callers(Some(flaw)), NOT_OVER_A_RERUN);
     }
 }

@@ -126,6 +126,7 @@ impl Mount {
             && process::can_see_every_check();
         let sealed = Sealed::new(options.sealed && root_reads_all, guards_access);
         let shared = Arc::new(Shared::new(client, root, path.to_owned(), options, sealed));
+        shared.client.keep_killed_callers();
         shared.hold_what_the_kernel_has(root);
         if let Some(top) = top {
             shared.seal_root(top).await.map_err(|errno| no_root(errno.into()))?;

@@ -323,6 +323,8 @@ pub enum ToRank {
         id: RequestId,
         question: u32,
         deadline: Option<Instant>,
+        /// If the caller is killed, it will be kept until the deadline. So nothing that comes before that is its rerun's.
+        is_kept: bool,
     },
     /// Just before a `Goodbye`, or the answer to an expiry's census: it has had files open that no answer will name.
     HasUntoldUses,

@@ -10,6 +10,7 @@
 //! file go through in the order of their arrival, for one more trip each.
 //!
 //! A client may never answer, so a guard lapses. A change that then goes first makes the question void, and it is asked again.
+//! A mount then promises to keep the caller until the deadline, which needs no guard. So a slow one holds nobody up for long.
 //! A transaction is asked about once it has all its votes, and its locks are its guard.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -56,6 +57,8 @@ struct Question {
     lapses_at: Instant,
     /// The change's new deadline, once the client has answered.
     answer: Option<Instant>,
+    /// Its job cannot be run again before that.
+    is_kept: bool,
 }
 
 /// What no later change has touched since a question was put.
@@ -85,7 +88,8 @@ impl Callers {
             Some(Question { guard: Guard::Resources(_, guarded), .. }) => &guarded[..],
             _ => &[],
         };
-        let is_confirmed = needed.iter().flatten().all(|resource| guarded.contains(resource));
+        let is_confirmed =
+            self.is_kept(id) || needed.iter().flatten().all(|resource| guarded.contains(resource));
         let (is_wanted, is_in_line) = (is_confirmed && self.is_in_time(cx, change), !guarded.is_empty());
         // Each of those before it may give a name to yet another file, so it is asked again only when it is next.
         if is_wanted || is_in_line {
@@ -110,7 +114,7 @@ impl Callers {
                 Err(await_answer(cx, id))
             }
             Some(_) => Ok(is_in_time),
-            None if is_in_time && !change.terms.must_confirm => Ok(true),
+            None if is_in_time && (!change.terms.must_confirm || self.is_kept(id)) => Ok(true),
             None if conn.is_none() => Ok(false),
             None => Err(self.ask(cx, id, conn, Guard::LocksOf(txn))),
         }
@@ -128,11 +132,19 @@ impl Callers {
         }
     }
 
-    pub fn hear(&mut self, cx: &mut Context, id: ChangeId, number: u32, deadline: Option<Instant>) {
+    pub fn hear(
+        &mut self,
+        cx: &mut Context,
+        id: ChangeId,
+        number: u32,
+        deadline: Option<Instant>,
+        is_kept: bool,
+    ) {
         if let Some(question) =
             self.questions.get_mut(&id).filter(|it| it.number == number && it.answer.is_none())
         {
             question.answer = Some(deadline.unwrap_or(Instant::NEVER));
+            question.is_kept = is_kept;
             cx.tasks.wake(wait_for(id));
         }
     }
@@ -152,6 +164,10 @@ impl Callers {
         ended.collect::<BTreeSet<_>>().into_iter().for_each(|id| self.end(cx, id));
     }
 
+    fn is_kept(&self, id: ChangeId) -> bool {
+        self.questions.get(&id).is_some_and(|question| question.is_kept)
+    }
+
     fn is_in_time(&self, cx: &Context, change: &ChangeTask) -> bool {
         let first = change.terms.deadline.filter(|_| !Breach::NoDeadline.planted()).unwrap_or(Instant::NEVER);
         let deadline = self.questions.get(&id_of(change)).map_or(Some(first), |question| question.answer);
@@ -169,8 +185,10 @@ impl Callers {
             }
             let number = self.questions.get(&id).map_or(0, |last| last.number.wrapping_add(1));
             let (clock, patience) = (cx.now.instant, PATIENCE * (1 << number.min(MAX_DOUBLINGS)));
-            self.questions
-                .insert(id, Question { number, conn, guard, lapses_at: clock + patience, answer: None });
+            self.questions.insert(
+                id,
+                Question { number, conn, guard, lapses_at: clock + patience, answer: None, is_kept: false },
+            );
             cx.outbox.send_at_once(conn, ToClient::StillWanted { id: id.1, question: number, clock });
         }
         await_answer(cx, id)

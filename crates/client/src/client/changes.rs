@@ -133,6 +133,11 @@ impl Client {
         }
     }
 
+    /// The owner promises to [outwait](Self::outwait_changes_of) a killed thread's changes before it lets that go.
+    pub fn keep_killed_callers(&self) {
+        self.0.driver.read(|shell, _| shell.machine.keep_killed_callers());
+    }
+
     /// Returns once no rank can make any change whose call this thread has dropped. That takes about 2 s at most.
     pub async fn outwait_changes_of(&self, thread: Thread) {
         while self.0.driver.read(|shell, now| shell.machine.may_still_change_for(now.instant, thread)) {

@@ -36,27 +36,39 @@ impl HoldersClock {
 impl Sent {
     /// For a sending at this time.
     pub fn next_terms(&mut self, clock: Option<HoldersClock>, now: Instant) -> Terms {
-        let deadline = self.extend(clock, now, LIFETIME);
+        let deadline = self.extend(clock.filter(|_| self.order.expires()), now, LIFETIME);
         Terms { deadline, must_confirm: self.order.caller.must_confirm, is_before_sync: false }
     }
 
     /// One that is sent only to be refused needs no deadline.
     fn extend(&mut self, clock: Option<HoldersClock>, now: Instant, lifetime: Duration) -> Option<Instant> {
-        let clock = clock.filter(|_| self.order.expires() && self.order.is_wanted())?;
+        let clock = clock.filter(|_| self.order.is_wanted())?;
         self.last_chance = self.last_chance.max(now + outwait(lifetime));
         Some(clock.at_least(now) + lifetime)
     }
 }
 
 impl ClientMachine {
+    /// The owner promises to keep each killed caller for as long as it [may still change](Self::may_still_change_for) anything,
+    /// and that no append returns before its commit.
+    pub fn keep_killed_callers(&mut self) {
+        self.keeps_killed_callers = true;
+    }
+
     /// Whether a rank may yet make a change that this thread has abandoned.
     pub fn may_still_change_for(&mut self, now: Instant, thread: Thread) -> bool {
         let mut open = self.sessions.values_mut().flat_map(|session| session.window.unanswered());
-        open.any(|(_, sent)| now < sent.last_chance && sent.order.caller.thread.0 == thread.0)
+        open.any(|(_, Sent { order, last_chance, .. })| {
+            // A commit may have several threads' appends.
+            let is_its = order.caller.thread.0 == thread.0 || (order.appends() && !order.is_wanted());
+            is_its && now < *last_chance
+        })
     }
 
     pub(super) fn on_still_wanted(&mut self, rank: RankId, id: RequestId, question: u32) {
         self.review_doubt();
+        // The first question's guard is enough on a good link, and lets a job that is killed in an append go at once.
+        let can_keep = self.keeps_killed_callers && question > 0;
         let (session, env) = self.session(rank);
         let Some(sent) = session.window.get_mut(id) else { return };
         if !sent.order.is_wanted() {
@@ -64,8 +76,9 @@ impl ClientMachine {
         }
         // If the last answer came too late, as it does over a slow link, this one must not.
         let since_last = sent.confirmed_at.replace(env.now).map_or(Duration::ZERO, |last| env.now - last);
-        let deadline =
-            sent.extend(session.link.clock, env.now, (2 * since_last).clamp(LIFETIME, LONGEST_LIFETIME));
-        session.link.send(ToRank::Wanted { id, question, deadline }, env);
+        let clock = session.link.clock.filter(|_| sent.order.expires() || (can_keep && sent.order.appends()));
+        let deadline = sent.extend(clock, env.now, (2 * since_last).clamp(LIFETIME, LONGEST_LIFETIME));
+        let is_kept = can_keep && deadline.is_some();
+        session.link.send(ToRank::Wanted { id, question, deadline, is_kept }, env);
     }
 }

@@ -146,6 +146,7 @@ pub struct ClientMachine {
     /// How often each file is open for writing.
     writing: BTreeMap<Ino, usize>,
     censuses: Censuses,
+    keeps_killed_callers: bool,
     sealed: SealedCache,
     goodbyes: Goodbyes,
     life: Life,
@@ -179,6 +180,7 @@ impl ClientMachine {
             held: BTreeMap::new(),
             writing: BTreeMap::new(),
             censuses: Censuses::default(),
+            keeps_killed_callers: false,
             goodbyes: Goodbyes::default(),
             life: Life::Open,
             shut_out: None,

@@ -90,6 +90,10 @@ impl Order {
         self.ticket == ticket && (is_bare_write || self.expires() || self.caller.must_confirm)
     }
 
+    pub fn appends(&self) -> bool {
+        matches!(self.change, Change::Write { write: Write { kind: WriteKind::Append, .. }, .. })
+    }
+
     /// Whether it has a [deadline](super::deadlines). A commit has none, since its bytes may have been acknowledged.
     pub fn expires(&self) -> bool {
         use Change::{Link, Make, Rename, Rmdir, SetAttr, SetXattr, Unlink};

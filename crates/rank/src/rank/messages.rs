@@ -286,7 +286,9 @@ impl Rank {
                 sessions.withdraw(no, request);
                 cx.tasks.wake(Wait::Caller(no, request));
             }
-            ToRank::Wanted { id, question, deadline } => self.callers.hear(cx, (no, id), question, deadline),
+            ToRank::Wanted { id, question, deadline, is_kept } => {
+                self.callers.hear(cx, (no, id), question, deadline, is_kept)
+            }
             ToRank::Flush => sessions.hurry(cx, no),
             ToRank::Goodbye => self.goodbye(no),
             ToRank::Hello(_) => return Err(Violation("a second hello")),

@@ -55,7 +55,10 @@ fn a_long_queue_after_a_takeover_drains_with_one_question_for_each_change() {
                 match message {
                     ToClient::StillWanted { id, question, clock } => {
                         questions += 1;
-                        rig.say(conn, ToRank::Wanted { id, question, deadline: deadline(clock) });
+                        rig.say(
+                            conn,
+                            ToRank::Wanted { id, question, deadline: deadline(clock), is_kept: false },
+                        );
                     }
                     ToClient::Reply { outcome: Outcome::Node(_), .. } => made += 1,
                     ToClient::Reply { outcome, .. } => panic!("a change gave {outcome:?}"),

@@ -3,8 +3,9 @@
 use rankfs_client::machine::{Call, ClientMachine, Read, Value};
 use rankfs_proto::{
     Caller, Handle, Kind,
+    content::{Data, Extent},
     load::Thread,
-    ops::{Change, Outcome, SetAttr},
+    ops::{Change, Outcome, SetAttr, Write, WriteKind},
 };
 use rankfs_sim::{
     check::history::{CallId, ClientId},
@@ -156,6 +157,40 @@ fn confirmed_changes_get_past_busy_writers_at_their_own_rank_and_at_another() {
             rivals.into_iter().for_each(|rival| _ = scene.answer(rival));
         }
         assert!(has_succeeded(&scene, call));
+    }
+}
+
+/// Each of its answers is held up until another node's change has gone first.
+#[test]
+fn a_slow_mount_keeps_its_appender_in_place_of_holding_up_others() {
+    for is_killed in [false, true] {
+        let (mut scene, file) = with_an_output();
+        let (node, holder) = (scene.clients[A], scene.server(0));
+        scene.world.machine_mut::<ClientMachine>(node).unwrap().keep_killed_callers();
+        let extents = vec![Extent { offset: 0, data: Data::Inline("line".into()) }];
+        let write = Write { extents, kind: WriteKind::Append, ..Write::default() };
+        // The commit goes under the name of another thread than the one that is killed.
+        let caller = Caller { must_confirm: true, ..Caller::root() };
+        let mut mute = scene.block(node, &[holder]);
+        let call =
+            scene.submit(A, Call::Change { caller, change: Change::Write { file, write }, session: None });
+        for _question in 0..2 {
+            let deaf = scene.block(holder, &[node]);
+            scene.lift(mute);
+            scene.run_for(millis(300));
+            mute = scene.block(node, &[holder]);
+            scene.lift(deaf);
+            scene.promptly(B, resize(file, 200), seconds(1));
+            scene.run_for(millis(400));
+        }
+        assert!(!scene.is_answered(call));
+        if is_killed {
+            kill(&mut scene, call);
+        }
+        scene.block(holder, &[node]);
+        scene.lift(mute);
+        scene.run_for(seconds(4));
+        assert_eq!(size_of(&mut scene, file), if is_killed { 200 } else { 204 });
     }
 }
 
