@@ -12,10 +12,12 @@ const STOP_PATIENCE: Duration = Duration::from_secs(3);
 
 impl LocalCluster {
     /// Starts the store, if it is the cluster's own, and every node that is down. It does not wait for
-    /// the nodes.
-    pub async fn start_missing(&self) -> Result<()> {
+    /// the nodes, and returns those that were running already.
+    pub async fn start_missing(&self) -> Result<Vec<String>> {
         self.start_store().await?;
-        self.nodes().iter().try_for_each(|name| self.start_node(name))
+        let (running, down): (Vec<_>, Vec<_>) =
+            self.nodes().into_iter().partition(|name| self.pid(name).is_some());
+        down.iter().try_for_each(|name| self.launch_node(name)).map(|()| running)
     }
 
     /// Does nothing unless the store is the cluster's own Ceph.
@@ -28,10 +30,11 @@ impl LocalCluster {
 
     /// Does nothing if the node is running.
     pub fn start_node(&self, name: &str) -> Result<()> {
+        if self.pid(name).is_some() { Ok(()) } else { self.launch_node(name) }
+    }
+
+    fn launch_node(&self, name: &str) -> Result<()> {
         let node = self.node(name);
-        if node.pid().is_some() {
-            return Ok(());
-        }
         let rack = self.rack_of(name).map(|rack| format!("--rack={rack}"));
         let start = |words: &[&str]| node.start(&self.launch, &[words, rack.as_deref().as_slice()].concat());
         if MONITORS.contains(&name) {

@@ -57,8 +57,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let plan = Plan { ranks, standbys, racks, store: store.unwrap_or_default(), ..usual };
         LocalCluster::create(dir, plan, Launch::lasting()?).await?
     };
-    let found = cluster.nodes().into_iter().filter(|name| cluster.pid(name).is_some()).collect();
-    cluster.start_missing().await?;
+    let found = cluster.start_missing().await?;
     let status = tokio::select! {
         status = serve(&cluster, &args, found) => status?,
         never = explain_delay(&cluster) => match never {},
