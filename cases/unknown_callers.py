@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import resource
 import select
+import signal
 import subprocess
 import sys
 import threading
@@ -217,6 +218,27 @@ def an_untraced_jobs_lock_on_a_directory_excludes_other_nodes(cluster, a, b):
     untracing = mount_by(cluster, "c", UNTRACING)
     seen = under_anothers_lock(b, lambda: as_user(enter, untracing / "d", "rival"))
     return seen == (["holder"], ["holder", "rival"]), f"under the lock and after it, the directory had {seen}"
+
+
+@case("C1032")
+def only_an_untraced_orphan_that_may_have_inherited_a_lock_waits_for_it(cluster, a, b):
+    """A script leaves two jobs in the background. One then locks a directory, and leaves an orphan of its own."""
+    untracing, (gate, opening) = mount_by(cluster, "c", UNTRACING), os.pipe()
+    script = f"""exec 8<&0
+        (read <&8; mkdir {untracing}/d/stranger) &
+        (exec 9< {untracing}/d; flock 9; ( (read <&8; mkdir {untracing}/d/heir) & )
+         sleep 1; printf '\\n\\n'; sleep 600) &"""
+    (b / "d").mkdir(), (b / "d").chmod(0o777)
+    holder = holding(lambda: enter(b / "d", "holder"))
+    jobs = subprocess.Popen(
+        ["bash", "-c", script], stdin=gate, stdout=opening, user=1234, cwd="/", start_new_session=True
+    )
+    soon((b / "d/stranger").exists, 60), soon((b / "d/heir").exists, 3)
+    meanwhile = sorted(os.listdir(b / "d"))
+    end(holder)
+    has_entered = soon((b / "d/heir").exists, 120)
+    os.killpg(jobs.pid, signal.SIGKILL)
+    return has_entered and meanwhile == ["holder", "stranger"], f"under the lock, the directory had {meanwhile}"
 
 
 @case("C1003")

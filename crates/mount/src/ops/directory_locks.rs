@@ -26,7 +26,7 @@ use tokio::time::sleep;
 
 use super::OpenFile;
 use crate::{
-    jobs::{self, Process, Tenure, Tie},
+    jobs::{self, Newest, Process, Tenure, Tie},
     process::{self, Descriptor, Known, Look, UNSEEN, Unknown},
     serve::{Call, Result},
 };
@@ -61,6 +61,8 @@ enum Heading {
 pub struct Watched {
     dir: Handle,
     opener: Process,
+    /// Only on a mount that may be unable to see who has inherited it.
+    opened: Option<Newest>,
     /// Where it was last found.
     descriptors: Mutex<Vec<Descriptor>>,
     was_locked: AtomicBool,
@@ -192,8 +194,8 @@ impl Call {
         }
         let (descriptors, was_locked) = Default::default();
         let list = &self.mount.directory_locks.watchlist;
-        let watched =
-            Arc::new(Watched { dir, opener: self.process(), descriptors, was_locked, list: list.clone() });
+        let (opener, opened) = (self.process(), (!process::can_see_stacks()).then(Newest::now).flatten());
+        let watched = Arc::new(Watched { dir, opener, opened, descriptors, was_locked, list: list.clone() });
         let mut entries = list.entries.lock();
         entries.extend(watched.keys().map(|key| (key, Arc::downgrade(&watched))));
         list.has_any.store(true, SeqCst);
@@ -224,7 +226,7 @@ impl Call {
         let watched = self.mount.directory_locks.watched_for(&caller);
         let mut refused = None;
         loop {
-            let Ok(mut locks) = self.find_locks(watched.clone(), caller.clone(), id).await else {
+            let Ok(mut locks) = self.find_locks(watched.clone(), caller.clone(), id, refused).await else {
                 sleep(process::LOOK_AGAIN_AFTER).await;
                 continue;
             };
@@ -252,7 +254,13 @@ impl Call {
         Ok(None)
     }
 
-    async fn find_locks(&self, watched: Vec<Arc<Watched>>, caller: Process, id: u32) -> Known<Vec<Seen>> {
+    async fn find_locks(
+        &self,
+        watched: Vec<Arc<Watched>>,
+        caller: Process,
+        id: u32,
+        awaited: Option<Ino>,
+    ) -> Known<Vec<Seen>> {
         if watched.is_empty() {
             return Ok(Vec::new());
         }
@@ -266,7 +274,9 @@ impl Call {
             watched.was_locked.store(true, SeqCst);
             // The jobs that one script has left in the background look like each other's orphans.
             let is_callers = caller.descends_from(&watched.opener) || {
-                let own = look.descriptors_of(id, shown.0)?;
+                let mut own = look.descriptors_of(id, shown.0)?;
+                let is_no_heir = || watched.opened.is_some_and(|then| caller.had_left(&watched.opener, then));
+                own.retain(|it| it.is_seen() || awaited == Some(watched.dir.ino) || !is_no_heir());
                 !locked_among(&mut look, own, &name)?.is_empty()
             };
             Ok(is_callers.then_some(Seen { watched, descriptor, mode }))

@@ -9,7 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rankfs_proto::lock::LockMode;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::{
@@ -52,6 +52,10 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
+    pub fn is_seen(self) -> bool {
+        self.number.is_some()
+    }
+
     fn file(self) -> Known<String> {
         Ok(format!("fdinfo/{}", self.number.ok_or(Unknown::Hidden)?))
     }
@@ -130,10 +134,22 @@ impl Look {
 
 /// Whether the lock in this line of `/proc/locks` was surely taken by a process that is not this one, nor descends from it.
 fn is_a_strangers(line: &str, pid: u32) -> bool {
+    const MAX_DOUBTED: usize = 1 << 16;
+    // Once a taker has exited, a stranger may get its number.
+    static DOUBTED: LazyLock<Mutex<FxHashSet<(u32, u32)>>> = LazyLock::new(Mutex::default);
     let own = with_parent(pid).ok().flatten().map(|(own, _)| own);
     let taker = line.split_whitespace().nth(4).and_then(|it| it.parse().ok()).filter(|&it| it != UNSEEN);
     let lineage: Vec<_> = std::iter::successors(taker, |&it| Some(with_parent(it).ok()??.1)).collect();
-    lineage.last() == Some(&UNSEEN) && own.is_some_and(|own| !lineage.contains(&own))
+    let (Some(own), Some(taker)) = (own, taker) else { return false };
+    let mut doubted = DOUBTED.lock();
+    if lineage.last() == Some(&UNSEEN) && !lineage.contains(&own) {
+        return !doubted.contains(&(own, taker));
+    }
+    if doubted.len() == MAX_DOUBTED {
+        doubted.clear();
+    }
+    doubted.insert((own, taker));
+    false
 }
 
 fn borrowed(text: &Known<String>) -> Known<&str> {

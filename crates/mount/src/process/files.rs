@@ -101,8 +101,16 @@ fn numbers_at(folder: PathBuf) -> io::Result<Vec<u32>> {
 }
 
 /// The kernel's list of all locks. In a PID namespace it lacks those whose takers cannot be seen there, or have exited.
+/// A line may come twice.
 pub fn all_locks() -> Known<String> {
-    fs::read_to_string("/proc/locks").map_err(|_| Unknown::Failed)
+    const NEARLY_A_PAGE: usize = 3_900;
+    let read = || {
+        let mut list = String::with_capacity(64 << 10);
+        io::Read::read_to_string(&mut fs::File::open("/proc/locks")?, &mut list).map(|_| list)
+    };
+    // Each `read` gives a page at most, and a lock that ends between two makes the second skip a line.
+    let twice_if_long = |list: String| Ok(if list.len() < NEARLY_A_PAGE { list } else { list + &*read()? });
+    read().and_then(twice_if_long).map_err(|_| Unknown::Failed)
 }
 
 fn nothing_if_gone<T: Default>(pid: u32, error: &io::Error) -> Known<T> {
