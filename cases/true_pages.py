@@ -13,9 +13,9 @@ from pathlib import Path
 from durable import jam
 from full import error_of, soon
 from handovers import holding
-from locks import end, outcome, start
+from locks import end, outcome, start, within
 from odd_callers import FullRing
-from rig import MIB, by_hand, case, create, sync
+from rig import MIB, by_hand, case, create, expected_to_fail, sync
 from stores import read_into_a_mapping_while
 
 
@@ -157,3 +157,58 @@ def no_change_goes_past_a_paused_node_that_can_store(cluster, a, b):
     mapping[:] = b"0"
     mapping.flush()
     return (flag := (b / "f").read_bytes()) == b"0", f"the flag is {flag}"
+
+
+def silence_a_user_of(cluster, node, name, mode):
+    holding(lambda: os.pread(os.open(node / name, mode), 1, 0))
+    # The rank has heard of the page by the time that it answers this.
+    (node / f"mark{mode}").mkdir(), sync(node)
+    cluster.mounts[node].send_signal(signal.SIGSTOP)
+
+
+def seconds_for(work, most=10):
+    began = time.monotonic()
+    return within(most, lambda: (work(), round(time.monotonic() - began, 1))[1])
+
+
+@case("C1036")
+@by_hand
+def a_move_that_waits_for_a_silent_storer_holds_up_no_reader_of_other_files(cluster, a, b):
+    def wait_of_a_reader(mode):
+        top = f"d{mode}"
+        (a / top).mkdir()
+        for name in "used", "other":
+            (a / top / name).write_bytes(b"x"), sync(a / top / name)
+        silence_a_user_of(cluster, a, f"{top}/used", mode)
+        move = start(cluster.run, "pin", f"/{top}", 1)
+        move.join(3)
+        waited = seconds_for((b / top / "other").read_bytes, 30)
+        cluster.mounts[a].send_signal(signal.SIGCONT), move.join()
+        return waited
+
+    assert wait_of_a_reader(os.O_RDONLY) != "waits"
+    waited = wait_of_a_reader(os.O_RDWR)
+    return waited != "waits", f"the read of another file: {waited}"
+
+
+@case("C1037")
+@expected_to_fail
+def a_rename_that_waits_for_a_silent_storer_holds_up_no_other_job(cluster, a, b):
+    for name in "d", "e", "x", "y":
+        (b / name).mkdir()
+    cluster.run("pin", "/e", 1).check_returncode()
+
+    def waits_of_others(mode):
+        name = f"f{mode}"
+        (b / "x" / name).touch(), (a / "d" / name).write_bytes(b"x"), sync(a / "d" / name)
+        silence_a_user_of(cluster, a, f"d/{name}", mode)
+        mover = start(os.rename, b / "d" / name, b / "e" / name)
+        mover.join(3)
+        others = lambda: os.listdir(b / "e"), lambda: os.rename(b / "x" / name, b / "y" / name)
+        waits = [seconds_for(other, 6) for other in others]
+        cluster.mounts[a].send_signal(signal.SIGCONT), mover.join()
+        return waits
+
+    assert "waits" not in waits_of_others(os.O_RDONLY)
+    waits = waits_of_others(os.O_RDWR)
+    return "waits" not in waits, f"a listing of the target, and a rename elsewhere: {waits}"

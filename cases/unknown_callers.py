@@ -1,11 +1,13 @@
 """What `/proc` does not prove is unknown, and must take the safe way."""
 
+import collections
 import ctypes
 import errno
 import fcntl
 import mmap
 import multiprocessing
 import os
+import random
 import resource
 import select
 import signal
@@ -20,7 +22,7 @@ from handovers import holding
 from locks import end, firewall, mount_in_group, outcome, start, within
 from odd_callers import LIBC, UNSEEING, UNTRACING, FullRing, mount_by, program_of_32_bits
 from pages import submit_a_bad_buffer
-from rig import MIB, as_user, become, case, expected_to_fail, sync
+from rig import MIB, as_user, become, by_hand, case, expected_to_fail, sync
 
 APPEND_BY_FLAG = r"""
 long part[2] = {(long)"ours\n", 5}, done;
@@ -394,3 +396,54 @@ def an_unseen_append_by_flag_lands_in_another_nodes_hole(cluster, a, b):
     os.truncate(b / "f", 100), append_by_flag(file), os.fsync(file)
     at = (b / "f").read_bytes().find(b"ours")
     return at == 100, f"the append to a file of 100 bytes is at {at}"
+
+
+def append_and_sync(path, line):
+    with open(path, "ab", 0) as file:
+        file.write(line), os.fsync(file)
+
+
+@case("B1035")
+def an_append_by_flag_after_anothers_truncation_overwrites_nothing(cluster, a, b):
+    """As when a shared log is rotated by `copytruncate`."""
+
+    def log_after(name, mode, rotate):
+        file = os.open(a / name, mode | os.O_CREAT)
+        os.pwritev(file, [b"old\n" * 25], 0, os.RWF_APPEND), os.fsync(file)
+        rotate(b / name), os.fstat(file)
+        append_and_sync(b / name, b"theirs\n")
+        os.pwritev(file, [b"mine\n"], 0, os.RWF_APPEND), os.fsync(file)
+        return (b / name).read_bytes().replace(b"old\n", b"")
+
+    assert log_after("control", os.O_WRONLY, lambda _: None) == b"theirs\nmine\n"
+    logs = [log_after(f"log{mode}", mode, lambda path: os.truncate(path, 0)) for mode in (os.O_WRONLY, os.O_RDWR)]
+    return logs == [b"theirs\nmine\n"] * 2, f"the logs hold {logs}"
+
+
+@case("C1034")
+@expected_to_fail
+@by_hand
+def an_untraced_ftruncate_never_gives_einval(cluster, a, b):
+    """One job on each node sets the file's length, and two more call fstat and read. There is no fault."""
+    failures = {}
+    for name, mount in ("traced", a), ("untraced", mount_by(cluster, "c", UNTRACING)):
+        (b / name).touch()
+        (b / name).chmod(0o666)
+
+        def repeat(top, call, name=name):
+            become(1234)
+            file, until, seen = os.open(top / name, os.O_RDWR), time.monotonic() + 20, collections.Counter()
+            while time.monotonic() < until:
+                seen[outcome(call, file)] += 1
+            return dict(seen)
+
+        resize = lambda file: os.ftruncate(file, random.choice([0, 100, 200, 300]))
+        others = (
+            start(repeat, b, resize),
+            start(repeat, mount, os.fstat),
+            start(repeat, mount, lambda file: os.pread(file, 500, 0)),
+        )
+        failures[name] = within(60, lambda mount=mount, resize=resize: repeat(mount, resize))
+        end(*others)
+    assert list(failures["traced"]) == ["ok"], failures
+    return list(failures["untraced"]) == ["ok"], f"ftruncate gave {failures}"

@@ -18,7 +18,7 @@ When a change has been answered, no *storer* has an older page, unless it has be
 A storer that has had 0.8 s and still has the pages says that the recall may lapse, so no wait between live nodes is longer than it was. It counts that time in eight looks, or a pause of its own would use all of it up. The rank takes the mark only from a credential that could write the file.
 
 ## Cost
-Two more messages for each such file, which nobody waits for. In the simulator, the first change beside a dead storer waits until that has been silent for 45 s, and each further file costs a second. New readers of the file wait behind that change, and so does a link, rename or move of it across ranks.
+Two more messages for each such file, which nobody waits for. In the simulator, the first change beside a dead storer waits until that has been silent for 45 s, and each further file costs a second. New readers of the file wait behind that change, and so does a link, rename or move of it across ranks. Such a rename holds up others on its node ([C1037](bug-C1037-a-rename-behind-a-silent-storer-holds-up-its-node.md)).
 
 ## What is left
 - A storer that is silent for over 45 s, or through a takeover: the mark is in memory, and a successor waits 0.53 s for hellos.

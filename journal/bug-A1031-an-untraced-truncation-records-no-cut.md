@@ -8,7 +8,7 @@ State: mended
 
 **Cause.** A truncation that may be the kernel's own was not carried out if the file had that size. So the late commit had no cut to go beneath.
 
-**Mend.** It is carried out, on condition that the file still has the version with that size. That holds for unseen callers too, and takes set-id bits as any truncation does. The same tester got EINVAL from 6 of 315 such calls beside another node's resizing. The mount now keeps the very sizes that the kernel has had since the look, and not all between them.
+**Mend.** It is carried out, on condition that the file still has the version with that size. That holds for unseen callers too, and takes set-id bits as any truncation does. Such a call can still be refused ([C1034](bug-C1034-an-untraced-truncation-gives-einval.md)).
 
 **Test.** `an_untraced_reruns_truncation_covers_a_killed_jobs_bytes`, which fails without the mend.
 

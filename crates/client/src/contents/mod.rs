@@ -406,9 +406,9 @@ impl Contents {
         self.files.entry(ino).and_modify(|file| file.note_length(end));
     }
 
-    /// The greatest such end within which this client can have been shown no size since.
-    pub fn kept_length(&self, ino: Ino) -> u64 {
-        self.files.get(&ino).map_or(0, |file| file.kept_length)
+    /// The greatest such end that the file is known to have kept, up to this version at least.
+    pub fn kept_length(&self, ino: Ino, version: u64) -> u64 {
+        self.files.get(&ino).filter(|file| file.seen().version >= version).map_or(0, |file| file.kept_length)
     }
 
     /// A file that has lost writes, for an owner that has copies of those.

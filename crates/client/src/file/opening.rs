@@ -82,8 +82,8 @@ impl File {
         self.client().note_length(self.handle().ino, end);
     }
 
-    pub fn kept_length(&self) -> u64 {
-        self.client().contents(|contents| contents.kept_length(self.handle().ino))
+    pub fn kept_length(&self, version: u64) -> u64 {
+        self.client().contents(|contents| contents.kept_length(self.handle().ino, version))
     }
 
     pub fn opener(&self) -> &Caller {

@@ -146,9 +146,7 @@ impl Call {
 
     async fn intent(&self, open: &OpenFile, offset: u64, how: How, data: &Bytes) -> Intent {
         let (has_flag, ends) = (how.appends, self.mount.kernel.possible_sizes(open.id));
-        // A late answer to a `stat` widens those, though the kernel discards it.
-        let may_be_at_the_end = offset >= *ends.start()
-            && (has_flag || (offset <= *ends.end() && offset >= open.file.kept_length()));
+        let may_be_at_the_end = offset >= *ends.start() && (has_flag || offset <= *ends.end());
         if !may_be_at_the_end && !has_flag && open.awaits_a_close() {
             return Intent::AtOffset;
         }
@@ -168,8 +166,16 @@ impl Call {
             Ok(_) => Intent::AtOffset,
             Err(_) if !may_be_at_the_end => Intent::AtOffsetWithoutClose,
             Err(_) if has_flag => Intent::Append(None),
+            Err(_) if self.is_surely_before_the_end(open, offset).await => Intent::AtOffsetWithoutClose,
             Err(_) => Intent::Either,
         }
+    }
+
+    /// A late answer to a `stat` widens the sizes that the kernel may have, though it discards that.
+    async fn is_surely_before_the_end(&self, open: &OpenFile, offset: u64) -> bool {
+        let core = self.mount.client.core(&self.caller, open.file.handle());
+        offset < open.file.kept_length(0)
+            && core.await.is_ok_and(|core| offset < open.file.kept_length(core.version))
     }
 
     /// Then `RWF_NOAPPEND` would make no difference. A shared log's core is seldom cached, and would only show that the

@@ -226,6 +226,13 @@ impl Coherence {
         if let (true, &[(file, Some(author))]) = (plan.shortens, &files[..]) {
             self.recall_size(cx, file, author)?;
         }
+        // That wait is long, so the other files' readers go on meanwhile.
+        if let Some(&(file, _)) = files
+            .iter()
+            .find(|&&(file, spared)| files.len() > 1 && self.pages.has_overdue_storer(file, spared))
+        {
+            return Err(Wait::Recalled(file).into());
+        }
         let recalled = self.recall_files(cx, &files, revoked);
         if recalled.is_err() && files.len() > 1 {
             // It needs them all free at once, and comes again when the recall that it waits for has ended or lapsed.

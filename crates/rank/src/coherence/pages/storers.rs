@@ -25,6 +25,13 @@ impl PageLeases {
         self.files.get(&file).is_some_and(|leases| leases.storers.contains_key(&no))
     }
 
+    pub(super) fn has_overdue_storer(&self, file: Ino, spared: Option<SessionNo>) -> bool {
+        self.files.get(&file).is_some_and(|leases| {
+            let is_overdue = |no| leases.storers.get(no).is_some_and(Option::is_some);
+            leases.recalled.iter().any(|no| Some(*no) != spared && is_overdue(no))
+        })
+    }
+
     /// For a recall that would otherwise lapse now.
     pub(super) fn waits_for_storer(
         &mut self,
