@@ -1,6 +1,7 @@
 """Which jobs the health check in `deploy/slurm` touches, under a real Slurm. Each case runs the check itself, so none waits for it."""
 
 import os
+import signal
 import socket
 import subprocess
 
@@ -118,3 +119,30 @@ def a_mount_that_sigterm_has_detached_comes_back_with_its_options(cluster, a, _)
     options = subprocess.run(["findmnt", "-no", "OPTIONS", a], capture_output=True, text=True, check=False).stdout
     is_well = jobs == {job: "requeued"} and {"noexec", "noatime"} <= set(options.split(",")) and site.state() == "none"
     return is_well, f"{jobs}, and it is mounted with {options!r}"
+
+
+@case("E1343")
+def unmounting_on_a_drained_node_ends_no_job(cluster, a, _):
+    site = Site(cluster, a)
+    site.submit("-w", "broken"), slurm("scontrol", "update", "NodeName=broken", "State=DRAIN", "Reason=work")
+    subprocess.run(["umount", a], check=True), site.check()
+    return (state := slurm("squeue", "-h", "-o", "%T")) == "RUNNING", f"the job is {state}"
+
+
+@case("E1343")
+def a_mount_whose_path_leads_through_a_frozen_one_is_not_missing(cluster, a, _):
+    (a / "link").symlink_to(cluster.folder / "b")
+    site = Site(cluster, a / "link")
+    cluster.mounts[a].send_signal(signal.SIGSTOP), site.check(), cluster.mounts[a].send_signal(signal.SIGCONT)
+    return site.state() == "none", f"the node is drained for {site.state()}"
+
+
+@case("A1302")
+def a_node_stays_drained_while_a_bind_of_its_detached_mount_is_dead(cluster, a, _):
+    site = Site(cluster, a)
+    (bound := cluster.folder / "bound").mkdir(), subprocess.run(["mount", "--bind", a, bound], check=True)
+    subprocess.run(["umount", a], check=True), site.kill_mount(), site.check()
+    states = [site.state()]
+    subprocess.run(["umount", "-c", bound], check=True), site.check()
+    states.append(site.state())
+    return states == [f"rankfs stopped: {a}", "none"], f"with the bind and without, it is drained for {states}"

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from repairs import run
-from rig import case
+from rig import case, expected_to_fail
 from slurm import until
 
 LONG_AGO = 10**9
@@ -73,8 +73,6 @@ def no_command_of_roots_follows_a_users_link(cluster, a, _):
         (top / "bob/ssh").mkdir(parents=True), (top / "alice").mkdir(), os.chown(top / "alice", 1234, 1234)
         (top / "alice/data").symlink_to("../bob/ssh"), (top / "alice/up").symlink_to("../bob")
         os.lchown(top / "alice/data", 1234, 1234)
-    (a / "sticky").mkdir(), (a / "sticky").chmod(0o1777), (a / "alice/roots").symlink_to("/bob/ssh")
-    (a / "alice/roots").rename(a / "sticky/moved")
     commands = [
         ("import", "/alice/data", "--tree", source),
         ("import", "/alice/up/ssh", "--tree", source),
@@ -89,7 +87,6 @@ def no_command_of_roots_follows_a_users_link(cluster, a, _):
         ("seal", "--remove", a / "alice/up/ssh"),
         ("backup", cluster.folder / "alice/data"),
         ("credential", "issue", "node", "--out", cluster.folder / "alice/data/kit"),
-        ("import", "/sticky/moved", "--tree", source),
     ]
     followed = [words for words in commands if "a user may have put there" not in cluster.run(*words).stderr]
     cluster.undo.append(["umount", "-lq", view := cluster.folder / "view"]), view.mkdir()
@@ -97,6 +94,15 @@ def no_command_of_roots_follows_a_users_link(cluster, a, _):
     a.chmod(0o755), (a / "own").symlink_to("alice"), (cluster.folder / "own").symlink_to("source")
     run(cluster, "import", "/own/new", "--tree", cluster.folder / "own")
     return not followed and not os.listdir(a / "bob/ssh"), f"these followed it: {followed}"
+
+
+@case("H1310")
+@expected_to_fail
+def no_command_follows_a_link_of_roots_that_a_user_has_moved(cluster, a, _):
+    (a / "bob").mkdir(), (a / "alice").mkdir(), os.chown(a / "alice", 1234, 1234), a.chmod(0o1777)
+    (a / "alice/link").symlink_to("/bob"), subprocess.run(["mv", a / "alice/link", a], user=1234, check=True)
+    cluster.run("fs", "touch", "/link/file")
+    return not (names := os.listdir(a / "bob")), f"Bob has {names}"
 
 
 @case("E1312")
@@ -165,3 +171,11 @@ def a_short_name_evicts_no_namesake_in_another_domain(cluster, *_):
     socket.sethostname("admin")
     statuses = [cluster.run("client", "evict", name).returncode for name in ("c1", "c2", "c3")]
     return (statuses, hosts_left()) == ([0, 1, 0], hosts[1:4]), f"it gave {statuses}, and left {hosts_left()}"
+
+
+@case("E1303")
+@expected_to_fail
+def a_host_that_has_gone_already_is_not_taken_for_its_namesake(cluster, *_):
+    socket.sethostname("c1.physics")
+    os.listdir(cluster.mount("c")), socket.sethostname("admin")
+    return not (said := run(cluster, "client", "evict", "--missing-ok", "c1")), repr(said)

@@ -9,7 +9,7 @@ import time
 
 from known import client_of
 from repairs import run
-from rig import case, expected_to_fail, on, sync
+from rig import by_hand, case, expected_to_fail, fails, on, sync
 from slurm import until
 
 LONG_AGO = (1e9, 1e9)
@@ -176,34 +176,67 @@ def a_purge_of_a_relative_path_is_refused(cluster, a, _):
     return 0 not in statuses and (a / "data/old").exists(), f"it gave {statuses}"
 
 
-def purge_until_there_is_no_room(cluster, a):
+def purge_until_there_is_no_room(cluster, a, count=60000, patience=200):
     """Beside a snapshot, each removal takes room."""
-    names = {os.urandom(100).hex() for _ in range(30000)}
+    names = {os.urandom(100).hex() for _ in range(count)}
     records = ["d 755 0 0 0 1 2 1 1 \0\0", *(f"f 644 0 0 0 1 1 1 2 {name}\0\0" for name in names)]
     (listing := cluster.folder / "listing").write_text("".join(records))
     run(cluster, "import", "/old", "--listing", listing), run(cluster, "snapshot", "create", "kept")
     fill_the_store(cluster, a)
-    done = cluster.run("find", "/old", "--older-than", "30d", "--delete", "--rate", 1000, timeout=600)
+    done = cluster.run("find", "/old", "--older-than", "30d", "--delete", "--rate", 1000, timeout=patience)
     return names, done
 
 
+def read_without_room(cluster, a, b, others):
+    """Returns what a purge takes once there is room again, and the reader has died."""
+    (a / "inputs").mkdir(), make_old(a / "inputs/read", a / "inputs/unread")
+    (a / "others").mkdir()
+    for number in range(others):
+        os.mkdir(a / f"others/{number}")
+    assert purge_until_there_is_no_room(cluster, a)[1].returncode != 0, "it had room to the end"
+    for number in range(others):
+        os.listdir(b / f"others/{number}")
+    time.sleep(1), (b / "inputs/read").read_text(), kill_and_evict(cluster, b, client_of(cluster, b))
+    (cluster.folder / "cluster/store/ballast").unlink()
+    assert until(lambda: not fails(os.mkdir, a / "room"), 120)
+    return purge(cluster, "/inputs")
+
+
 @case("A1320")
-@expected_to_fail
-@on(lambda cluster: on_a_small_store(cluster, "64M"))
+@by_hand
+@on(on_a_small_store)
 def a_read_counts_on_a_store_that_has_no_room_at_all(cluster, a, b):
-    make_old(a / "read"), purge_until_there_is_no_room(cluster, a)
-    (b / "read").read_text(), cluster.mounts[b].kill()
-    return (has_moved := (a / "read").stat().st_atime > LONG_AGO[0]), f"its time of access has moved: {has_moved}"
+    return (removed := read_without_room(cluster, a, b, 0)) == ["/inputs/unread"], f"it removed {removed}"
+
+
+@case("A1320")
+@by_hand
+@on(on_a_small_store)
+def a_file_is_spared_if_there_was_no_room_for_so_many_reads(cluster, a, b):
+    return "/inputs/read" not in (removed := read_without_room(cluster, a, b, 17000)), f"it removed {removed}"
 
 
 @case("E1329")
-@on(lambda cluster: on_a_small_store(cluster, "64M"))
+@by_hand
+@on(on_a_small_store)
 def a_purge_that_runs_out_of_room_lists_what_it_has_removed(cluster, a, b):
     names, done = purge_until_there_is_no_room(cluster, a)
     assert done.returncode != 0, "it had room to the end"
     time.sleep(2)
     listed, gone = {path[5:] for path in done.stdout.split()}, names - set(os.listdir(b / "old"))
     return listed == gone, f"{len(gone)} have gone, and {len(listed)} are listed: {done.stderr!r}"
+
+
+@case("F1344")
+@expected_to_fail
+@on(lambda cluster: on_a_small_store(cluster, "64M"))
+def a_purge_beside_a_snapshot_leaves_room_for_the_journal(cluster, a, _):
+    try:
+        return True, purge_until_there_is_no_room(cluster, a, 30000, 60)[1].stderr
+    except subprocess.TimeoutExpired:
+        free = os.statvfs(cluster.folder / "cluster/store").f_bavail
+        (cluster.folder / "cluster/store/ballast").unlink()
+        return False, f"it has not ended, and the disk has {free} blocks free"
 
 
 @case("A1307")
@@ -223,6 +256,27 @@ def an_import_replaces_no_file_that_a_job_has_open(cluster, a, b):
     found = [(b / "lab" / name).read_text() for name in names]
     run(cluster, "check")
     return (status, found) == (1, ["USERt", "second"] * 2), f"it gave {status}, and left {found}"
+
+
+@case("C1341")
+def a_bound_file_that_an_import_has_replaced_can_be_read_and_not_written(cluster, a, _):
+    (source := cluster.folder / "source").mkdir(), (source / "file").write_text("first")
+    run(cluster, "import", "/lab", "--tree", source), (place := cluster.folder / "place").touch()
+    (
+        subprocess.run(["mount", "--bind", a / "lab/file", place], check=True),
+        cluster.undo.append(["umount", "-lcq", place]),
+    )
+    (source / "file").write_text("second"), run(cluster, "import", "/lab", "--tree", source)
+    refused = [fails(place.read_text), fails(os.open, place, os.O_WRONLY)]
+    return refused == [False, True], f"reading and writing are refused: {refused}"
+
+
+@case("C1342")
+def tar_restores_the_time_of_an_old_file_that_has_two_names(cluster, a, b):
+    make_old(a / "file"), os.link(a / "file", a / "second")
+    os.pread(os.open(b / "file", os.O_RDONLY | os.O_NOATIME), 4, 0)
+    found = os.fstat(os.open(b / "file", os.O_RDONLY)).st_atime
+    return found == LONG_AGO[0], f"the look that follows its open shows {found}"
 
 
 @case("A1328")

@@ -10,6 +10,8 @@ State: mended
 
 **Mend.** A mount that fstab lists without `noauto`, and that no automounter covers, must be there. It is mounted again only if the check itself has drained the node, so an administrator can drain a node and unmount. It mounts through mount(8), or adds the implied options where `/sbin/mount.rankfs` is not installed.
 
+**Review.** Another tester found that the node was resumed although a bind of the detached mount was dead. It now stays drained until that has gone.
+
 **Cost.** Unmounting such a mount on a node in service now requeues its jobs.
 
 **Test.** `a_mount_that_sigterm_has_detached_comes_back_with_its_options`.

@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** The file's rank makes the rename itself, as a step of an expiry: after a census, and only if nobody has the file open or has opened it since (`import/tree/replacing.rs`). A census by the importer before its own rename would have left a gap, and a removal before it would have shown readers no file. The importer reports a file that is in use, and exits with 1.
 
-**Cost.** A file that is only being read is spared too, since the old file is shut to late openers. A silent client or a dead rank holds up replacements, as it does a purge. `--overwrite` asks nobody. [Journal 370](370-what-a-purge-can-prove.md) has the time.
+**Cost.** A file that is only being read is spared too, since a census does not tell readers from writers. A silent client or a dead rank holds up replacements, as it does a purge. `--overwrite` asks nobody. [Journal 370](370-what-a-purge-can-prove.md) has the time.
 
 **Test.** `an_import_replaces_no_file_that_a_job_has_open`.

@@ -1,6 +1,6 @@
 # A1320. A purge takes a file whose reader's note was never stored
 
-State: open
+State: mended
 
 **Found by.** Testers, which were models: `t-tools/lost_read.py` has the takeover. The full store was known, and only documented. Both were staged on the release.
 
@@ -10,6 +10,6 @@ State: open
 
 **Mend.** A read of a file that looks unused for a day waits until its note is durable. Notes are stored on a full store, and kept until they are. What a lost note can still hide is less than a day, and a rank that has lost a client allows for that. [Journal 370](370-what-a-purge-can-prove.md) has the design and its cost.
 
-**What is left.** Beside a snapshot, a full store comes to have no room even for a removal. A note is then kept only by its client, which spares the file from any purge for as long as it lives. If it dies or unmounts before there is room, the read is lost. A read that waited instead would stop whoever is copying files away to make room. `a_read_counts_on_a_store_that_has_no_room_at_all` shows that, and is expected to fail.
+**Review.** Beside a snapshot, a full store comes to have no room even for a removal. The first version then left notes with their clients, and another tester (`m-three`) lost a file by an unmount. A rank now takes 16,384 more from the reserve. Beyond those it journals that it has missed reads, and spares every file from a purge whose age reaches back to then.
 
 **Test.** The cases of A1320, and `a_read_whose_note_was_answered_outlives_the_holder_and_the_reader` with the breach `UndurableReadNote`.

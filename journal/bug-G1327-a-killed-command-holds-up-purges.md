@@ -8,6 +8,8 @@ State: mended
 
 **Cause.** Its sessions were treated as a silent node's, whose jobs an eviction would fail.
 
-**Mend.** A command says what it is, and the ledger keeps that. An expiry does not ask it. If its connection has closed, it is evicted after 45 s whether or not anybody waits.
+**Mend.** A command says what it is, and the ledger keeps that. An expiry does not ask it. After 45 s of silence it is evicted for the sake of deleted files too, or if it has been absent since a takeover.
+
+**Review.** The first version evicted any command whose connection had closed. Another tester (`m-three`) showed that this failed a living import which was cut off for 65 s, though nobody waited.
 
 **Test.** The cases of G1327.

@@ -32,9 +32,9 @@ pub struct Paths {
 pub struct UntrustedLink(pub Name);
 
 /// Whether only root can have given a symbolic link its name. Whoever may write to its directory could have moved it there,
-/// unless that is sticky and the link `is_as_made`: a move or a new name changes its ctime, and not its mtime.
-pub fn is_roots_link((owner, is_as_made): (u32, bool), (dir_owner, dir_mode): (u32, u16)) -> bool {
-    owner == 0 && dir_owner == 0 && (dir_mode & 0o022 == 0 || (dir_mode & STICKY != 0 && is_as_made))
+/// but in a sticky one, such as `/`, only from a directory of their own. As Linux does, it lets that pass (journal bug-H1310).
+pub fn is_roots_link((owner, links): (u32, u64), (dir_owner, dir_mode): (u32, u16)) -> bool {
+    owner == 0 && dir_owner == 0 && (dir_mode & 0o022 == 0 || (dir_mode & STICKY != 0 && links == 1))
 }
 
 /// A path, resolved up to its last component.
@@ -268,7 +268,7 @@ impl Paths {
     async fn is_roots_link(&self, dir: Handle, link: Handle) -> Result<bool> {
         let link = gone_if_stale(self.client.getattr(&self.caller, link).await)?;
         let dir = gone_if_stale(self.client.core(&self.caller, dir).await)?;
-        Ok(is_roots_link((link.core.uid, link.counts.ctime == link.counts.mtime), (dir.uid, dir.mode)))
+        Ok(is_roots_link((link.core.uid, link.counts.links.into()), (dir.uid, dir.mode)))
     }
 
     async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {

@@ -6,6 +6,7 @@
 //! Purges go by these times, so one thing holds through any fault: **no read of a file ends more than a day after the
 //! later of its stored times of access and modification.** A read that would [waits](ReadNote::is_urgent) for its note.
 //! Nobody waits for any other note, which is lost if its reader dies at once.
+//! A rank that has no room for a note journals that instead, and then lets no file be purged as unused.
 
 use serde::{Deserialize, Serialize};
 

@@ -46,7 +46,7 @@ pub struct Core {
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
-    /// A device's number. For a regular file it is zero, [`UNNAMED`] or [`EXPIRED`].
+    /// A device's number. For a regular file it is zero, [`UNNAMED`], [`EXPIRED`] or [`SUPERSEDED`].
     pub rdev: u32,
     /// Zero for a directory.
     pub size: u64,
@@ -66,6 +66,8 @@ pub const UNNAMED: u32 = u32::MAX;
 /// Marks a file whose last name `rankfs find --delete` has removed, on the grounds that nobody used it. Nobody may
 /// begin to, so to every request it is gone already.
 pub const EXPIRED: u32 = u32::MAX - 1;
+/// The same for one that an import has replaced. It can still be read, as through a bind mount, but not opened for writing.
+pub const SUPERSEDED: u32 = u32::MAX - 2;
 
 impl Core {
     pub fn is_expired(&self) -> bool {

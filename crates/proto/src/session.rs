@@ -328,7 +328,7 @@ pub enum ToRank {
     },
     /// Just before a `Goodbye`, or the answer to an expiry's census: it has had files open that no answer will name.
     HasUntoldUses,
-    /// It is one of our own commands, and runs no job. So an expiry need not ask it, and nobody is patient with its silence.
+    /// It is one of our own commands, and runs no job. So an expiry need not ask it, and a purge is not patient with its silence.
     IsCommand,
     /// A `HoldPages` of a confined client.
     HoldPagesByTokens(Vec<OpenToken>),

@@ -77,6 +77,8 @@ struct Noted {
     quiet: Duration,
     /// Whether reads must wait for it, if the file's times were cached.
     is_urgent: Option<bool>,
+    /// The time of access before it, for its opener's first look.
+    old_time: Option<Timestamp>,
 }
 
 impl File {
@@ -136,12 +138,19 @@ impl Files {
             {
                 return;
             }
+            let old_time = note.replaces.or_else(|| Some(last_seen()?.atime));
+            atimes
+                .notes
+                .lock()
+                .unanswered
+                .entry(node.ino)
+                .and_modify(|it| it.old_time = it.old_time.or(old_time));
             let rank = client.map().resolve(node.rank);
             match self.offer(rank, &[note]).await.as_deref() {
                 Some([]) => {}
                 Some([moved, ..]) if moved.rank != rank => node = *moved,
                 Some(_) => sleep(URGE_AGAIN_AFTER).await,
-                // It may be this reader who is about to make room.
+                // The rank has noted that it misses some reads. It may be this reader who is about to make room.
                 None if is_one_too_many => return self.forget_read(node.ino),
                 None => return,
             }
@@ -212,12 +221,12 @@ impl Files {
     pub fn with_own_read(&self, mut attr: Attr, thread: Option<u32>) -> Attr {
         let mut notes = self.0.atimes.notes.lock();
         // An urgent note has not waited for its opener.
-        if let Some(Noted { note, opener, since, .. }) = notes.answered.get_mut(&attr.handle.ino)
+        if let Some(Noted { note, opener, since, old_time, .. }) = notes.answered.get_mut(&attr.handle.ino)
             && opener.take_if(|opener| Some(*opener) == thread).is_some()
             && since.elapsed() < OPENER_LOOKS_WITHIN
             && attr.counts.atime == note.at
         {
-            attr.counts.atime = note.replaces.unwrap_or(note.at);
+            attr.counts.atime = old_time.unwrap_or(note.at);
         } else if let Some(Noted { note, opener, .. }) = notes.unanswered.get_mut(&attr.handle.ino)
             && opener.take_if(|opener| Some(*opener) == thread).is_none()
             && note.is_due(&attr.counts)
@@ -337,8 +346,10 @@ impl Notes {
             return false;
         }
         let quiet = last.map_or(Duration::from_secs(1), |last| LONGEST_QUIET.min(2 * last.quiet));
-        self.unanswered
-            .insert(node.ino, Noted { note, ctime, since: Instant::now(), opener, quiet, is_urgent });
+        self.unanswered.insert(
+            node.ino,
+            Noted { note, ctime, since: Instant::now(), opener, quiet, is_urgent, old_time: note.replaces },
+        );
         self.to_send.push(node);
         true
     }

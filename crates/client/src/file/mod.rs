@@ -21,6 +21,7 @@ use parking_lot::{Mutex, Once};
 use rankfs_proto::{
     Attr, Caller, Core, Counts, Errno, Handle, Ino, Kind,
     access::{EXECUTE, READ, WRITE},
+    attr::SUPERSEDED,
     ops::{NewNode, SetAttr, SetTime},
     seal::SealStep,
 };
@@ -149,6 +150,7 @@ impl Files {
 
     fn may_open(&self, caller: &Caller, core: &Core, access: Access) -> Result<()> {
         match core.kind {
+            Kind::File if core.rdev == SUPERSEDED && access.wanted() & WRITE != 0 => Err(Errno::Stale),
             Kind::File => self.0.client.may(caller, access.wanted(), core),
             Kind::Directory => Err(Errno::IsDirectory),
             Kind::Symlink => Err(Errno::Loop),

@@ -5,7 +5,7 @@
 use rankfs_proto::{
     Counts, Errno, Handle, Ino, Kind, Name, Resource, Timestamp,
     atime::a_day_after,
-    attr::EXPIRED,
+    attr::{EXPIRED, SUPERSEDED},
     expiry::{Doomed, Fate, Successor},
     probe::Breach,
 };
@@ -191,7 +191,7 @@ fn expire(
     {
         return Ok(Fate::Unproven);
     }
-    shut(view, &mut file, counts)?;
+    shut(view, &mut file, counts, EXPIRED)?;
     view.count_links(&file, -1)?;
     view.set_entry(&dir, &doomed.name, None)?;
     view.count_entries(&dir, -1, 0).map(|()| Fate::Removed)
@@ -215,18 +215,18 @@ fn supersede(
     let stage = view.node(successor.dir)?;
     let new =
         view.child(&stage, &successor.name)?.filter(|it| it.ino == successor.file && !it.is_directory());
-    shut(view, &mut file, counts)?;
+    shut(view, &mut file, counts, SUPERSEDED)?;
     replace(view, (&stage, &successor.name, new.ok_or(Errno::NotFound)?), (dir, name, Some(file)))?;
     Ok(Fate::Removed)
 }
 
 /// For a file that is about to lose a name.
-fn shut(view: &mut View, file: &mut Node, counts: Counts) -> Step<()> {
+fn shut(view: &mut View, file: &mut Node, counts: Counts, mark: u32) -> Step<()> {
     // Any step may become a transaction, which commits later. This makes an open wait until then, so none comes in between.
     view.claim(Claim::new(Resource::core(file.ino), Mode::Exclusive, Some(file.scope()), false))?;
     // A job may have looked the name up, and be about to open the file. What it then wrote would be lost.
     if counts.links == 1 && file.core().kind == Kind::File {
-        file.inode.core.rdev = EXPIRED;
+        file.inode.core.rdev = mark;
         view.save(file)?;
     }
     Ok(())

@@ -76,6 +76,9 @@ impl Running {
     /// Since when a use would spare a file, if some client's uses in that time are unknown.
     fn blind_since(&self, cx: &Context) -> Option<Timestamp> {
         let Batch { scanned_at, unused_since, .. } = self.batch;
+        if unused_since.is_some() && cx.db.ledger().reads_missed_until >= unused_since {
+            return Some(Timestamp { seconds: i64::MIN, nanos: 0 });
+        }
         let since = unused_since.unwrap_or(scanned_at);
         let by_our_clock = Timestamp { seconds: since.seconds.saturating_sub(self.seconds_behind), ..since };
         let has_left = cx.db.ledger().last_departure >= Some(by_our_clock);

@@ -238,7 +238,9 @@ impl Background {
         let lacks_room = cx.db.needs_all_room() || cx.meter.awaits_purge(cx.now.instant);
         // Its eviction also frees the blocks that it has uploaded and not committed.
         let writers_wait = cx.db.is_full_for_writes() || (lacks_room && self.purge.waits_for(no));
-        seal_waits || writers_wait || self.drain.is_closed()
+        // No job fails with a command's eviction, so even deleted files need not wait long for one.
+        let purge_waits = cx.db.ledger().commands.contains(&no) && self.purge.waits_for(no);
+        seal_waits || writers_wait || purge_waits || self.drain.is_closed()
     }
 
     /// A session that has ended has nothing open.

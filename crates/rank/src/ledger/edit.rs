@@ -192,6 +192,9 @@ pub enum Edit {
     Standing(Account, Option<Standing>),
     /// A drain is about to ask clients to leave.
     Closing,
+    ReadsMissed {
+        until: Timestamp,
+    },
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -288,6 +291,7 @@ impl rankfs_database::Ledger for Ledger {
             Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
             Edit::Departure(time) => self.last_departure = self.last_departure.max(Some(time)),
             Edit::Closing => self.has_closed = true,
+            Edit::ReadsMissed { until } => self.reads_missed_until = Some(until),
             Edit::Command(session) => _ = self.commands.insert(session),
             Edit::Standing(account, Some(standing)) => _ = self.standings.insert(account, standing),
             Edit::Standing(account, None) => _ = self.standings.remove(&account),

@@ -131,6 +131,8 @@ pub struct Rank {
     map_changed: bool,
     /// What its clients have been told.
     is_store_full: bool,
+    /// How many notes of reads it has taken since the store last had room for them.
+    notes_without_room: usize,
     durable: Seq,
     next_tick: Instant,
     ticks: u64,
@@ -204,6 +206,7 @@ impl Rank {
             upkeep: <_>::default(),
             map_changed: true,
             is_store_full: false,
+            notes_without_room: 0,
             durable: cx.db.durable(),
             next_tick: now.instant + TICK,
             ticks: 0,

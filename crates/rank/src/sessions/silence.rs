@@ -95,8 +95,8 @@ impl Session {
             Verdict::Evict
         } else if proven < EVICT_AFTER {
             Verdict::Keep
-        } else if caught_up && self.conn.is_none() && cx.db.ledger().commands.contains(&no) {
-            // It has most likely been killed, and no job would fail with it.
+        } else if caught_up && self.inherited_silence.is_some() && cx.db.ledger().commands.contains(&no) {
+            // It has most likely been killed, and would keep the takeover from ending.
             Verdict::Evict
         } else if caught_up {
             Verdict::EvictIfAwaited
