@@ -2,6 +2,7 @@
 
 Some cases need a C compiler. One needs Ceph's packages.
 """
+
 import base64, ctypes, errno, fcntl, select, signal, socket, ssl, struct, threading
 
 from durable import kill
@@ -37,8 +38,19 @@ def environment_for(options):
 def mount_with(cluster, name, *options, folder=None):
     path = cluster.folder / name
     path.mkdir()
-    command = [cluster.binary, "--cluster", folder or cluster.folder / "cluster", "mount", "--foreground", path, "-o", ",".join(options)]
-    cluster.mounts[path] = subprocess.Popen(command, env=environment_for(options), stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    command = [
+        cluster.binary,
+        "--cluster",
+        folder or cluster.folder / "cluster",
+        "mount",
+        "--foreground",
+        path,
+        "-o",
+        ",".join(options),
+    ]
+    cluster.mounts[path] = subprocess.Popen(
+        command, env=environment_for(options), stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL
+    )
     while not path.is_mount():
         assert cluster.mounts[path].poll() is None, "the mount did not start"
         time.sleep(0.05)
@@ -83,7 +95,9 @@ def kill_all(pids):
 def issue(cluster, name, *limits):
     cluster.run("credential", "issue", name, "--out", cluster.folder / name, *limits).check_returncode()
     # OpenSSL reads only the first version of PKCS #8.
-    key = base64.b64decode((cluster.folder / name / "credentials/client.pem").read_text().split("PRIVATE KEY-----")[1].split("-----")[0])
+    key = base64.b64decode(
+        (cluster.folder / name / "credentials/client.pem").read_text().split("PRIVATE KEY-----")[1].split("-----")[0]
+    )
     key = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + key[16:48]).decode()
     (cluster.folder / name / "key.pem").write_text(f"-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n")
 
@@ -102,6 +116,7 @@ def listed(items):
 
 class Raw:
     """One connection that speaks the protocol by hand. The numbers are places in the enums of `proto`."""
+
     TO_RANK, TO_CLIENT = b"\0", b"\1"
     HELLO, READY, QUERY, CHANGE, RENEW, HOLDING = b"\0", b"\3", b"\4", b"\5", b"\6", b"\x09"
     WELCOME, ANSWER, REPLY, CENSUS, TOKENS = b"\0", b"\3", b"\4", b"\x08", b"\x0b"
@@ -115,8 +130,15 @@ class Raw:
             version = probe.recv(9)[6:8]
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-        context.load_cert_chain(cluster.folder / credential / "credentials/client.pem", cluster.folder / credential / "key.pem")
-        self.socket, self.came, self.goes, self.plain = socket.create_connection((host, port), 5), ssl.MemoryBIO(), ssl.MemoryBIO(), b""
+        context.load_cert_chain(
+            cluster.folder / credential / "credentials/client.pem", cluster.folder / credential / "key.pem"
+        )
+        self.socket, self.came, self.goes, self.plain = (
+            socket.create_connection((host, port), 5),
+            ssl.MemoryBIO(),
+            ssl.MemoryBIO(),
+            b"",
+        )
         self.tls = context.wrap_bio(self.came, self.goes)
         self.socket.sendall(b"rankfs" + version + b"\0")
         preamble = 9
@@ -154,8 +176,20 @@ class Raw:
         return message
 
     def hello(self, rank, epoch, resumes=None):
-        self.name = resumes.name if resumes else varint(int.from_bytes(os.urandom(16))) + varint(int.from_bytes(os.urandom(8)))
-        self.send(Raw.TO_RANK, Raw.HELLO, varint(rank), varint(epoch), self.name, b"\3raw", varint(epoch), bytes([not resumes]), varint(0))
+        self.name = (
+            resumes.name if resumes else varint(int.from_bytes(os.urandom(16))) + varint(int.from_bytes(os.urandom(8)))
+        )
+        self.send(
+            Raw.TO_RANK,
+            Raw.HELLO,
+            varint(rank),
+            varint(epoch),
+            self.name,
+            b"\3raw",
+            varint(epoch),
+            bytes([not resumes]),
+            varint(0),
+        )
 
     def until(self, kind, patience=5):
         while (message := self.receive(patience)) and not message.startswith(Raw.TO_CLIENT + kind):
@@ -175,7 +209,17 @@ class Raw:
         self.send(Raw.TO_RANK, Raw.CHANGE, varint(number), b"\0\0", Raw.CALLER, *change, b"\0\0\0")
 
     def make(self, number, directory, name, is_directory=False):
-        self.change(number, Raw.MAKE, varint(directory), b"\0", varint(len(name)), name, bytes([is_directory]), varint(0o755), b"\0\0")
+        self.change(
+            number,
+            Raw.MAKE,
+            varint(directory),
+            b"\0",
+            varint(len(name)),
+            name,
+            bytes([is_directory]),
+            varint(0o755),
+            b"\0\0",
+        )
 
     def query(self, *query, token=None):
         """Returns the answer, and the tokens that came with it."""
@@ -188,7 +232,18 @@ class Raw:
     def write(self, number, ino, extents, superseded=()):
         """Places the extents in a file on rank 0."""
         room = varint(512) + varint(128 << 10)
-        self.change(number, Raw.WRITE, varint(ino), b"\0", b"\0", listed(extents), b"\0\0\0\0\0", listed(superseded), b"\0\0\0\0", room)
+        self.change(
+            number,
+            Raw.WRITE,
+            varint(ino),
+            b"\0",
+            b"\0",
+            listed(extents),
+            b"\0\0\0\0\0",
+            listed(superseded),
+            b"\0\0\0\0",
+            room,
+        )
 
     def renew(self):
         self.send(Raw.TO_RANK, Raw.RENEW, b"\0\0\0")
@@ -269,7 +324,10 @@ def one_write_hangs_a_server(cluster, a, b):
     attacker.kill()
     after = epochs(cluster)
     kill_all(pids)
-    return sent.value > 0 and after == before and worst < 1, f"{sent.value} writes; a bystander waited {worst:.1f} s; epochs {before} -> {after}"
+    return (
+        sent.value > 0 and after == before and worst < 1,
+        f"{sent.value} writes; a bystander waited {worst:.1f} s; epochs {before} -> {after}",
+    )
 
 
 @case("H3")
@@ -311,7 +369,10 @@ def chattr_deadlocks_with_the_mounts_helper(cluster, a, b):
     other = result_of(OWNER, os.rename, a / "ours/file", a / "ours/sub/moved", patience=20) or "done"
     hangs = setter.is_alive()
     setter.kill(), mover.kill()
-    return not hangs and other == "done", f"before the file grew: {control}; after: {'no answer in 22 s' if hangs else 'answered'}; the other user's rename: {other}"
+    return (
+        not hangs and other == "done",
+        f"before the file grew: {control}; after: {'no answer in 22 s' if hangs else 'answered'}; the other user's rename: {other}",
+    )
 
 
 @case("D7")
@@ -329,7 +390,9 @@ def a_seal_fills_the_mounts_memory(cluster, a, b):
     assert result_of(STRANGER, build, patience=100) is None
     mount = cluster.mounts[a]
     before, peak, end = rss(mount.pid), 0, time.monotonic() + 60
-    sealer = multiprocessing.Process(target=lambda: (become(STRANGER), fails(os.setxattr, a / "home", "system.rankfs.seal", b"")))
+    sealer = multiprocessing.Process(
+        target=lambda: (become(STRANGER), fails(os.setxattr, a / "home", "system.rankfs.seal", b""))
+    )
     sealer.start()
     while sealer.is_alive() and time.monotonic() < end:
         peak = max(peak, rss(mount.pid))
@@ -353,14 +416,20 @@ def many_imported_open_files_cut_a_confined_mount_off(cluster, a, b):
     """The same, for a machine that cannot make so many files in time."""
     entry = lambda kind, path: f"{kind} 777 0 0 0 1.0 1 1 1 {path}\0\0"
     files = (entry("f", f"{holder}/{n}") for holder in range(29) for n in range(19_000))
-    (listing := cluster.folder / "listing").write_text("".join([entry("d", ""), *(entry("d", holder) for holder in range(29)), *files]))
+    (listing := cluster.folder / "listing").write_text(
+        "".join([entry("d", ""), *(entry("d", holder) for holder in range(29)), *files])
+    )
     cluster.run("import", "/lab", "--listing", listing, "--rank", 1, timeout=300).check_returncode()
     return hold_many_files(cluster, b, os.listdir, 0, at_once=29, patience=720)
 
 
 def hold_many_files(cluster, b, prepare, flags, at_once, patience):
     issue(cluster, "lab", "--path", "/lab")
-    lab, turns, done = mount_with(cluster, "lab-mount", "credential=lab"), multiprocessing.Semaphore(at_once), multiprocessing.Semaphore(0)
+    lab, turns, done = (
+        mount_with(cluster, "lab-mount", "credential=lab"),
+        multiprocessing.Semaphore(at_once),
+        multiprocessing.Semaphore(0),
+    )
     (lab / "other").mkdir()
     opened = multiprocessing.SimpleQueue()
 
@@ -385,7 +454,10 @@ def hold_many_files(cluster, b, prepare, flags, at_once, patience):
         cluster.unmount()
         [it.kill() for it in holders]
     closed = sum(log.read_text().count("is over the limit") for log in (cluster.folder / "cluster/logs").iterdir())
-    return closed == 0 and worst < 5, f"the connection was closed {closed} times; a bystander waited {worst:.1f} s, and {before:.1f} s before the deletion"
+    return (
+        closed == 0 and worst < 5,
+        f"the connection was closed {closed} times; a bystander waited {worst:.1f} s, and {before:.1f} s before the deletion",
+    )
 
 
 @case("H12")
@@ -414,7 +486,10 @@ def a_writer_of_a_set_uid_program_becomes_its_owner(cluster, a, b):
 @case("H7")
 def a_program_that_may_only_be_run_can_be_read(cluster, a, b):
     """A user runs root's program of mode 0711, and reads its memory through /proc. On a local disk that is refused."""
-    code = program(cluster, '#include <unistd.h>\nconst char key[] = "licence-key-4711";\nint main(void) { write(1, key, 0); write(1, "!", 1); pause(); }')
+    code = program(
+        cluster,
+        '#include <unistd.h>\nconst char key[] = "licence-key-4711";\nint main(void) { write(1, key, 0); write(1, "!", 1); pause(); }',
+    )
 
     def read_memory(path):
         process, found = subprocess.Popen([path], stdout=subprocess.PIPE), b""
@@ -432,7 +507,10 @@ def a_program_that_may_only_be_run_can_be_read(cluster, a, b):
     seen = {}
     for top in (local_disk(cluster), a):
         (top / "tool").write_bytes(code), (top / "tool").chmod(0o711)
-        seen[top.name] = {"open": result_of(STRANGER, (top / "tool").read_bytes), "memory": result_of(STRANGER, read_memory, top / "tool")}
+        seen[top.name] = {
+            "open": result_of(STRANGER, (top / "tool").read_bytes),
+            "memory": result_of(STRANGER, read_memory, top / "tool"),
+        }
     return seen["a"]["memory"] != "read the key", seen
 
 
@@ -475,7 +553,10 @@ def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
             fails(os.chown, theirs / "tree/file", -1, -1)
             time.sleep(0.002)
 
-    meddler, seal = as_user(meddle), lambda: result_of(0, os.setxattr, a / "tree", "system.rankfs.seal", b"") or "sealed"
+    meddler, seal = (
+        as_user(meddle),
+        lambda: result_of(0, os.setxattr, a / "tree", "system.rankfs.seal", b"") or "sealed",
+    )
     time.sleep(0.5)
     tries = [seal() for _ in range(5)]
     meddler.kill(), meddler.join()
@@ -485,6 +566,7 @@ def a_stranger_keeps_a_tree_from_being_sealed(cluster, a, b):
 @case("H7")
 def a_stranger_watches_a_closed_directory(cluster, a, b):
     """A user asks inotify to watch another's directory of mode 0700. That should be refused, or show no names."""
+
     def watch(path):
         events = LIBC.inotify_init()
         if LIBC.inotify_add_watch(events, bytes(path), 0x100) < 0:
@@ -505,6 +587,7 @@ def a_stranger_watches_a_closed_directory(cluster, a, b):
 def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
     """A user's working directory is top/data/closed/given, where `top` and `closed` have mode 0700. It reads ../../results,
     and makes a file beside that. Both should be refused."""
+
     def climb(given):
         os.fchdir(given)
         os.close(os.open("../../planted", os.O_CREAT | os.O_WRONLY))
@@ -522,8 +605,11 @@ def a_stranger_climbs_through_a_closed_directory(cluster, a, b):
 def a_reader_of_a_pipe_can_write_to_it(cluster, a, b):
     """Root reads commands from a named pipe of mode 0644, as `mkfifo` makes it. Another user opens it for writing through
     /proc/self/fd. That should be refused, or reach nobody."""
+
     def write(path):
-        return os.write(os.open(f"/proc/self/fd/{os.open(path, os.O_PATH)}", os.O_WRONLY | os.O_NONBLOCK), b"a stranger's command")
+        return os.write(
+            os.open(f"/proc/self/fd/{os.open(path, os.O_PATH)}", os.O_WRONLY | os.O_NONBLOCK), b"a stranger's command"
+        )
 
     seen = {}
     for top in (local_disk(cluster), a):
@@ -542,7 +628,12 @@ def a_squashed_client_reads_roots_private_files(cluster, a, b):
     (a / "closed").mkdir(0o700)
     modes = {"closed/file": 0o644, "drop-box": 0o622, "program": 0o711, "control": 0o600}
     for name, mode in modes.items():
-        (a / name).touch(mode=0o600), (a / name).write_text(f"secret of {name}."), (a / name).chmod(mode), sync(a / name)
+        (
+            (a / name).touch(mode=0o600),
+            (a / name).write_text(f"secret of {name}."),
+            (a / name).chmod(mode),
+            sync(a / name),
+        )
     raw, known, answers = Raw.session(cluster, "squashed"), (a / "closed").stat().st_ino, b""
     for ino in range(known, known + 64):
         answers += raw.query(Raw.EXTENTS, varint(ino), b"\0")[0]
@@ -577,7 +668,11 @@ def a_files_token_opens_a_directory_outside_the_path(cluster, a, b):
     listing = (Raw.LIST, varint(moved.stat().st_ino), b"\0\x7f\1")
     (control, _), (names, next_token) = raw.query(*listing), raw.query(*listing, token=token)
     contents, _ = raw.query(Raw.EXTENTS, varint((moved / "later").stat().st_ino), b"\0", token=next_token)
-    seen = {"listed without the token": b"later" in control, "listed with it": b"later" in names, "read": b"after the move" in contents}
+    seen = {
+        "listed without the token": b"later" in control,
+        "listed with it": b"later" in names,
+        "read": b"after the move" in contents,
+    }
     return not any(seen.values()), f"at crash {attempt + 1}: {seen}"
 
 
@@ -625,9 +720,14 @@ def a_credential_keeps_a_file_that_it_has_only_listed(cluster, a, b):
     _, token = raw.query(Raw.LIST, varint((a / "lab").stat().st_ino), b"\0\x7f\1")
     moved = (a / "lab/file").rename(a / "moved")
     moved.write_text("written after the move"), sync(moved)
-    control, contents = (raw.query(Raw.EXTENTS, varint(moved.stat().st_ino), b"\0", token=it)[0] for it in (None, token))
+    control, contents = (
+        raw.query(Raw.EXTENTS, varint(moved.stat().st_ino), b"\0", token=it)[0] for it in (None, token)
+    )
     assert b"after the move" not in control
-    return b"after the move" not in contents, f"it {'read' if b'after the move' in contents else 'did not read'} the file"
+    return (
+        b"after the move" not in contents,
+        f"it {'read' if b'after the move' in contents else 'did not read'} the file",
+    )
 
 
 @case("H24")
@@ -639,21 +739,36 @@ def a_credential_destroys_a_sealed_file_that_it_wrote(cluster, a, b):
     (a / "lab").mkdir()
     issue(cluster, "lab", "--path", "/lab")
     kit, contents = cluster.folder / "lab", os.urandom(MIB)
-    rados = ["rados", "--conf", kit / "ceph.conf", "--keyring", kit / "ceph.keyring", "--id", "rankfs-data.lab", "--pool", "rankfs-data"]
+    rados = [
+        "rados",
+        "--conf",
+        kit / "ceph.conf",
+        "--keyring",
+        kit / "ceph.keyring",
+        "--id",
+        "rankfs-data.lab",
+        "--pool",
+        "rankfs-data",
+    ]
     theirs = mount_with(cluster, "lab-mount", "rw", folder=kit)
     (theirs / "file").write_bytes(contents), sync(theirs / "file")
     cluster.run("seal", a / "lab").check_returncode()
     blocks = [name for name in subprocess.check_output([*rados, "ls"], text=True).split() if name.startswith("block.")]
     deleted = sum(subprocess.run([*rados, "rm", name]).returncode == 0 for name in blocks)
     read = result_of(0, (b / "lab/file").read_bytes)
-    return read == contents, f"it deleted {deleted} blocks, and the file gives {'its bytes' if read == contents else read}"
+    return (
+        read == contents,
+        f"it deleted {deleted} blocks, and the file gives {'its bytes' if read == contents else read}",
+    )
 
 
 @case("H26")
 def a_certificate_never_expires(cluster, a, b):
     """A new credential should end by itself within a hundred years."""
     issue(cluster, "lab")
-    end = subprocess.check_output(["openssl", "x509", "-noout", "-enddate", "-in", cluster.folder / "lab/credentials/client.pem"], text=True)
+    end = subprocess.check_output(
+        ["openssl", "x509", "-noout", "-enddate", "-in", cluster.folder / "lab/credentials/client.pem"], text=True
+    )
     return int(end.split()[-2]) < time.gmtime().tm_year + 100, end.strip()
 
 
@@ -667,15 +782,28 @@ def revoked_mount_writes_on_while_its_holder_hears_no_monitor(cluster, a, b):
         os.kill(server["pid"], signal.SIGKILL), time.sleep(0.3)
         subprocess.Popen(words, group=side, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL), time.sleep(1.5)
     (lab := cluster.folder / "mounted").mkdir()
-    cluster.mounts[lab] = subprocess.Popen([cluster.binary, "--cluster", cluster.folder / "lab", "mount", "--foreground", lab], group=side, stderr=subprocess.DEVNULL)
+    cluster.mounts[lab] = subprocess.Popen(
+        [cluster.binary, "--cluster", cluster.folder / "lab", "mount", "--foreground", lab],
+        group=side,
+        stderr=subprocess.DEVNULL,
+    )
     while not lab.is_mount():
         assert cluster.mounts[lab].poll() is None, "the mount did not start"
         time.sleep(0.05)
     (b / "victim").write_text("good"), sync(b / "victim"), (lab / "victim").read_text()
     ports = ",".join(monitor["address"].split(":")[1] for monitor in status["monitors"])
-    subprocess.run(["nft", "-f", "-"], input="table inet t { chain o { type filter hook output priority 0; meta skgid %d tcp dport {%s} drop; }; }" % (side, ports), text=True, check=True)
+    subprocess.run(
+        ["nft", "-f", "-"],
+        input="table inet t { chain o { type filter hook output priority 0; meta skgid %d tcp dport {%s} drop; }; }"
+        % (side, ports),
+        text=True,
+        check=True,
+    )
     time.sleep(1), cluster.run("credential", "revoke", "lab").check_returncode(), time.sleep(5)
     is_refused = fails(lambda: ((lab / "victim").write_text("overwritten"), sync(lab / "victim")))
     subprocess.run(["nft", "flush", "ruleset"], check=True)
     left = (b / "victim").read_text()
-    return is_refused and left == "good", f"its write was {'refused' if is_refused else 'synced'}, and the file holds {left}"
+    return (
+        is_refused and left == "good",
+        f"its write was {'refused' if is_refused else 'synced'}, and the file holds {left}",
+    )

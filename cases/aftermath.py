@@ -8,6 +8,7 @@ import signal
 import subprocess
 
 from durable import kill, servers, stall_rank_one
+from full import error_of
 from repairs import HEADER_BYTES, damage, repair, run, stored, without_standbys
 from retention import (
     IN_A_BLOCK,
@@ -34,14 +35,6 @@ def one_rank(_):
 def first_release(cluster):
     unpack(cluster, FIXTURES[0])
     return SHAPE
-
-
-def error_of(call, *arguments):
-    try:
-        call(*arguments)
-    except OSError as error:
-        return error.errno
-    return None
 
 
 def checkpoint(cluster):
@@ -302,6 +295,21 @@ def a_removed_tree_under_a_quota_needs_no_repair(cluster, a, _):
         run(cluster, "seal", "--remove", "/project/v1")
         report = repair(cluster)
     return report["clean"], f"it would pause {report['ranks_to_pause']}"
+
+
+@case("E1230")
+def a_file_in_lost_and_found_leaves_its_trees_quota(cluster, a, _):
+    def charged():
+        return {it["files"] for it in json.loads(run(cluster, "quota", "list", "--json"))["quotas"]}
+
+    (a / "lab").mkdir()
+    run(cluster, "quota", "set", "/lab", "--bytes", "100M")
+    _, (block,) = write_block(cluster, a / "lab/file")
+    wait_until(lambda: charged() == {2}, "the file is charged")
+    damage(stored(cluster, block)[0], "flipped")
+    (loss,) = repair(cluster, "--yes")["lost"]
+    wait_until(lambda: charged() == {1}, "only the directory is charged")
+    return loss["found_at"], f"it is now {loss['found_at']}"
 
 
 @case("E1222")

@@ -1,4 +1,5 @@
 """Appends by programs with a ring, and the position that an append leaves."""
+
 import ctypes, errno, fcntl, mmap, random
 
 from mount import connect, start
@@ -58,7 +59,12 @@ def a_program_with_a_ring_reads_a_short_append_in_the_wrong_place(cluster, a, b)
     wrong = 0
     for n in range(200):
         file = os.open(a / str(n), os.O_RDWR | os.O_CREAT)
-        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND), os.write(file, b"-" * 4097), time.sleep(0.005), os.pread(file, 1, 4096)
+        (
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND),
+            os.write(file, b"-" * 4097),
+            time.sleep(0.005),
+            os.pread(file, 1, 4096),
+        )
         # After this the last page is still kept, and has not been read since the last write.
         os.pwritev(file, [b"-"], 0, 0x20)
         with open(b / str(n), "ab") as log:
@@ -73,6 +79,7 @@ def a_program_with_a_ring_reads_a_short_append_in_the_wrong_place(cluster, a, b)
 @by_hand
 def a_cached_append_is_also_written_over_anothers(cluster, a, b):
     """Two nodes append short records, one by a program with a ring, after fcntl. Its neighbour stores to the log's first byte, syncs, and looks at the size."""
+
     def neighbour(name):
         with mmap.mmap(create(a / name), 1) as header:
             is_ready.set()

@@ -1,4 +1,5 @@
 """Files that are purged while somebody still has them. One case needs `chattr`."""
+
 import errno, signal, threading
 
 from cluster import mount_on_an_older_kernel
@@ -64,7 +65,9 @@ def drain_purges_an_open_file(cluster, a, b):
     data, file = stored(b / "one/input"), os.open(a / "one/input", os.O_RDONLY)
     os.rename(b / "one/input", b / "two/trash"), os.unlink(b / "two/trash")
     cluster.mounts[bystander].send_signal(signal.SIGSTOP), time.sleep(10)
-    drain = subprocess.Popen([*cluster.command, "rank", "drain", "1", "--to", "2"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    drain = subprocess.Popen(
+        [*cluster.command, "rank", "drain", "1", "--to", "2"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
     time.sleep(12), cluster.mounts[bystander].send_signal(signal.SIGCONT)
     assert drain.wait(60) == 0, "the drain failed"
     time.sleep(15)
@@ -85,7 +88,11 @@ def paused_node_opens_a_file_that_is_then_purged(cluster, a, b):
         time.sleep(20)
         results.put(reads(True, lambda: os.pread(file, MIB, 0) in versions[n]))
 
-    os.listdir(bystander), [multiprocessing.Process(target=job, args=[n], daemon=True).start() for n in range(48)], time.sleep(1)
+    (
+        os.listdir(bystander),
+        [multiprocessing.Process(target=job, args=[n], daemon=True).start() for n in range(48)],
+        time.sleep(1),
+    )
     [cluster.mounts[node].send_signal(signal.SIGSTOP) for node in (a, bystander)], time.sleep(0.2), last.set()
     [os.rename(b / f"{n}.new", b / f"{n}") for n in range(48)], time.sleep(12)
     [(cluster.mounts[node].send_signal(signal.SIGCONT), time.sleep(2)) for node in (a, bystander)]

@@ -1,4 +1,5 @@
 """Where a system call differs from a local disk, on which all of these pass."""
+
 import fcntl, stat
 
 from rig import *
@@ -24,7 +25,9 @@ def directory_flock_is_local(cluster, a, b):
 def dots_need_no_search(cluster, a, b):
     (a / "closed").mkdir(0o700)
     (a / "f").write_text("x")
-    passed = in_child(lambda: become(7001) or [path for path in ("closed/.", "closed/../f") if not fails(os.stat, f"{a}/{path}")])
+    passed = in_child(
+        lambda: become(7001) or [path for path in ("closed/.", "closed/../f") if not fails(os.stat, f"{a}/{path}")]
+    )
     return not passed, f"a stranger got through root's 0700 directory by {passed}"
 
 

@@ -1,4 +1,5 @@
 """Work across ranks, sealed trees, and the monitors. Some cases need `nft`, and one needs Ceph."""
+
 import ctypes, errno, fcntl, signal
 
 from access import Raw, issue
@@ -57,7 +58,12 @@ def own_network(cluster):
 def shut_port(server):
     """Nobody reaches the server's port. Its own connections, to the monitors and the store, still work."""
     rule = f"tcp dport {server['address'].rsplit(':')[1]} drop"
-    subprocess.run(["nft", "-f", "-"], input=f"table ip case {{\nchain out {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n", text=True, check=True)
+    subprocess.run(
+        ["nft", "-f", "-"],
+        input=f"table ip case {{\nchain out {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",
+        text=True,
+        check=True,
+    )
 
 
 @case("G1")
@@ -75,7 +81,10 @@ def holder_that_nobody_reaches(cluster, a, b):
     epoch = epochs(cluster)[1]
     subprocess.run(["nft", "flush", "ruleset"], check=True)
     synced = within(30, os.fsync, output)
-    return seen is None and synced is None, f"in 75 s a mkdir {seen or 'ended'}, and the rank was at epoch {epoch}; with the port open again, the job's fsync gave {synced or 'success'}"
+    return (
+        seen is None and synced is None,
+        f"in 75 s a mkdir {seen or 'ended'}, and the rank was at epoch {epoch}; with the port open again, the job's fsync gave {synced or 'success'}",
+    )
 
 
 @case("G2")
@@ -91,7 +100,10 @@ def standby_that_nobody_reaches(cluster, a, b):
     before = says(cluster)
     os.kill(status["ranks"][1]["pid"], signal.SIGKILL)
     seen = within(75, os.mkdir, b / "p/new")
-    return seen is None, f"status before the death: {before}; in the 75 s after it a mkdir {seen or 'ended'}, with {len(cluster.status()['standbys'])} standby idle"
+    return (
+        seen is None,
+        f"status before the death: {before}; in the 75 s after it a mkdir {seen or 'ended'}, with {len(cluster.status()['standbys'])} standby idle",
+    )
 
 
 @case("G24")
@@ -107,14 +119,26 @@ def rank_goes_back_to_a_server_that_clients_cannot_reach(cluster, a, b):
     (c / "file").touch(), os.listdir(d)
     status = cluster.status()
     first, standby = (server["address"].rsplit(":")[1] for server in (status["ranks"][0], status["standbys"][0]))
-    for table, rule in (("clients", f"meta skgid 4321 tcp dport {first}"), ("servers", f"meta skgid 0 tcp dport {standby}")):
-        subprocess.run(["nft", "-f", "-"], input=f"table ip {table} {{\nchain out {{\ntype filter hook output priority 0\n{rule} drop\n}}\n}}\n", text=True, check=True)
+    for table, rule in (
+        ("clients", f"meta skgid 4321 tcp dport {first}"),
+        ("servers", f"meta skgid 0 tcp dport {standby}"),
+    ):
+        subprocess.run(
+            ["nft", "-f", "-"],
+            input=f"table ip {table} {{\nchain out {{\ntype filter hook output priority 0\n{rule} drop\n}}\n}}\n",
+            text=True,
+            check=True,
+        )
     moves = lambda: sum(epochs(cluster)) - sum(rank["epoch"] for rank in status["ranks"])
     time.sleep(680)
     while_cut = moves()
     subprocess.run(["nft", "delete", "table", "ip", "clients"], check=True)
     linked = within(60, os.link, c / "file", c / "p/link")
-    return (while_cut, moves(), linked) == (1, 2, None), f"{while_cut} moves while cut, and {moves()} in the end; a link across ranks {linked or 'worked'}"
+    return (while_cut, moves(), linked) == (
+        1,
+        2,
+        None,
+    ), f"{while_cut} moves while cut, and {moves()} in the end; a link across ranks {linked or 'worked'}"
 
 
 @case("G3")
@@ -132,7 +156,14 @@ def holder_cut_from_the_data_pool(cluster, a, b):
     dump = ask(cluster, "osd", "dump")
     for pool in dump["pools"]:
         for group in range(pool["pg_num"] if pool["pool_name"] in (METADATA, DATA) else 0):
-            tool(cluster, "ceph", "osd", "primary-temp", f"{pool['pool']}.{group:x}", 2 if pool["pool_name"] == DATA else 0)
+            tool(
+                cluster,
+                "ceph",
+                "osd",
+                "primary-temp",
+                f"{pool['pool']}.{group:x}",
+                2 if pool["pool_name"] == DATA else 0,
+            )
     time.sleep(8)
     servers_by_group(cluster)  # which also leaves their caches cold
     holder = cluster.status()["ranks"][1]
@@ -141,7 +172,10 @@ def holder_cut_from_the_data_pool(cluster, a, b):
     moved = epochs(cluster)[1] > holder["epoch"]
     cluster.run("rank", "fail", 1)
     later = within(20, lambda: (b / "p/1").read_bytes() == contents)
-    return seen is True, f"in 65 s the read gave: {seen}, and the rank {'moved' if moved else 'stayed'}; after `rank fail`: {later}"
+    return (
+        seen is True,
+        f"in 65 s the read gave: {seen}, and the rank {'moved' if moved else 'stayed'}; after `rank fail`: {later}",
+    )
 
 
 @case("E5")
@@ -164,9 +198,16 @@ def missing_rank_map(cluster, a, b):
     except subprocess.SubprocessError:
         return True, "the cluster does not serve"
     status, listing = says(cluster), within(15, os.listdir, cluster.mount("again") / "p")
-    thief = subprocess.run([cluster.binary, "--cluster", cluster.folder / "stolen", "fs", "mkdir", "/thief"], capture_output=True, timeout=60)
+    thief = subprocess.run(
+        [cluster.binary, "--cluster", cluster.folder / "stolen", "fs", "mkdir", "/thief"],
+        capture_output=True,
+        timeout=60,
+    )
     let_in = thief.returncode == 0
-    return listing != [] and not let_in, f"status: {status}; the directory on rank 2 lists as {listing}; the revoked credential is {'let in' if let_in else 'refused'}"
+    return (
+        listing != [] and not let_in,
+        f"status: {status}; the directory on rank 2 lists as {listing}; the revoked credential is {'let in' if let_in else 'refused'}",
+    )
 
 
 def confine(cluster, name, path, *limits):
@@ -190,7 +231,9 @@ def credential_inside_a_sealed_tree(cluster, a, b):
         mounted = os.listdir(lab.mount("confined"))
     except AssertionError:
         mounted = "refused"
-    return after.stdout.split() == mounted == ["genome"], f"before the seal it lists {before}; after it: {(after.stdout + after.stderr).strip()}; a mount: {mounted}"
+    return after.stdout.split() == mounted == [
+        "genome"
+    ], f"before the seal it lists {before}; after it: {(after.stdout + after.stderr).strip()}; a mount: {mounted}"
 
 
 @case("D5")
@@ -202,7 +245,11 @@ def removed_tree_goes_from_under_a_mount(cluster, a, b):
     for name, path in dict(near="v1/share", deep="v2/share/references/human", moved="build").items():
         (a / path).mkdir(parents=True)
         (a / path / "genome").write_bytes(b"x")
-        mounts[name] = confine(cluster, name, f"/{path}").mount(f"{name}-mount") if name != "moved" else cluster.folder / "moved-mount"
+        mounts[name] = (
+            confine(cluster, name, f"/{path}").mount(f"{name}-mount")
+            if name != "moved"
+            else cluster.folder / "moved-mount"
+        )
     mounts["moved"].mkdir()
     cluster.mounts[mounts["moved"]] = start(cluster, "mount", "--foreground", "-o", "root=/build", mounts["moved"])
     seconds_until(mounts["moved"].is_mount, 30), time.sleep(1)
@@ -215,7 +262,9 @@ def removed_tree_goes_from_under_a_mount(cluster, a, b):
     at_once = {name: within(10, os.listdir, mount) for name, mount in mounts.items()}
     time.sleep(35)
     later = {name: within(10, (mount / "genome").read_bytes) for name, mount in mounts.items()}
-    return set(later.values()) == {b"x"}, f"just after the removal they list {at_once}; 35 s later the file reads {later}"
+    return set(later.values()) == {
+        b"x"
+    }, f"just after the removal they list {at_once}; 35 s later the file reads {later}"
 
 
 def drain_beside(cluster, job):
@@ -227,7 +276,12 @@ def drain_beside(cluster, job):
     job.kill()
     after = seconds_until(lambda: drain.poll() is not None, 30)
     drain.kill()
-    return took is not None, f"the drain took {took} s" if took is not None else f"the drain did not end in 60 s; it ended {after} s after the job"
+    return (
+        took is not None,
+        f"the drain took {took} s"
+        if took is not None
+        else f"the drain did not end in 60 s; it ended {after} s after the job",
+    )
 
 
 @case("D8")
@@ -255,8 +309,12 @@ def df_keeps_a_drain_going(cluster, a, b):
 def waiting_drain_stops_all_freeing(cluster, a, b):
     """A drain of rank 1 waits for a client that does not leave, as it may for days. A file that was always on rank 0, the heir,
     is deleted meanwhile. Its space should come back, as it does within 20 s with no drain."""
+
     def stored():
-        return sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").rglob("*") if path.is_file()) // MIB
+        return (
+            sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").rglob("*") if path.is_file())
+            // MIB
+        )
 
     pinned(cluster, a, "p", 1)
     fcntl.flock(create(a / "p/lock"), fcntl.LOCK_EX)
@@ -269,13 +327,17 @@ def waiting_drain_stops_all_freeing(cluster, a, b):
     took = seconds_until(lambda: stays.renew() or not fails(stored) and stored() < 10, 75)
     assert drain.poll() is None, "the drain did not wait"
     drain.kill()
-    return took is not None, f"freed after {took} s" if took is not None else f"{stored()} MiB are still stored after 75 s"
+    return (
+        took is not None,
+        f"freed after {took} s" if took is not None else f"{stored()} MiB are still stored after 75 s",
+    )
 
 
 @case("D10")
 def removed_tree_stays_for_ever(cluster, a, b):
     """A file of a tree is opened for reading before the seal, and closed a few seconds after the tree's removal.
     The tree should then be freed, so that a file which was linked into it can be changed again."""
+
     def frozen_for(name, opened_before):
         (a / name / "bin").mkdir(parents=True)
         (a / name / "bin/tool").write_bytes(b"x")
@@ -290,14 +352,20 @@ def removed_tree_stays_for_ever(cluster, a, b):
         return seconds_until(lambda: not fails(os.chmod, b / f"{name}.cached", 0o600), 90)
 
     control, took = frozen_for("v1", False), frozen_for("v2", True)
-    return took is not None, f"opened after the seal: freed in {control} s; opened before it: " + (f"freed in {took} s" if took is not None else "still EPERM after 90 s")
+    return took is not None, f"opened after the seal: freed in {control} s; opened before it: " + (
+        f"freed in {took} s" if took is not None else "still EPERM after 90 s"
+    )
 
 
 @case("D10")
 @by_hand
 def removed_tree_stays_for_a_file_last_found_outside_it(cluster, a, b):
     """The same, but the file has a link outside the tree, by which the mount has found it since."""
-    (a / "tree/bin").mkdir(parents=True), (a / "tree/bin/tool").write_bytes(b"x"), os.link(a / "tree/bin/tool", a / "cached")
+    (
+        (a / "tree/bin").mkdir(parents=True),
+        (a / "tree/bin/tool").write_bytes(b"x"),
+        os.link(a / "tree/bin/tool", a / "cached"),
+    )
     tool = os.open(a / "tree/bin/tool", os.O_RDONLY)
     (a / "cached").stat()
     cluster.run("seal", a / "tree").check_returncode(), cluster.run("seal", "--remove", a / "tree").check_returncode()
@@ -310,7 +378,12 @@ def removed_tree_stays_for_a_file_last_found_outside_it(cluster, a, b):
 @by_hand
 def removed_tree_stays_for_a_file_renamed_into_it(cluster, a, b):
     """The same, but the file was opened outside the tree and then moved in, so no look-up has ever found it there."""
-    (a / "tree/bin").mkdir(parents=True), (a / "new").write_bytes(b"x"), sync(a / "new"), os.link(b / "new", b / "cached")
+    (
+        (a / "tree/bin").mkdir(parents=True),
+        (a / "new").write_bytes(b"x"),
+        sync(a / "new"),
+        os.link(b / "new", b / "cached"),
+    )
     tool = os.open(a / "new", os.O_RDONLY)
     os.rename(a / "new", a / "tree/bin/tool")
     cluster.run("seal", a / "tree").check_returncode(), cluster.run("seal", "--remove", a / "tree").check_returncode()
@@ -343,7 +416,12 @@ ssize_t read(int file, void *buffer, size_t room) {
 
 
 def mount_on_an_older_kernel(cluster):
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim := cluster.folder / "older.so"], input=OLDER_KERNEL, text=True, check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim := cluster.folder / "older.so"],
+        input=OLDER_KERNEL,
+        text=True,
+        check=True,
+    )
     os.environ["LD_PRELOAD"] = str(shim)
     mount = cluster.mount("older")
     del os.environ["LD_PRELOAD"]
@@ -361,17 +439,29 @@ def removed_tree_stays_on_an_older_kernel(cluster, a, b):
 @by_hand
 def removed_tree_stays_on_an_older_kernel_that_may_not_list_it(cluster, a, b):
     """The same, but the mount's root is squashed, and the file's directory is private to its user."""
+
     def job():
         tool = os.open(older / "tree/bin/tool", os.O_RDONLY)
         (older / "cached").stat(), has_opened.set(), time.sleep(15), os.close(tool)
 
-    (a / "tree/bin").mkdir(0o700, parents=True), (a / "tree/bin/tool").write_bytes(b"x"), os.link(a / "tree/bin/tool", a / "cached")
+    (
+        (a / "tree/bin").mkdir(0o700, parents=True),
+        (a / "tree/bin/tool").write_bytes(b"x"),
+        os.link(a / "tree/bin/tool", a / "cached"),
+    )
     os.chown(a / "tree/bin", 1234, 1234)
-    older, has_opened = mount_on_an_older_kernel(confine(cluster, "squashed", "/", "--root-squash")), multiprocessing.Event()
+    older, has_opened = (
+        mount_on_an_older_kernel(confine(cluster, "squashed", "/", "--root-squash")),
+        multiprocessing.Event(),
+    )
     subprocess.run(["umount", a], check=True)
     user = as_user(job)
     assert has_opened.wait(30)
-    cluster.run("seal", b / "tree").check_returncode(), cluster.run("seal", "--remove", b / "tree").check_returncode(), user.join()
+    (
+        cluster.run("seal", b / "tree").check_returncode(),
+        cluster.run("seal", "--remove", b / "tree").check_returncode(),
+        user.join(),
+    )
     took = seconds_until(lambda: not fails(os.chmod, b / "cached", 0o600), 60)
     return took is not None, f"freed in {took} s" if took is not None else "still EPERM after 60 s"
 
@@ -380,8 +470,11 @@ def removed_tree_stays_on_an_older_kernel_that_may_not_list_it(cluster, a, b):
 @by_hand
 def deleted_file_stays_on_an_older_kernel(cluster, a, b):
     """Such a mount has looked at a file that another then removes. Its room should come back."""
+
     def stored():
-        return int(subprocess.run(["du", "-sm", cluster.folder / "cluster/store/data"], capture_output=True).stdout.split()[0])
+        return int(
+            subprocess.run(["du", "-sm", cluster.folder / "cluster/store/data"], capture_output=True).stdout.split()[0]
+        )
 
     (b / "file").write_bytes(os.urandom(16 << 20)), sync(b / "file")
     (mount_on_an_older_kernel(cluster) / "file").stat()
@@ -440,6 +533,7 @@ def healthy_while_a_seal_waits(cluster, a, b):
 def one_session_stops_all_seals_and_purges(cluster, a, b):
     """A read-only credential, confined to a path that does not exist, opens one session on rank 0. It keeps that alive, answers no
     census, and connects again every 20 s. It may hold up a stranger's seal, and the purge of deleted files, for 45 s and no longer."""
+
     def linger():
         session = None
         while True:
@@ -458,13 +552,16 @@ def one_session_stops_all_seals_and_purges(cluster, a, b):
     purged = seconds_until(lambda: cluster.status()["ranks"][0]["status"]["counters"]["inodes"] == 2, 25) is not None
     assert stranger.is_alive() or took is not None
     stranger.kill(), seal.kill()
-    return took is not None and purged, (f"the seal took {took} s" if took is not None else "the seal still waits after 120 s") + f"; the deleted file is {'purged' if purged else 'not purged'}"
+    return took is not None and purged, (
+        f"the seal took {took} s" if took is not None else "the seal still waits after 120 s"
+    ) + f"; the deleted file is {'purged' if purged else 'not purged'}"
 
 
 @case("A53")
 @expected_to_fail
 def a_reader_keeps_every_deleted_file(cluster, a, b):
     """A read-only credential that has opened nothing says that it holds whatever a census names. A deleted file should be purged."""
+
     def claim_all():
         session = Raw.session(cluster, "reader")
         while True:
@@ -514,4 +611,7 @@ def refused_import_lands_in_the_root(cluster, a, b):
     (cluster.folder / "source/patient-123").touch()
     result = cluster.run("import", "/private/sealed/cohort", "--tree", cluster.folder / "source")
     seen = within(10, lambda: (become(1234), os.listdir(b / "cohort"))[1])
-    return os.listdir(b) == ["private"], f"exit status {result.returncode}; the root has {sorted(os.listdir(b))}, and an ordinary user lists /cohort as {seen}"
+    return (
+        os.listdir(b) == ["private"],
+        f"exit status {result.returncode}; the root has {sorted(os.listdir(b))}, and an ordinary user lists /cohort as {seen}",
+    )

@@ -1,4 +1,5 @@
 """What survives a loss of power, an eviction, an unmount or a stop. They need `chattr`. One needs git, and one a network namespace of its own and `nft`."""
+
 import ctypes, errno, fcntl, itertools, signal, sys, threading, types
 
 from rig import *
@@ -35,7 +36,10 @@ def freeze(cluster, folders):
 
 def jam(cluster, rank):
     """The rank's journal takes no append, while the rest of the local store works. Returns what ends that."""
-    return freeze(cluster, [path for path in cluster.folder.glob(f"cluster/store/metadata/*/rank.{rank}.journal.*") if path.is_dir()])
+    return freeze(
+        cluster,
+        [path for path in cluster.folder.glob(f"cluster/store/metadata/*/rank.{rank}.journal.*") if path.is_dir()],
+    )
 
 
 def start_again(cluster, *words):
@@ -44,7 +48,9 @@ def start_again(cluster, *words):
 
 
 def evict(cluster, pid):
-    for client in {line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {pid} " in line}:
+    for client in {
+        line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {pid} " in line
+    }:
         cluster.run("client", "evict", client).check_returncode()
 
 
@@ -112,7 +118,9 @@ def mount_with(cluster, name, options, group=None):
     """A firewall can tell its packets by the group."""
     path = cluster.folder / name
     path.mkdir()
-    cluster.mounts[path] = subprocess.Popen([*cluster.command, "mount", "--foreground", "-o", options, path], group=group, stderr=subprocess.DEVNULL)
+    cluster.mounts[path] = subprocess.Popen(
+        [*cluster.command, "mount", "--foreground", "-o", options, path], group=group, stderr=subprocess.DEVNULL
+    )
     while not path.is_mount():
         assert cluster.mounts[path].poll() is None, "the mount did not start"
         time.sleep(0.05)
@@ -132,14 +140,23 @@ def fsync_by_a_later_descriptor_hides_lost_writes(cluster, a, b):
 
     def job():
         file = create(a / "table")
-        os.fsync(file), fcntl.flock(file, fcntl.LOCK_EX), os.write(file, b"n" * 8 * MIB), there.send(None), time.sleep(60)
+        (
+            os.fsync(file),
+            fcntl.flock(file, fcntl.LOCK_EX),
+            os.write(file, b"n" * 8 * MIB),
+            there.send(None),
+            time.sleep(60),
+        )
 
     writer = multiprocessing.Process(target=job, daemon=True)
     writer.start(), here.recv()
     lose_locked_writes(cluster, cluster.mounts[a].pid, b / "table", b"nnn")
     synced, kept = [outcome(sync, a / "table"), outcome(sync, a)], len(read(b / "table"))
     writer.kill()
-    return synced[0] != "ok" or kept == 8 * MIB, f"fsync of the file and of its directory gave {synced}, and {kept} of {8 * MIB} bytes are there"
+    return (
+        synced[0] != "ok" or kept == 8 * MIB,
+        f"fsync of the file and of its directory gave {synced}, and {kept} of {8 * MIB} bytes are there",
+    )
 
 
 @case("A160")
@@ -172,7 +189,15 @@ def safe_rows_outlast(look, cluster, a, b, begin_anew="echo header > table"):
     (a / "table").write_text("row\n" * 1000), sync(a / "table")
     program = "import fcntl, os, time; fcntl.flock(file := os.open('table', os.O_WRONLY), fcntl.LOCK_EX); os.pwrite(file, bytes(8 << 20), 4000); print(flush=True); time.sleep(600)"
     script = f'python3 -c "{program}" & read resumed; {look} || {begin_anew}'
-    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    job = subprocess.Popen(
+        ["sh", "-ec", script],
+        cwd=a,
+        process_group=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        bufsize=0,
+    )
     job.stdout.readline(), lose_locked_writes(cluster, cluster.mounts[a].pid, b / "table", bytes(3))
     job.stdin.write(b"\n"), job.wait(120), os.killpg(job.pid, signal.SIGKILL)
     rows = read(b / "table").count(b"row")
@@ -193,7 +218,13 @@ def script_empties_a_safe_file_from_another_process_group(cluster, a, b):
 @case("A115")
 @by_hand
 def script_replaces_a_safe_file_from_another_process_group(cluster, a, b):
-    return safe_rows_outlast("grep -q row table", cluster, a, b, "timeout 9 sh -c 'echo header > new; mv new table || { rm table; mv new table; }'")
+    return safe_rows_outlast(
+        "grep -q row table",
+        cluster,
+        a,
+        b,
+        "timeout 9 sh -c 'echo header > new; mv new table || { rm table; mv new table; }'",
+    )
 
 
 @case("A115")
@@ -216,7 +247,11 @@ def script_empties_a_safe_file_that_it_cannot_read(cluster, a, b):
 def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
     """Its read, its seek to the end and its `fstat` must fail, or show the writes. On a new connection, the file must be readable."""
     (b / "old").write_bytes(b"old"), sync(b / "old")
-    library, fs, room = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p(), ctypes.create_string_buffer(256)
+    library, fs, room = (
+        ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")),
+        ctypes.c_void_p(),
+        ctypes.create_string_buffer(256),
+    )
     assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
     writer, reader = [library.rankfs_open(fs, b"/old", flags, 0) for flags in (os.O_WRONLY, os.O_RDONLY)]
     first_bytes = lambda: library.rankfs_read(fs, reader, room, ctypes.c_size_t(3), ctypes.c_int64(0))
@@ -226,11 +261,18 @@ def library_reads_lost_writes_back_by_a_second_descriptor(cluster, a, b):
     count, text = first_bytes(), room.value
     end, stat = library.rankfs_lseek(fs, reader, ctypes.c_int64(0), os.SEEK_END), library.rankfs_fstat(fs, reader, room)
     size = int.from_bytes(room[48:56], sys.byteorder)
-    is_right = (count == -errno.EIO or text == b"nnn") and end in (-errno.EIO, 8 * MIB) and (stat == -errno.EIO or size == 8 * MIB)
+    is_right = (
+        (count == -errno.EIO or text == b"nnn")
+        and end in (-errno.EIO, 8 * MIB)
+        and (stat == -errno.EIO or size == 8 * MIB)
+    )
     library.rankfs_fsync(fs, writer), library.rankfs_close(fs, writer), library.rankfs_disconnect(fs)
     assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
     reader = library.rankfs_open(fs, b"/old", os.O_RDONLY, 0)
-    return is_right and first_bytes() == 3, f"the read gave {count} and {text}, the seek {end}, and stat {stat} and {size}"
+    return (
+        is_right and first_bytes() == 3,
+        f"the read gave {count} and {text}, the seek {end}, and stat {stat} and {size}",
+    )
 
 
 @case("A161")
@@ -238,7 +280,15 @@ def job_reads_a_closed_file_without_its_lost_writes(cluster, a, b, look="cat lis
     """A script adds a line to a file, and an eviction loses that after the `close`. Its `cat` of the file must then fail, or show the line."""
     (a / "list").write_text("one\n"), sync(a / "list")
     script = f"read begun; echo two >> list; echo; read resumed; {look}"
-    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    job = subprocess.Popen(
+        ["sh", "-ec", script],
+        cwd=a,
+        process_group=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        bufsize=0,
+    )
     lose_next_line_of(job, cluster, a)
     seen, _ = job.communicate(b"\n", 120)
     return job.returncode != 0 or seen == whole, f"the script ended with {job.returncode}, and `{look}` gave {seen}"
@@ -252,11 +302,23 @@ def job_reads_files_without_its_lost_changes_in_other_ways(cluster, a, b):
     (a / "empty").touch(), sync(a)
     script = """exec 3< held; echo; read begun; echo two >> held; echo two >> empty; mv next replaced; echo; read resumed
         cat <&3 || echo refused; true < empty || echo refused; cat replaced || echo refused; cat input || echo refused"""
-    job = subprocess.Popen(["sh", "-c", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    job = subprocess.Popen(
+        ["sh", "-c", script],
+        cwd=a,
+        process_group=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        bufsize=0,
+    )
     job.stdout.readline(), lose_next_line_of(job, cluster, a)
-    is_lost = [read(b / name) != new for name, new in (("held", b"held\ntwo\n"), ("empty", b"two\n"), ("replaced", b"next\n"))]
+    is_lost = [
+        read(b / name) != new for name, new in (("held", b"held\ntwo\n"), ("empty", b"two\n"), ("replaced", b"next\n"))
+    ]
     seen = job.communicate(b"\n", 120)[0].decode().split()
-    return seen == ["refused"] * 4 or (not any(is_lost) and seen == ["held", "two", "next", "input"]), f"{sum(is_lost)} of 3 changes were lost, and the job read {seen}"
+    return seen == ["refused"] * 4 or (
+        not any(is_lost) and seen == ["held", "two", "next", "input"]
+    ), f"{sum(is_lost)} of 3 changes were lost, and the job read {seen}"
 
 
 @case("A161")
@@ -267,7 +329,16 @@ def job_is_shown_the_length_of_a_file_without_its_lost_writes(cluster, a, b):
 def lost_name_is_missed_by(look, cluster, a):
     """A script makes a file, and an eviction loses it. A look for that name must then find it, or give EIO."""
     script = f"read begun; touch made; echo; read resumed; {look}"
-    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0, env=os.environ | {"LC_ALL": "C"})
+    job = subprocess.Popen(
+        ["sh", "-ec", script],
+        cwd=a,
+        process_group=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        bufsize=0,
+        env=os.environ | {"LC_ALL": "C"},
+    )
     lose_next_line_of(job, cluster, a)
     seen, _ = job.communicate(b"\n", 120)
     return b"made" in seen.split() or b"Input/output error" in seen, f"`{look}` gave {seen}"
@@ -287,7 +358,16 @@ def after_a_lost_change(change, look, cluster, a):
     """What a script is shown, once an eviction has lost its change to the safe directory `old`."""
     (a / "old").mkdir(0o755), sync(a)
     script = f"read begun; {change}; echo; read resumed; {look}"
-    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0, env=os.environ | {"LC_ALL": "C"})
+    job = subprocess.Popen(
+        ["sh", "-ec", script],
+        cwd=a,
+        process_group=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        bufsize=0,
+        env=os.environ | {"LC_ALL": "C"},
+    )
     lose_next_line_of(job, cluster, a)
     return job.communicate(b"\n", 120)[0]
 
@@ -314,11 +394,23 @@ def job_enters_a_directory_whose_removal_was_lost(cluster, a, b):
 def stranger_reads_a_file_without_its_lost_truncation(cluster, a, b):
     """A job empties a file that another has open only to read, and an eviction loses that. The reader could have seen it empty, and must not be shown the rows again."""
     (a / "table").write_text("rows\n"), sync(a / "table"), earn_early_replies(a)
-    reader = subprocess.Popen(["sh", "-ec", "exec 3< table; echo; read resumed; cat <&3"], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-    reader.stdout.readline(), lose_early_replies(cluster, a, lambda: subprocess.run(["sh", "-c", ": > table"], cwd=a, process_group=0))
+    reader = subprocess.Popen(
+        ["sh", "-ec", "exec 3< table; echo; read resumed; cat <&3"],
+        cwd=a,
+        process_group=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        bufsize=0,
+    )
+    (
+        reader.stdout.readline(),
+        lose_early_replies(cluster, a, lambda: subprocess.run(["sh", "-c", ": > table"], cwd=a, process_group=0)),
+    )
     seen, _ = reader.communicate(b"\n", 120)
     left = read(b / "table")
-    return seen == b"" and (reader.returncode != 0 or not left), f"the file holds {left}, and its reader ended with {reader.returncode} and read {seen}"
+    return seen == b"" and (
+        reader.returncode != 0 or not left
+    ), f"the file holds {left}, and its reader ended with {reader.returncode} and read {seen}"
 
 
 def small_data_pool(cluster):
@@ -359,13 +451,20 @@ def second_half_of_a_lost_sequence_destroys_safe_files(cluster, a, b):
     (a / "replace/draft").touch()
     earn_early_replies(*(a / name for name in jobs))
     first = {}
-    lose_early_replies(cluster, a, lambda: first.update({name: shell(steps[0], a / name) for name, steps in jobs.items()}))
+    lose_early_replies(
+        cluster, a, lambda: first.update({name: shell(steps[0], a / name) for name, steps in jobs.items()})
+    )
     assert set(first.values()) == {0}, "the first steps were not answered early"
     # Not even `cd` works on a mount that has stopped, so the shell must be the one to try.
     second = {name: shell(f"cd {a / name}; {steps[1]}", cluster.folder) for name, steps in jobs.items()}
     left = {name: {path.name: path.read_text() for path in (b / name).iterdir()} for name in jobs}
-    well = all("safe\n" in files.values() or (name == "replace" and files.get("data") == "next\n") for name, files in left.items())
-    return well, "; ".join(f"`{steps[0]}; {steps[1]}` ended with {second[name]} and left {left[name]}" for name, steps in jobs.items())
+    well = all(
+        "safe\n" in files.values() or (name == "replace" and files.get("data") == "next\n")
+        for name, files in left.items()
+    )
+    return well, "; ".join(
+        f"`{steps[0]}; {steps[1]}` ended with {second[name]} and left {left[name]}" for name, steps in jobs.items()
+    )
 
 
 @case("A7")
@@ -381,18 +480,25 @@ def step_at_another_rank_outlives_the_lost_one_before_it(cluster, a, b):
     def begin():
         for name, step in steps.items():
             script = f"cp {name}/data one/{name}; echo copied; {step.format(name + '/data')}"
-            jobs.append(subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+            jobs.append(
+                subprocess.Popen(
+                    ["sh", "-ec", script], cwd=a, process_group=0, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+                )
+            )
             outcome(jobs[-1].stdout.readline, within=5)
         time.sleep(1)
 
     lose_early_replies(cluster, a, begin, rank=1)
     ends = [job.wait(120) for job in jobs]
     left = {name: [read(b / name / "data"), read(b / "one" / name)] for name in steps}
-    return all(b"safe\n" in files for files in left.values()), f"the scripts ended with {ends}, and of the originals and their copies left {left}"
+    return all(
+        b"safe\n" in files for files in left.values()
+    ), f"the scripts ended with {ends}, and of the originals and their copies left {left}"
 
 
 def keep_early_replies(directory):
     """They end after two idle seconds, which one slow sync can take. So another job goes on making changes there."""
+
     def work():
         os.setsid()
         for number in itertools.count():
@@ -417,7 +523,9 @@ def stall_rank_one(cluster, node, first=lambda: None):
 def ends_beside_a_stalled_rank(script, cluster, node, within=20, shell="sh"):
     """Whether the script, which is one job, ends before rank 1 is back. $FLAG is a path for its tasks to meet at."""
     mend = stall_rank_one(cluster, node)
-    job = subprocess.Popen([shell, "-ec", script], cwd=node, process_group=0, env=os.environ | {"FLAG": str(cluster.folder / "flag")})
+    job = subprocess.Popen(
+        [shell, "-ec", script], cwd=node, process_group=0, env=os.environ | {"FLAG": str(cluster.folder / "flag")}
+    )
     ends = outcome(job.wait, within=within) == "ok"
     mend(), job.wait(120), fails(os.killpg, job.pid, signal.SIGKILL)
     assert job.returncode == 0
@@ -428,8 +536,16 @@ def ends_beside_a_stalled_rank(script, cluster, node, within=20, shell="sh"):
 def synchronous_append_returns_before_it_is_safe(cluster, a, b):
     """The journal stalls, so a plain append gets only an early reply. One with `O_SYNC`, `O_DSYNC` or `RWF_DSYNC` must wait for the journal."""
     ways = {"plain": (0, 0), "O_SYNC": (os.O_SYNC, 0), "O_DSYNC": (os.O_DSYNC, 0), "RWF_DSYNC": (0, os.RWF_DSYNC)}
-    logs, returned = {name: os.open(a / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND | flags) for name, (flags, _) in ways.items()}, []
-    threads = [threading.Thread(target=lambda name=name: (os.pwritev(logs[name], [b"record"], 0, ways[name][1]), returned.append(name))) for name in ways]
+    logs, returned = (
+        {name: os.open(a / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND | flags) for name, (flags, _) in ways.items()},
+        [],
+    )
+    threads = [
+        threading.Thread(
+            target=lambda name=name: (os.pwritev(logs[name], [b"record"], 0, ways[name][1]), returned.append(name))
+        )
+        for name in ways
+    ]
     earn_early_replies(a)
     mend = jam(cluster, 0)
     [thread.start() for thread in threads], time.sleep(2)
@@ -448,7 +564,10 @@ def task_waits_for_the_dead_rank_of_another(cluster, a, b):
 
 @case("A60")
 def task_removes_what_only_it_has_read_beside_a_dead_rank(cluster, a, b):
-    first, second = "mkdir one/made; touch $FLAG; sleep 120", "until [ -e $FLAG ]; do sleep 0.1; done; cat zero/old > /dev/null; rm zero/old; true"
+    first, second = (
+        "mkdir one/made; touch $FLAG; sleep 120",
+        "until [ -e $FLAG ]; do sleep 0.1; done; cat zero/old > /dev/null; rm zero/old; true",
+    )
     return ends_beside_a_stalled_rank(f"({first}) & ({second}) & wait $!", cluster, a)
 
 
@@ -481,10 +600,19 @@ def marker_at_another_rank_outlives_a_lost_step(cluster, a, b):
     """A script writes its output on rank 1, and then a marker on rank 0. An eviction loses the output. The marker must not be there."""
     (a / "one").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
     jobs = []
-    begin = lambda: (jobs.append(subprocess.Popen(["sh", "-ec", "echo result > one/out; touch done"], cwd=a, process_group=0, stderr=subprocess.DEVNULL)), time.sleep(3))
+    begin = lambda: (
+        jobs.append(
+            subprocess.Popen(
+                ["sh", "-ec", "echo result > one/out; touch done"], cwd=a, process_group=0, stderr=subprocess.DEVNULL
+            )
+        ),
+        time.sleep(3),
+    )
     lose_early_replies(cluster, a, begin, rank=1)
     status, left = jobs[0].wait(120), [read(b / "one/out"), read(b / "done")]
-    return left[0] == b"result\n" or left[1] is None, f"the script ended with {status}, and left {left} of its output and its marker"
+    return left[0] == b"result\n" or left[
+        1
+    ] is None, f"the script ended with {status}, and left {left} of its output and its marker"
 
 
 @case("A7")
@@ -498,8 +626,13 @@ def markers_outlive_their_steps_when_the_power_fails(cluster, a, b):
         node = cluster.mount(f"node{attempt}")
         zero, *others = servers(cluster)
         doomed = [*others, cluster.mounts[node].pid, zero]
-        jobs = [subprocess.Popen(words, cwd=place, process_group=0, stderr=subprocess.DEVNULL)
-                for words, place in [(["sh", "-ec", steps, f"try{attempt}"], node), ([sys.executable, "-c", syncer], node / "zero")]]
+        jobs = [
+            subprocess.Popen(words, cwd=place, process_group=0, stderr=subprocess.DEVNULL)
+            for words, place in [
+                (["sh", "-ec", steps, f"try{attempt}"], node),
+                ([sys.executable, "-c", syncer], node / "zero"),
+            ]
+        ]
         time.sleep(2), kill(doomed), [job.wait(60) for job in jobs]
         start_again(cluster), evict(cluster, cluster.mounts[node].pid)
     markers = [name for name in os.listdir(b / "zero") if name.startswith("try")]
@@ -519,7 +652,15 @@ def progress_file_takes_the_news_of_a_lost_copy(cluster, a, b):
     """An eviction loses a script's copy. Its logger is refused a file and tries again later. The script must not then be able to remove the original."""
     (a / "data").write_text("safe\n"), sync(a / "data"), (a / "kept").mkdir(), earn_early_replies(a / "kept")
     script = "cp data kept/copy; echo; read resumed; (for try in $(seq 12); do touch progress && break; sleep 1; done); rm data"
-    job = subprocess.Popen(["sh", "-ec", "read begun; " + script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    job = subprocess.Popen(
+        ["sh", "-ec", "read begun; " + script],
+        cwd=a,
+        process_group=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        bufsize=0,
+    )
     lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
     job.stdin.write(b"\n"), job.wait(120)
     left = [read(b / "data"), read(b / "kept/copy")]
@@ -533,7 +674,15 @@ def scratch_file_takes_the_news_of_a_lost_copy(cluster, a, b):
     (a / "data").write_text("safe\n"), sync(a / "data"), (a / "kept").mkdir(), earn_early_replies(a / "kept")
     scratch = "for try in $(seq 8); do touch scratch$n && break; sleep 1; done; rm scratch$n || true; sleep 6"
     script = f"read begun; cp data kept/copy; echo; read resumed; for n in 1 2; do {scratch}; done; rm data"
-    job = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+    job = subprocess.Popen(
+        ["sh", "-ec", script],
+        cwd=a,
+        process_group=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        bufsize=0,
+    )
     lose_early_replies(cluster, a, lambda: (job.stdin.write(b"\n"), job.stdout.readline()))
     job.stdin.write(b"\n"), job.wait(120)
     left = [read(b / "data"), read(b / "kept/copy")]
@@ -550,7 +699,9 @@ def umount_returns_before_anything_is_safe(cluster, a, b):
     (a / "result").write_text("data")
     status = shell(f"umount {a}", "/", 5)
     kill(doomed), mend(), start_again(cluster), evict(cluster, cluster.mounts[a].pid)
-    return status != 0 or read(b / "result") == b"data", f"umount ended with {status}, and the file holds {read(b / 'result')}"
+    return status != 0 or read(
+        b / "result"
+    ) == b"data", f"umount ended with {status}, and the file holds {read(b / 'result')}"
 
 
 @case("A15")
@@ -563,12 +714,18 @@ def down_loses_closed_files(cluster, a, b):
     earn_early_replies(node)
     mend = jam(cluster, 0)
     (node / "result").write_text("data")
-    began, down = time.monotonic(), subprocess.Popen([*cluster.command, "down"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    began, down = (
+        time.monotonic(),
+        subprocess.Popen([*cluster.command, "down"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True),
+    )
     outcome(down.wait, within=45), mend()
     said, spent = down.communicate(timeout=60)[0], time.monotonic() - began
     start_again(cluster)
     left = read(cluster.mount("c") / "result")
-    return down.returncode != 0 or left == b"data", f"`down` ended with {down.returncode} after {spent:.0f} s and said {said!r}; the file holds {left}"
+    return (
+        down.returncode != 0 or left == b"data",
+        f"`down` ended with {down.returncode} after {spent:.0f} s and said {said!r}; the file holds {left}",
+    )
 
 
 @case("A16")
@@ -576,14 +733,24 @@ def down_loses_closed_files(cluster, a, b):
 def sync_mount_changes_names_early(cluster, a, b):
     """On a mount with `-o sync`, as on ext4, a change must be safe when its call returns. The journal stalls, some changes are made, and the power fails."""
     node = mount_with(cluster, "node", "sync")
-    steps = {"rename": "mv old new", "mkdir": "mkdir made", "unlink": "rm old", "truncate": "truncate -s0 old", "write": "echo more >> old"}
+    steps = {
+        "rename": "mv old new",
+        "mkdir": "mkdir made",
+        "unlink": "rm old",
+        "truncate": "truncate -s0 old",
+        "write": "echo more >> old",
+    }
     for name in steps:
         (node / name).mkdir(), (node / name / "old").write_text("data")
     earn_early_replies(*(node / name for name in steps))
     doomed, mend = [*servers(cluster), cluster.mounts[node].pid], jam(cluster, 0)
     ended = {name: shell(script, node / name, 1) for name, script in steps.items()}
     kill(doomed), mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
-    undone = [name for name in steps if ended[name] == 0 and os.listdir(b / name) == ["old"] and read(b / name / "old") == b"data"]
+    undone = [
+        name
+        for name in steps
+        if ended[name] == 0 and os.listdir(b / name) == ["old"] and read(b / name / "old") == b"data"
+    ]
     return not undone, f"the commands ended with {ended}; of those that succeeded, these were undone: {undone}"
 
 
@@ -605,7 +772,9 @@ def killed_fsync_takes_the_news_of_a_loss(cluster, a, b):
 
     lose_early_replies(cluster, a, work), time.sleep(62)
     seen = {name: (outcome(sync, a / name), read(b / name / "result")) for name in names}
-    return all(said != "ok" or left for said, left in seen.values()), "; ".join(f"{name}: fsync gave '{said}', and the file holds {left}" for name, (said, left) in seen.items())
+    return all(said != "ok" or left for said, left in seen.values()), "; ".join(
+        f"{name}: fsync gave '{said}', and the file holds {left}" for name, (said, left) in seen.items()
+    )
 
 
 @case("A1")
@@ -679,7 +848,10 @@ def job_never_hears_that_its_lock_was_lost(cluster, a, b):
     second = outcome(lambda: end(b, *begin(b)))
     here.send(None)
     first, left = here.recv(), (b / "list").read_text().split()
-    return first != "ok" or sorted(left) == ["a", "b"], f"the evicted job's calls: {first}; the other's: {second}; the list has {left}"
+    return first != "ok" or sorted(left) == [
+        "a",
+        "b",
+    ], f"the evicted job's calls: {first}; the other's: {second}; the list has {left}"
 
 
 @case("A20")
@@ -706,7 +878,11 @@ def own_network(cluster):
 
 
 def firewall(*rules):
-    text = "flush ruleset\ntable ip case {\nchain out {\ntype filter hook output priority 0\n" + "\n".join(rules) + "\n}\n}\n"
+    text = (
+        "flush ruleset\ntable ip case {\nchain out {\ntype filter hook output priority 0\n"
+        + "\n".join(rules)
+        + "\n}\n}\n"
+    )
     subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
 
 
@@ -718,7 +894,11 @@ def moved_file_is_written_under_a_lost_lock(cluster, a, b):
     gets the lock, and writes and syncs. The first job's write or `fsync` must now wait or fail, as it does for a file that has not moved."""
     node, names = mount_with(cluster, "node", "rw", group=7000), ("moved", "unmoved")
     for name in names:
-        (b / name).mkdir(), (b / name / "table").write_text("none"), cluster.run("pin", f"/{name}", 1).check_returncode()
+        (
+            (b / name).mkdir(),
+            (b / name / "table").write_text("none"),
+            cluster.run("pin", f"/{name}", 1).check_returncode(),
+        )
     here, there = multiprocessing.Pipe()
 
     def lock(mount):
@@ -740,7 +920,12 @@ def moved_file_is_written_under_a_lost_lock(cluster, a, b):
     first.start(), here.recv()
     cluster.run("pin", "/moved", 0).check_returncode(), here.send(b"once"), here.recv()
     status = cluster.status()
-    firewall(*(f"meta skgid 7000 tcp dport {it['address'].split(':')[1]} drop" for it in (status["ranks"][1], *status["monitors"], *status["standbys"])))
+    firewall(
+        *(
+            f"meta skgid 7000 tcp dport {it['address'].split(':')[1]} drop"
+            for it in (status["ranks"][1], *status["monitors"], *status["standbys"])
+        )
+    )
     began, files = time.monotonic(), {}
     if outcome(lambda: files.update(lock(b)), within=100) != "ok":
         return False, "the first job kept its locks, so nothing was staged"
@@ -751,7 +936,9 @@ def moved_file_is_written_under_a_lost_lock(cluster, a, b):
     said = here.recv()
     firewall(), time.sleep(5), first.kill()
     left = {name: read(b / name / "table") for name in names}
-    seen = "; ".join(f"{name}: the first job's write and fsync: {said[name]}, and the file holds {left[name]}" for name in names)
+    seen = "; ".join(
+        f"{name}: the first job's write and fsync: {said[name]}, and the file holds {left[name]}" for name in names
+    )
     return set(left.values()) == {b"mine"}, f"the other node had the locks after {waited:.0f} s; {seen}"
 
 
@@ -764,22 +951,31 @@ def git_is_corrupt_when_its_objects_are_on_another_rank(cluster, a, b):
     for rank in (0, 1):
         for attempt in range(1, 7):
             node = cluster.mount(name := f"repo{rank}-{attempt}")
-            assert shell(f"git init -q --template= {name}; cd {name}; echo 1 > f; git add f; {git} commit -qm1", node) == 0
+            assert (
+                shell(f"git init -q --template= {name}; cd {name}; echo 1 > f; git add f; {git} commit -qm1", node) == 0
+            )
             for number in range(256):
                 (node / name / f".git/objects/{number:02x}").mkdir(exist_ok=True)
             cluster.run("pin", f"/{name}/.git/objects", rank).check_returncode()
-            earn_early_replies(*list((node / name / ".git/objects").iterdir())[:8], node / name, node / name / ".git/refs/heads")
+            earn_early_replies(
+                *list((node / name / ".git/objects").iterdir())[:8], node / name, node / name / ".git/refs/heads"
+            )
             doomed, mend = [*servers(cluster), cluster.mounts[node].pid], jam(cluster, rank)
             mend()
             journal = " ".join(map(str, cluster.undo[-1][3:]))
-            (hook := cluster.folder / "reference-transaction").write_text(f"#!/bin/sh\nexec chattr +i {journal}\n"), hook.chmod(0o755)
+            (
+                (hook := cluster.folder / "reference-transaction").write_text(f"#!/bin/sh\nexec chattr +i {journal}\n"),
+                hook.chmod(0o755),
+            )
             status = shell(f"echo 2 > f; {git} -c core.hooksPath={cluster.folder} commit -qam2", node / name, 3)
             time.sleep(0.2), kill(doomed), mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
             checked = subprocess.run(["git", "fsck", "--no-dangling"], cwd=b / name, capture_output=True, text=True)
             if checked.returncode or (rank == 0 and attempt == 2):
                 break
         well &= checked.returncode == 0
-        seen.append(f"objects on rank {rank}, try {attempt}: the commit gave {status}, and fsck said {(checked.stderr.splitlines() or ['nothing'])[0]!r}")
+        seen.append(
+            f"objects on rank {rank}, try {attempt}: the commit gave {status}, and fsck said {(checked.stderr.splitlines() or ['nothing'])[0]!r}"
+        )
     return well, "; ".join(seen)
 
 
@@ -797,7 +993,10 @@ def sync_mount_answers_while_the_journal_stalls(cluster, a, b):
         (node / name).mkdir(), (node / name / "old").write_text("data")
     earn_early_replies(*(node / name for name in calls))
     mend = jam(cluster, 0)
-    jobs = {name: multiprocessing.Process(target=call, args=[node / name / "old"], daemon=True) for name, call in calls.items()}
+    jobs = {
+        name: multiprocessing.Process(target=call, args=[node / name / "old"], daemon=True)
+        for name, call in calls.items()
+    }
     [job.start() for job in jobs.values()], time.sleep(2)
     ended = [name for name, job in jobs.items() if not job.is_alive()]
     mend(), [job.join(120) for job in jobs.values()]
@@ -823,7 +1022,10 @@ def unmount_keeps_a_killed_jobs_writes_through_a_long_outage(cluster, a, b):
     (a / "log").write_bytes(bytes(MIB)), sync(a / "log")
     pool = cluster.folder / "cluster/store/data"
     pool.rename(cluster.folder / "away")
-    job = subprocess.Popen(["dd", "if=/dev/urandom", f"of={a}/log", "bs=512k", "count=1", "oflag=append", "conv=notrunc"], stderr=subprocess.DEVNULL)
+    job = subprocess.Popen(
+        ["dd", "if=/dev/urandom", f"of={a}/log", "bs=512k", "count=1", "oflag=append", "conv=notrunc"],
+        stderr=subprocess.DEVNULL,
+    )
     time.sleep(3), job.kill(), job.wait(10)
     unmount = subprocess.Popen(["umount", a])
     time.sleep(65), (cluster.folder / "away").rename(pool)
@@ -835,8 +1037,27 @@ def mount_without_loop_devices(cluster):
     """As an ordinary user's mount is, or root's in a container."""
     (path := cluster.folder / "plain").mkdir()
     hide = 'mount --make-slave /dev && mount --bind /dev/null /dev/loop-control && exec "$@"'
-    subprocess.run(["mount", "--bind", "--make-shared", path, path], check=True), cluster.undo.append(["umount", "-l", path])
-    cluster.mounts[path] = subprocess.Popen(["unshare", "--mount", "--propagation", "unchanged", "sh", "-c", hide, "sh", *cluster.command, "mount", "--foreground", path], stderr=subprocess.DEVNULL)
+    (
+        subprocess.run(["mount", "--bind", "--make-shared", path, path], check=True),
+        cluster.undo.append(["umount", "-l", path]),
+    )
+    cluster.mounts[path] = subprocess.Popen(
+        [
+            "unshare",
+            "--mount",
+            "--propagation",
+            "unchanged",
+            "sh",
+            "-c",
+            hide,
+            "sh",
+            *cluster.command,
+            "mount",
+            "--foreground",
+            path,
+        ],
+        stderr=subprocess.DEVNULL,
+    )
     while not path.is_mount():
         assert cluster.mounts[path].poll() is None, "the mount did not start"
         time.sleep(0.05)
@@ -853,7 +1074,9 @@ def umount_without_a_loop_device_does_not_wait(cluster, a, b):
         mend(), script.wait(120)
     kill(pid for pid in doomed if pid != cluster.mounts[node].pid), cluster.mounts[node].kill()
     waits or mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
-    return script.returncode == 0 and read(b / "result") == b"data", f"the script {'waited' if waits else 'did not wait'}, and the file holds {read(b / 'result')}"
+    return script.returncode == 0 and read(
+        b / "result"
+    ) == b"data", f"the script {'waited' if waits else 'did not wait'}, and the file holds {read(b / 'result')}"
 
 
 def mapped_store_is_saved_by(call, cluster, node, b):
@@ -861,13 +1084,17 @@ def mapped_store_is_saved_by(call, cluster, node, b):
     (b / "mapped").write_bytes(b"old"), sync(b / "mapped")
     prepare = "import ctypes, mmap, os; file = os.open('mapped', os.O_RDWR); pages = mmap.mmap(file, 3); [(os.pwrite(file, b'old', 0), os.fsync(file)) for _ in range(4)]"
     steps = f"{prepare}; print(flush=True); input(); pages[:] = b'new'; {call}; print(flush=True); input()"
-    program = subprocess.Popen([sys.executable, "-c", steps], cwd=node, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    program = subprocess.Popen(
+        [sys.executable, "-c", steps], cwd=node, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    )
     program.stdout.readline()
     doomed, mend = [*servers(cluster), cluster.mounts[node].pid], jam(cluster, 0)
     program.stdin.write(b"\n")
     said = outcome(program.stdout.readline, within=5)
     kill(doomed), program.kill(), mend(), start_again(cluster), evict(cluster, cluster.mounts[node].pid)
-    return said == "waits" or read(b / "mapped") == b"new", f"the call {'waited' if said == 'waits' else 'returned'}, and the file holds {read(b / 'mapped')}"
+    return said == "waits" or read(
+        b / "mapped"
+    ) == b"new", f"the call {'waited' if said == 'waits' else 'returned'}, and the file holds {read(b / 'mapped')}"
 
 
 @case("A14")
@@ -912,7 +1139,9 @@ def sync_of_the_machine_misses_mapped_stores(cluster, a, b):
     """A program fills a mapping and calls `sync`, and its node dies at once. That call waits for every mount, so run this case alone."""
     (b / "mapped").write_bytes(bytes(64 * MIB)), sync(b / "mapped")
     fill = f"import mmap, os; file = os.open('mapped', os.O_RDWR); pages = mmap.mmap(file, 0); pages[:] = b'x' * {64 * MIB}"
-    subprocess.run([sys.executable, "-c", f"{fill}; os.sync(); os.kill({cluster.mounts[a].pid}, 9)"], cwd=a, timeout=300)
+    subprocess.run(
+        [sys.executable, "-c", f"{fill}; os.sync(); os.kill({cluster.mounts[a].pid}, 9)"], cwd=a, timeout=300
+    )
     evict(cluster, cluster.mounts[a].pid)
     kept = read(b / "mapped").count(b"x")
     return kept == 64 * MIB, f"{kept} of {64 * MIB} bytes are there"
@@ -931,7 +1160,10 @@ def down_tells_of_a_loss(cluster, b, before_down=lambda node: None):
     assert read(b / "result") != b"data", "nothing was lost"
     before_down(node)
     down = cluster.run("down")
-    return down.returncode != 0 and "were lost" in down.stderr and not node.is_mount(), f"`down` ended with {down.returncode} and said {down.stderr!r}"
+    return (
+        down.returncode != 0 and "were lost" in down.stderr and not node.is_mount(),
+        f"`down` ended with {down.returncode} and said {down.stderr!r}",
+    )
 
 
 @case("A35")
@@ -951,12 +1183,19 @@ def down_is_silent_about_a_mount_that_has_ended(cluster, a, b):
 @by_hand
 def down_is_silent_about_a_mount_that_was_started_again(cluster, a, b):
     """The same, if an `up` has mounted it again since."""
-    return down_tells_of_a_loss(cluster, b, lambda node: (subprocess.run(["umount", node], check=True), time.sleep(3), start_again(cluster)))
+    return down_tells_of_a_loss(
+        cluster, b, lambda node: (subprocess.run(["umount", node], check=True), time.sleep(3), start_again(cluster))
+    )
 
 
 def neighbour_goes_on_beside(script, cluster, a):
     """The journal of rank 1 stalls, and a job makes a directory there. It goes on in a directory of rank 0, where another job must still be able to make a file."""
-    (a / "one").mkdir(), (a / "shared").mkdir(), cluster.run("pin", "/one", 1).check_returncode(), earn_early_replies(a / "one")
+    (
+        (a / "one").mkdir(),
+        (a / "shared").mkdir(),
+        cluster.run("pin", "/one", 1).check_returncode(),
+        earn_early_replies(a / "one"),
+    )
     mend = jam(cluster, 1)
     user = subprocess.Popen(["sh", "-ec", script], cwd=a, process_group=0)
     time.sleep(2)
@@ -991,7 +1230,9 @@ def waiting_umount_cannot_be_killed(cluster, a, b):
     time.sleep(3), unmount.kill()
     said = outcome(unmount.wait, within=5)
     mend(), unmount.wait(60), cluster.mounts[a].wait(60)
-    return said == "ok" and read(b / "result") == b"data", f"the killed umount {'ended' if said == 'ok' else 'stayed'}, and the file holds {read(b / 'result')}"
+    return said == "ok" and read(
+        b / "result"
+    ) == b"data", f"the killed umount {'ended' if said == 'ok' else 'stayed'}, and the file holds {read(b / 'result')}"
 
 
 def killed_umount_ends_beside_another(path, cluster, a, b):
@@ -999,12 +1240,17 @@ def killed_umount_ends_beside_another(path, cluster, a, b):
     (a / "one").mkdir(), (a / "other").mkdir(), earn_early_replies(a / "one", b / "other")
     mend = jam(cluster, 0)
     (a / "one/result").write_text("data"), (b / "other/result").write_text("data")
-    call = lambda path: subprocess.Popen([sys.executable, "-c", f"import ctypes; ctypes.CDLL(None).umount({os.fsencode(path)})"], cwd=cluster.folder)
+    call = lambda path: subprocess.Popen(
+        [sys.executable, "-c", f"import ctypes; ctypes.CDLL(None).umount({os.fsencode(path)})"], cwd=cluster.folder
+    )
     other, unmount = call(b), call(path)
     time.sleep(5), unmount.kill()
     said, stays = outcome(unmount.wait, within=10), other.poll() is None
     mend(), unmount.wait(60), other.wait(60)
-    return said == "ok" and stays, f"the killed umount {'ended' if said == 'ok' else 'stayed'}, and the other {'stayed' if stays else 'ended'}"
+    return (
+        said == "ok" and stays,
+        f"the killed umount {'ended' if said == 'ok' else 'stayed'}, and the other {'stayed' if stays else 'ended'}",
+    )
 
 
 @case("A37")
@@ -1045,11 +1291,17 @@ def librarys_stat_misses_a_write_that_a_full_store_refused(cluster, a, b):
     """The write was accepted, and another descriptor's close sent it. Until its writer has had the error, `stat` must count it or fail."""
     (a / "f").touch()
     pool = cluster.folder / "cluster/store/data"
-    library, fs, room = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p(), ctypes.create_string_buffer(256)
+    library, fs, room = (
+        ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")),
+        ctypes.c_void_p(),
+        ctypes.create_string_buffer(256),
+    )
     assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
     other, file = [library.rankfs_open(fs, b"/f", flags, 0) for flags in (os.O_RDWR | os.O_APPEND, os.O_RDWR)]
     used = os.statvfs(pool)
-    subprocess.run(["mount", "-o", f"remount,size={(used.f_blocks - used.f_bfree) * used.f_bsize + MIB}", pool], check=True)
+    subprocess.run(
+        ["mount", "-o", f"remount,size={(used.f_blocks - used.f_bfree) * used.f_bsize + MIB}", pool], check=True
+    )
     assert library.rankfs_write(fs, file, b"x" * 2 * MIB, ctypes.c_size_t(2 * MIB), ctypes.c_int64(0)) == 2 * MIB
     library.rankfs_close(fs, other), time.sleep(0.5)
     said, size = library.rankfs_stat(fs, b"/f", room), int.from_bytes(room[48:56], sys.byteorder)

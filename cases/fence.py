@@ -1,4 +1,5 @@
 """Fencing on a store that is sound, but is cut in two, or whose operations land late or twice. One case needs Ceph, `nft` and `ss`, and one a C compiler."""
+
 import signal
 
 from rig import *
@@ -25,9 +26,18 @@ def machine(cluster):
     osd = str(ask(cluster, "osd", "map", METADATA, "rank.0.fence.0")["acting_primary"])
     record = cluster.ceph / f"run/osd.{osd}.pid"
     os.kill(int(record.read_text()), signal.SIGKILL), time.sleep(1.5)
-    subprocess.run(["ceph-osd", "--conf", cluster.ceph / "ceph.conf", "--id", osd], group=HOST, check=True, stderr=subprocess.DEVNULL)
+    subprocess.run(
+        ["ceph-osd", "--conf", cluster.ceph / "ceph.conf", "--id", osd],
+        group=HOST,
+        check=True,
+        stderr=subprocess.DEVNULL,
+    )
     until(lambda: ask(cluster, "osd", "stat")["num_up_osds"] == 3)
-    cluster.server = subprocess.Popen([*cluster.command, "server", "--name", "lone", "--listen", "127.0.0.1:4500"], group=HOST, stderr=open(cluster.folder / "lone.log", "w"))
+    cluster.server = subprocess.Popen(
+        [*cluster.command, "server", "--name", "lone", "--listen", "127.0.0.1:4500"],
+        group=HOST,
+        stderr=open(cluster.folder / "lone.log", "w"),
+    )
     cluster.undo.append(["kill", "-KILL", str(cluster.server.pid)])
     until(lambda: len(cluster.status()["standbys"]) == 2)
     status = cluster.status()
@@ -36,14 +46,22 @@ def machine(cluster):
             os.kill(server["pid"], signal.SIGKILL)
     until(lambda: cluster.status()["ranks"][0].get("pid") == cluster.server.pid)
     cluster.run("up", "--ranks", 1, "--standbys", 1)
-    until(lambda: all(state["name"] == "active+clean" for state in ask(cluster, "pg", "stat")["pg_summary"]["num_pg_by_state"]))
+    until(
+        lambda: all(
+            state["name"] == "active+clean" for state in ask(cluster, "pg", "stat")["pg_summary"]["num_pg_by_state"]
+        )
+    )
     path = cluster.folder / "c"
     path.mkdir()
-    cluster.mounts[path] = subprocess.Popen([*cluster.command, "mount", "--foreground", path], group=HOST, stderr=open(cluster.folder / "c.log", "w"))
+    cluster.mounts[path] = subprocess.Popen(
+        [*cluster.command, "mount", "--foreground", path], group=HOST, stderr=open(cluster.folder / "c.log", "w")
+    )
     until(path.is_mount), time.sleep(3)
     sockets = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True).stdout.splitlines()
     pids = [record.read_text().strip(), cluster.server.pid]
-    return path, ", ".join(line.split()[3].split(":")[1] for line in sockets if any(f"pid={pid}," in line for pid in pids))
+    return path, ", ".join(
+        line.split()[3].split(":")[1] for line in sockets if any(f"pid={pid}," in line for pid in pids)
+    )
 
 
 def nft(*lines):
@@ -52,8 +70,16 @@ def nft(*lines):
 
 def firewall(ports, verdict):
     """Cuts the group HOST off from all else."""
-    rules = ["tcp flags rst accept", f"meta skgid {HOST} tcp sport != {{ {ports} }} tcp dport != {{ {ports} }} {verdict}", f"meta skgid != {HOST} tcp dport {{ {ports} }} {verdict}"]
-    nft("add table ip case", "add chain ip case out { type filter hook output priority 0; }", *(f"add rule ip case out {rule}" for rule in rules))
+    rules = [
+        "tcp flags rst accept",
+        f"meta skgid {HOST} tcp sport != {{ {ports} }} tcp dport != {{ {ports} }} {verdict}",
+        f"meta skgid != {HOST} tcp dport {{ {ports} }} {verdict}",
+    ]
+    nft(
+        "add table ip case",
+        "add chain ip case out { type filter hook output priority 0; }",
+        *(f"add rule ip case out {rule}" for rule in rules),
+    )
 
 
 def two_sides(cluster, b, verdict):
@@ -90,7 +116,8 @@ def two_sides(cluster, b, verdict):
     claims = {1: "succeeded", -1: "failed", 0: "waited"}
     return not stale.value and made[1] != 1, (
         f"the successor had synced the change {written.value - began:.1f} s after the cut; {stale.value:.0f} later opens on the lone machine read the old contents, "
-        f"the last {last_stale.value:.1f} s later; `mkdir lock` {claims[made[0]]} at the successor, and then {claims[made[1]]} on the lone machine")
+        f"the last {last_stale.value:.1f} s later; `mkdir lock` {claims[made[0]]} at the successor, and then {claims[made[1]]} on the lone machine"
+    )
 
 
 @case("G14")
@@ -127,7 +154,12 @@ DIR *fdopendir(int file) {
 
 
 def stoppable(cluster):
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", cluster.folder / "stopper.so"], input=STOPPER, text=True, check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", cluster.folder / "stopper.so"],
+        input=STOPPER,
+        text=True,
+        check=True,
+    )
     os.environ.update(LD_PRELOAD=str(cluster.folder / "stopper.so"), STOP=str(cluster.folder / "stop"))
     return ["--ranks", 1, "--standbys", 0]
 
@@ -140,12 +172,17 @@ def sweep(cluster, a, age):
     holder, stop = cluster.status()["ranks"][0]["pid"], cluster.folder / "stop"
     cluster.undo.append(["sh", "-c", f"kill -CONT {holder} 2>/dev/null"])
     stop.touch()
-    filler = multiprocessing.Process(target=lambda: [((a / f"fill{n}").write_bytes(os.urandom(60_000)), sync(a / f"fill{n}")) for n in range(330)], daemon=True)
+    filler = multiprocessing.Process(
+        target=lambda: [((a / f"fill{n}").write_bytes(os.urandom(60_000)), sync(a / f"fill{n}")) for n in range(330)],
+        daemon=True,
+    )
     filler.start(), until(lambda: is_stopped(holder))
     for draft in (cluster.folder / "cluster/store/metadata/drafts").iterdir():
         os.utime(draft, (time.time() - age,) * 2)
     stop.touch()
-    tool = subprocess.Popen([*cluster.command, "journal", "verify", "0"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    tool = subprocess.Popen(
+        [*cluster.command, "journal", "verify", "0"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
     until(lambda: tool.poll() is not None or is_stopped(tool.pid)), stop.unlink(missing_ok=True)
     os.kill(holder, signal.SIGCONT), filler.join(30)
     for n in range(100):
@@ -158,9 +195,17 @@ def sweep(cluster, a, age):
         cluster.run("up", timeout=15)
         found = f"{cluster.run('fs', 'ls', '/', timeout=10).stdout.count('kept')} of 100 synced directories are there"
     except subprocess.TimeoutExpired:
-        found = f"the rank does not come up: {cluster.status()['warnings'][0]['cause'].replace(str(cluster.folder), '')}"
-    left = [path.name for path in (cluster.folder / "cluster/store/metadata").glob("*/rank.0.journal.*~*") if not any(path.iterdir())]
-    return well and found.startswith("100 "), f"the next mkdir and fsync {first}; after a restart {found}; segments whose contents are gone: {left}"
+        found = (
+            f"the rank does not come up: {cluster.status()['warnings'][0]['cause'].replace(str(cluster.folder), '')}"
+        )
+    left = [
+        path.name
+        for path in (cluster.folder / "cluster/store/metadata").glob("*/rank.0.journal.*~*")
+        if not any(path.iterdir())
+    ]
+    return well and found.startswith(
+        "100 "
+    ), f"the next mkdir and fsync {first}; after a restart {found}; segments whose contents are gone: {left}"
 
 
 @case("E17")
@@ -173,7 +218,11 @@ def sweep_of_drafts_empties_a_live_segment(cluster, a, b):
 
 
 def blink(cluster, a, away_for):
-    store, away, done = cluster.folder / "cluster/store", cluster.folder / "cluster/away", multiprocessing.Value("i", 0, lock=False)
+    store, away, done = (
+        cluster.folder / "cluster/store",
+        cluster.folder / "cluster/away",
+        multiprocessing.Value("i", 0, lock=False),
+    )
 
     def job():
         while True:
@@ -189,7 +238,10 @@ def blink(cluster, a, away_for):
     well, seen = took(lambda: ((a / "next").mkdir(), sync(a)), 10)
     causes = [takeover["cause"] for takeover in cluster.status()["takeovers"] if takeover["cause"] != "vacant"]
     verify = cluster.run("journal", "verify", 0, timeout=20)
-    return well and not causes, f"after {times} moves and {done.value} synced directories, mkdir and fsync {seen}; takeovers: {causes}; `journal verify` says: {(verify.stdout + verify.stderr).strip()}"
+    return (
+        well and not causes,
+        f"after {times} moves and {done.value} synced directories, mkdir and fsync {seen}; takeovers: {causes}; `journal verify` says: {(verify.stdout + verify.stderr).strip()}",
+    )
 
 
 @case("E16")

@@ -1,4 +1,5 @@
 """Snapshots, backup and restore."""
+
 import shutil, signal, sys
 
 from rig import *
@@ -9,7 +10,9 @@ def mount_with(cluster, name, *words, of=None):
     path = cluster.folder / name
     path.mkdir(exist_ok=True)
     command = [cluster.binary, "--cluster", of] if of else cluster.command
-    process = cluster.mounts[path] = subprocess.Popen([*command, "mount", "--foreground", path, *words], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    process = cluster.mounts[path] = subprocess.Popen(
+        [*command, "mount", "--foreground", path, *words], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL
+    )
     end = time.monotonic() + 15
     while not path.is_mount():
         if process.poll() is not None or time.monotonic() > end:
@@ -26,7 +29,9 @@ def stop(cluster):
 
 
 def restore(cluster, folder):
-    return subprocess.run([*cluster.command, "restore", folder], stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=30)
+    return subprocess.run(
+        [*cluster.command, "restore", folder], stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=30
+    )
 
 
 def start(cluster):
@@ -43,7 +48,9 @@ def fill(directory, count=10, size=MIB):
 
 
 def unreadable(directory, files):
-    read = lambda name: subprocess.run(["timeout", "-s", "KILL", "10", "cat", directory / name], capture_output=True).stdout
+    read = lambda name: (
+        subprocess.run(["timeout", "-s", "KILL", "10", "cat", directory / name], capture_output=True).stdout
+    )
     return sum(read(name) != contents for name, contents in files.items())
 
 
@@ -66,7 +73,10 @@ def restoring_one_backup_destroys_the_one_before(cluster, a, b):
     if second.returncode:
         return False, f"Monday's backup is refused: {second.stderr.strip()}"
     lost, check = unreadable(start(cluster) / "results", files), cluster.run("check")
-    return not lost, f"the second restore exited with 0, `check` with {check.returncode}, and {lost} of {len(files)} files cannot be read"
+    return (
+        not lost,
+        f"the second restore exited with 0, `check` with {check.returncode}, and {lost} of {len(files)} files cannot be read",
+    )
 
 
 @case("F2")
@@ -86,7 +96,10 @@ def restore_without_contents_is_not_refused(cluster, a, b):
     if (restored := restore(cluster, copy)).returncode:
         return True, f"refused: {restored.stderr.strip()}"
     lost, check = unreadable(start(cluster) / "results", files), cluster.run("check")
-    return not lost or check.returncode != 0, f"the restore exited with 0, `check` with {check.returncode}, and {lost} of {len(files)} files cannot be read"
+    return (
+        not lost or check.returncode != 0,
+        f"the restore exited with 0, `check` with {check.returncode}, and {lost} of {len(files)} files cannot be read",
+    )
 
 
 @case("F10")
@@ -105,7 +118,10 @@ def revoked_credential_returns_with_a_restore(cluster, a, b):
     thief = mount_with(cluster, "thief", of=kit)
     got = thief and not fails((thief / "secret").read_text) and not fails((thief / "planted").write_text, "x")
     listed = " ".join(line for line in cluster.run("credential", "list").stdout.splitlines() if "stolen" in line)
-    return not got, f"the revoked credential {'reads and writes' if got else 'is refused'}; `credential list` has: {' '.join(listed.split())}"
+    return (
+        not got,
+        f"the revoked credential {'reads and writes' if got else 'is refused'}; `credential list` has: {' '.join(listed.split())}",
+    )
 
 
 @case("F3")
@@ -114,7 +130,9 @@ def two_backups_at_once_leave_none(cluster, a, b):
     """A folder has a good backup. The next is slow (here it is stopped while it copies), and a third overtakes it, as one from cron would.
     Either of those may fail or wait, but the folder should still hold a backup that can be restored."""
     folder = cluster.folder / "backup"
-    begin = lambda: subprocess.Popen([*cluster.command, "backup", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    begin = lambda: subprocess.Popen(
+        [*cluster.command, "backup", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
     ledgers = lambda: {name for name in os.listdir(folder) if ".ledger." in name}
     assert begin().wait(60) == 0
     cluster.run("import", "/base", "--generate", 3_000_000).check_returncode()
@@ -132,7 +150,10 @@ def two_backups_at_once_leave_none(cluster, a, b):
     stop(cluster)
     shutil.rmtree(cluster.folder / "cluster/store/metadata")
     restored = restore(cluster, folder)
-    return restored.returncode == 0, f"the backups exited with {codes}, and the restore says: {(restored.stderr or restored.stdout).strip().replace(str(cluster.folder), '')}"
+    return (
+        restored.returncode == 0,
+        f"the backups exited with {codes}, and the restore says: {(restored.stderr or restored.stdout).strip().replace(str(cluster.folder), '')}",
+    )
 
 
 @case("F5")
@@ -178,12 +199,20 @@ def expired_snapshot_shows_empty_directories(cluster, a, b):
             os.stat(past / f"d{d}/f0")
         except OSError as error:
             absent += isinstance(error, FileNotFoundError)
-    return not empty + absent, f"{empty} of 30 directories were listed as empty with no error, and {absent} of 30 files gave ENOENT"
+    return (
+        not empty + absent,
+        f"{empty} of 30 directories were listed as empty with no error, and {absent} of 30 files gave ENOENT",
+    )
 
 
 def ends(*command, within):
     try:
-        return subprocess.run(["timeout", "-s", "KILL", str(within), *map(str, command)], capture_output=True, timeout=within + 5).returncode == 0
+        return (
+            subprocess.run(
+                ["timeout", "-s", "KILL", str(within), *map(str, command)], capture_output=True, timeout=within + 5
+            ).returncode
+            == 0
+        )
     except subprocess.TimeoutExpired:
         return False
 
@@ -214,12 +243,17 @@ def compaction_beside_a_snapshot_fills_the_store_for_good(cluster, a, b):
         os.setxattr(a / f"f{n}", "user.x", os.urandom(60000))
     time.sleep(10)
     cluster.run("backup", cluster.folder / "backup").check_returncode()
-    names, before = [it["name"] for it in json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]], used()
+    names, before = (
+        [it["name"] for it in json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]],
+        used(),
+    )
     for n in range(0, count, 5):
         (a / f"f{n}").unlink()
     levels = [time.sleep(0.2) or used() for _ in range(125)]
     script = "import os, sys\nfor n in range(int(sys.argv[2])):\n os.mkdir(sys.argv[1]); os.setxattr(sys.argv[1], 'user.x', os.urandom(4000)); os.rmdir(sys.argv[1])\n n % 100 or os.fsync(os.open(os.path.dirname(sys.argv[1]), 0))"
-    job = lambda name, rounds, within: ends(sys.executable, "-c", script, b / name, rounds, within=within)  # it keeps nothing
+    job = lambda name, rounds, within: ends(
+        sys.executable, "-c", script, b / name, rounds, within=within
+    )  # it keeps nothing
     served = job("first", 10_000, 30)
     removed = all(ends(*cluster.command, "snapshot", "remove", name, within=30) for name in names)
     recovered = job("second", 10, 20)
@@ -239,7 +273,10 @@ def backup_copies_a_damaged_ledger(cluster, a, b):
     cluster.run("import", "/base", "--generate", 3_000_000).check_returncode()
     cluster.run("backup", folder).check_returncode()
     ledgers = lambda: set(pool.glob("??/rank.0.ledger.*"))
-    before, backup = ledgers(), subprocess.Popen([*cluster.command, "backup", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    before, backup = (
+        ledgers(),
+        subprocess.Popen([*cluster.command, "backup", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL),
+    )
     while not (new := ledgers() - before):
         pass
     backup.send_signal(signal.SIGSTOP)
@@ -255,7 +292,10 @@ def backup_copies_a_damaged_ledger(cluster, a, b):
     restored = restore(cluster, folder)
     up = cluster.run("up", "--ranks", 2, "--standbys", 2)
     said = up.stderr.strip().splitlines()[-1] if up.returncode else "it serves"
-    return up.returncode == 0, f"the backup exited with {code}, the restore with {restored.returncode}, and `up` says: {said}"
+    return (
+        up.returncode == 0,
+        f"the backup exited with {code}, the restore with {restored.returncode}, and `up` says: {said}",
+    )
 
 
 @case("F8")
@@ -287,7 +327,10 @@ def mount_keeps_a_seal_that_a_restore_has_undone(cluster, a, b):
 @by_hand
 def snapshot_keeps_what_was_written_after_it(cluster, a, b):
     """A mount that has been writing goes on after a snapshot: it writes 400 MiB and deletes them. docs/snapshots.md says that no snapshot keeps those."""
-    stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20
+    stored = lambda: (
+        sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file())
+        >> 20
+    )
     fill(a / "earlier", 300, 100_000)
     cluster.run("snapshot", "create", "kept").check_returncode()
     before = stored()
@@ -302,7 +345,10 @@ def snapshot_keeps_what_was_written_after_it(cluster, a, b):
 @by_hand
 def snapshot_keeps_what_was_written_after_it_and_moved(cluster, a, b):
     """The same, but the files move to another rank before they are deleted."""
-    stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20
+    stored = lambda: (
+        sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file())
+        >> 20
+    )
     fill(a / "earlier", 300, 100_000)
     cluster.run("snapshot", "create", "kept").check_returncode()
     before = stored()
@@ -318,7 +364,9 @@ def snapshot_keeps_what_was_written_after_it_and_moved(cluster, a, b):
 @by_hand
 def interrupted_restore_keeps_blocks_for_good(cluster, a, b):
     """A restore is interrupted while it seals, and the old file system is started again. That should be whole, and free what is deleted."""
-    stored = lambda pattern: [path for path in (cluster.folder / "cluster/store/data").glob(f"*/{pattern}") if "~" not in path.name]
+    stored = lambda pattern: [
+        path for path in (cluster.folder / "cluster/store/data").glob(f"*/{pattern}") if "~" not in path.name
+    ]
     fill(a / "files", 1500, 140_000)
     cluster.run("backup", cluster.folder / "backup").check_returncode()
     cluster.unmount(), cluster.run("down")
@@ -345,7 +393,14 @@ def interrupted_restore_keeps_blocks_for_good(cluster, a, b):
 @by_hand
 def quiet_rank_keeps_the_packs_of_deleted_files(cluster, a, b):
     """Small files are written, kept by a snapshot and deleted. The snapshot is removed, and nothing else happens."""
-    packed = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*.pack.*") if path.is_file()) >> 20
+    packed = lambda: (
+        sum(
+            path.stat().st_size
+            for path in (cluster.folder / "cluster/store/data").glob("??/*.pack.*")
+            if path.is_file()
+        )
+        >> 20
+    )
     fill(a / "files", 2500, 60_000)
     cluster.run("snapshot", "create", "kept").check_returncode()
     before = packed()
@@ -377,7 +432,10 @@ def removal_of_a_deep_tree_overflows_the_stack(cluster, a, b):
 @expected_to_fail
 def snapshot_keeps_what_was_deleted_just_before_it(cluster, a, b):
     """Files are written and deleted, and a snapshot is taken at once. It does not show them, and should not keep their blocks."""
-    stored = lambda: sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file()) >> 20
+    stored = lambda: (
+        sum(path.stat().st_size for path in (cluster.folder / "cluster/store/data").glob("??/*") if path.is_file())
+        >> 20
+    )
     fill(a / "scratch", 20, 4 * MIB)
     shutil.rmtree(a / "scratch"), sync(a)
     cluster.run("snapshot", "create", "kept").check_returncode()

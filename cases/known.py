@@ -1,4 +1,5 @@
 """Gaps that the journal and the documents already admit, and for which there was no case. Some need `nft`."""
+
 import ctypes, errno, fcntl, shutil, signal, struct, threading
 
 from durable import mount_without_loop_devices
@@ -51,7 +52,9 @@ def mount_in_group(cluster, name, group):
 
 
 def cut(group):
-    rules = f"table ip cut{group} {{\nchain out {{\ntype filter hook output priority 0\nmeta skgid {group} drop\n}}\n}}\n"
+    rules = (
+        f"table ip cut{group} {{\nchain out {{\ntype filter hook output priority 0\nmeta skgid {group} drop\n}}\n}}\n"
+    )
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
@@ -109,7 +112,10 @@ def killed_jobs_rm_takes_the_reruns_output(cluster, a, b):
         mend(7001), time.sleep(6)
         seen[is_killed_in_rm] = (a / "out").exists()
     assert seen[False]
-    return seen[True], f"the rerun's synced output {'is there' if seen[True] else 'is gone'}; if the first job is killed before its rm, it is there"
+    return (
+        seen[True],
+        f"the rerun's synced output {'is there' if seen[True] else 'is gone'}; if the first job is killed before its rm, it is there",
+    )
 
 
 @case("A12")
@@ -139,12 +145,15 @@ def twice_killed_job_ends_with_its_first_attempt(cluster, a, b):
         attempt(7001, name, b"first attempt."), attempt(7002, name, b"second attempt")
         mend(first_back), time.sleep(5), mend(7001 + 7002 - first_back), time.sleep(5)
         seen[first_back] = (b / name).read_bytes()
-    return set(seen.values()) == {b"second attempt"}, f"the file holds {seen[7001]} if the first node is back first, and {seen[7002]} if the second is"
+    return set(seen.values()) == {
+        b"second attempt"
+    }, f"the file holds {seen[7001]} if the first node is back first, and {seen[7002]} if the second is"
 
 
 @case("A17")
 def syncfs_saves_nothing(cluster, a, b):
     """A job writes two files and keeps them open. It calls fsync on one, and syncfs for both. Then its node dies. Both should be whole. (compatibility.md)"""
+
     def job(done):
         files = [create(a / name) for name in ("by_fsync", "by_syncfs")]
         [os.write(file, b"x" * 100_000) for file in files], os.fsync(files[0])
@@ -157,7 +166,10 @@ def syncfs_saves_nothing(cluster, a, b):
         time.sleep(0.01)
     time.sleep(1), cluster.mounts[a].kill(), cluster.mounts[a].wait(), kill(process)
     sizes = [len((b / name).read_bytes()) for name in ("by_fsync", "by_syncfs")]
-    return done.value != 0 or sizes[1] == 100_000, f"syncfs returned {done.value}; of 100,000 bytes, {sizes[0]} are left after fsync, and {sizes[1]} after syncfs"
+    return (
+        done.value != 0 or sizes[1] == 100_000,
+        f"syncfs returned {done.value}; of 100,000 bytes, {sizes[0]} are left after fsync, and {sizes[1]} after syncfs",
+    )
 
 
 @case("B7")
@@ -182,8 +194,14 @@ def refused_append_reads_as_zeros(cluster, a, b):
         finally:
             other.join(), [fails(os.close, file) for file in (reader, lost, busy)]
 
-    before, after = sum(shows_zeros(log, True) for log in logs[:100]), sum(shows_zeros(log, False) for log in logs[100:])
-    return before + after == 0, f"zeros were read in {before} of 100 logs that the reader opened first, and in {after} of 100 that it opened last"
+    before, after = (
+        sum(shows_zeros(log, True) for log in logs[:100]),
+        sum(shows_zeros(log, False) for log in logs[100:]),
+    )
+    return (
+        before + after == 0,
+        f"zeros were read in {before} of 100 logs that the reader opened first, and in {after} of 100 that it opened last",
+    )
 
 
 def read_after_a_refusal(cluster, a, b, offset):
@@ -262,7 +280,9 @@ def moved_mount_reads_wrong_lengths(cluster, a, b):
             reads, wrong = reads + 1, wrong + (len(os.read(file, 4096)) != length)
             os.close(file)
         kill(writer), seen.append((wrong, reads))
-    return not any(wrong for wrong, _ in seen), "{} of {} reads had a wrong length before the move, and {} of {} after it".format(*seen[0], *seen[1])
+    return not any(
+        wrong for wrong, _ in seen
+    ), "{} of {} reads had a wrong length before the move, and {} of {} after it".format(*seen[0], *seen[1])
 
 
 @case("B11")
@@ -270,6 +290,7 @@ def moved_mount_reads_wrong_lengths(cluster, a, b):
 def appends_by_fdopen_are_torn(cluster, a, b):
     """Two nodes append records of 3,000 bytes to a log, one `write` each, while a monitoring program opens it now and then. They set O_APPEND with fcntl, as
     fdopen(fd, "a") does. Each record should be whole, as it is if they give that flag to open. (compatibility.md)"""
+
     def append(path, letter, by_fcntl, go):
         file = os.open(path, os.O_WRONLY | (0 if by_fcntl else os.O_APPEND))
         fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND), go.wait()
@@ -284,12 +305,17 @@ def appends_by_fdopen_are_torn(cluster, a, b):
         name, go = f"log{by_fcntl}", multiprocessing.Barrier(2)
         (a / name).touch()
         watchers = [start(watch, at / name) for at in (a, b)]
-        [job.join(80) for job in [start(append, at / name, letter, by_fcntl, go) for at, letter in ((a, b"a"), (b, b"b"))]]
+        [
+            job.join(80)
+            for job in [start(append, at / name, letter, by_fcntl, go) for at, letter in ((a, b"a"), (b, b"b"))]
+        ]
         [kill(watcher) for watcher in watchers]
         lines = (a / name).read_bytes().splitlines()
         assert len(lines) == 6000, len(lines)
         torn[by_fcntl] = sum(line not in (b"a" * 2999, b"b" * 2999) for line in lines)
-    return not any(torn.values()), f"of 6,000 records, {torn[True]} are torn in the stored file, and {torn[False]} if the flag is given to open"
+    return not any(
+        torn.values()
+    ), f"of 6,000 records, {torn[True]} are torn in the stored file, and {torn[False]} if the flag is given to open"
 
 
 @case("B16")
@@ -304,7 +330,9 @@ def overwrite_with_noappend_goes_to_the_end(cluster, a, b):
     said = outcome(os.pwritev, file, [b"AB"], 2, RWF_NOAPPEND)
     os.close(file)
     now = (b / "f").read_bytes()
-    return now == (b"01AB456789+more" if said == "success" else b"0123456789+more"), f"writing AB at 2 gave {said}, and the file is {now}"
+    return now == (
+        b"01AB456789+more" if said == "success" else b"0123456789+more"
+    ), f"writing AB at 2 gave {said}, and the file is {now}"
 
 
 @case("B14")
@@ -316,13 +344,22 @@ def evicted_job_reads_old_bytes_under_its_lock(cluster, a, b):
     fcntl.flock(ours, fcntl.LOCK_SH), os.pread(ours, 3, 0)
     cluster.run("client", "evict", client_of(cluster, a)).check_returncode()
     theirs = os.open(b / "f", os.O_RDWR)
-    fcntl.flock(theirs, fcntl.LOCK_EX), os.pwrite(theirs, b"new", 0), os.fsync(theirs), fails(os.listdir, a), time.sleep(2)
+    (
+        fcntl.flock(theirs, fcntl.LOCK_EX),
+        os.pwrite(theirs, b"new", 0),
+        os.fsync(theirs),
+        fails(os.listdir, a),
+        time.sleep(2),
+    )
     cold = outcome(os.pread, ours, 3, MIB - 3)
     try:
         warm = os.pread(ours, 3, 0)
     except OSError as error:
         warm = errno.errorcode[error.errno]
-    return warm != b"old", f"after the mount had heard of its eviction, a page that it had not read gave {cold}, and one that it had gave {warm}"
+    return (
+        warm != b"old",
+        f"after the mount had heard of its eviction, a page that it had not read gave {cold}, and one that it had gave {warm}",
+    )
 
 
 @case("A4")
@@ -338,7 +375,11 @@ def second_jobs_fsync_hides_a_lost_file(cluster, a, b):
     directory = os.open(a / "out", os.O_RDONLY)
     (a / "out/warm").mkdir(), os.fsync(directory), store.rename(cluster.folder / "away")
     jobs = [start(os.mkdir, a / "out" / name) for name in ("first", "second")]
-    [job.join(5) for job in jobs], cluster.mounts[a].send_signal(signal.SIGSTOP), [os.kill(pid, signal.SIGKILL) for pid in servers]
+    (
+        [job.join(5) for job in jobs],
+        cluster.mounts[a].send_signal(signal.SIGSTOP),
+        [os.kill(pid, signal.SIGKILL) for pid in servers],
+    )
     assert [job.exitcode for job in jobs] == [0, 0], "the changes were not answered early"
     time.sleep(0.5), (cluster.folder / "away").rename(store)
     cluster.run("up", "--ranks", 2, "--standbys", 2), cluster.run("client", "evict", client).check_returncode()
@@ -347,7 +388,10 @@ def second_jobs_fsync_hides_a_lost_file(cluster, a, b):
     first = outcome(sync, a / "out")
     time.sleep(62)
     second = outcome(os.fsync, directory)
-    return second != "success", f"both directories are lost; the first job's fsync gave {first}, and the second's, through a descriptor that was open all along, {second}"
+    return (
+        second != "success",
+        f"both directories are lost; the first job's fsync gave {first}, and the second's, through a descriptor that was open all along, {second}",
+    )
 
 
 @case("E2")
@@ -358,12 +402,19 @@ def older_copy_of_the_last_segment_is_accepted(cluster, a, b):
     (a / "early").write_text("x"), sync(a / "early")
     pid, copy = cluster.status()["ranks"][0]["pid"], cluster.folder / "copy"
     os.kill(pid, signal.SIGSTOP), copy.mkdir()
-    subprocess.run(["cp", "-a", "--parents", *(path.relative_to(cluster.folder) for path in segments()), copy], cwd=cluster.folder, check=True)
+    subprocess.run(
+        ["cp", "-a", "--parents", *(path.relative_to(cluster.folder) for path in segments()), copy],
+        cwd=cluster.folder,
+        check=True,
+    )
     os.kill(pid, signal.SIGCONT)
     for n in range(100):
         (a / f"late{n}").write_text("x"), sync(a / f"late{n}")
     cluster.unmount(), cluster.run("down")
-    subprocess.run(["rm", "-r", *segments()], check=True), subprocess.run(["cp", "-a", f"{copy}/cluster", cluster.folder], check=True)
+    (
+        subprocess.run(["rm", "-r", *segments()], check=True),
+        subprocess.run(["cp", "-a", f"{copy}/cluster", cluster.folder], check=True),
+    )
     verdict = cluster.run("journal", "verify", 0)
     cluster.run("up", "--ranks", 2, "--standbys", 2), time.sleep(3)
     if verdict.returncode or cluster.status()["ranks"][0]["damage"]:
@@ -372,7 +423,10 @@ def older_copy_of_the_last_segment_is_accepted(cluster, a, b):
     names = cluster.run("fs", "ls", "/").stdout.split()
     assert "early" in names
     kept = sum(name.startswith("late") for name in names)
-    return kept == 100, f"{kept} of 100 synced files are left; verify passed, and check gave status {cluster.run('check').returncode}"
+    return (
+        kept == 100,
+        f"{kept} of 100 synced files are left; verify passed, and check gave status {cluster.run('check').returncode}",
+    )
 
 
 @case("D2")
@@ -380,13 +434,21 @@ def owner_of_a_top_removes_others_files(cluster, a, b):
     """A user owns a directory with another's private one inside, which it cannot remove. Root seals the tree. The user should still
     be unable to destroy the other's files. (journal 103)"""
     (a / "tree/private").mkdir(parents=True), (a / "tree/private/results").write_text("x"), os.chmod(a, 0o1777)
-    os.chown(a / "tree", 1234, 1234), [os.chown(a / path, 4321, 4321) for path in ("tree/private", "tree/private/results")], os.chmod(a / "tree/private", 0o700)
+    (
+        os.chown(a / "tree", 1234, 1234),
+        [os.chown(a / path, 4321, 4321) for path in ("tree/private", "tree/private/results")],
+        os.chmod(a / "tree/private", 0o700),
+    )
     program = shutil.copy(cluster.binary, cluster.folder / "rankfs")
-    as_owner = lambda *words: subprocess.run(words, user=1234, group=1234, extra_groups=[], capture_output=True, timeout=60).returncode
+    as_owner = lambda *words: (
+        subprocess.run(words, user=1234, group=1234, extra_groups=[], capture_output=True, timeout=60).returncode
+    )
     assert as_owner("rm", "-rf", a / "tree") != 0 and (b / "tree/private/results").exists()
     cluster.run("seal", a / "tree").check_returncode()
     status = as_owner(program, "seal", "--remove", a / "tree")
-    return (b / "tree/private/results").exists(), f"`rm -rf` was refused before the seal; after it `seal --remove` gave status {status}"
+    return (
+        b / "tree/private/results"
+    ).exists(), f"`rm -rf` was refused before the seal; after it `seal --remove` gave status {status}"
 
 
 @case("D1")
@@ -411,7 +473,9 @@ def seal_loses_the_writes_of_a_job_with_many_files(cluster, a, b):
         go.set()
         seen[count] = is_sealed, closed.get(timeout=30), (b / f"tree{count}/output").read_bytes()
         process.join(60)
-    return not seen[17_000][0], f"(sealed, what the writer got, the file) is {seen[10]} with 10 open files, and {seen[17_000]} with 17,000"
+    return not seen[17_000][
+        0
+    ], f"(sealed, what the writer got, the file) is {seen[10]} with 10 open files, and {seen[17_000]} with 17,000"
 
 
 @case("D4")
@@ -456,6 +520,7 @@ def closed_files_flock_is_still_held(cluster, a, b):
 @case("C17")
 def crossed_record_locks_wait_for_ever(cluster, a, b):
     """Two processes on one node each lock a byte, and then wait for the other's. One should get EDEADLK, as on a local disk. (compatibility.md)"""
+
     def job(path, own, both):
         file = create(path)
         fcntl.lockf(file, fcntl.LOCK_EX, 1, own), both.wait(), fails(fcntl.lockf, file, fcntl.LOCK_EX, 1, 1 - own)
@@ -465,13 +530,17 @@ def crossed_record_locks_wait_for_ever(cluster, a, b):
         both = multiprocessing.Barrier(2)
         jobs = [start(job, place / "locked", own, both) for own in (0, 1)]
         [job.join(10) for job in jobs], waiting.append(sum(job.is_alive() for job in jobs)), [kill(job) for job in jobs]
-    return waiting == [0, 0], f"after 20 s, {waiting[1]} of the two still wait on the mount, and {waiting[0]} on a local disk"
+    return waiting == [
+        0,
+        0,
+    ], f"after 20 s, {waiting[1]} of the two still wait on the mount, and {waiting[0]} on a local disk"
 
 
 @case("C12")
 @by_hand
 def free_range_cannot_be_locked(cluster, a, b):
     """1,100 readers lock ranges that begin at different places and end at one. A writer then locks the next byte, which nobody has. (journal 105)"""
+
     def lock(file, kind, first, length):
         fcntl.fcntl(file, F_OFD_SETLK, struct.pack("hhqqi4x", kind, os.SEEK_SET, first, length, 0))
 
@@ -496,7 +565,10 @@ def woken_standby_deposes_a_healthy_holder(cluster, a, b):
             [os.kill(pid, signal.SIGSTOP) for pid in standbys], store.rename(away), time.sleep(8)
             [os.kill(pid, signal.SIGCONT) for pid in standbys], time.sleep(0.1), away.rename(store), time.sleep(3)
             moved[pauses] += epochs(cluster) != before
-    return not any(moved.values()), f"ranks were taken over in {moved[True]} of 4 outages with the standbys paused, and in {moved[False]} of 2 without"
+    return (
+        not any(moved.values()),
+        f"ranks were taken over in {moved[True]} of 4 outages with the standbys paused, and in {moved[False]} of 2 without",
+    )
 
 
 @case("A17")
@@ -509,8 +581,12 @@ def syncfs_without_a_loop_device_saves_nothing(cluster, a, b):
 def chaos_finds_bystanders_waiting(cluster, a, b):
     """Only standbys are killed, so no call of a bystander should take over 250 ms. It may pass on a quiet machine."""
     words = "chaos --seconds 15 --job-scale 25 --faults kill-standby --keep".split()
-    run = subprocess.run([cluster.binary, *words, cluster.folder / "chaos"], capture_output=True, text=True, timeout=240)
-    return run.returncode == 0, "; ".join(line for line in run.stdout.splitlines() if line.startswith(("bystanders:", "Broken:")))
+    run = subprocess.run(
+        [cluster.binary, *words, cluster.folder / "chaos"], capture_output=True, text=True, timeout=240
+    )
+    return run.returncode == 0, "; ".join(
+        line for line in run.stdout.splitlines() if line.startswith(("bystanders:", "Broken:"))
+    )
 
 
 @case("I15")
@@ -518,8 +594,12 @@ def chaos_finds_bystanders_waiting(cluster, a, b):
 def chaos_cannot_judge_many_dead_clients(cluster, a, b):
     """All the clients are killed a dozen times, and chaos must still come to a verdict. It takes minutes."""
     words = "chaos --seed 156103 --seconds 50 --job-scale 25 --starved --faults lose-changes,evict-by-hand,kill-client,kill-holder --keep".split()
-    run = subprocess.run([cluster.binary, *words, cluster.folder / "chaos"], capture_output=True, text=True, timeout=400)
-    return run.returncode == 0, "; ".join(line for line in run.stdout.splitlines() if line.startswith(("Checked", "Broken:")))
+    run = subprocess.run(
+        [cluster.binary, *words, cluster.folder / "chaos"], capture_output=True, text=True, timeout=400
+    )
+    return run.returncode == 0, "; ".join(
+        line for line in run.stdout.splitlines() if line.startswith(("Checked", "Broken:"))
+    )
 
 
 @case("C17")

@@ -1,4 +1,5 @@
 """File locks, and what their next holders see. One needs a network namespace of its own and `nft`."""
+
 import ctypes, errno, fcntl, mmap, signal, sqlite3, struct, sys, threading
 from multiprocessing.pool import ThreadPool
 
@@ -79,7 +80,11 @@ def mount_in_group(cluster, name, group):
 
 
 def evict(cluster, mount):
-    for client in {line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {cluster.mounts[mount].pid} " in line}:
+    for client in {
+        line.split()[0]
+        for line in cluster.run("client", "list").stdout.splitlines()
+        if f"pid {cluster.mounts[mount].pid} " in line
+    }:
         cluster.run("client", "evict", client).check_returncode()
 
 
@@ -120,7 +125,10 @@ def killed_sqlite_writer_leaves_half_a_transaction(cluster, a, b):
         job = start(doomed)
         begun.wait(10), time.sleep(0.02), end(job), other.join(10), end(other), time.sleep(1)
         if left := within(10, lambda: connect(a, 5).execute("select sum(n) from t").fetchone()[0]):
-            return False, f"after kill {kills}, {left} of the 2000 rows keep the change of a transaction that never committed, and the folder has {os.listdir(a)}"
+            return (
+                False,
+                f"after kill {kills}, {left} of the 2000 rows keep the change of a transaction that never committed, and the folder has {os.listdir(a)}",
+            )
     return True, f"nothing was left of {kills} killed transactions"
 
 
@@ -151,7 +159,9 @@ def exit_unlocks_before_the_data_is_passed_on(cluster, a, b):
         [it.join(deadline - time.monotonic()) for it in queues], end(*queues)
         assert all(it.exitcode == 0 for it in queues)
         counts[name] = number_in(create(a / name))
-    return set(counts.values()) == {180}, f"180 jobs exited with 0, and {counts['left']} updates counted; {counts['closed']} if they closed the file first"
+    return set(counts.values()) == {
+        180
+    }, f"180 jobs exited with 0, and {counts['left']} updates counted; {counts['closed']} if they closed the file first"
 
 
 @case("A22")
@@ -160,15 +170,27 @@ def disconnect_unlocks_before_the_data_is_passed_on(cluster, a, b):
     (a / "state").write_bytes(bytes(8))
 
     def queue():
-        library, size, start_of_file = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_size_t, ctypes.c_int64(0)
+        library, size, start_of_file = (
+            ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")),
+            ctypes.c_size_t,
+            ctypes.c_int64(0),
+        )
         for _ in range(25):
             fs, old = ctypes.c_void_p(), ctypes.create_string_buffer(8)
             assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
-            assert library.rankfs_flock(fs, library.rankfs_open(fs, b"/state.lock", os.O_RDWR | os.O_CREAT, 0o644), fcntl.LOCK_EX) == 0
+            assert (
+                library.rankfs_flock(
+                    fs, library.rankfs_open(fs, b"/state.lock", os.O_RDWR | os.O_CREAT, 0o644), fcntl.LOCK_EX
+                )
+                == 0
+            )
             data = library.rankfs_open(fs, b"/state", os.O_RDWR, 0)
             assert library.rankfs_read(fs, data, old, size(8), start_of_file) == 8
             new = struct.pack("Q", struct.unpack("Q", old.raw)[0] + 1).ljust(4 * MIB)
-            assert library.rankfs_write(fs, data, new, size(len(new)), start_of_file) == len(new) and library.rankfs_disconnect(fs) == 0
+            assert (
+                library.rankfs_write(fs, data, new, size(len(new)), start_of_file) == len(new)
+                and library.rankfs_disconnect(fs) == 0
+            )
 
     queues, deadline = [start(queue) for _ in range(4)], time.monotonic() + 100
     [it.join(deadline - time.monotonic()) for it in queues], end(*queues)
@@ -215,7 +237,9 @@ def changes_under_a_lost_lock_land_later(cluster, a, b):
     show = lambda: {name: (a / "data" / name).read_text() for name in contents}
 
     def turn(mount, seat):
-        ledger, seats, state = files = [os.open(mount / "data" / name, os.O_RDWR | os.O_APPEND * (name == "ledger")) for name in contents]
+        ledger, seats, state = files = [
+            os.open(mount / "data" / name, os.O_RDWR | os.O_APPEND * (name == "ledger")) for name in contents
+        ]
         [fcntl.flock(file, fcntl.LOCK_EX) for file in files]
         os.write(ledger, b"%d %s\n" % (os.pread(ledger, 99, 0).count(b"\n") + 1, mount.name.encode()))
         if os.pread(seats, 9, 0) == b"0 0":
@@ -239,7 +263,10 @@ def changes_under_a_lost_lock_land_later(cluster, a, b):
     firewall(), time.sleep(6)
     after = show()
     end(first, bystander)
-    return after == before, f"under the other node's locks, {before} became {after}; the truncation gave: {'nothing' if said.empty() else said.get()}"
+    return (
+        after == before,
+        f"under the other node's locks, {before} became {after}; the truncation gave: {'nothing' if said.empty() else said.get()}",
+    )
 
 
 @case("E18")
@@ -257,11 +284,16 @@ def abandoned_tail_undoes_locks_of_living_mounts(cluster, a, b):
 
     def look():
         other = create(b / "kept")
-        twice = not fails(fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB) and not fails(lambda: (os.pwrite(kept, b"x", 0), os.fsync(kept)))
+        twice = not fails(fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB) and not fails(
+            lambda: (os.pwrite(kept, b"x", 0), os.fsync(kept))
+        )
         return twice, not is_free(b / "dropped")
 
     seen = within(60, look)
-    return seen == (False, False), f"(the first holder writes and syncs while another has its lock, the lock that was given up is held) = {seen}"
+    return seen == (
+        False,
+        False,
+    ), f"(the first holder writes and syncs while another has its lock, the lock that was given up is held) = {seen}"
 
 
 @case("C22")
@@ -279,7 +311,10 @@ def record_lock_outlives_its_process(cluster, a, b):
     job = start(worker)
     time.sleep(1), fcntl.lockf(holder, fcntl.LOCK_UN), job.join(5), end(job), time.sleep(5)
     free = not fails(fcntl.lockf, holder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    return free, f"the wait ended with: {'nothing' if said.empty() else said.get()}; 5 s after the worker's exit, the lock is {'free' if free else 'held'}"
+    return (
+        free,
+        f"the wait ended with: {'nothing' if said.empty() else said.get()}; 5 s after the worker's exit, the lock is {'free' if free else 'held'}",
+    )
 
 
 @case("C21")
@@ -317,7 +352,9 @@ def sealed_mount_ignores_others_flocks(cluster, a, b):
     """A file of a sealed tree is locked through an ordinary mount. The tree's own mount must not grant the same exclusive lock."""
     (a / "env").mkdir(), (a / "env/lock").touch(), cluster.run("seal", "/env").check_returncode()
     (tree := cluster.folder / "tree").mkdir()
-    cluster.mounts[tree] = subprocess.Popen([*cluster.command, "mount", "--foreground", "--sealed", "/env", tree], stderr=subprocess.DEVNULL)
+    cluster.mounts[tree] = subprocess.Popen(
+        [*cluster.command, "mount", "--foreground", "--sealed", "/env", tree], stderr=subprocess.DEVNULL
+    )
     while not tree.is_mount():
         assert cluster.mounts[tree].poll() is None, "the mount did not start"
         time.sleep(0.05)
@@ -370,7 +407,9 @@ def job_changes_another_rank_while_its_lock_is_out_of_reach(cluster, a, b):
 
     first = start(job)
     status = cluster.status()
-    ports = ", ".join(it["address"].split(":")[1] for it in (status["ranks"][1], *status["monitors"], *status["standbys"]))
+    ports = ", ".join(
+        it["address"].split(":")[1] for it in (status["ranks"][1], *status["monitors"], *status["standbys"])
+    )
     here.recv(), firewall(f"meta skgid 7000 tcp dport {{ {ports} }} drop")
     fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), store(b, b"mine")
     here.send(None), time.sleep(5), firewall()
@@ -392,7 +431,11 @@ def hold_up_a_write(cluster, a, b, write):
     holder = cluster.status()["ranks"][0]["pid"]
     here.recv(), firewall("meta skgid 7000 meta l4proto tcp reject with tcp reset")
     os.kill(holder, signal.SIGSTOP), time.sleep(25), os.kill(holder, signal.SIGCONT)
-    fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), os.pwrite(table := create(b / "table"), b"mine", 0), os.fsync(table)
+    (
+        fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX),
+        os.pwrite(table := create(b / "table"), b"mine", 0),
+        os.fsync(table),
+    )
     firewall(), here.send(None)
     said, left = here.recv() if here.poll(60) else "waits", (a / "table").read_text()
     end(first)
@@ -413,14 +456,20 @@ def held_up_write_lands_beside_a_lost_lock(cluster, a, b):
 @on(lambda _: ["--standbys", 0])
 def held_up_write_of_another_process_group_lands_beside_a_lost_lock(cluster, a, b):
     """The same, but the writer is the holder's child in a process group of its own, as under `timeout`."""
-    return hold_up_a_write(cluster, a, b, lambda store: os.wait() if os.fork() else (os.setpgid(0, 0), store(), os._exit(0)))
+    return hold_up_a_write(
+        cluster, a, b, lambda store: os.wait() if os.fork() else (os.setpgid(0, 0), store(), os._exit(0))
+    )
 
 
 def hold_up_a_rename(cluster, b, loses_its_rank):
     for name, rank in (("locks", 1), ("tables", 2)):
         (b / name).mkdir(), cluster.run("pin", f"/{name}", rank).check_returncode()
     (b / "draft").write_text("late"), sync(b / "draft")
-    node, other, (here, there) = mount_in_group(cluster, "node", 7000), mount_in_group(cluster, "other", 7001), multiprocessing.Pipe()
+    node, other, (here, there) = (
+        mount_in_group(cluster, "node", 7000),
+        mount_in_group(cluster, "other", 7001),
+        multiprocessing.Pipe(),
+    )
     status = cluster.status()
     ports = lambda *servers: "{ " + ", ".join(it["address"].split(":")[1] for it in servers) + " }"
     apart = f"meta skgid 0 tcp dport {ports(status['ranks'][0], status['ranks'][2])} drop"
@@ -441,7 +490,10 @@ def hold_up_a_rename(cluster, b, loses_its_rank):
     firewall()
     said, after = here.recv() if here.poll(120) else "waits", os.listdir(other / "tables")
     end(first)
-    return before in (after, "waits"), f"the rename: {said}; under its lock the other node saw {before}, and then {after}"
+    return before in (
+        after,
+        "waits",
+    ), f"the rename: {said}; under its lock the other node saw {before}, and then {after}"
 
 
 @case("A9")
@@ -473,11 +525,26 @@ def job_changes_a_rank_that_an_eviction_has_missed(cluster, a, b):
         os.pwrite(table := create(mount / "table"), text, 0), os.fsync(table)
 
     ranks = cluster.status()["ranks"]
-    first = start(lambda: (fcntl.flock(create(node / "locks/table"), fcntl.LOCK_EX), there.send(None), there.recv(), there.send(outcome(store, node, b"late"))))
+    first = start(
+        lambda: (
+            fcntl.flock(create(node / "locks/table"), fcntl.LOCK_EX),
+            there.send(None),
+            there.recv(),
+            there.send(outcome(store, node, b"late")),
+        )
+    )
     here.recv()
-    client = next(line.split()[0] for line in cluster.run("client", "list").stdout.splitlines() if f"pid {cluster.mounts[node].pid} " in line)
+    client = next(
+        line.split()[0]
+        for line in cluster.run("client", "list").stdout.splitlines()
+        if f"pid {cluster.mounts[node].pid} " in line
+    )
     firewall(f"meta skgid 7000 tcp dport {ranks[1]['address'].split(':')[1]} drop")
-    os.kill(ranks[0]["pid"], signal.SIGSTOP), cluster.run("client", "evict", client), os.kill(ranks[0]["pid"], signal.SIGCONT)
+    (
+        os.kill(ranks[0]["pid"], signal.SIGSTOP),
+        cluster.run("client", "evict", client),
+        os.kill(ranks[0]["pid"], signal.SIGCONT),
+    )
     if not is_free(b / "locks/table"):
         cluster.run("client", "evict", client).check_returncode()
     fcntl.flock(create(b / "locks/table"), fcntl.LOCK_EX), store(b, b"mine")
@@ -491,7 +558,13 @@ def detach_a_worker(cluster, a, shell, start_new_session):
     go, lock = cluster.folder / "go", create(a / "lock")
     fcntl.flock(lock, fcntl.LOCK_EX)
     script = f"(until [ -e {go} ]; do sleep .1; done; mkdir {a}/new; echo $?) &"
-    worker = subprocess.Popen([*shell, "-c", script], start_new_session=start_new_session, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    worker = subprocess.Popen(
+        [*shell, "-c", script],
+        start_new_session=start_new_session,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        text=True,
+    )
     evict(cluster, a), time.sleep(5)
     own = outcome(os.mkdir, a / "own")
     go.touch()
@@ -528,7 +601,10 @@ def tasks_that_share_a_file_beside_a_lost_lock_are_refused(cluster, a, b):
     tasks = [start(task, again, place) for place in range(2)]
     [it.join(60) for it in tasks], end(holder, *tasks)
     left = (b / "output").read_bytes()
-    return "ok" not in said and left == b"xx", f"on the old mount they gave {said}, and after the new one the file holds {left}"
+    return (
+        "ok" not in said and left == b"xx",
+        f"on the old mount they gave {said}, and after the new one the file holds {left}",
+    )
 
 
 @case("C13")
@@ -568,7 +644,10 @@ def job_reads_its_mapping_after_a_forced_unmount(cluster, a, b):
     early = is_free(b / "table")
     end(holder)
     later = within(120, lambda: outcome(fcntl.flock, create(b / "table"), fcntl.LOCK_EX))
-    return not early and later == "ok", f"another node got the lock beside the mapping: {early}; after the job had gone: {later}"
+    return (
+        not early and later == "ok",
+        f"another node got the lock beside the mapping: {early}; after the job had gone: {later}",
+    )
 
 
 @case("A45")
@@ -577,7 +656,9 @@ def killed_jobs_appends_land_after_its_reruns(cluster, a, b):
     """A job appends to its log, and is killed while its node is cut off. Its rerun appends and syncs, and then the first node comes back."""
     node, appended = mount_in_group(cluster, "node", 7000), multiprocessing.Event()
     (b / "log").touch()
-    job = start(lambda: (os.write(os.open(node / "log", os.O_WRONLY | os.O_APPEND), b"first "), appended.set(), time.sleep(60)))
+    job = start(
+        lambda: (os.write(os.open(node / "log", os.O_WRONLY | os.O_APPEND), b"first "), appended.set(), time.sleep(60))
+    )
     assert appended.wait(60)
     firewall("meta skgid 7000 meta l4proto tcp reject with tcp reset"), end(job)
     with open(b / "log", "a") as log:
@@ -593,7 +674,16 @@ def kill_within_an_append(cluster, b, prelude):
 
     def first():
         log = os.open(node / "log", os.O_WRONLY | os.O_APPEND)
-        prelude(log), os.write(log, b"first "), os.fsync(log), os.fstat(log), is_ready.set(), is_cut.wait(), os.write(log, b"unfinished "), time.sleep(60)
+        (
+            prelude(log),
+            os.write(log, b"first "),
+            os.fsync(log),
+            os.fstat(log),
+            is_ready.set(),
+            is_cut.wait(),
+            os.write(log, b"unfinished "),
+            time.sleep(60),
+        )
 
     job = start(first)
     assert is_ready.wait(60)
@@ -620,7 +710,10 @@ def killed_jobs_unfinished_append_to_a_busy_log_lands_after_its_reruns(cluster, 
 
     def race(log):
         rival = os.open(b / "log", os.O_WRONLY | os.O_APPEND)
-        threads = [threading.Thread(target=lambda file=file: [os.write(file, b"- ") for _ in range(20)]) for file in (log, rival)]
+        threads = [
+            threading.Thread(target=lambda file=file: [os.write(file, b"- ") for _ in range(20)])
+            for file in (log, rival)
+        ]
         [thread.start() for thread in threads], [thread.join() for thread in threads], os.close(rival)
 
     return kill_within_an_append(cluster, b, race)
@@ -713,7 +806,9 @@ def closes_and_refusals_of_threads_wait_for_each_other(cluster, a, b):
 
 def unlock_beside_a_stranger(a, b, processes):
     (a / "table").write_bytes(bytes(4096))
-    has_stored, unlocker = multiprocessing.Event(), """if 1:
+    has_stored, unlocker = (
+        multiprocessing.Event(),
+        """if 1:
         import fcntl, mmap, os, sys
         pages = [mmap.mmap(-1, 1) for _ in range(10_000)]
         reading, writing = os.pipe()
@@ -721,7 +816,8 @@ def unlock_beside_a_stranger(a, b, processes):
             if not os.fork():
                 os.close(writing), os.read(reading, 1), os._exit(0)
         lock = open(sys.argv[1], "w")
-        fcntl.flock(lock, fcntl.LOCK_EX), fcntl.flock(lock, fcntl.LOCK_UN)"""
+        fcntl.flock(lock, fcntl.LOCK_EX), fcntl.flock(lock, fcntl.LOCK_UN)""",
+    )
 
     def stranger():
         page = mmap.mmap(create(a / "table"), 4096)
@@ -804,7 +900,12 @@ def job_that_lets_go_to_keep_the_order_waits_for_ever(cluster, a, b):
     def job(node, own):
         one, two = opened(node / "one", node / "two")
         fcntl.flock((one, two)[own], fcntl.LOCK_EX), (node / f"{own}.begun").touch(), both.wait()
-        fcntl.flock(two, fcntl.LOCK_UN), fcntl.flock(one, fcntl.LOCK_EX), fcntl.flock(two, fcntl.LOCK_EX), (node / f"{own}.done").touch()
+        (
+            fcntl.flock(two, fcntl.LOCK_UN),
+            fcntl.flock(one, fcntl.LOCK_EX),
+            fcntl.flock(two, fcntl.LOCK_EX),
+            (node / f"{own}.done").touch(),
+        )
 
     jobs = [start(job, a, 0), start(job, b, 1)]
     [it.join(5) for it in jobs]
@@ -819,7 +920,9 @@ def lock_on_a_directory_that_was_opened_for_listing_is_not_noticed(cluster, a, b
     """A job locks a directory that it has opened as `opendir` does, and works in it. A job on another node must wait."""
     (a / "locked").mkdir()
     fcntl.flock(os.open(a / "locked", os.O_DIRECTORY | os.O_NONBLOCK), fcntl.LOCK_EX), (a / "locked/own").touch()
-    said = within(5, lambda: (fcntl.flock(*opened(b / "locked"), fcntl.LOCK_EX), outcome((b / "locked/other").touch))[1])
+    said = within(
+        5, lambda: (fcntl.flock(*opened(b / "locked"), fcntl.LOCK_EX), outcome((b / "locked/other").touch))[1]
+    )
     return said == "waits", f"the other job's change: {said}"
 
 
@@ -841,8 +944,20 @@ fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 2 + own), print(time.monoton
 def waits_that_were_given_up_wait_for_each_other(cluster, a, b):
     """Two nodes each lock a byte. While the rank stalls, each asks for the other's and gives up. Then each asks for one that is free."""
     (a / "file").touch(), sync(a / "file")
-    jobs = [subprocess.Popen([sys.executable, "-c", GIVES_UP, str(own)], cwd=node, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) for own, node in enumerate((a, b))]
-    hear, step = lambda: [job.stdout.readline() for job in jobs], lambda: ([job.stdin.write(b"\n") for job in jobs], hear())[1]
+    jobs = [
+        subprocess.Popen(
+            [sys.executable, "-c", GIVES_UP, str(own)],
+            cwd=node,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            bufsize=0,
+        )
+        for own, node in enumerate((a, b))
+    ]
+    hear, step = (
+        lambda: [job.stdout.readline() for job in jobs],
+        lambda: ([job.stdin.write(b"\n") for job in jobs], hear())[1],
+    )
     hear()
     os.kill(holder := cluster.status()["ranks"][0]["pid"], signal.SIGSTOP), step(), os.kill(holder, signal.SIGCONT)
     longest = max(map(float, step()))
@@ -852,13 +967,18 @@ def waits_that_were_given_up_wait_for_each_other(cluster, a, b):
 def kill_beside_anothers_records(cluster, a, b, own, others):
     """Each is a list of offsets and lengths. The other node's job closes the file. This node's is killed after its last write has returned, while the holder
     pauses. There is no rerun and no eviction."""
+
     def write(mount, records, letter):
         file = os.open(mount / "f", os.O_WRONLY)
         [os.pwrite(file, letter * length, offset) for offset, length in records]
         return file
 
     (a / "f").touch()
-    holder, has_written, wanted = cluster.status()["ranks"][0]["pid"], multiprocessing.Event(), bytearray(max(map(sum, own + others)))
+    holder, has_written, wanted = (
+        cluster.status()["ranks"][0]["pid"],
+        multiprocessing.Event(),
+        bytearray(max(map(sum, own + others))),
+    )
     job = start(lambda: (write(a, own, b"a"), has_written.set(), time.sleep(600)))
     assert has_written.wait(60)
     os.close(write(b, others, b"b"))
@@ -867,7 +987,10 @@ def kill_beside_anothers_records(cluster, a, b, own, others):
         for offset, length in records:
             wanted[offset : offset + length] = letter * length
     seen = (b / "f").read_bytes()
-    return seen == wanted, f"{wanted.count(b'a') - seen.count(b'a')} of the killed job's bytes are missing, and {wanted.count(b'b') - seen.count(b'b')} of the other's"
+    return (
+        seen == wanted,
+        f"{wanted.count(b'a') - seen.count(b'a')} of the killed job's bytes are missing, and {wanted.count(b'b') - seen.count(b'b')} of the other's",
+    )
 
 
 def alternate_records(count, length):
@@ -891,7 +1014,12 @@ def killed_jobs_long_write_is_dropped_between_anothers_records(cluster, a, b):
 def stranger_loses_nothing_while_anothers_lock_is_in_doubt(cluster, a, b):
     """A stranger keeps writing to a file on rank 0. A job with a lock on rank 1 writes to it once. 10 s later the node is cut off from rank 1.
     The stranger's writes may wait while that lasts. Afterwards they must go on, with no gap."""
-    (b / "locks").mkdir(), cluster.run("pin", "/locks", 1).check_returncode(), (b / "log").touch(), (b / "log").chmod(0o666)
+    (
+        (b / "locks").mkdir(),
+        cluster.run("pin", "/locks", 1).check_returncode(),
+        (b / "log").touch(),
+        (b / "log").chmod(0o666),
+    )
     node, has_written, status = mount_in_group(cluster, "node", 7000), multiprocessing.Event(), cluster.status()
 
     def stranger():
@@ -912,7 +1040,9 @@ def stranger_loses_nothing_while_anothers_lock_is_in_doubt(cluster, a, b):
     firewall(), time.sleep(20)
     is_alive, log = jobs[0].is_alive(), (b / "log").read_bytes()
     end(*jobs)
-    return is_alive and len(log) > after and 0 not in log[100:], f"40 and 55 s after the cut, another node saw {before} and {after} bytes, and after its end {len(log)}"
+    return is_alive and len(log) > after and 0 not in log[
+        100:
+    ], f"40 and 55 s after the cut, another node saw {before} and {after} bytes, and after its end {len(log)}"
 
 
 @case("C111")
@@ -937,16 +1067,31 @@ def held_up_changes_that_fill_a_share_wait_for_ever_after_a_reconnection(cluster
     (a / "lab/one").mkdir(parents=True), cluster.run("pin", "/lab/one", 1).check_returncode()
     (a / "lab/f").touch(), (a / "lab/f").chmod(0o666), sync(a / "lab/f"), sync(a / "lab/one")
     cluster.run("credential", "issue", "lab", "--out", cluster.folder / "lab", "--path", "/lab").check_returncode()
-    programs, threads, ready, done, go = 130, 90, multiprocessing.Semaphore(0), multiprocessing.Semaphore(0), multiprocessing.Event()
+    programs, threads, ready, done, go = (
+        130,
+        90,
+        multiprocessing.Semaphore(0),
+        multiprocessing.Semaphore(0),
+        multiprocessing.Event(),
+    )
 
     def program():
         os.setgid(7000), threading.stack_size(1 << 20)
-        library, connection, value = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p(), bytes(64000)
+        library, connection, value = (
+            ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")),
+            ctypes.c_void_p(),
+            bytes(64000),
+        )
         assert library.rankfs_connect(bytes(cluster.folder / "lab"), None, ctypes.byref(connection)) == 0
-        succeeds = lambda: library.rankfs_setxattr(connection, b"/lab/f", b"user.x", value, ctypes.c_size_t(len(value)), 0) == 0
+        succeeds = lambda: (
+            library.rankfs_setxattr(connection, b"/lab/f", b"user.x", value, ctypes.c_size_t(len(value)), 0) == 0
+        )
         assert succeeds()
         ready.release(), go.wait()
-        [threading.Thread(target=lambda: succeeds() and done.release()).start() for _ in range(threads)], time.sleep(600)
+        (
+            [threading.Thread(target=lambda: succeeds() and done.release()).start() for _ in range(threads)],
+            time.sleep(600),
+        )
 
     jobs = [start(program) for _ in range(programs)]
     assert all(ready.acquire(timeout=60) for _ in jobs)
@@ -978,7 +1123,9 @@ def kill_beside_a_mapping(cluster, a, b, length, count=200):
         pages.flush()
     os.kill(holder, signal.SIGSTOP), job.kill(), job.join(), os.kill(holder, signal.SIGCONT), sync(a / "f")
     seen = (b / "f").read_bytes()
-    return seen == (b"a" * length + b"b" * length) * count, f"{count - seen.count(b'a') // length} of the job's {count} records are missing"
+    return seen == (
+        b"a" * length + b"b" * length
+    ) * count, f"{count - seen.count(b'a') // length} of the job's {count} records are missing"
 
 
 @case("A140")

@@ -1,4 +1,5 @@
 """What programs see through a mount and the C library: contents, mappings, appends, times, locks and directories."""
+
 import ctypes, errno, fcntl, mmap, random, re, signal, struct
 
 from durable import lose_locked_writes
@@ -31,16 +32,28 @@ READ, WRITE = 0, 1
 
 def submit(operation, file, length, offset):
     """One read or write by io_submit, which takes the kernel's path for io_uring too. Returns its count or negated error. For x86-64."""
-    context, buffer, event, one = ctypes.c_ulong(), ctypes.create_string_buffer(length), (ctypes.c_int64 * 4)(), ctypes.c_long(1)
-    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, 0, operation, 0, file, ctypes.addressof(buffer), length, offset, 0, 0, 0))
-    assert libc.syscall(206, one, ctypes.byref(context)) == 0 and libc.syscall(209, context, one, ctypes.byref(ctypes.pointer(block))) == 1
+    context, buffer, event, one = (
+        ctypes.c_ulong(),
+        ctypes.create_string_buffer(length),
+        (ctypes.c_int64 * 4)(),
+        ctypes.c_long(1),
+    )
+    block = ctypes.create_string_buffer(
+        struct.pack("=QIIHhIQQqQII", 0, 0, 0, operation, 0, file, ctypes.addressof(buffer), length, offset, 0, 0, 0)
+    )
+    assert (
+        libc.syscall(206, one, ctypes.byref(context)) == 0
+        and libc.syscall(209, context, one, ctypes.byref(ctypes.pointer(block))) == 1
+    )
     assert libc.syscall(208, context, one, one, event, None) == 1 and libc.syscall(207, context) == 0
     return event[2]
 
 
 def evict(cluster, pid):
     clients = json.loads(cluster.run("client", "list", "--json").stdout)["found"]
-    cluster.run("client", "evict", *{client["client"] for client in clients if client["label"].endswith(f"pid {pid}")}).check_returncode()
+    cluster.run(
+        "client", "evict", *{client["client"] for client in clients if client["label"].endswith(f"pid {pid}")}
+    ).check_returncode()
 
 
 def connect(cluster):
@@ -72,7 +85,10 @@ def shared_output(a, b):
 def second_part(b, error):
     file = create(b / "f")
     kept = os.pread(file, MIB, 4096 * MIB).count(b"b")
-    return kept == MIB, f"a write failed with {error}, and the other node's synced part has {kept} of {MIB} bytes; the file has {os.fstat(file).st_size}"
+    return (
+        kept == MIB,
+        f"a write failed with {error}, and the other node's synced part has {kept} of {MIB} bytes; the file has {os.fstat(file).st_size}",
+    )
 
 
 @case("B1")
@@ -117,7 +133,10 @@ def failed_asynchronous_append_truncates(cluster, a, b):
     assert all(append() == MIB for _ in range(8))
     written.set(), administrator.join(), time.sleep(1)
     result, kept = append(), (b / "f").read_bytes().count(b"b")
-    return kept == 32 * MIB, f"an append gave {errno.errorcode.get(-result, result)}, and {kept} of the other node's {32 * MIB} synced bytes are left"
+    return (
+        kept == 32 * MIB,
+        f"an append gave {errno.errorcode.get(-result, result)}, and {kept} of the other node's {32 * MIB} synced bytes are left",
+    )
 
 
 @case("B2")
@@ -167,6 +186,7 @@ def append_by_flag_overwrites(cluster, a, b):
 def contents_change_and_times_do_not(cluster, a, b):
     """A job overwrites 512 places of a file and closes it, while another node runs `rsync` on it again and again. Whatever was read with
     the final size, mtime and ctime, before and after, must be the final contents."""
+
     def stamp():
         found = (b / "f").stat()
         return found.st_size, found.st_mtime_ns, found.st_ctime_ns
@@ -174,7 +194,11 @@ def contents_change_and_times_do_not(cluster, a, b):
     rounds = []
     for _ in range(10):
         (a / "f").write_bytes(b"0" * 2 * MIB)
-        is_watching, is_closed, (ours, theirs) = multiprocessing.Event(), multiprocessing.Event(), multiprocessing.Pipe()
+        is_watching, is_closed, (ours, theirs) = (
+            multiprocessing.Event(),
+            multiprocessing.Event(),
+            multiprocessing.Pipe(),
+        )
 
         def watch():
             seen, is_last = {}, False
@@ -191,7 +215,9 @@ def contents_change_and_times_do_not(cluster, a, b):
             os.pwrite(file, b"1" * 512, offset)
         os.close(file), is_closed.set()
         rounds.append(len(ours.recv()))
-    return max(rounds) == 1, f"different contents that were seen under the final size, mtime and ctime, by round: {rounds}"
+    return max(
+        rounds
+    ) == 1, f"different contents that were seen under the final size, mtime and ctime, by round: {rounds}"
 
 
 @case("B11")
@@ -313,8 +339,13 @@ def library_readdir_hangs_in_a_child(cluster, a, b):
         os.mknod(a / f"d/{n}")
     (library, fs), stream, entry = connect(cluster), ctypes.c_void_p(), ctypes.create_string_buffer(512)
     assert library.rankfs_opendir(fs, b"/d", ctypes.byref(stream)) == 0 and library.rankfs_readdir(stream, entry) == 1
-    result = ends_within(20, lambda: next(status for status in iter(lambda: library.rankfs_readdir(stream, entry), None) if status != 1))
-    return result == -errno.ENOTCONN, "the child was still in rankfs_readdir after 20 s" if result is None else f"the child got {result}"
+    result = ends_within(
+        20, lambda: next(status for status in iter(lambda: library.rankfs_readdir(stream, entry), None) if status != 1)
+    )
+    return (
+        result == -errno.ENOTCONN,
+        "the child was still in rankfs_readdir after 20 s" if result is None else f"the child got {result}",
+    )
 
 
 @case("C19")
@@ -329,7 +360,10 @@ def library_open_spins_in_a_removed_directory(cluster, a, b):
         return library.rankfs_open(fs, path, flags, 0o644)
 
     results, are_in, is_purged = multiprocessing.Array("i", [1, 1]), multiprocessing.Barrier(3), multiprocessing.Event()
-    jobs = [start(lambda n, *call: results.__setitem__(n, work(*call)), n, *call) for n, call in enumerate([(b"f", os.O_CREAT | os.O_WRONLY), (b".", os.O_RDONLY)])]
+    jobs = [
+        start(lambda n, *call: results.__setitem__(n, work(*call)), n, *call)
+        for n, call in enumerate([(b"f", os.O_CREAT | os.O_WRONLY), (b".", os.O_RDONLY)])
+    ]
     are_in.wait(120), await_inodes(cluster, 2), (a / "d").rmdir(), await_inodes(cluster, 1), is_purged.set()
     for job in jobs:
         job.join(35), job.kill()
@@ -376,8 +410,14 @@ def library_stat_misses_its_own_write(cluster, a, b):
     """One thread adds a byte to a file and closes it. Another calls rankfs_stat, and is held up for 3 ms now and then, as on a busy node.
     The size must include each write that had returned before the call. Needs cc."""
     folder, program = cluster.binary.parent, cluster.folder / "race"
-    subprocess.run(["cc", "-xc", "-", "-o", program, f"-L{folder}", f"-Wl,-rpath,{folder}", "-lrankfs", "-lpthread"], input=STAT_RACE.encode(), check=True)
-    short, writes = subprocess.run([program, cluster.folder / "cluster"], capture_output=True, text=True, timeout=150, check=True).stdout.split()
+    subprocess.run(
+        ["cc", "-xc", "-", "-o", program, f"-L{folder}", f"-Wl,-rpath,{folder}", "-lrankfs", "-lpthread"],
+        input=STAT_RACE.encode(),
+        check=True,
+    )
+    short, writes = subprocess.run(
+        [program, cluster.folder / "cluster"], capture_output=True, text=True, timeout=150, check=True
+    ).stdout.split()
     return short == "0", f"after {writes} writes, {short} calls had shown too small a size"
 
 
@@ -436,8 +476,10 @@ def lock_wait_misses_its_signal(cluster, a, b):
 def append_under_a_mebibyte_is_torn(cluster, a, b):
     """Two nodes append records of 1,047,576 bytes with one write each, and then of 30,000 bytes with one writev each, while the log is read. No record may be torn."""
     view, torn = {byte: memoryview(aligned(byte, 2 * MIB)) for byte in (b"a", b"b")}, []
-    calls = [(MIB - 1000, 100, lambda file, data: os.write(file, data[2000:MIB + 1000])),
-             (30000, 1000, lambda file, data: os.writev(file, [data[n * 200:n * 200 + 100] for n in range(300)]))]
+    calls = [
+        (MIB - 1000, 100, lambda file, data: os.write(file, data[2000 : MIB + 1000])),
+        (30000, 1000, lambda file, data: os.writev(file, [data[n * 200 : n * 200 + 100] for n in range(300)])),
+    ]
     for length, count, call in calls:
         name = f"log{length}"
         (a / name).touch()
@@ -458,7 +500,10 @@ def append_under_a_mebibyte_is_torn(cluster, a, b):
             job.kill()
         log = (b / name).read_bytes()
         torn.append(sum(len(run) % length != 0 for run in re.findall(rb"a+|b+", log)))
-    return torn == [0, 0], f"runs of one node's bytes that are not whole records: {torn[0]} by write, {torn[1]} by writev"
+    return torn == [
+        0,
+        0,
+    ], f"runs of one node's bytes that are not whole records: {torn[0]} by write, {torn[1]} by writev"
 
 
 @case("B4")

@@ -1,4 +1,5 @@
 """Names and attributes through a mount and the C library: what the kernel decides between a look-up and its change, and what it does after an error."""
+
 import collections, contextlib, ctypes, errno, fcntl, itertools, random, signal
 
 from access import environment_for, issue, mount_with
@@ -37,7 +38,14 @@ def exchange(one, other):
 
 def claim_all(a, b, make, tasks=1000, uid=0):
     """Two workers try to take each task in turn. Returns how many both were told that they had, and how many nobody was."""
-    maker = start(lambda: (become(uid), (a / "queue").mkdir(), (a / "running").mkdir(), [make(a / "queue" / str(task)) for task in range(tasks)]))
+    maker = start(
+        lambda: (
+            become(uid),
+            (a / "queue").mkdir(),
+            (a / "running").mkdir(),
+            [make(a / "queue" / str(task)) for task in range(tasks)],
+        )
+    )
     maker.join()
     assert maker.exitcode == 0, "the tasks could not be made"
     told, together = [multiprocessing.Array("b", tasks) for _ in range(2)], multiprocessing.Barrier(2)
@@ -74,7 +82,10 @@ def killed_jobs_truncation_empties_a_published_file(cluster, a, b):
     os.rename(b / "out", b / "published"), sync(b / "published"), sync(b)
     os.kill(node, signal.SIGCONT), os.listdir(a), time.sleep(3)
     now = (b / "published").read_text()
-    return now == before == "good", f"the file held {before!r} when it was published, after the job had gone, and now holds {now!r}"
+    return (
+        now == before == "good",
+        f"the file held {before!r} when it was published, after the job had gone, and now holds {now!r}",
+    )
 
 
 @case("C1")
@@ -82,7 +93,10 @@ def killed_jobs_truncation_empties_a_published_file(cluster, a, b):
 def two_nodes_claim_one_task(cluster, a, b):
     """Workers on two nodes take tasks by renaming queue/N to running/N. Just one rename of each task may succeed."""
     twice, never = claim_all(a, b, Path.touch)
-    return not twice and not never, f"of 1000 tasks, both workers' renames succeeded for {twice}, and neither's for {never}"
+    return (
+        not twice and not never,
+        f"of 1000 tasks, both workers' renames succeeded for {twice}, and neither's for {never}",
+    )
 
 
 @case("C1")
@@ -130,7 +144,12 @@ def living_directory_is_dead_on_one_mount(cluster, a, b):
 
     def rotate():
         while not stop.is_set():
-            os.rename(b / "out", b / "aside"), os.mkdir(b / "out"), fails(os.rmdir, b / "out"), os.rename(b / "aside", b / "out")
+            (
+                os.rename(b / "out", b / "aside"),
+                os.mkdir(b / "out"),
+                fails(os.rmdir, b / "out"),
+                os.rename(b / "aside", b / "out"),
+            )
 
     other, until, removed = start(rotate), time.monotonic() + 20, 0
     while time.monotonic() < until:
@@ -138,9 +157,16 @@ def living_directory_is_dead_on_one_mount(cluster, a, b):
         if error_of(lambda: os.stat("result", dir_fd=job)):
             break
     stop.set(), other.join(10), time.sleep(3)
-    seen = lambda top: (error_of(os.stat, top / "out/result"), error_of((top / "out/new").touch), os.listdir(top / "out"))
+    seen = lambda top: (
+        error_of(os.stat, top / "out/result"),
+        error_of((top / "out/new").touch),
+        os.listdir(top / "out"),
+    )
     here, there = seen(a), seen(b)
-    return not any(here[:2]), f"3 s after {removed} removals of an empty one, a stat, a create and a listing by path give {here} on this node, and {there} on the other"
+    return (
+        not any(here[:2]),
+        f"3 s after {removed} removals of an empty one, a stat, a create and a listing by path give {here} on this node, and {there} on the other",
+    )
 
 
 @case("C6")
@@ -170,14 +196,19 @@ def strangers_killed_rmdir_breaks_getcwd(cluster, a, b):
     time.sleep(0.15), end(stranger), os.kill(holder, signal.SIGCONT), time.sleep(2)
     error = error_of(os.getcwd)
     os.chdir("/")
-    return not error, f"getcwd gave {error or 'the path'}, and the directory {'exists' if (b / 'job').exists() else 'is gone'}"
+    return (
+        not error,
+        f"getcwd gave {error or 'the path'}, and the directory {'exists' if (b / 'job').exists() else 'is gone'}",
+    )
 
 
 @case("C4")
 def open_with_o_creat_finds_nothing(cluster, a, b):
     """One node opens a name with O_CREAT, while another makes it a link to a file that exists, and removes it. Every open must succeed."""
     (a / "target").touch()
-    other = start(lambda: [(fails(os.symlink, "target", b / "name"), fails(os.unlink, b / "name")) for _ in iter(int, 1)])
+    other = start(
+        lambda: [(fails(os.symlink, "target", b / "name"), fails(os.unlink, b / "name")) for _ in iter(int, 1)]
+    )
     seen, until = collections.Counter(), time.monotonic() + 10
     while time.monotonic() < until:
         seen[error_of(lambda: os.close(create(a / "name"))) or "ok"] += 1
@@ -189,7 +220,9 @@ def open_with_o_creat_finds_nothing(cluster, a, b):
 def library_open_with_o_creat_finds_nothing(cluster, a, b):
     """The same, with the opens made through the C library."""
     (a / "target").touch()
-    other = start(lambda: [(fails(os.symlink, "target", b / "name"), fails(os.unlink, b / "name")) for _ in iter(int, 1)])
+    other = start(
+        lambda: [(fails(os.symlink, "target", b / "name"), fails(os.unlink, b / "name")) for _ in iter(int, 1)]
+    )
     library, fs = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), ctypes.c_void_p()
     assert library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs)) == 0
     seen, until = collections.Counter(), time.monotonic() + 10
@@ -206,7 +239,15 @@ def making_a_name_in_a_removed_directory_gives_estale(cluster, a, b):
     """Another node removed the working directory a while ago. Making a name in it must give ENOENT."""
     (a / "d").mkdir(), (a / "f").touch(), os.chdir(a / "d"), (b / "d").rmdir()
     time.sleep(20)
-    calls = {"open": (create, "x"), "mkdir": (os.mkdir, "x"), "symlink": (os.symlink, "y", "x"), "link": (os.link, a / "f", "x"), "rename": (os.rename, a / "f", "x"), "stat": (os.stat, "x"), "list": (os.listdir, ".")}
+    calls = {
+        "open": (create, "x"),
+        "mkdir": (os.mkdir, "x"),
+        "symlink": (os.symlink, "y", "x"),
+        "link": (os.link, a / "f", "x"),
+        "rename": (os.rename, a / "f", "x"),
+        "stat": (os.stat, "x"),
+        "list": (os.listdir, "."),
+    }
     seen = {name: time.sleep(1.2) or error_of(*call) for name, call in calls.items()}
     os.chdir("/")
     return "ESTALE" not in seen.values(), f"{seen}"
@@ -250,7 +291,13 @@ def interrupt_in_a_debugger_fails_a_change_that_happens(cluster, a, b):
     while any(process_state(task) not in ("T", None) for task in Path(f"/proc/{holder}/task").iterdir()):
         time.sleep(0.001)
     os.write(go, b".")
-    time.sleep(0.1), os.kill(program, signal.SIGINT), os.write(go, b"."), time.sleep(0.4), os.kill(holder, signal.SIGCONT)
+    (
+        time.sleep(0.1),
+        os.kill(program, signal.SIGINT),
+        os.write(go, b"."),
+        time.sleep(0.4),
+        os.kill(holder, signal.SIGCONT),
+    )
     os.waitpid(program, 0), libc.ptrace(CONTINUE, program, 0, 0), os.waitpid(program, 0)
     first, second = os.read(ready, 100).decode().split()
     return second == "None", f"the mkdir's error was {first}, and its repeat's {second}"
@@ -280,13 +327,19 @@ def loser_of_a_rename_without_replacing_gets_eexist(cluster, a, b):
 @by_hand
 def loser_of_a_rename_gets_eexist_where_the_kernel_checks_nothing(cluster, a, b):
     """The same on mounts without `default_permissions`, where the loser now walks twice."""
-    return loser_of_a_rename_without_replacing_gets_eexist(cluster, *(mount_with(cluster, name, "nodefault_permissions") for name in ("c", "d")))
+    return loser_of_a_rename_without_replacing_gets_eexist(
+        cluster, *(mount_with(cluster, name, "nodefault_permissions") for name in ("c", "d"))
+    )
 
 
 def mount_apart(cluster, name, *options):
     """A mount in a PID namespace of its own."""
     (path := cluster.folder / name).mkdir()
-    cluster.mounts[path] = subprocess.Popen(["unshare", "--pid", "--kill-child", *cluster.command, "mount", "--foreground", *options, path], env=environment_for(options), stderr=subprocess.DEVNULL)
+    cluster.mounts[path] = subprocess.Popen(
+        ["unshare", "--pid", "--kill-child", *cluster.command, "mount", "--foreground", *options, path],
+        env=environment_for(options),
+        stderr=subprocess.DEVNULL,
+    )
     while not path.is_mount():
         assert cluster.mounts[path].poll() is None, "the mount did not start"
         time.sleep(0.05)
@@ -313,15 +366,22 @@ def unseen_callers_exchange_does_nothing(cluster, a, b):
         odd, rounds = odd + ((a / "x").read_text() != before), rounds + 1
     failed = errors.value
     end(*lookers)
-    return not odd and not failed, f"in {odd} of {rounds} rounds, 10 exchanges that all succeeded left the files swapped; {failed} looks failed"
+    return (
+        not odd and not failed,
+        f"in {odd} of {rounds} rounds, 10 exchanges that all succeeded left the files swapped; {failed} looks failed",
+    )
 
 
 @case("C35")
 def unseen_callers_can_use_what_another_node_has_renamed(cluster, a, b):
     """The mount cannot tell such a call's look-up from a rename's at first. Each must work all the same."""
     uses = {
-        "read": Path.read_text, "append": lambda path: open(path, "a").close(), "chmod": lambda path: path.chmod(0o600), "unlink": os.unlink,
-        "link": lambda path: os.link(path, f"{path}.link"), "rename": lambda path: os.rename(path, f"{path}.again"),
+        "read": Path.read_text,
+        "append": lambda path: open(path, "a").close(),
+        "chmod": lambda path: path.chmod(0o600),
+        "unlink": os.unlink,
+        "link": lambda path: os.link(path, f"{path}.link"),
+        "rename": lambda path: os.rename(path, f"{path}.again"),
         "O_PATH": lambda path: os.fstat(os.open(path, os.O_PATH)),
     }
     failed = {}
@@ -352,10 +412,17 @@ def kernels_tree_follows_another_nodes_move(cluster, a, b):
     seen = {}
     for looked_up in ("nothing", "old", "new"):
         top = a / looked_up
-        (top / "from/job/work").mkdir(parents=True), (top / "to").mkdir(), (top / "to/beside").touch(), os.chdir(top / "from/job/work")
+        (
+            (top / "from/job/work").mkdir(parents=True),
+            (top / "to").mkdir(),
+            (top / "to/beside").touch(),
+            os.chdir(top / "from/job/work"),
+        )
         os.rename(b / looked_up / "from/job", b / looked_up / "to/moved")
         os.path.exists({"nothing": "/", "old": top / "from/job", "new": top / "to/moved/work"}[looked_up])
-        seen[looked_up] = os.path.exists("../../beside") and not fails(os.getcwd) and os.getcwd() == str(top / "to/moved/work")
+        seen[looked_up] = (
+            os.path.exists("../../beside") and not fails(os.getcwd) and os.getcwd() == str(top / "to/moved/work")
+        )
     os.chdir("/")
     return all(seen.values()), f"by what was looked up, the job's tree was right: {seen}"
 
@@ -370,7 +437,9 @@ def job_follows_a_directory_that_a_rename_found_first(cluster, a, b):
     second, seen = os.open(a / "end/job", os.O_RDONLY), []
     for job in (first, second):
         os.chdir(job)
-        seen.append(os.path.exists("../beside") and not fails(os.getcwd) and os.path.samefile(os.getcwd(), a / "end/job"))
+        seen.append(
+            os.path.exists("../beside") and not fails(os.getcwd) and os.path.samefile(os.getcwd(), a / "end/job")
+        )
     os.chdir("/")
     return all(seen), f"the first job's tree was right, and the second's: {seen}"
 
@@ -379,9 +448,16 @@ def job_follows_a_directory_that_a_rename_found_first(cluster, a, b):
 def mounts_inside_survive_every_use_of_the_old_name(cluster, a, b):
     """Another node moves a directory that has a mount inside. Whatever is then done with its old name, the mount stays. The call gets a disk's answer, at once or after EINTR."""
     uses = {
-        "stat": (os.stat, "ENOENT"), "through": (lambda old: os.stat(old / "ref"), "ENOENT"), "list": (os.listdir, "ENOENT"), "chdir": (os.chdir, "ENOENT"),
-        "chmod": (lambda old: old.chmod(0o700), "ENOENT"), "O_PATH": (lambda old: os.open(old, os.O_PATH), "ENOENT"), "rmdir": (os.rmdir, "ENOENT"),
-        "mkdir": (os.mkdir, None), "create": (lambda old: os.close(create(old)), None), "rename": (lambda old: os.rename(old, f"{old}.2"), "ENOENT"),
+        "stat": (os.stat, "ENOENT"),
+        "through": (lambda old: os.stat(old / "ref"), "ENOENT"),
+        "list": (os.listdir, "ENOENT"),
+        "chdir": (os.chdir, "ENOENT"),
+        "chmod": (lambda old: old.chmod(0o700), "ENOENT"),
+        "O_PATH": (lambda old: os.open(old, os.O_PATH), "ENOENT"),
+        "rmdir": (os.rmdir, "ENOENT"),
+        "mkdir": (os.mkdir, None),
+        "create": (lambda old: os.close(create(old)), None),
+        "rename": (lambda old: os.rename(old, f"{old}.2"), "ENOENT"),
     }
     calls, wrong = list(itertools.product(uses, ("beside", "to"))), {}
     for call in calls:
@@ -455,6 +531,7 @@ def await_getcwd():
 @by_hand
 def getcwd_comes_back_by_itself_after_an_exchange(cluster, a, b):
     """A job's directory is exchanged on its own node, or its old name is taken again at once, while others look at that name. The job calls only `getcwd`."""
+
     def replace(old, new):
         os.rmdir(new), os.rename(old, new), os.mkdir(old)
 
@@ -490,7 +567,9 @@ def confined_mount_loses_a_directory_that_leaves_its_path(cluster, a, b):
 def list_moved_directories_slowly(cluster, a, b, path):
     """Another node has moved the directories of each `path` out of a busy one. Jobs list them at their new place, while their mount keeps stalling for over a second."""
     (a / "busy").mkdir(), (a / "new").mkdir()
-    places = [Path("new", *(f"{name}{n}" for name in path[:depth + 1])) for n in range(200) for depth in range(len(path))]
+    places = [
+        Path("new", *(f"{name}{n}" for name in path[: depth + 1])) for n in range(200) for depth in range(len(path))
+    ]
     inside = [((a / "busy" / place.name).mkdir(), os.open(a / "busy" / place.name, os.O_RDONLY))[1] for place in places]
     [os.rename(b / "busy" / place.name, b / place) for place in places]
     said, mount = multiprocessing.SimpleQueue(), cluster.mounts[a].pid
@@ -501,7 +580,10 @@ def list_moved_directories_slowly(cluster, a, b, path):
 
     churners = [start(churn, n) for n in range(8)]
     time.sleep(0.5), os.kill(mount, signal.SIGSTOP)
-    jobs = [start(lambda place: said.put(error_of(os.listdir, a / place)), place) for place in places[len(path) - 1::len(path)]]
+    jobs = [
+        start(lambda place: said.put(error_of(os.listdir, a / place)), place)
+        for place in places[len(path) - 1 :: len(path)]
+    ]
     for _ in range(12):
         os.kill(mount, signal.SIGSTOP), time.sleep(1.2), os.kill(mount, signal.SIGCONT), time.sleep(0.03)
     errors = collections.Counter(said.get() for _ in jobs)
@@ -532,6 +614,7 @@ def a_slow_walk_still_gives_estale_now_and_then(cluster, a, b):
 @by_hand
 def a_slow_walk_through_a_move_and_a_new_owner_gives_estale(cluster, a, b):
     """Only one directory of each path has moved, but a third node keeps changing the owner of one above it."""
+
     def change_owner(dir):
         for owner in itertools.cycle((0, 1234)):
             fails(os.chown, dir, owner, 0), time.sleep(0.002)
@@ -583,7 +666,9 @@ def directory_that_was_moved_and_removed_cannot_be_listed(cluster, a, b):
 @case("C181")
 @expected_to_fail
 def directory_that_was_moved_and_removed_loses_its_extended_attributes(cluster, a, b):
-    errors = use_after_a_move_and_removals(cluster, a, os.listxattr, prepare=lambda job: os.setxattr(job, "user.name", b"value"))
+    errors = use_after_a_move_and_removals(
+        cluster, a, os.listxattr, prepare=lambda job: os.setxattr(job, "user.name", b"value")
+    )
     return not any(errors), f"listxattr gave {errors}"
 
 
@@ -614,7 +699,12 @@ def set_gid_bits(cluster, b, *ways):
 
 @case("C39")
 def set_gid_bit_is_judged_by_old_attributes(cluster, a, b):
-    return set_gid_bits(cluster, b, lambda job, name: os.open(name, os.O_CREAT, 0o2755, dir_fd=job), lambda job, name: os.mknod(name, 0o102755, dir_fd=job))
+    return set_gid_bits(
+        cluster,
+        b,
+        lambda job, name: os.open(name, os.O_CREAT, 0o2755, dir_fd=job),
+        lambda job, name: os.mknod(name, 0o102755, dir_fd=job),
+    )
 
 
 @case("C39")
@@ -630,7 +720,9 @@ def noreplace_is_refused_for_what_a_rename_has_left(cluster, a, b):
     wrong = []
     for n, make in enumerate((Path.touch, Path.mkdir) * 20):
         make(a / "x"), make(a / f"other{n}"), os.close(os.open(a / "x", os.O_PATH)), os.rename(b / "x", b / f"taken{n}")
-        if (error := error_of(rename_with, NO_REPLACE, a / f"other{n}", a / f"taken{n}")) != "EEXIST" or not (a / f"taken{n}").exists():
+        if (error := error_of(rename_with, NO_REPLACE, a / f"other{n}", a / f"taken{n}")) != "EEXIST" or not (
+            a / f"taken{n}"
+        ).exists():
             wrong.append(error)
     return not wrong, f"wrong answers: {wrong}"
 
@@ -640,9 +732,16 @@ def noreplace_is_refused_for_what_a_rename_has_left(cluster, a, b):
 def old_name_is_reused_just_after_a_rename(cluster, a, b):
     """Within a second of a directory's rename, its old name is made here, and removed or replaced by another node. Every look must show what it holds."""
     wrong = []
-    for n, (make, remove) in enumerate(((Path.touch, Path.unlink), (Path.mkdir, Path.rmdir), (lambda path: path.symlink_to("."), Path.unlink)) * 10):
+    for n, (make, remove) in enumerate(
+        ((Path.touch, Path.unlink), (Path.mkdir, Path.rmdir), (lambda path: path.symlink_to("."), Path.unlink)) * 10
+    ):
         (a / "name").mkdir(), os.rename(a / "name", a / f"moved{n}"), make(a / "name"), remove(b / "name")
-        seen = error_of((a / "name").chmod, 0o700), error_of(os.open, a / "name", os.O_PATH), error_of(os.mkdir, a / "name"), error_of(os.rmdir, b / "name")
+        seen = (
+            error_of((a / "name").chmod, 0o700),
+            error_of(os.open, a / "name", os.O_PATH),
+            error_of(os.mkdir, a / "name"),
+            error_of(os.rmdir, b / "name"),
+        )
         if seen != ("ENOENT", "ENOENT", None, None) or (b / f"moved{n}").stat().st_mode & 0o777 == 0o700:
             wrong.append(seen)
     return not wrong, f"wrong answers: {wrong}"
@@ -667,7 +766,9 @@ def making_the_name_of_a_moved_directory_gives_estale(cluster, a, b):
         end(*churners)
     astray = sum(os.stat("..", dir_fd=dir).st_ino != (a / "new").stat().st_ino for dir in inside)
     [os.close(dir) for dir in inside]
-    return errors == {"EEXIST": 40} and not astray, f"the calls gave {dict(errors)}, and {astray} of 40 directories kept their old parent"
+    return errors == {
+        "EEXIST": 40
+    } and not astray, f"the calls gave {dict(errors)}, and {astray} of 40 directories kept their old parent"
 
 
 @case("C15")
@@ -676,7 +777,11 @@ def jobs_work_on_while_their_directories_are_moved_about(cluster, a, b):
     """Both nodes move four directories among three parents, while jobs work inside them and others look for them. No call may get an error
     that a disk would not give, and at the end each job's `..` must lead to its directory's parent."""
     [(a / parent).mkdir() for parent in "pqr"], [(a / "p" / job / "work").mkdir(parents=True) for job in "0123"]
-    stop, said, parents = multiprocessing.Event(), multiprocessing.SimpleQueue(), lambda top, job: [top / parent / job for parent in "pqr"]
+    stop, said, parents = (
+        multiprocessing.Event(),
+        multiprocessing.SimpleQueue(),
+        lambda top, job: [top / parent / job for parent in "pqr"],
+    )
 
     def repeat(call, allowed, last=lambda: None):
         seen, longest = collections.Counter(), 0
@@ -685,7 +790,13 @@ def jobs_work_on_while_their_directories_are_moved_about(cluster, a, b):
             seen[error_of(call)] += 1
             longest = max(longest, time.monotonic() - began)
         time.sleep(6)
-        said.put(([error for error in seen if error not in (None, *allowed)] + [wrong for wrong in [last()] if wrong], seen[None], longest))
+        said.put(
+            (
+                [error for error in seen if error not in (None, *allowed)] + [wrong for wrong in [last()] if wrong],
+                seen[None],
+                longest,
+            )
+        )
 
     def move(top):
         random.seed()
@@ -696,8 +807,14 @@ def jobs_work_on_while_their_directories_are_moved_about(cluster, a, b):
 
     def work(inside, job):
         os.chdir(inside)
-        is_right = lambda: any(path.exists() and os.path.samefile("../..", path.parent) for path in parents(b, job) + parents(a, job))
-        repeat(lambda: (os.close(create("file")), os.stat("../..")), [], lambda: not (os.stat("..") and is_right()) and f"{job} has an old parent")
+        is_right = lambda: any(
+            path.exists() and os.path.samefile("../..", path.parent) for path in parents(b, job) + parents(a, job)
+        )
+        repeat(
+            lambda: (os.close(create("file")), os.stat("../..")),
+            [],
+            lambda: not (os.stat("..") and is_right()) and f"{job} has an old parent",
+        )
 
     jobs = [(os.open(top / "p" / job / "work", os.O_RDONLY), job) for top in (a, b) for job in "01"]
     processes = [start(work, *job) for job in jobs] + [start(role, top) for role in (move, look) for top in (a, b)]
@@ -705,17 +822,27 @@ def jobs_work_on_while_their_directories_are_moved_about(cluster, a, b):
     [process.join(60) for process in processes]
     assert [process.exitcode for process in processes] == [0] * len(processes)
     wrong, calls, longest = zip(*(said.get() for _ in processes))
-    return not any(wrong), f"{sum(calls)} calls succeeded, the longest took {max(longest):.1f} s, and these were wrong: {sum(wrong, [])}"
+    return not any(
+        wrong
+    ), f"{sum(calls)} calls succeeded, the longest took {max(longest):.1f} s, and these were wrong: {sum(wrong, [])}"
 
 
 @case("C40")
 def a_name_like_an_alias_moves_a_strangers_directory(cluster, a, b):
     """A user names a directory as the mount might call a stranger's, and has the helper walk there. The stranger's `getcwd` must stay as it is."""
     (a / "closed").mkdir(0o700), (a / "closed/job").mkdir(), (a / "open").mkdir(), (a / "open").chmod(0o777)
-    victim, name = subprocess.Popen(["sleep", "300"], cwd=a / "closed/job"), f".rankfs-moved-{(a / 'closed/job').stat().st_ino}"
+    victim, name = (
+        subprocess.Popen(["sleep", "300"], cwd=a / "closed/job"),
+        f".rankfs-moved-{(a / 'closed/job').stat().st_ino}",
+    )
 
     def lure():
-        (a / "open/own").mkdir(), os.chdir(a / "open/own"), os.rename(b / "open/own", b / "open" / name), os.path.exists("anything")
+        (
+            (a / "open/own").mkdir(),
+            os.chdir(a / "open/own"),
+            os.rename(b / "open/own", b / "open" / name),
+            os.path.exists("anything"),
+        )
 
     (user := as_user(lure)).join()
     seen = Path(os.readlink(f"/proc/{victim.pid}/cwd"))
@@ -730,25 +857,37 @@ def unseen_callers_both_win_where_the_helper_cannot_go(cluster, a, b):
     issue(cluster, "squashed", "--root-squash"), (a / "home").mkdir(0o700), os.chown(a / "home", 1234, 1234)
     mounts = [mount_apart(cluster, name, "-o", "credential=squashed") / "home" for name in "cd"]
     twice, never = claim_all(*mounts, Path.touch, 100, uid=1234)
-    return not twice and not never, f"of 100 tasks, both workers' renames succeeded for {twice}, and neither's for {never}"
+    return (
+        not twice and not never,
+        f"of 100 tasks, both workers' renames succeeded for {twice}, and neither's for {never}",
+    )
 
 
 def enter_by_alias(a, b, name):
     """Returns what `getcwd` then gives. The directory is `end/job` below the name."""
     [(a / name / below).mkdir(parents=True) for below in ("from/job", "to", "end")], os.chdir(a / name / "from/job")
-    os.rename(b / name / "from/job", b / name / "to/job"), os.rename(a / name / "to/job", a / name / "end/job"), os.stat("..")
+    (
+        os.rename(b / name / "from/job", b / name / "to/job"),
+        os.rename(a / name / "to/job", a / name / "end/job"),
+        os.stat(".."),
+    )
     return Path.cwd()
 
 
 @case("C42")
 def changes_of_an_alias_miss_its_directory(cluster, a, b):
     """A job that has been told an alias removes, renames or replaces its directory by that path."""
+
     def replace(path):
         (a / "new/other").mkdir(parents=True), os.rename(a / "new", path)
 
     seen = {}
-    for name, change in dict(rmdir=os.rmdir, rename=lambda path: path.rename(path.with_name("done")), replace=replace).items():
-        seen[name] = error_of(change, enter_by_alias(a, b, name)) or [str(path.relative_to(b / name / "end")) for path in (b / name / "end").rglob("*")]
+    for name, change in dict(
+        rmdir=os.rmdir, rename=lambda path: path.rename(path.with_name("done")), replace=replace
+    ).items():
+        seen[name] = error_of(change, enter_by_alias(a, b, name)) or [
+            str(path.relative_to(b / name / "end")) for path in (b / name / "end").rglob("*")
+        ]
     os.chdir("/")
     return seen == dict(rmdir=[], rename=["done"], replace=["job", "job/other"]), f"another node then saw {seen}"
 
@@ -760,13 +899,17 @@ def rename_of_a_pipe_to_its_own_name_gives_ebusy(cluster, a, b):
     b.chmod(0o777), os.mkfifo(b / "pipe", 0o600)
     (user := as_user(os.rename, unchecked / "pipe", unchecked / "pipe")).join()
     links = (unchecked / "pipe").stat().st_nlink
-    return (user.exitcode, links) == (0, 1), f"the rename {'failed' if user.exitcode else 'worked'}, and the pipe has {links} links"
+    return (user.exitcode, links) == (
+        0,
+        1,
+    ), f"the rename {'failed' if user.exitcode else 'worked'}, and the pipe has {links} links"
 
 
 @case("C150")
 @by_hand
 def rename_of_a_changing_name_to_itself_gives_ebusy(cluster, a, b):
     """The same for a file, and then a directory, that another node keeps replacing. Each rename has a chance of meeting that."""
+
     def replace(make, name):
         while True:
             make(b / f"new-{name}"), os.rename(b / f"new-{name}", b / name)
@@ -788,7 +931,10 @@ def rename_between_links_is_refused_to_a_member(cluster, a, b):
     member = start(lambda: (become(1234, [2000]), os.rename(a / "lab/one", a / "other")))
     member.join()
     links = (b / "other").stat().st_nlink
-    return (member.exitcode, links) == (0, 2), f"the rename {'failed' if member.exitcode else 'worked'}, and the file has {links} links"
+    return (member.exitcode, links) == (
+        0,
+        2,
+    ), f"the rename {'failed' if member.exitcode else 'worked'}, and the file has {links} links"
 
 
 @case("C152")
@@ -798,7 +944,11 @@ def rename_of_what_has_just_moved_gives_enoent(cluster, a, b):
     for option in ("default_permissions", "nodefault_permissions"):
         here, there = mount_with(cluster, option, option) / option, b / option
         there.mkdir()
-        for kind, make, source in (("file", Path.touch, "."), ("directory", Path.mkdir, "."), ("parent", lambda path: (path / "inner").mkdir(parents=True), "inner")):
+        for kind, make, source in (
+            ("file", Path.touch, "."),
+            ("directory", Path.mkdir, "."),
+            ("parent", lambda path: (path / "inner").mkdir(parents=True), "inner"),
+        ):
             make(there / f"{kind}.old")
             top = os.open(here, os.O_RDONLY)
             assert error_of(lambda: os.mkdir(f"{kind}.old", dir_fd=top)) == "EEXIST"
@@ -815,7 +965,12 @@ def an_alias_that_was_seen_moves_its_directory(cluster, a, b):
     alias = enter_by_alias(a, b, "victim")
 
     def lure():
-        (a / "open/own").mkdir(), os.chdir(a / "open/own"), os.rename(b / "open/own", b / "open" / alias.name), os.path.exists("anything")
+        (
+            (a / "open/own").mkdir(),
+            os.chdir(a / "open/own"),
+            os.rename(b / "open/own", b / "open" / alias.name),
+            os.path.exists("anything"),
+        )
 
     (user := as_user(lure)).join()
     seen = Path.cwd()
@@ -840,12 +995,15 @@ def relative_paths_go_on_while_the_ranks_above_are_down(cluster, a, b):
 @case("C39")
 def set_gid_bit_is_judged_before_the_umask(cluster, a, b):
     """The directory's own bit must still show, after a look-up and after a change."""
+
     def make(job, name):
         os.umask(0o077), os.open(name, os.O_CREAT, 0o2755, dir_fd=job)
 
     well, seen = set_gid_bits(cluster, b, make)
     dir = cluster.folder / "nodefault_permissions/dir"
-    modes = [oct(path.stat().st_mode & 0o7777) for path in (dir, os.utime(dir) or dir, dir / "nodefault_permissions.0.3000")]
+    modes = [
+        oct(path.stat().st_mode & 0o7777) for path in (dir, os.utime(dir) or dir, dir / "nodefault_permissions.0.3000")
+    ]
     return well and modes == ["0o2777", "0o2777", "0o700"], f"{seen}, and the modes were {modes}"
 
 
@@ -855,7 +1013,9 @@ def rename_onto_itself_fails_while_the_name_changes_hands(cluster, a, b):
     """Another node keeps exchanging two files, and two directories. To rename one onto itself must succeed, and leave the directories alive."""
     (a / "f").touch(), (a / "g").touch(), (a / "d").mkdir(), (a / "e").mkdir()
     inside = [os.open(a / name, os.O_RDONLY) for name in "de"]
-    others = [start(lambda one, other: [exchange(b / one, b / other) for _ in iter(int, 1)], *pair) for pair in ("fg", "de")]
+    others = [
+        start(lambda one, other: [exchange(b / one, b / other) for _ in iter(int, 1)], *pair) for pair in ("fg", "de")
+    ]
     errors = collections.Counter(error_of(os.rename, a / name, a / name) for name in "fd" * 1000)
     end(*others)
     errors.update(error_of(lambda: os.mkdir("new", dir_fd=dir)) for dir in inside)
@@ -908,7 +1068,11 @@ def rmdir_of_a_moved_directory_that_is_replaced_gives_estale(cluster, a, b):
         for _ in range(3):
             (b / "new/next").stat(), (b / f"new/{n}").stat(), error_of(os.mkdir, a / f"new/{n}"), (a / "busy").stat()
         os.kill(holder, signal.SIGSTOP)
-        calls = [lambda: os.mkdir(a / f"busy/other{n}"), lambda: os.rename(b / "new/next", b / f"new/{n}"), lambda: said.put(error_of(os.rmdir, a / f"new/{n}"))]
+        calls = [
+            lambda: os.mkdir(a / f"busy/other{n}"),
+            lambda: os.rename(b / "new/next", b / f"new/{n}"),
+            lambda: said.put(error_of(os.rmdir, a / f"new/{n}")),
+        ]
         jobs = [(start(call), time.sleep(0.2))[0] for call in calls]
         os.kill(holder, signal.SIGCONT), [job.join() for job in jobs], os.close(inside)
     errors = collections.Counter(said.get() for _ in range(8))
@@ -923,7 +1087,9 @@ def getcwd_names_a_moved_directory_that_was_removed_here(cluster, a, b):
     os.rename(b / "old/dir", b / "new/dir"), os.rmdir(a / "new/dir")
     # The removal waits only a second for the helper.
     until = time.monotonic() + 20
-    while (said := "ENOENT" if fails(os.getcwd) else os.path.relpath(os.getcwd(), a)) != "ENOENT" and time.monotonic() < until:
+    while (
+        said := "ENOENT" if fails(os.getcwd) else os.path.relpath(os.getcwd(), a)
+    ) != "ENOENT" and time.monotonic() < until:
         time.sleep(0.05)
     assert fails(os.mkdir, "inside")
     os.chdir("/")
@@ -980,7 +1146,10 @@ def extended_attributes_of_a_purged_working_directory_give_estale(cluster, a, b)
 def library_gives_wrong_answers_about_working_directories(cluster, a, b):
     """A user may not enter a directory that it may not search. In one that has been purged, `rankfs_mkdirs` must give -ENOENT."""
     (a / "closed").mkdir(0o744), (a / "dir").mkdir(), await_inodes(cluster, 3)
-    library, (users, fs) = ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")), [ctypes.c_void_p() for _ in range(2)]
+    library, (users, fs) = (
+        ctypes.CDLL(str(cluster.binary.parent / "librankfs.so")),
+        [ctypes.c_void_p() for _ in range(2)],
+    )
     connect = lambda fs: library.rankfs_connect(bytes(cluster.folder / "cluster"), None, ctypes.byref(fs))
     assert connect(fs) == 0 and library.rankfs_chdir(fs, b"/dir") == 0
     (b / "dir").rmdir(), await_inodes(cluster, 2)
@@ -990,7 +1159,10 @@ def library_gives_wrong_answers_about_working_directories(cluster, a, b):
     os.seteuid(0)
     assert connected == 0
     said.append(library.rankfs_chdir(users, b"/closed"))
-    return said == [-errno.ENOENT, -errno.EACCES], f"mkdirs and chdir gave {[errno.errorcode.get(-it, it) for it in said]}"
+    return said == [
+        -errno.ENOENT,
+        -errno.EACCES,
+    ], f"mkdirs and chdir gave {[errno.errorcode.get(-it, it) for it in said]}"
 
 
 @case("C183")
@@ -1041,8 +1213,14 @@ def use_an_old_name_while_a_rename_waits(cluster, a, b, calls, make=lambda dir: 
 
 @case("C184")
 def an_old_name_works_while_a_rename_of_it_waits(cluster, a, b):
-    calls = dict(stat=os.stat, listxattr=os.listxattr, statvfs=os.statvfs, chmod=lambda old: old.chmod(0o777), setxattr=lambda old: os.setxattr(old, "trusted.name", b"1"),
-                 open=lambda old: os.unlink("keep", dir_fd=os.open(old, os.O_PATH)))
+    calls = dict(
+        stat=os.stat,
+        listxattr=os.listxattr,
+        statvfs=os.statvfs,
+        chmod=lambda old: old.chmod(0o777),
+        setxattr=lambda old: os.setxattr(old, "trusted.name", b"1"),
+        open=lambda old: os.unlink("keep", dir_fd=os.open(old, os.O_PATH)),
+    )
     return use_an_old_name_while_a_rename_waits(cluster, a, b, calls)
 
 
@@ -1053,16 +1231,22 @@ def statx(path, flags, mask):
 
 @case("C186")
 def calls_that_the_kernel_answers_alone_find_a_directorys_old_name(cluster, a, b):
-    DONT_SYNC, BASIC, MOUNT_ID = 0x4000, 0x7ff, 0x1000
-    calls = dict(dont_sync=lambda old: statx(old, DONT_SYNC, BASIC), mount_id=lambda old: statx(old, 0, MOUNT_ID),
-                 truncate=lambda old: os.truncate(old, 0), open=lambda old: os.open(old, os.O_WRONLY))
+    DONT_SYNC, BASIC, MOUNT_ID = 0x4000, 0x7FF, 0x1000
+    calls = dict(
+        dont_sync=lambda old: statx(old, DONT_SYNC, BASIC),
+        mount_id=lambda old: statx(old, 0, MOUNT_ID),
+        truncate=lambda old: os.truncate(old, 0),
+        open=lambda old: os.open(old, os.O_WRONLY),
+    )
     return use_an_old_name_while_a_rename_waits(cluster, a, b, calls)
 
 
 @case("C186")
 def calls_that_want_a_directory_find_an_open_files_old_name(cluster, a, b):
     calls = dict(chdir=os.chdir, open=lambda old: os.open(old, os.O_DIRECTORY))
-    return use_an_old_name_while_a_rename_waits(cluster, a, b, calls, make=lambda file: os.open(file, os.O_CREAT | os.O_WRONLY))
+    return use_an_old_name_while_a_rename_waits(
+        cluster, a, b, calls, make=lambda file: os.open(file, os.O_CREAT | os.O_WRONLY)
+    )
 
 
 POLLER = r"""
@@ -1086,10 +1270,19 @@ int main() {
 def a_slow_poller_is_refused_its_later_calls(cluster, a, b):
     """One thread makes the very same `stat` every 2.5 s, each time of a name that a directory with a mount inside has just left."""
     subprocess.run(["cc", "-x", "c", "-", "-o", cluster.folder / "poller"], input=POLLER, text=True, check=True)
-    poller, seen = subprocess.Popen([cluster.folder / "poller"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1), []
+    poller, seen = (
+        subprocess.Popen(
+            [cluster.folder / "poller"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1
+        ),
+        [],
+    )
     (a / "running").mkdir()
     for job in "abcd":
-        (a / job / "inside").mkdir(parents=True), subprocess.run(["mount", "-t", "tmpfs", "none", a / job / "inside"], check=True), time.sleep(2.5)
+        (
+            (a / job / "inside").mkdir(parents=True),
+            subprocess.run(["mount", "-t", "tmpfs", "none", a / job / "inside"], check=True),
+            time.sleep(2.5),
+        )
         os.rename(b / job, b / "running" / job), (b / job).mkdir()
         print(a / job, file=poller.stdin), seen.append(errno.errorcode.get(int(poller.stdout.readline())))
     poller.communicate()
@@ -1139,7 +1332,11 @@ def getcwd_comes_back_after_the_truth_about_an_old_name(cluster, a, b):
 @case("C184")
 @by_hand
 def mounts_inside_survive_the_truth_about_an_old_name(cluster, a, b):
-    (a / "0/ref").mkdir(parents=True), subprocess.run(["mount", "-t", "tmpfs", "none", a / "0/ref"], check=True), (a / "0/ref/mark").touch()
+    (
+        (a / "0/ref").mkdir(parents=True),
+        subprocess.run(["mount", "-t", "tmpfs", "none", a / "0/ref"], check=True),
+        (a / "0/ref/mark").touch(),
+    )
     lost_at = rename_while_the_old_name_is_opened(a, lambda new: (new / "ref/mark").exists())
     return not lost_at, f"the mount was detached at rename {lost_at}" if lost_at else "the mount stayed"
 
@@ -1147,4 +1344,6 @@ def mounts_inside_survive_the_truth_about_an_old_name(cluster, a, b):
 @case("C186")
 def a_trailing_slash_finds_an_open_files_old_name(cluster, a, b):
     calls = dict(stat=lambda old: os.stat(f"{old}/"), open=lambda old: os.open(f"{old}/", os.O_RDONLY))
-    return use_an_old_name_while_a_rename_waits(cluster, a, b, calls, make=lambda file: os.open(file, os.O_CREAT | os.O_WRONLY))
+    return use_an_old_name_while_a_rename_waits(
+        cluster, a, b, calls, make=lambda file: os.open(file, os.O_CREAT | os.O_WRONLY)
+    )

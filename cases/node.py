@@ -1,4 +1,5 @@
 """The mount and the C library on a compute node: locks, containers, killed jobs, and users who share a mount."""
+
 import ctypes, fcntl, mmap, signal, struct, threading
 
 from calls import in_child
@@ -14,4 +15,7 @@ def rename_elsewhere_strips_a_container(cluster, a, b):
     script = f"mount -o bind,ro {a}/job/ref {a}/job/ref && cd {a}/job && mv {b}/job {b}/moved; ls {a}/job; printf changed > ref/f; readlink /proc/self/cwd"
     said = subprocess.run(["unshare", "-m", "sh", "-c", script], capture_output=True, text=True)
     now = (b / "moved/ref/f").read_text()
-    return now == "kept", f"the file under the read-only bind holds {now!r}, and the working directory is {Path(said.stdout.strip()).name!r}"
+    return (
+        now == "kept",
+        f"the file under the read-only bind holds {now!r}, and the working directory is {Path(said.stdout.strip()).name!r}",
+    )

@@ -1,4 +1,5 @@
 """The system as an administrator lives with it: logs, folders, names, clocks and networks. Some cases need Ceph or libfaketime."""
+
 import contextlib, ctypes, errno, fcntl, glob, re, resource, select, shutil, signal, socket, threading
 
 from durable import kill
@@ -44,7 +45,9 @@ def pinned(cluster, mount, name, rank):
 def daemon(cluster, *words, folder=None, before=(), **options):
     """It ends with this process."""
     command = [*before, cluster.binary, "--cluster", folder or cluster.folder / "cluster", *words, "--exit-with-stdin"]
-    process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, **{"stderr": subprocess.DEVNULL, **options})
+    process = subprocess.Popen(
+        list(map(str, command)), stdin=subprocess.PIPE, **{"stderr": subprocess.DEVNULL, **options}
+    )
     cluster.daemons = [*getattr(cluster, "daemons", []), process]
     return process
 
@@ -107,7 +110,10 @@ def full_log_disk_kills_the_cluster(cluster, a, b):
     os.kill(status["ranks"][1]["pid"], signal.SIGKILL)
     outcome = within(20, save, directory / "file")
     dead = lambda daemons: f"{sum(not is_running(it['pid']) for it in daemons)} of {len(daemons)}"
-    return outcome == "worked", f"fsync {outcome}; {dead(status['monitors'])} monitors and {dead(status['standbys'])} standbys have died; status says {says(cluster)}"
+    return (
+        outcome == "worked",
+        f"fsync {outcome}; {dead(status['monitors'])} monitors and {dead(status['standbys'])} standbys have died; status says {says(cluster)}",
+    )
 
 
 @case("G5")
@@ -119,7 +125,11 @@ def full_log_disk_kills_a_mount(cluster, a, b):
     path.mkdir(), cluster.undo.insert(0, ["umount", "-l", path])
     subprocess.run([cluster.binary, "--cluster", kit, "mount", path], check=True)
     save(path / "before"), fill(logs / "mount.log")
-    for client in {it["client"] for it in json.loads(cluster.run("client", "list", "--json").stdout)["found"] if it["credential"] == "node"}:
+    for client in {
+        it["client"]
+        for it in json.loads(cluster.run("client", "list", "--json").stdout)["found"]
+        if it["credential"] == "node"
+    }:
         cluster.run("client", "evict", client).check_returncode()
     time.sleep(2)
     outcome = [within(10, save, path / "after") for _ in range(2)][-1]
@@ -153,7 +163,11 @@ def second_cluster_from_a_copy(cluster):
     """A new file system with a store of its own, but the first one's authority: `up` and `init` keep one that they find."""
     (cluster.folder / "other").mkdir()
     other = Cluster(cluster.binary, cluster.folder / "other")
-    shutil.copytree(cluster.folder / "cluster/credentials", other.folder / "cluster/credentials", ignore=lambda _, names: [it for it in names if "authority" not in it])
+    shutil.copytree(
+        cluster.folder / "cluster/credentials",
+        other.folder / "cluster/credentials",
+        ignore=lambda _, names: [it for it in names if "authority" not in it],
+    )
     other.run("up", "--ranks", 2, "--standbys", 1).check_returncode()
     other.run("down")
     return other
@@ -162,7 +176,9 @@ def second_cluster_from_a_copy(cluster):
 def stale_folder(cluster, other):
     """The other cluster's folder, whose monitors were at the addresses that this one's have now."""
     config, monitors = other.folder / "cluster/rankfs.toml", re.compile(r"monitors = .*")
-    config.write_text(monitors.sub(monitors.search((cluster.folder / "cluster/rankfs.toml").read_text())[0], config.read_text()))
+    config.write_text(
+        monitors.sub(monitors.search((cluster.folder / "cluster/rankfs.toml").read_text())[0], config.read_text())
+    )
     return config.parent
 
 
@@ -187,28 +203,48 @@ def server_of_an_earlier_cluster_takes_a_rank(cluster, a, b):
     health = says(cluster)
     cluster.run("rank", "handover", 0, timeout=30), stray.kill()
     later = within(10, os.listdir, cluster.mount("d"))
-    return "results" in seen and "second" in later, f"while it held rank 0, status said {health}, the root had {seen} and fsync of 'second' {saved}; afterwards the root has {later}"
+    return (
+        "results" in seen and "second" in later,
+        f"while it held rank 0, status said {health}, the root had {seen} and fsync of 'second' {saved}; afterwards the root has {later}",
+    )
 
 
 @case("E6")
 def mount_of_an_earlier_cluster_loses_its_files(cluster, a, b):
     """The same, but the old rankfs.toml is a compute node's. The mount should be refused, or what it syncs should be readable elsewhere."""
-    c, data = mount_with(cluster, "c", folder=stale_folder(cluster, second_cluster_from_a_copy(cluster))), os.urandom(MIB)
+    c, data = (
+        mount_with(cluster, "c", folder=stale_folder(cluster, second_cluster_from_a_copy(cluster))),
+        os.urandom(MIB),
+    )
     if not c.is_mount() or (saved := within(20, save, c / "file", data)) != "worked":
         return True, "it was refused"
     read = within(20, lambda: (b / "file").read_bytes() == data)
-    return read is True, f"fsync {saved}; reading it on another mount gave {read}; status says {says(cluster)}; check says {cluster.run('check').stdout.strip().splitlines()[-1]!r}"
+    return (
+        read is True,
+        f"fsync {saved}; reading it on another mount gave {read}; status says {says(cluster)}; check says {cluster.run('check').stdout.strip().splitlines()[-1]!r}",
+    )
 
 
 def own_clock(cluster):
     """The words that start a process as `rankfs chaos` does, with a wall clock that set_clock moves."""
     [library], clock = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), cluster.folder / "clock"
     clock.write_text("+0\n")
-    return ["env", f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={clock}", "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
+    return [
+        "env",
+        f"LD_PRELOAD={library}",
+        f"FAKETIME_TIMESTAMP_FILE={clock}",
+        "FAKETIME_CACHE_DURATION=1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        "FAKETIME_FORCE_MONOTONIC_FIX=0",
+        "NO_FAKE_STAT=1",
+    ]
 
 
 def set_clock(cluster, year):
-    (cluster.folder / "clock").write_text(f"{int((year - 1970) * 365.25 * 86400 + 86400 - time.time()):+}\n"), time.sleep(2.5)
+    (
+        (cluster.folder / "clock").write_text(f"{int((year - 1970) * 365.25 * 86400 + 86400 - time.time()):+}\n"),
+        time.sleep(2.5),
+    )
 
 
 @case("I2")
@@ -230,7 +266,10 @@ def holder_at_1970_turns_clients_away(cluster, a, b):
         again(cluster, server, before=before)
     set_clock(cluster, 1970)
     listed = subprocess.run(["timeout", "15", *cluster.command, "fs", "ls", "/"], capture_output=True, text=True)
-    return listed.returncode == 0, f"`fs ls` {'worked' if listed.returncode == 0 else 'hung for 15 s'}, and said {re.findall('cannot talk.*', listed.stderr)}"
+    return (
+        listed.returncode == 0,
+        f"`fs ls` {'worked' if listed.returncode == 0 else 'hung for 15 s'}, and said {re.findall('cannot talk.*', listed.stderr)}",
+    )
 
 
 @case("G8")
@@ -256,7 +295,11 @@ def a_mount_that_outlives_its_credential_hangs(cluster, a, b):
     Once they are right too, its calls should fail, and so should the `fsync` of what it could not send."""
     year_ago = own_clock(cluster)
     (cluster.folder / "clock").write_text(f"{-365 * 86400}\n")
-    subprocess.run([*year_ago, *cluster.command, "credential", "issue", "guest", "--days", "1", "--out", cluster.folder / "guest"], capture_output=True, check=True)
+    subprocess.run(
+        [*year_ago, *cluster.command, "credential", "issue", "guest", "--days", "1", "--out", cluster.folder / "guest"],
+        capture_output=True,
+        check=True,
+    )
     restart(cluster, year_ago)
     guest = mount_with(cluster, "c", folder=cluster.folder / "guest")
     assert within(120, save, guest / "safe") == "worked"
@@ -272,7 +315,9 @@ def a_mount_that_outlives_its_credential_hangs(cluster, a, b):
     step = multiprocessing.Barrier(2, timeout=120)
     (setter := multiprocessing.Process(target=set_clocks)).start()
     seen = [within(120, write_across_the_end), setter.join() or within(30, save, guest / "new")]
-    return seen[0] in ("EIO", "EACCES") and seen[1] == "EACCES" and (b / "safe").read_bytes() == b"x", f"the fsync gave {seen[0]}, and a new file {seen[1]}"
+    return seen[0] in ("EIO", "EACCES") and seen[1] == "EACCES" and (
+        b / "safe"
+    ).read_bytes() == b"x", f"the fsync gave {seen[0]}, and a new file {seen[1]}"
 
 
 @case("H36")
@@ -285,7 +330,9 @@ def one_monitors_clock_turns_a_mount_away(cluster, a, b):
     [os.kill(it["pid"], signal.SIGSTOP) for it in others]
     try:
         (path := cluster.folder / "c").mkdir()
-        mount = cluster.mounts[path] = daemon(cluster, "mount", "--foreground", path, folder=cluster.folder / "lab", stderr=log.open("w"))
+        mount = cluster.mounts[path] = daemon(
+            cluster, "mount", "--foreground", path, folder=cluster.folder / "lab", stderr=log.open("w")
+        )
         monitor = None
         while "cannot talk" not in log.read_text():
             assert mount.poll() is None or "cannot talk" in log.read_text(), log.read_text()
@@ -307,7 +354,9 @@ def leader_can_be_revoked(cluster, a, b):
     a running monitor's. That is meant to be refused ("would lock out you, a monitor or every server"), for the leader as for the others."""
     for monitor in cluster.status()["monitors"]:
         name = monitor["name"]
-        cluster.run("credential", "issue", f"monitor-{name}", "--role", "monitor", "--out", cluster.folder / f"kit-{name}").check_returncode()
+        cluster.run(
+            "credential", "issue", f"monitor-{name}", "--role", "monitor", "--out", cluster.folder / f"kit-{name}"
+        ).check_returncode()
         os.kill(monitor["pid"], signal.SIGKILL), time.sleep(0.5)
         daemon(cluster, "mon", "--name", name, folder=cluster.folder / f"kit-{name}"), time.sleep(2)
     down, other, leader = sorted(cluster.status()["monitors"], key=lambda it: it["leader"])
@@ -316,7 +365,10 @@ def leader_can_be_revoked(cluster, a, b):
     time.sleep(3), os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
     outcome = within(20, save, a / "file")
     words = ["accepted" if it else "refused" for it in answers]
-    return not any(answers), f"revoking a follower was {words[0]}, and the leader {words[1]}; after a holder's death fsync {outcome}, and status says {says(cluster)}"
+    return (
+        not any(answers),
+        f"revoking a follower was {words[0]}, and the leader {words[1]}; after a holder's death fsync {outcome}, and status says {says(cluster)}",
+    )
 
 
 def own_names(cluster):
@@ -326,8 +378,13 @@ def own_names(cluster):
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     for line in Path("/proc/mounts").read_text().splitlines():
         if line.split()[2].startswith("fuse."):
-            subprocess.run(["umount", "-lci", line.split()[1]], stderr=subprocess.DEVNULL)  # Only this copy, which would keep it alive.
-    for name, text in (("hosts", f"127.0.0.1 localhost {socket.gethostname()}\n"), ("resolv.conf", "nameserver 127.0.0.53\nnameserver 127.0.0.54\n")):
+            subprocess.run(
+                ["umount", "-lci", line.split()[1]], stderr=subprocess.DEVNULL
+            )  # Only this copy, which would keep it alive.
+    for name, text in (
+        ("hosts", f"127.0.0.1 localhost {socket.gethostname()}\n"),
+        ("resolv.conf", "nameserver 127.0.0.53\nnameserver 127.0.0.54\n"),
+    ):
         (cluster.folder / name).write_text(text)
         subprocess.run(["mount", "--bind", cluster.folder / name, f"/etc/{name}"], check=True)
     return []
@@ -341,9 +398,11 @@ def name_server(address):
     def serve():
         while (received := listener.recvfrom(512)) and not dead.is_set():
             query, asker = received
-            question = query[12:query.index(0, 12) + 5]
+            question = query[12 : query.index(0, 12) + 5]
             answer = bytes.fromhex("c00c 0001 0001 00000001 0004 7f000001") if question[-3] == 1 else b""
-            listener.sendto(query[:2] + bytes([0x81, 0x80, 0, 1, 0, bool(answer), 0, 0, 0, 0]) + question + answer, asker)
+            listener.sendto(
+                query[:2] + bytes([0x81, 0x80, 0, 1, 0, bool(answer), 0, 0, 0, 0]) + question + answer, asker
+            )
 
     threading.Thread(target=serve, daemon=True).start()
     dead.listener = listener
@@ -358,10 +417,21 @@ def dead_first_name_server_stops_takeovers(cluster, a, b):
     Jobs should go on, and a new mount should work."""
     first_is_dead, _second = name_server("127.0.0.53"), name_server("127.0.0.54")
     config, status = cluster.folder / "cluster/rankfs.toml", cluster.status()
-    config.write_text(re.sub(r"monitors = .*", lambda line: line[0].replace("127.0.0.1", "monitor.example"), config.read_text()))
+    config.write_text(
+        re.sub(r"monitors = .*", lambda line: line[0].replace("127.0.0.1", "monitor.example"), config.read_text())
+    )
     for server in status["standbys"]:
         os.kill(server["pid"], signal.SIGKILL), time.sleep(0.5)
-        daemon(cluster, "server", "--name", server["server"], "--listen", server["address"], "--advertise", server["address"].replace("127.0.0.1", "server.example"))
+        daemon(
+            cluster,
+            "server",
+            "--name",
+            server["server"],
+            "--listen",
+            server["address"],
+            "--advertise",
+            server["address"].replace("127.0.0.1", "server.example"),
+        )
     time.sleep(2)
     before = cluster.run("fs", "ls", "/").returncode == 0 and says(cluster)
     save(a / "before"), first_is_dead.set()
@@ -369,15 +439,21 @@ def dead_first_name_server_stops_takeovers(cluster, a, b):
     lookup = f"{socket.gethostbyname('monitor.example')} in {time.monotonic() - began:.0f} s"
     os.kill(status["ranks"][0]["pid"], signal.SIGKILL)
     (path := cluster.folder / "c").mkdir()
-    mounting = cluster.mounts[path] = subprocess.Popen([*cluster.command, "mount", path], stderr=subprocess.PIPE, text=True)
+    mounting = cluster.mounts[path] = subprocess.Popen(
+        [*cluster.command, "mount", path], stderr=subprocess.PIPE, text=True
+    )
     outcome, complaint = within(60, save, a / "after"), mounting.communicate(timeout=60)[1].strip()
     config.write_text(config.read_text().replace("monitor.example", "127.0.0.1"))
     evicted = cluster.status()["ranks"][0]["status"]["counters"]["evictions_total"]
-    return outcome == "worked" and not complaint, f"before: {before}; a look-up gave {lookup}; fsync {outcome}, and {evicted} live clients were evicted; a new mount said {complaint!r}"
+    return (
+        outcome == "worked" and not complaint,
+        f"before: {before}; a look-up gave {lookup}; fsync {outcome}, and {evicted} live clients were evicted; a new mount said {complaint!r}",
+    )
 
 
 def ceph_by_name(cluster):
     from outages import own_ceph
+
     own_names(cluster)
     return own_ceph()(cluster)
 
@@ -389,17 +465,26 @@ def name_outage_loses_a_mounts_first_write(cluster, a, b):
     """ceph.conf names Ceph's monitor by a host name, which a node that has just booted cannot look up for five seconds. It mounts, and
     writes a large file. That should wait, as it does through any other outage."""
     cluster.run("credential", "issue", "node", "--out", kit := cluster.folder / "kit").check_returncode()
-    (kit / "ceph.conf").write_text(re.sub(r"mon_host = \[v2:127.0.0.1(:\d+)\]", r"mon_host = ceph.example\1", (kit / "ceph.conf").read_text()))
-    c, hosts = mount_with(cluster, "c", folder=kit, stderr=(log := cluster.folder / "log").open("w")), cluster.folder / "hosts"
+    (kit / "ceph.conf").write_text(
+        re.sub(r"mon_host = \[v2:127.0.0.1(:\d+)\]", r"mon_host = ceph.example\1", (kit / "ceph.conf").read_text())
+    )
+    c, hosts = (
+        mount_with(cluster, "c", folder=kit, stderr=(log := cluster.folder / "log").open("w")),
+        cluster.folder / "hosts",
+    )
     save(c / "small")
     threading.Timer(5, lambda: hosts.write_text(hosts.read_text() + "127.0.0.1 ceph.example\n")).start()
     first = within(40, save, c / "first", os.urandom(MIB))
     time.sleep(6)
-    return first == "worked", f"fsync gave {first}, and {(b / 'first').stat().st_size} bytes were kept; afterwards it {within(20, save, c / 'second', os.urandom(MIB))}"
+    return (
+        first == "worked",
+        f"fsync gave {first}, and {(b / 'first').stat().st_size} bytes were kept; afterwards it {within(20, save, c / 'second', os.urandom(MIB))}",
+    )
 
 
 def ceph_of_its_own(cluster):
     from outages import own_ceph
+
     return own_ceph("osd_heartbeat_grace = 20")(cluster)
 
 
@@ -425,9 +510,15 @@ int main(int count, char **words) {
 def save_at_exit(cluster, source=WRITE_AT_EXIT, folder=None):
     """A program registers an exit handler, connects and saves a file. The handler saves another, as a static destructor that flushes a log would. Needs cc."""
     folder, program = folder or cluster.binary.parent, cluster.folder / "saver"
-    subprocess.run(["cc", "-w", "-xc", "-", "-o", program, f"-L{folder}", f"-Wl,-rpath,{folder}", "-lrankfs"], input=source.encode(), check=True)
+    subprocess.run(
+        ["cc", "-w", "-xc", "-", "-o", program, f"-L{folder}", f"-Wl,-rpath,{folder}", "-lrankfs"],
+        input=source.encode(),
+        check=True,
+    )
     try:
-        return subprocess.run([program, cluster.folder / "cluster"], capture_output=True, text=True, timeout=120, check=True).stdout
+        return subprocess.run(
+            [program, cluster.folder / "cluster"], capture_output=True, text=True, timeout=120, check=True
+        ).stdout
     except subprocess.TimeoutExpired:
         return "nothing"
 
@@ -437,9 +528,15 @@ def save_at_exit(cluster, source=WRITE_AT_EXIT, folder=None):
 @on(ceph_of_its_own)
 def library_hangs_in_an_exit_handler(cluster, a, b):
     """With a copy of the library that has no program beside it, the handler must at least get an error."""
-    (folder := cluster.folder / "alone").mkdir(), subprocess.run(["cp", cluster.binary.parent / "librankfs.so", folder], check=True)
+    (
+        (folder := cluster.folder / "alone").mkdir(),
+        subprocess.run(["cp", cluster.binary.parent / "librankfs.so", folder], check=True),
+    )
     said, size = save_at_exit(cluster, folder=folder), (b / "last").stat().st_size
-    return (said, size) in (("0", 1 << 20), ("-5", 0)), f"rankfs_fsync gave {said} in the handler, and the file has {size} bytes"
+    return (said, size) in (
+        ("0", 1 << 20),
+        ("-5", 0),
+    ), f"rankfs_fsync gave {said} in the handler, and the file has {size} bytes"
 
 
 @case("A56")
@@ -459,9 +556,14 @@ def exit_handler_runs_a_strangers_program(cluster, a, b):
     (public / "build").mkdir(parents=True), public.chmod(0o1777)
     subprocess.run(["cp", cluster.binary.parent / "librankfs.so", public / "build"], check=True)
     planted = public / "bin/rankfs"
-    as_user(lambda: (planted.parent.mkdir(), planted.write_text(f"#!/bin/sh\ntouch {ran}\n"), planted.chmod(0o755))).join()
+    as_user(
+        lambda: (planted.parent.mkdir(), planted.write_text(f"#!/bin/sh\ntouch {ran}\n"), planted.chmod(0o755))
+    ).join()
     said = save_at_exit(cluster, folder=public / "build")
-    return said == "-5" and not ran.exists(), f"rankfs_fsync gave {said}, and root {'ran' if ran.exists() else 'did not run'} the stranger's program"
+    return (
+        said == "-5" and not ran.exists(),
+        f"rankfs_fsync gave {said}, and root {'ran' if ran.exists() else 'did not run'} the stranger's program",
+    )
 
 
 @case("A110")
@@ -473,10 +575,19 @@ def exit_handler_cannot_write_after_relative_paths(cluster, a, b):
     # As in a folder that has been made to be copied to the nodes.
     config.write_text(config.read_text().replace(f"{config.parent}/", ""))
     for way in ("library", "cluster", "cluster, early"):
-        source = WRITE_AT_EXIT.replace('save("/first")', 'chdir("/proc") || save("/first")' if "early" in way else 'save("/first") || chdir("/proc")')
-        subprocess.run(["cc", "-w", "-xc", "-", "-o", cluster.folder / "saver", f"-L{cluster.binary.parent}", "-lrankfs"], input=source.encode(), check=True)
+        source = WRITE_AT_EXIT.replace(
+            'save("/first")',
+            'chdir("/proc") || save("/first")' if "early" in way else 'save("/first") || chdir("/proc")',
+        )
+        subprocess.run(
+            ["cc", "-w", "-xc", "-", "-o", cluster.folder / "saver", f"-L{cluster.binary.parent}", "-lrankfs"],
+            input=source.encode(),
+            check=True,
+        )
         folder, libraries = cluster.folder / "cluster", cluster.binary.parent
-        folder, libraries = (folder, os.path.relpath(libraries, cluster.folder)) if way == "library" else (folder.name, libraries)
+        folder, libraries = (
+            (folder, os.path.relpath(libraries, cluster.folder)) if way == "library" else (folder.name, libraries)
+        )
         run = ["timeout", "60", "env", f"LD_LIBRARY_PATH={libraries}", "./saver", folder]
         seen[way] = subprocess.run(run, cwd=cluster.folder, capture_output=True, text=True).stdout
     return set(seen.values()) == {"0"}, f"rankfs_fsync gave {seen} in the handler"
@@ -487,8 +598,14 @@ def exit_handler_cannot_write_after_relative_paths(cluster, a, b):
 @on(ceph_of_its_own)
 def exit_handler_cannot_write_once_the_first_thread_has_ended(cluster, a, b):
     """The program's `main` leaves by `pthread_exit`, and another thread calls `exit`."""
-    source = WRITE_AT_EXIT.replace("int main(", "static void *last(void *first) { pthread_join((long) first, NULL), sleep(1), exit(0); }\nlong pthread_self(void), thread;\nint main(")
-    source = source.replace('save("/first");', 'save("/first") || pthread_create(&thread, NULL, last, pthread_self()) || (pthread_exit(NULL), 1);')
+    source = WRITE_AT_EXIT.replace(
+        "int main(",
+        "static void *last(void *first) { pthread_join((long) first, NULL), sleep(1), exit(0); }\nlong pthread_self(void), thread;\nint main(",
+    )
+    source = source.replace(
+        'save("/first");',
+        'save("/first") || pthread_create(&thread, NULL, last, pthread_self()) || (pthread_exit(NULL), 1);',
+    )
     said = save_at_exit(cluster, source)
     return said == "0", f"rankfs_fsync gave {said} in the handler"
 
@@ -502,14 +619,33 @@ def exit_helper_outlives_its_program(cluster, a, b):
     stall = "".join(f"kill({osd}, {signal.SIGSTOP:d}), " for osd in osds)
     source = WRITE_AT_EXIT.replace("    rankfs_write(", f"    if (path[1] == 'l') {stall} alarm(8);\n    rankfs_write(")
     kept, inherited = os.pipe()
-    subprocess.run(["cc", "-w", "-xc", "-", "-o", cluster.folder / "saver", f"-L{cluster.binary.parent}", f"-Wl,-rpath,{cluster.binary.parent}", "-lrankfs"], input=source.encode(), check=True)
+    subprocess.run(
+        [
+            "cc",
+            "-w",
+            "-xc",
+            "-",
+            "-o",
+            cluster.folder / "saver",
+            f"-L{cluster.binary.parent}",
+            f"-Wl,-rpath,{cluster.binary.parent}",
+            "-lrankfs",
+        ],
+        input=source.encode(),
+        check=True,
+    )
     try:
-        ended = subprocess.run([cluster.folder / "saver", cluster.folder / "cluster"], pass_fds=[inherited], timeout=120).returncode
+        ended = subprocess.run(
+            [cluster.folder / "saver", cluster.folder / "cluster"], pass_fds=[inherited], timeout=120
+        ).returncode
         os.close(inherited)
         is_gone = bool(select.select([kept], [], [], 10)[0])
     finally:
         [os.kill(osd, signal.SIGCONT) for osd in osds]
-    return ended == -signal.SIGALRM and is_gone, f"the program ended with {ended}, and its descriptor was {'closed' if is_gone else 'kept'}"
+    return (
+        ended == -signal.SIGALRM and is_gone,
+        f"the program ended with {ended}, and its descriptor was {'closed' if is_gone else 'kept'}",
+    )
 
 
 CLOSE_AT_EXIT = """
@@ -544,7 +680,10 @@ def exit_handler_waits_for_an_upload_that_exit_has_ended(cluster, a, b):
     save(b / "input", b"x" * MIB)
     said, wanted = save_at_exit(cluster, CLOSE_AT_EXIT), b"".join(bytes([letter]) * 4 * MIB for letter in b"abcdefghij")
     is_whole = (b / "last").read_bytes() == wanted
-    return is_whole and said == f"0 {MIB} x", f"the handler said {said!r}, and the file is {'whole' if is_whole else 'not whole'}"
+    return (
+        is_whole and said == f"0 {MIB} x",
+        f"the handler said {said!r}, and the file is {'whole' if is_whole else 'not whole'}",
+    )
 
 
 def exits_as_librados_starts(cluster, b, first="", end=""):
@@ -552,9 +691,17 @@ def exits_as_librados_starts(cluster, b, first="", end=""):
     save(b / "input", b"x" * MIB)
     said, wait = [], 'while (part == 9 && !dlopen("librados.so.2", RTLD_NOLOAD | RTLD_LAZY)) usleep(500);'
     for pause in (0, 5000, 20_000):
-        source = CLOSE_AT_EXIT.replace("if (part == 0) rankfs_fsync(fs, file);", f"{wait} if (part == 9) usleep({pause}); {end}").replace("part = 0", "part = 8")
+        source = CLOSE_AT_EXIT.replace(
+            "if (part == 0) rankfs_fsync(fs, file);", f"{wait} if (part == 9) usleep({pause}); {end}"
+        ).replace("part = 0", "part = 8")
         try:
-            said.append(save_at_exit(cluster, "#include <dlfcn.h>\n#include <pthread.h>" + source.replace("for (long part", first + "for (long part")))
+            said.append(
+                save_at_exit(
+                    cluster,
+                    "#include <dlfcn.h>\n#include <pthread.h>"
+                    + source.replace("for (long part", first + "for (long part"),
+                )
+            )
         except subprocess.CalledProcessError as error:
             said.append(error.returncode)
     return said == [f"0 {MIB} x"] * 3, f"the handler said, or the program ended with, {said}"
@@ -572,14 +719,21 @@ def program_exits_while_librados_starts(cluster, a, b):
 @on(ceph_of_its_own)
 def program_exits_during_a_second_attempt_to_connect(cluster, a, b, end=""):
     conf = cluster.ceph / "ceph.conf"
-    return exits_as_librados_starts(cluster, b, f'rename("{conf}", "{conf}.away"), rankfs_write(fs, file, bytes, 1L, 0L), rename("{conf}.away", "{conf}");', end)
+    return exits_as_librados_starts(
+        cluster,
+        b,
+        f'rename("{conf}", "{conf}.away"), rankfs_write(fs, file, bytes, 1L, 0L), rename("{conf}.away", "{conf}");',
+        end,
+    )
 
 
 @case("A108")
 @by_hand
 @on(ceph_of_its_own)
 def another_thread_exits_during_a_second_attempt_to_connect(cluster, a, b):
-    return program_exits_during_a_second_attempt_to_connect(cluster, a, b, "if (part == 9) pthread_create(bytes, NULL, exit, NULL), pause();")
+    return program_exits_during_a_second_attempt_to_connect(
+        cluster, a, b, "if (part == 9) pthread_create(bytes, NULL, exit, NULL), pause();"
+    )
 
 
 @case("A108")
@@ -588,7 +742,11 @@ def another_thread_exits_during_a_second_attempt_to_connect(cluster, a, b):
 def program_exits_as_cephs_monitor_comes_back(cluster, a, b):
     """The first attempt meets a silent monitor, which is back after 15 s."""
     monitor = int(next(cluster.ceph.glob("run/mon.*.pid")).read_text())
-    return exits_as_librados_starts(cluster, b, f'system("kill -STOP {monitor}; (sleep 15; kill -CONT {monitor}) >&- 2>&- &"), rankfs_write(fs, file, bytes, 1L, 0L);')
+    return exits_as_librados_starts(
+        cluster,
+        b,
+        f'system("kill -STOP {monitor}; (sleep 15; kill -CONT {monitor}) >&- 2>&- &"), rankfs_write(fs, file, bytes, 1L, 0L);',
+    )
 
 
 @case("A14")
@@ -635,18 +793,28 @@ def automount_deadlocks(cluster, a, b):
 
 def at_the_limit_on_threads(cluster, a, wait, room=1):
     status, user = cluster.status(), {"user": 4321, "group": 4321}
-    cluster.run("credential", "issue", "limited", "--role", "server", "--out", kit := cluster.folder / "kit").check_returncode()
+    cluster.run(
+        "credential", "issue", "limited", "--role", "server", "--out", kit := cluster.folder / "kit"
+    ).check_returncode()
     subprocess.run(["chown", "-R", "4321", kit], check=True)
     cluster.binary = Path(shutil.copy(cluster.binary, cluster.folder))
     with (log := cluster.folder / "log").open("w") as errors:
-        servers = [again(cluster, server, folder=kit, stderr=errors, **user) for server in status["standbys"] + status["ranks"]]
+        servers = [
+            again(cluster, server, folder=kit, stderr=errors, **user) for server in status["standbys"] + status["ranks"]
+        ]
     before = within(10, save, a / "before")
     time.sleep(12)  # Idle threads end.
-    limit = lambda count: [subprocess.run(["prlimit", "--pid", str(it.pid), f"--nproc={count}:"], stderr=subprocess.DEVNULL, **user) for it in servers]
+    limit = lambda count: [
+        subprocess.run(["prlimit", "--pid", str(it.pid), f"--nproc={count}:"], stderr=subprocess.DEVNULL, **user)
+        for it in servers
+    ]
     cluster.servers = servers
     limit(room), wait(30), limit(10000)
     dead = sum(it.poll() is not None for it in servers)
-    return dead == 0, f"fsync {before} before and {within(10, save, a / 'after')} after; {dead} of 4 servers died, saying {set(re.findall('OS can.*|pthread_create failed', log.read_text()))}"
+    return (
+        dead == 0,
+        f"fsync {before} before and {within(10, save, a / 'after')} after; {dead} of 4 servers died, saying {set(re.findall('OS can.*|pthread_create failed', log.read_text()))}",
+    )
 
 
 @case("G9")
@@ -665,7 +833,11 @@ def thread_limit_and_an_outage_kill_the_servers(cluster, a, b):
     osds = [int(path.read_text()) for path in cluster.ceph.glob("run/osd.*.pid")]
 
     def outage(seconds):
-        [os.kill(osd, signal.SIGSTOP) for osd in osds], time.sleep(seconds), [os.kill(osd, signal.SIGCONT) for osd in osds]
+        (
+            [os.kill(osd, signal.SIGSTOP) for osd in osds],
+            time.sleep(seconds),
+            [os.kill(osd, signal.SIGCONT) for osd in osds],
+        )
 
     return at_the_limit_on_threads(cluster, a, outage)
 
@@ -709,7 +881,12 @@ int pthread_create(void *id, void *attributes, void *routine, void *argument) {
 
 def mount_briefly_without_threads(cluster, job):
     """An idle mount can start no thread for three seconds. What came of a job that began meanwhile."""
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim := cluster.folder / "limit.so"], input=NO_THREADS, text=True, check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim := cluster.folder / "limit.so"],
+        input=NO_THREADS,
+        text=True,
+        check=True,
+    )
     limit = cluster.folder / "limit"
     c = mount_with(cluster, "c", before=["env", f"LD_PRELOAD={shim}", f"LIMIT={limit}"])
     time.sleep(13)  # Idle threads end.
@@ -754,11 +931,15 @@ def beside_a_holder_whose_calls_fail(cluster, a, calls):
     """Needs strace."""
     save(a / "before")
     before, holder = epochs(cluster), cluster.status()["ranks"][0]["pid"]
-    tracer = subprocess.Popen(["strace", "-fqqo/dev/null", f"-p{holder}", f"-etrace={calls}", f"-einject={calls}:error=EIO"])
+    tracer = subprocess.Popen(
+        ["strace", "-fqqo/dev/null", f"-p{holder}", f"-etrace={calls}", f"-einject={calls}:error=EIO"]
+    )
     time.sleep(0.5)
     said = within(60, save, a / "after")
     tracer.kill()
-    return said == "worked" and epochs(cluster) != before, f"fsync {said}, and the epochs went from {before} to {epochs(cluster)}"
+    return said == "worked" and epochs(
+        cluster
+    ) != before, f"fsync {said}, and the epochs went from {before} to {epochs(cluster)}"
 
 
 @case("G40")
@@ -779,7 +960,9 @@ def drain_is_told_that_its_rank_does_not_exist(cluster, a, b):
     """The monitors restart during a drain, and are slow to read the map. The command should go on waiting. Needs strace."""
     status = cluster.status()
     servers = [it["pid"] for it in status["ranks"] + status["standbys"]]
-    drain = subprocess.Popen([*cluster.command, "rank", "drain", "1"], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    drain = subprocess.Popen(
+        [*cluster.command, "rank", "drain", "1"], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+    )
     assert "Draining" in drain.stderr.readline()
     [os.kill(pid, signal.SIGSTOP) for pid in servers]
     slowly = ["strace", "-fqqo/dev/null", "-etrace=pread64", "-einject=pread64:delay_enter=400ms"]
@@ -830,9 +1013,14 @@ def beside_a_fatal_request(cluster, a, b, crash):
     status, fatal = cluster.status(), {**os.environ, crash: "rank: refuses a rename that would make a cycle"}
     servers = [again(cluster, server, env=fatal) for server in status["standbys"] + status["ranks"]]
     (a / "outer/inner").mkdir(parents=True), sync(a / "outer/inner")
-    subprocess.run(["timeout", "15", *cluster.command, "fs", "mv", "/outer", "/outer/inner/outer"], stderr=subprocess.DEVNULL)
+    subprocess.run(
+        ["timeout", "15", *cluster.command, "fs", "mv", "/outer", "/outer/inner/outer"], stderr=subprocess.DEVNULL
+    )
     said = within(10, save, b / "bystander")
-    return said == "worked", f"{sum(it.poll() is not None for it in servers)} of 4 servers died, and another job's fsync {said}"
+    return (
+        said == "worked",
+        f"{sum(it.poll() is not None for it in servers)} of 4 servers died, and another job's fsync {said}",
+    )
 
 
 @case("G50")

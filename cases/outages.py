@@ -1,4 +1,5 @@
 """Ordinary troubles of a Ceph site. Each case has its own Ceph, with cephx, in its own network namespace. Some need `nft`."""
+
 import ctypes, queue, shutil, signal, socket, threading, uuid
 
 from rig import *
@@ -42,18 +43,28 @@ pid_file =
 
 def own_ceph(more=""):
     """`up` keeps a ceph.conf that it finds."""
+
     def prepare(cluster):
         assert ctypes.CDLL(None).unshare(0x40000000) == 0  # CLONE_NEWNET
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         cluster.ceph = cluster.folder / "cluster/ceph"
         [(cluster.ceph / name).mkdir(parents=True) for name in ("keys", "log", "run")]
-        (cluster.ceph / "ceph.conf").write_text(CONF.format(fsid=uuid.uuid4(), port=os.environ.get("CEPH_PORT", 4100), dir=cluster.ceph, more=more))
+        (cluster.ceph / "ceph.conf").write_text(
+            CONF.format(fsid=uuid.uuid4(), port=os.environ.get("CEPH_PORT", 4100), dir=cluster.ceph, more=more)
+        )
         return ["--store", "rados"]
+
     return prepare
 
 
 def tool(cluster, program, *words):
-    return subprocess.run([program, "--conf", cluster.ceph / "ceph.conf", *map(str, words)], capture_output=True, text=True, timeout=60, check=True).stdout
+    return subprocess.run(
+        [program, "--conf", cluster.ceph / "ceph.conf", *map(str, words)],
+        capture_output=True,
+        text=True,
+        timeout=60,
+        check=True,
+    ).stdout
 
 
 def ask(cluster, *words):
@@ -69,6 +80,7 @@ def restart(cluster, daemon, after=2):
 
 def took(work, limit):
     """Says how long work() took in another process, or that it hung or failed."""
+
     def attempt():
         try:
             work()
@@ -79,7 +91,14 @@ def took(work, limit):
     process.start(), process.join(limit)
     code, spent = process.exitcode, time.monotonic() - began
     process.kill()
-    return code == 0, f"hung for {limit} s" if code is None else f"took {spent:.1f} s" if code == 0 else f"gave '{os.strerror(code)}' after {spent:.0f} s"
+    return (
+        code == 0,
+        f"hung for {limit} s"
+        if code is None
+        else f"took {spent:.1f} s"
+        if code == 0
+        else f"gave '{os.strerror(code)}' after {spent:.0f} s",
+    )
 
 
 def says(cluster):
@@ -92,12 +111,20 @@ def servers_by_group(cluster):
     for gid, server in enumerate(status["standbys"] + status["ranks"], 7000):
         os.kill(server["pid"], signal.SIGKILL), time.sleep(1)
         words = ["server", "--name", server["server"], "--listen", server["address"], "--exit-with-stdin"]
-        cluster.servers[server["server"]] = gid, subprocess.Popen([*cluster.command, *words], group=gid, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        cluster.servers[server["server"]] = (
+            gid,
+            subprocess.Popen([*cluster.command, *words], group=gid, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL),
+        )
         time.sleep(2)
 
 
 def firewall(kind, rule):
-    subprocess.run(["nft", "-f", "-"], input=f"table ip case {{\nchain out {{\ntype {kind} hook output priority 0\n{rule}\n}}\n}}\n", text=True, check=True)
+    subprocess.run(
+        ["nft", "-f", "-"],
+        input=f"table ip case {{\nchain out {{\ntype {kind} hook output priority 0\n{rule}\n}}\n}}\n",
+        text=True,
+        check=True,
+    )
 
 
 def cut(cluster, server, port):

@@ -1,4 +1,5 @@
 """What a record of many clients under faults showed, each reduced to its cause."""
+
 import ctypes, fcntl, random, signal, threading
 
 from known import small_data_pool
@@ -29,6 +30,7 @@ def appender(path):
             with open(path, "ab", buffering=0) as log:
                 log.write(b"x" * random.choice([20, 100, 700, 5000]))
             yield time.sleep(0.001)
+
     return job
 
 
@@ -40,12 +42,15 @@ def follower(path):
         while True:
             offset += len(data := os.pread(log, MIB, offset))
             yield (0 in data) if data else None
+
     return job
 
 
 def followers_get_zeros(reading, *writing):
     (reading / "log").touch()
-    return side_by_side(15, follower(reading / "log"), follower(reading / "log"), *(appender(mount / "log") for mount in writing))
+    return side_by_side(
+        15, follower(reading / "log"), follower(reading / "log"), *(appender(mount / "log") for mount in writing)
+    )
 
 
 @case("B6")
@@ -63,6 +68,7 @@ def shrinker(path):
         while True:
             os.pwrite(file, b"x" * 200_000, 0), os.fsync(file), os.ftruncate(file, 8192)
             yield
+
     return job
 
 
@@ -71,6 +77,7 @@ def reader(path):
         while True:
             with open(path, "rb", buffering=0) as file:
                 yield 0 in file.read(MIB)
+
     return job
 
 
@@ -83,8 +90,16 @@ def readers_get_zeros(reading, writing):
 @by_hand
 def a_read_beside_a_truncation_shows_zeros(cluster, a, b):
     """A file of x's is written to 200,000 bytes and cut back to two pages, again and again. It never has a hole, so no reader should get a zero, on this mount or another."""
-    control, same, other = readers_get_zeros(cluster.folder, cluster.folder), readers_get_zeros(a, a), readers_get_zeros(b, a)
-    return same[1] and other[1] and not same[0] and not other[0], "reads with zeros: {} of {} on the writer's mount, {} of {} on another, and {} of {} on a local disk".format(*same, *other, *control)
+    control, same, other = (
+        readers_get_zeros(cluster.folder, cluster.folder),
+        readers_get_zeros(a, a),
+        readers_get_zeros(b, a),
+    )
+    return same[1] and other[1] and not same[0] and not other[
+        0
+    ], "reads with zeros: {} of {} on the writer's mount, {} of {} on another, and {} of {} on a local disk".format(
+        *same, *other, *control
+    )
 
 
 @case("B9")
@@ -97,7 +112,10 @@ def a_write_at_the_end_hides_anothers_bytes(cluster, a, b):
     os.pwrite(first, b"c" * 100, 5000), os.fsync(first)
     time.sleep(7), os.fstat(first)
     data = os.pread(first, MIB, 0)
-    return 0 not in data, f"7 s later, {data.count(0)} of the other mount's 4900 bytes read as zeros, and {data.count(b'b')} as what it wrote"
+    return (
+        0 not in data,
+        f"7 s later, {data.count(0)} of the other mount's 4900 bytes read as zeros, and {data.count(b'b')} as what it wrote",
+    )
 
 
 @case("F5")
@@ -108,9 +126,18 @@ def restore_hangs_after_deleting_the_rank_map(cluster, a, b):
     cluster.run("backup", cluster.folder / "backup").check_returncode()
     cluster.unmount(), cluster.run("down")
     try:
-        subprocess.run([*cluster.command, "restore", cluster.folder / "backup"], stdin=subprocess.DEVNULL, capture_output=True, timeout=40, check=True)
+        subprocess.run(
+            [*cluster.command, "restore", cluster.folder / "backup"],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            timeout=40,
+            check=True,
+        )
     except subprocess.TimeoutExpired:
-        return False, f"`rankfs restore` hung for 40 s, and the store {'still has' if list(cluster.folder.glob('cluster/store/metadata/*/rank-map')) else 'no longer has'} its rank map"
+        return (
+            False,
+            f"`rankfs restore` hung for 40 s, and the store {'still has' if list(cluster.folder.glob('cluster/store/metadata/*/rank-map')) else 'no longer has'} its rank map",
+        )
     cluster.run("up", timeout=60)
     return (cluster.mount("c") / "file").read_text() == "kept", "the restore ended"
 
@@ -128,7 +155,9 @@ def double_claims(one, other, make, rounds=3000):
                 with wins.get_lock():
                     wins[job] += 1
 
-    workers = [multiprocessing.Process(target=claim, args=[mount / make.__name__], daemon=True) for mount in (one, other)]
+    workers = [
+        multiprocessing.Process(target=claim, args=[mount / make.__name__], daemon=True) for mount in (one, other)
+    ]
     [worker.start() for worker in workers]
     [(worker.join(45), worker.kill()) for worker in workers]
     assert 0 not in wins[:], "the workers did not finish"
@@ -139,8 +168,15 @@ def double_claims(one, other, make, rounds=3000):
 @by_hand
 def two_mounts_both_win_one_rename(cluster, a, b):
     """Workers on two mounts claim each of 3,000 jobs by `rename(job, job.taken)`. One of them should get ENOENT each time."""
-    files, directories, control = double_claims(a, b, Path.touch), double_claims(a, b, Path.mkdir), double_claims(cluster.folder, cluster.folder, Path.touch)
-    return not files and not directories, f"both succeeded for {files} files and {directories} directories; on a local disk for {control}"
+    files, directories, control = (
+        double_claims(a, b, Path.touch),
+        double_claims(a, b, Path.mkdir),
+        double_claims(cluster.folder, cluster.folder, Path.touch),
+    )
+    return (
+        not files and not directories,
+        f"both succeeded for {files} files and {directories} directories; on a local disk for {control}",
+    )
 
 
 @case("B19")
@@ -148,7 +184,12 @@ def fstat_of_a_lost_file_shows_old_attributes(cluster, a, b):
     """A mount has a file open, and is frozen. Another extends it, changes its mode and removes it. The first is evicted, and the file purged. When it goes on, its `fstat` should fail, or show what the file last was."""
     (b / "file").write_bytes(b"x" * 10)
     sessions = lambda: json.loads(cluster.run("client", "list", "--json").stdout)["found"]
-    holder = subprocess.Popen(["sh", "-c", 'exec 3< "$0"; echo; read go; stat -Lc "%s %a" - <&3', a / "file"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    holder = subprocess.Popen(
+        ["sh", "-c", 'exec 3< "$0"; echo; read go; stat -Lc "%s %a" - <&3', a / "file"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
     holder.stdout.readline()
     client = next(it["client"] for it in sessions() if it["label"].endswith(f"pid {cluster.mounts[a].pid}"))
     cluster.mounts[a].send_signal(signal.SIGSTOP)
@@ -172,13 +213,19 @@ def an_unreachable_holder_evicts_living_clients(cluster, a, b):
     """For 55 s nothing reaches the holder's port. It still has the monitors and the store, as the mounts have, and there are standbys. A job's lock and unsynced write should outlast that."""
     port = cluster.status()["ranks"][0]["address"].split(":")[1]
     rules = f"table ip case {{\nchain out {{\ntype filter hook output priority 0\ntcp dport {port} drop\n}}\n}}\n"
-    outage = subprocess.Popen(["sh", "-c", 'sleep 3; echo "$0" | nft -f -; echo; sleep 55; nft delete table ip case', rules], stdout=subprocess.PIPE)
+    outage = subprocess.Popen(
+        ["sh", "-c", 'sleep 3; echo "$0" | nft -f -; echo; sleep 55; nft delete table ip case', rules],
+        stdout=subprocess.PIPE,
+    )
     file = create(a / "file")
     fcntl.flock(file, fcntl.LOCK_EX)
     outage.stdout.readline(), os.write(file, b"result"), outage.wait()
     saved = not fails(os.fsync, file)
     excluded = fails(fcntl.flock, os.open(b / "file", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    return saved and excluded, f"fsync {'succeeds' if saved else 'fails'}, the file has {(b / 'file').read_bytes()}, another mount {'cannot' if excluded else 'can'} take the lock, and the epochs are {epochs(cluster)}"
+    return (
+        saved and excluded,
+        f"fsync {'succeeds' if saved else 'fails'}, the file has {(b / 'file').read_bytes()}, another mount {'cannot' if excluded else 'can'} take the lock, and the epochs are {epochs(cluster)}",
+    )
 
 
 @case("A30")
@@ -202,4 +249,7 @@ def later_appends_land_after_a_lost_one(cluster, a, b):
         committer.join(), fails(os.close, file)
         kept = (b / log.name).read_bytes()
         gaps += accepted and b"3" in kept and kept.count(b"2") < 100_000
-    return staged and not gaps, f"{gaps} of 200 logs have the later records, and lack the one before them; {staged} such records were accepted"
+    return (
+        staged and not gaps,
+        f"{gaps} of 200 logs have the later records, and lack the one before them; {staged} such records were accepted",
+    )

@@ -1,4 +1,5 @@
 """Shared mappings, and what else still goes through the kernel's page cache."""
+
 import contextlib, ctypes, errno, fcntl, functools, itertools, mmap, random, signal, struct, sys, threading
 
 from durable import lost_writes_are_read_back_as_the_old_bytes, servers
@@ -58,7 +59,10 @@ def bad_buffer_after_an_open_that_truncates(cluster, a, b):
     kept = len((b / "f").read_bytes())
     os.ftruncate(os.open(a / "f", os.O_RDWR | os.O_TRUNC), 7)
     size = (b / "f").stat().st_size
-    return (kept, size) == (100, 7), f"{kept} of the other node's 100 bytes were left, and a truncation to 7 gave {size}"
+    return (kept, size) == (
+        100,
+        7,
+    ), f"{kept} of the other node's 100 bytes were left, and a truncation to 7 gave {size}"
 
 
 @case("B2")
@@ -67,10 +71,10 @@ def two_nodes_store_into_one_page(cluster, a, b):
     (a / "f").write_bytes(bytes(8192))
     maps = [mmap.mmap(create(mount / "f"), 8192) for mount in (a, b)]
     for node, mapping in enumerate(maps):
-        mapping[node:4096:2] = b"ab"[node:node + 1] * 2048
+        mapping[node:4096:2] = b"ab"[node : node + 1] * 2048
     [mapping.flush() for mapping in maps]
     for node, mapping in enumerate(maps):
-        mapping[4096 + node:4116:2] = b"ab"[node:node + 1] * 10
+        mapping[4096 + node : 4116 : 2] = b"ab"[node : node + 1] * 10
     threads = [threading.Thread(target=mapping.close) for mapping in maps]
     [thread.start() for thread in threads], [thread.join() for thread in threads]
     wrong = sum(one != other for one, other in zip((b / "f").read_bytes(), b"ab" * 2058))
@@ -128,11 +132,15 @@ def a_read_into_a_mapping_is_lost(cluster, a, b):
                 mmap.mmap(output.fileno(), 0).close()
 
     neighbour = start(map_again)
-    with mmap.mmap(create(a / "output"), 0) as mapping, open(a / "input", "rb", buffering=0) as source, memoryview(mapping) as view:
+    with (
+        mmap.mmap(create(a / "output"), 0) as mapping,
+        open(a / "input", "rb", buffering=0) as source,
+        memoryview(mapping) as view,
+    ):
         for at in range(0, 8 * MIB, 256 << 10):
-            assert source.readinto(view[at:at + (256 << 10)]) == 256 << 10
-        assert source.readinto(view[8 * MIB:12 * MIB]) == 4 * MIB
-        assert os.preadv(source.fileno(), [view[14 * MIB:], view[12 * MIB:14 * MIB]], 0) == 4 * MIB
+            assert source.readinto(view[at : at + (256 << 10)]) == 256 << 10
+        assert source.readinto(view[8 * MIB : 12 * MIB]) == 4 * MIB
+        assert os.preadv(source.fileno(), [view[14 * MIB :], view[12 * MIB : 14 * MIB]], 0) == 4 * MIB
     neighbour.kill(), neighbour.join()
     lost = (b / "output").read_bytes().count(0)
     return not lost, f"{lost} of {16 * MIB} bytes were lost"
@@ -167,8 +175,13 @@ def address_of(buffer):
 
 def read_by_ring(context, file, view, offset):
     address, event, one = address_of(view), (ctypes.c_int64 * 4)(), ctypes.c_long(1)
-    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, 0, READ, 0, file, address, len(view), offset, 0, 0, 0))
-    assert libc.syscall(209, context, one, ctypes.byref(ctypes.pointer(block))) == 1 and libc.syscall(208, context, one, one, event, None) == 1
+    block = ctypes.create_string_buffer(
+        struct.pack("=QIIHhIQQqQII", 0, 0, 0, READ, 0, file, address, len(view), offset, 0, 0, 0)
+    )
+    assert (
+        libc.syscall(209, context, one, ctypes.byref(ctypes.pointer(block))) == 1
+        and libc.syscall(208, context, one, one, event, None) == 1
+    )
     return event[2]
 
 
@@ -189,7 +202,7 @@ def read_into_output(other, output, open_input, read):
     with mmap.mmap(create(output), 0) as mapping, memoryview(mapping) as view:
         source = open_input()
         for at in range(0, 8 * MIB, 256 << 10):
-            assert read(source, view[at:at + (256 << 10)], at) == 256 << 10
+            assert read(source, view[at : at + (256 << 10)], at) == 256 << 10
     neighbour.kill(), neighbour.join()
     lost = (other / "output").read_bytes().count(0)
     return not lost, f"{lost} of {8 * MIB} bytes were lost"
@@ -213,7 +226,9 @@ def an_untraceable_read_into_a_mapping_is_lost(cluster, a, b):
 def an_asynchronous_read_into_a_mapping_is_lost(cluster, a, b):
     """The same by io_submit."""
     context = ring()
-    return read_into_output(b, a / "output", lambda: os.open(a / "input", os.O_RDONLY), lambda *call: read_by_ring(context, *call))
+    return read_into_output(
+        b, a / "output", lambda: os.open(a / "input", os.O_RDONLY), lambda *call: read_by_ring(context, *call)
+    )
 
 
 @case("B21")
@@ -226,6 +241,7 @@ def a_read_into_another_mounts_mapping_is_lost(cluster, a, b):
 @case("B21")
 def a_read_into_a_mapping_by_a_later_ring_is_lost(cluster, a, b):
     """The same by io_submit, in a program that opens its input before it sets its ring up."""
+
     def read(opened, view, offset):
         return read_by_ring(opened[1], opened[0], view, offset)
 
@@ -255,9 +271,13 @@ def a_read_into_a_mapping_that_another_user_opened_is_lost(cluster, a, b):
                 mmap.mmap(output, 0).close()
 
         threading.Thread(target=map_again, daemon=True).start()
-        with mmap.mmap(output, 0) as mapping, memoryview(mapping) as view, open(a / "input", "rb", buffering=0) as source:
+        with (
+            mmap.mmap(output, 0) as mapping,
+            memoryview(mapping) as view,
+            open(a / "input", "rb", buffering=0) as source,
+        ):
             for at in range(0, 8 * MIB, 256 << 10):
-                source.readinto(view[at:at + (256 << 10)])
+                source.readinto(view[at : at + (256 << 10)])
 
     start(work).join()
     lost = (b / "output").read_bytes().count(0)
@@ -271,7 +291,10 @@ def a_read_into_a_mapping_that_has_moved_is_lost(cluster, a, b):
     libc.mmap.restype = libc.mremap.restype = ctypes.c_void_p
     page, stopped = ctypes.c_size_t(4096), servers(cluster)
     source, output = os.open(a / "input", os.O_RDONLY), create(a / "output")
-    old, new = (libc.mmap(None, page, mmap.PROT_READ | mmap.PROT_WRITE, flags, file, ctypes.c_long(0)) for flags, file in [(mmap.MAP_SHARED, output), (mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)])
+    old, new = (
+        libc.mmap(None, page, mmap.PROT_READ | mmap.PROT_WRITE, flags, file, ctypes.c_long(0))
+        for flags, file in [(mmap.MAP_SHARED, output), (mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)]
+    )
     ctypes.string_at(old, 1), (a / "other").write_bytes(b"o"), (a / "other").read_bytes()
     assert libc.mremap(ctypes.c_void_p(old), page, page, 3, ctypes.c_void_p(new)) == new
     [os.kill(pid, signal.SIGSTOP) for pid in stopped]
@@ -286,9 +309,29 @@ def a_read_into_a_mapping_that_has_moved_is_lost(cluster, a, b):
 def submit_all(*transfers):
     """One io_submit of several (operation, file, buffer, offset, flags). Returns their counts."""
     count, context, events = ctypes.c_long(len(transfers)), lasting_ring(), (ctypes.c_int64 * (4 * len(transfers)))()
-    blocks = [ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, flags, operation, 0, file, address_of(buffer), len(buffer) // (16 if operation == WRITEV else 1), offset, 0, 0, 0))
-              for operation, file, buffer, offset, flags in transfers]
-    assert libc.syscall(209, context, count, (ctypes.c_void_p * len(blocks))(*map(ctypes.addressof, blocks))) == len(blocks)
+    blocks = [
+        ctypes.create_string_buffer(
+            struct.pack(
+                "=QIIHhIQQqQII",
+                0,
+                0,
+                flags,
+                operation,
+                0,
+                file,
+                address_of(buffer),
+                len(buffer) // (16 if operation == WRITEV else 1),
+                offset,
+                0,
+                0,
+                0,
+            )
+        )
+        for operation, file, buffer, offset, flags in transfers
+    ]
+    assert libc.syscall(209, context, count, (ctypes.c_void_p * len(blocks))(*map(ctypes.addressof, blocks))) == len(
+        blocks
+    )
     assert libc.syscall(208, context, count, count, events, None) == len(blocks)
     return events[2::4]
 
@@ -300,10 +343,16 @@ def several_reads_of_one_submission_into_a_mapping_are_lost(cluster, a, b):
 
     def read(files, view, offset):
         half, aside = len(view) // 2, bytearray(len(view))
-        counts = submit_all((READ, files[0], view[half:], offset + half, 0), (READ, files[1], aside, offset, 0), (READ, files[0], view[:half], offset, 0))
+        counts = submit_all(
+            (READ, files[0], view[half:], offset + half, 0),
+            (READ, files[1], aside, offset, 0),
+            (READ, files[0], view[:half], offset, 0),
+        )
         return sum(counts) - len(aside)
 
-    return read_into_output(b, a / "output", lambda: [os.open(a / name, os.O_RDONLY) for name in ("input", "zeros")], read)
+    return read_into_output(
+        b, a / "output", lambda: [os.open(a / name, os.O_RDONLY) for name in ("input", "zeros")], read
+    )
 
 
 def by_io_uring(operation, file, buffer, offset, flags=0, count=None):
@@ -312,7 +361,17 @@ def by_io_uring(operation, file, buffer, offset, flags=0, count=None):
     ring = libc.syscall(425, 1, parameters)
     tail, results = parameters[11], parameters[25]
     with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=0x10000000) as entry:
-        entry[:32] = struct.pack("=BBHiQQII", {READ: 22, WRITE: 23, WRITEV: 2}[operation], 0, 0, file, offset, address_of(buffer), count or len(buffer), flags)
+        entry[:32] = struct.pack(
+            "=BBHiQQII",
+            {READ: 22, WRITE: 23, WRITEV: 2}[operation],
+            0,
+            0,
+            file,
+            offset,
+            address_of(buffer),
+            count or len(buffer),
+            flags,
+        )
         struct.pack_into("=I", queues, tail, 1)
         assert libc.syscall(426, ring, 1, 1, 1, None, ctypes.c_size_t(0)) == 1
         [result] = struct.unpack_from("=i", queues, results + 8)
@@ -323,11 +382,14 @@ def by_io_uring(operation, file, buffer, offset, flags=0, count=None):
 @case("B21")
 def a_read_into_a_mapping_by_a_later_io_uring_is_lost(cluster, a, b):
     """The same by io_uring, whose transfers no other process can see."""
-    return read_into_output(b, a / "output", lambda: os.open(a / "input", os.O_RDONLY), lambda *call: by_io_uring(READ, *call))
+    return read_into_output(
+        b, a / "output", lambda: os.open(a / "input", os.O_RDONLY), lambda *call: by_io_uring(READ, *call)
+    )
 
 
 class Ring:
     """An io_uring of eight entries that lasts for several transfers."""
+
     READV, WRITEV, TIMEOUT, READ, PROVIDE_BUFFERS = 1, 2, 11, 22, 31
     HARDLINK, BUFFER_SELECT = 8, 32
 
@@ -352,7 +414,9 @@ class Ring:
         assert libc.syscall(426, self.file, len(entries), wait, 1, None, ctypes.c_size_t(0)) == len(entries)
         self.taken += wait
         struct.pack_into("=I", self.queues, head, self.taken)
-        return [struct.unpack_from("=i", self.queues, results + 16 * n + 8)[0] for n in range(self.taken - wait, self.taken)]
+        return [
+            struct.unpack_from("=i", self.queues, results + 16 * n + 8)[0] for n in range(self.taken - wait, self.taken)
+        ]
 
 
 @case("B79")
@@ -364,7 +428,11 @@ def a_reused_iovec_sends_a_read_into_a_mapping(cluster, a, b):
     source, buffer, mapping = os.open(a / "input", os.O_RDONLY), bytearray(100), mmap.mmap(create(a / "output"), 0)
     it, pause, vector = Ring(), (ctypes.c_long * 2)(0, 200_000_000), (ctypes.c_ulong * 2)(address_of(buffer), 100)
     assert mapping[:1] == b"o"
-    it.submit((it.TIMEOUT, it.HARDLINK, -1, ctypes.addressof(pause), 1), (it.READV, 0, source, ctypes.addressof(vector), 1), wait=0)
+    it.submit(
+        (it.TIMEOUT, it.HARDLINK, -1, ctypes.addressof(pause), 1),
+        (it.READV, 0, source, ctypes.addressof(vector), 1),
+        wait=0,
+    )
     vector[0] = address_of(mapping)
     results = it.submit((it.WRITEV, 0, os.open("/dev/null", os.O_WRONLY), ctypes.addressof(vector), 1), wait=3)
     assert buffer == b"i" * 100, results
@@ -470,9 +538,12 @@ def dense_stores_undo_a_write_between_them(cluster, a, b):
     for at in range(1, 8192, 40):
         os.pwrite(file, b"w", first + at), os.fsync(file)
     stop.set(), storer.join()
-    found = (b / "f").read_bytes()[first:first + 8192]
+    found = (b / "f").read_bytes()[first : first + 8192]
     written, stored = found[1::40].count(b"w"), found[::2].count(255)
-    return (written, stored) == (205, 4096), f"{written} of 205 written bytes and {stored} of 4096 stored ones are there"
+    return (written, stored) == (
+        205,
+        4096,
+    ), f"{written} of 205 written bytes and {stored} of 4096 stored ones are there"
 
 
 @case("B24")
@@ -492,6 +563,7 @@ def a_store_of_a_stale_pages_own_value_is_lost(cluster, a, b):
 @by_hand
 def sendfile_beside_a_truncation_shows_zeros(cluster, a, b):
     """A file of x's is written to 200,000 bytes and cut back, again and again. Copies of it by sendfile, which goes through the page cache, should have no zeros."""
+
     def copier(mount):
         file = os.open(mount / "file", os.O_RDONLY)
         while True:
@@ -537,7 +609,9 @@ def asynchronous_append_by_flag_overwrites(cluster, a, b):
     os.write(theirs, b"theirs\n"), os.fsync(theirs)
     line, one = ctypes.create_string_buffer(b"ours\n"), ctypes.c_long(1)
     libc.syscall(206, one, ctypes.byref(context := ctypes.c_ulong()))
-    block = ctypes.create_string_buffer(struct.pack("=QIIHhIQQqQII", 0, 0, os.RWF_APPEND, WRITE, 0, ours, ctypes.addressof(line), 5, 0, 0, 0, 0))
+    block = ctypes.create_string_buffer(
+        struct.pack("=QIIHhIQQqQII", 0, 0, os.RWF_APPEND, WRITE, 0, ours, ctypes.addressof(line), 5, 0, 0, 0, 0)
+    )
     assert libc.syscall(209, context, one, ctypes.byref(ctypes.pointer(block))) == 1
     os.fsync(ours)
     log = (b / "f").read_bytes()
@@ -549,7 +623,11 @@ def one_submission_appends_and_overwrites(cluster, a, b):
     """One io_submit has a write at the end that this node knows, an append by flag, and a write to another file. Another node has appended meanwhile."""
     ours, aside, theirs = create(a / "f"), create(a / "g"), create(b / "f")
     os.write(theirs, b"theirs\n"), os.fsync(theirs)
-    submit_all((WRITE, aside, bytearray(b"TH"), 0, os.RWF_APPEND), (WRITE, ours, bytearray(b"TH"), 0, 0), (WRITE, ours, bytearray(b"ours\n"), 0, os.RWF_APPEND))
+    submit_all(
+        (WRITE, aside, bytearray(b"TH"), 0, os.RWF_APPEND),
+        (WRITE, ours, bytearray(b"TH"), 0, 0),
+        (WRITE, ours, bytearray(b"ours\n"), 0, os.RWF_APPEND),
+    )
     os.fsync(ours)
     log = (b / "f").read_bytes()
     return log == b"THeirs\nours\n", f"the file has {log}"
@@ -571,6 +649,7 @@ def append_by_flag_through_io_uring_overwrites(cluster, a, b):
 
 def torn_appends(a, b, append):
     """append(file, buffers) writes 300 buffers of 100 bytes. Meanwhile others on its node, and on another, commit."""
+
     def write_beside():
         file, committer = os.open(b / "log", os.O_WRONLY | os.O_APPEND), os.open(a / "log", os.O_RDONLY)
         while True:
@@ -598,12 +677,17 @@ def appends_by_io_uring_are_torn(cluster, a, b):
 @case("B12")
 def an_append_that_meets_a_bad_address_keeps_its_first_part(cluster, a, b):
     """A writev of 300 buffers stops at a bad one, after the kernel has sent 256. What it says that it wrote must be in the file, before the next append."""
-    file, data = os.open(a / "f", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), ctypes.create_string_buffer(b"x" * 100)
+    file, data = (
+        os.open(a / "f", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644),
+        ctypes.create_string_buffer(b"x" * 100),
+    )
     buffers = struct.pack("=QQ", ctypes.addressof(data), 100) * 256 + struct.pack("=QQ", 4096, 100) * 44
     written = [libc.writev(file, buffers, 300), os.write(file, b"y"), libc.writev(file, buffers, 300)]
     os.close(file)
     log = (b / "f").read_bytes()
-    return log == b"x" * written[0] + b"y" + b"x" * written[2], f"the calls wrote {written}, and the file has {len(log)} bytes"
+    return log == b"x" * written[0] + b"y" + b"x" * written[
+        2
+    ], f"the calls wrote {written}, and the file has {len(log)} bytes"
 
 
 @case("B2")
@@ -611,26 +695,35 @@ def stores_writes_holes_and_truncations_match_a_model(cluster, a, b):
     """One file stays mapped while it is stored to, written, punched and resized at random. Its mapping, reads and the other mount must agree with a model."""
     choose, file, model, most = random.Random(1), create(a / "f"), bytearray(), 40_000
     libc.mmap.restype = ctypes.c_void_p
-    mapped = libc.mmap(None, ctypes.c_size_t(most), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+    mapped = libc.mmap(
+        None, ctypes.c_size_t(most), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0)
+    )
     for step in range(1500):
-        kind, at = choose.choice(["store", "store", "store", "write", "punch", "resize", "look", "sync"]), choose.randrange(most // 2)
+        kind, at = (
+            choose.choice(["store", "store", "store", "write", "punch", "resize", "look", "sync"]),
+            choose.randrange(most // 2),
+        )
         data = bytes(choose.choices(b"\0\0\1\2", k=choose.choice([1, 30, 5000])))
-        inside = data[:max(0, len(model) - at)]
+        inside = data[: max(0, len(model) - at)]
         if kind == "store":
             ctypes.memmove(mapped + at, inside, len(inside))
-            model[at:at + len(inside)] = inside
+            model[at : at + len(inside)] = inside
         elif kind == "write":
             os.pwrite(file, data, at), model.extend(bytes(max(0, at - len(model))))
-            model[at:at + len(data)] = data
+            model[at : at + len(data)] = data
         elif kind == "punch":
             assert libc.fallocate(file, 3, ctypes.c_long(at), ctypes.c_long(len(data))) == 0
-            model[at:at + len(inside)] = bytes(len(inside))
+            model[at : at + len(inside)] = bytes(len(inside))
         elif kind == "resize":
             os.ftruncate(file, at)
             model = model[:at].ljust(at, b"\0")
         elif kind == "look" and ctypes.string_at(mapped, len(model)) != model:
             return False, f"the mapping differs at step {step}"
-        elif kind == "sync" and (os.fsync(file), os.pread(file, most, 0), (b / "f").read_bytes()) != (None, model, model):
+        elif kind == "sync" and (os.fsync(file), os.pread(file, most, 0), (b / "f").read_bytes()) != (
+            None,
+            model,
+            model,
+        ):
             return False, f"the file differs at step {step}"
     return True, "all 1,500 steps agreed"
 
@@ -653,6 +746,7 @@ def a_second_write_back_zeroes_anothers_append(cluster, a, b):
 @by_hand
 def mapped_followers_of_a_log_read_zeros(cluster, a, b):
     """Programs on one node have a log mapped, and read as far as fstat says. Another node appends. They should get no zero, and no SIGBUS."""
+
     def follower():
         file, done, (source, sink) = os.open(b / "log", os.O_RDONLY), 0, os.pipe()
         libc.mmap.restype = ctypes.c_void_p
@@ -673,6 +767,7 @@ def mapped_followers_of_a_log_read_zeros(cluster, a, b):
 @by_hand
 def asynchronous_followers_of_a_log_read_zeros(cluster, a, b):
     """The same by io_submit, in programs that have their ring before they open the log, and so read through the page cache."""
+
     def follower():
         context, file, done, buffer = ring(), os.open(b / "log", os.O_RDONLY), 0, bytearray(4096)
         while True:
@@ -689,12 +784,14 @@ def asynchronous_followers_of_a_log_read_zeros(cluster, a, b):
 @by_hand
 def an_asynchronous_read_beside_a_truncation_shows_zeros(cluster, a, b):
     """A file of x's is written to 200,000 bytes and cut back, again and again. Reads through the page cache, on both nodes, should have no zeros."""
+
     def reader(mount):
         def read():
             context, file, buffer = ring(), os.open(mount / "file", os.O_RDONLY), bytearray(MIB)
             while True:
                 length = read_by_ring(context, file, buffer, 0)
                 yield length < 0 or 0 in buffer[:length]
+
         return read
 
     (a / "file").write_bytes(b"x" * 8192)
@@ -817,6 +914,7 @@ def followed(mount):
 @by_hand
 def a_loop_of_statfs_ends_following(cluster, a, b):
     """A program calls statfs without a pause. Another, which calls stat, should be followed about as often as beside a loop of stat."""
+
     def answers_beside(call):
         neighbour, before = start(lambda: any(not call(a) for _ in itertools.count())), followed(a)
         side_by_side(4, lambda: (not os.stat(a) for _ in itertools.count()))
@@ -873,7 +971,9 @@ def stores_at_the_end_of_a_growing_log(cluster, a, b):
 
     def store():
         libc.mmap.restype = ctypes.c_void_p
-        log = libc.mmap(None, ctypes.c_size_t(64 * MIB), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+        log = libc.mmap(
+            None, ctypes.c_size_t(64 * MIB), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0)
+        )
         while True:
             last = os.fstat(file).st_size - 1
             ctypes.memset(log + last, ord("y"), 1)
@@ -882,7 +982,10 @@ def stores_at_the_end_of_a_growing_log(cluster, a, b):
 
     def look():
         while True:
-            yield random.choice([lambda: os.stat(b / "log"), lambda: os.fchmod(file, 0o644), (b / "log").read_bytes])() and None
+            yield (
+                random.choice([lambda: os.stat(b / "log"), lambda: os.fchmod(file, 0o644), (b / "log").read_bytes])()
+                and None
+            )
 
     _, stores = side_by_side(15, append, store, look, look)
     log = (a / "log").read_bytes()
@@ -893,6 +996,7 @@ def stores_at_the_end_of_a_growing_log(cluster, a, b):
 @case("B34")
 def zeros_are_lost_once_a_file_has_an_earlier_size_again(cluster, a, b):
     """A job has seen a file at 150 bytes, and cuts it. Another node fills it again. The job sees that, and clears those bytes in a mapping, and the file grows once more."""
+
     def grow(offset):
         os.pwrite(other, b"b" * 50, offset), os.fsync(other)
         assert os.fstat(file).st_size == offset + 50
@@ -913,6 +1017,7 @@ def zeros_are_lost_once_a_file_has_an_earlier_size_again(cluster, a, b):
 @by_hand
 def a_store_during_a_truncation_zeroes_anothers_append(cluster, a, b):
     """A job lengthens a header, and is slow to get a processor again. Meanwhile another node writes after the header, and the job's second process stores to it. The write must stay."""
+
     def on_one_core(work):
         return start(lambda: (os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]), work()))
 
@@ -954,6 +1059,7 @@ def helper_below(pid):
 
 def helper_holder(cluster, mount, seconds=3):
     """Returns a call that holds the mount's helper up. Make it before a file is mapped, since its process's exit would write the pages back."""
+
     def hold():
         may_hold.wait()
         seize, interrupt, helper = 0x4206, 0x4207, helper_below(cluster.mounts[mount].pid)
@@ -971,12 +1077,15 @@ def helper_holder(cluster, mount, seconds=3):
 
 def first_page_of(file):
     libc.mmap.restype = ctypes.c_void_p
-    return libc.mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+    return libc.mmap(
+        None, ctypes.c_size_t(4096), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0)
+    )
 
 
 @case("B62")
 def a_store_at_the_new_end_is_lost_if_the_helper_is_late(cluster, a, b, seconds=3):
     """A job has a header mapped. Its mount's helper is held up, and another node adds to the header. The job stores to the last byte that fstat shows, and syncs."""
+
     def grow(offset):
         os.pwrite(other, b"b" * 50, offset), os.fsync(other)
 
@@ -1000,7 +1109,9 @@ def store_at_new_ends(ours, theirs, learn_size):
     """Both descriptors are of one empty file. Another node adds to it again and again, and a job stores to the last bytes that it knows of."""
     os.write(theirs, model := bytearray(b"a" * 100)), os.fsync(theirs), os.fstat(ours)
     libc.mmap.restype = ctypes.c_void_p
-    mapped = libc.mmap(None, ctypes.c_size_t(MIB), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, ours, ctypes.c_long(0))
+    mapped = libc.mmap(
+        None, ctypes.c_size_t(MIB), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, ours, ctypes.c_long(0)
+    )
     for size in (150, 200, 4096, 4097, 9000, 9050):
         learn_size(), ctypes.memset(mapped, size % 251, 1)
         os.write(theirs, added := b"b" * (size - len(model))), os.fsync(theirs), model.extend(added)
@@ -1008,7 +1119,10 @@ def store_at_new_ends(ours, theirs, learn_size):
         ctypes.memmove(mapped + size - 2, b"\0y", 2), os.fsync(ours)
         model[0], model[-2:] = size % 251, b"\0y"
         if (found := os.pread(theirs, MIB, 0)) != model or ctypes.string_at(mapped, size) != model:
-            return False, f"at {size} bytes the file ends with {found[-3:]}, and the mapping with {ctypes.string_at(mapped + size - 3, 3)}"
+            return (
+                False,
+                f"at {size} bytes the file ends with {found[-3:]}, and the mapping with {ctypes.string_at(mapped + size - 3, 3)}",
+            )
     return True, "every store was kept"
 
 
@@ -1035,6 +1149,7 @@ def sent(file, offset, count):
 
 def send_last_bytes(a, b, learn_size, lookers):
     """Another node adds to 40 files, 25 times each. A reader learns each size, and sends its last byte, which ends at the kernel's size as a mapping does."""
+
     def look():
         while True:
             fails(os.stat, a / str(current.value))
@@ -1072,6 +1187,7 @@ def sendfile_ends_before_the_size_that_fstat_has_shown(cluster, a, b):
 @case("B69")
 def a_write_back_lands_after_an_open_that_truncates(cluster, a, b):
     """A job stores through a mapping, opens the file with O_TRUNC, and writes anew. A neighbour keeps starting write-backs. Only the new bytes may stay."""
+
     def write_back():
         while True:
             libc.sync_file_range(old, ctypes.c_long(0), ctypes.c_long(0), 2), time.sleep(random.random() / 500)
@@ -1105,6 +1221,7 @@ def a_refused_open_that_truncates_loses_stores(cluster, a, b):
 def lengthen_beside_a_mapping(a, b, lengthen):
     """A job has a header mapped, and a neighbour keeps reading it. Another node writes after the header. The job lengthens the file beyond that, and
     then stores to the header, and a zero to the other's last byte. The other's bytes must stay, in the file and in the mapping."""
+
     def read():
         is_reading.set()
         while True:
@@ -1141,6 +1258,7 @@ def fallocate_zeroes_anothers_bytes(cluster, a, b):
 def a_first_store_beside_a_change_of_attributes_zeroes_anothers_bytes(cluster, a, b):
     """A job has mapped a header, and not touched it. Another node writes after it. The job's first store comes just as a neighbour
     opens the file or sets its mode. The other node's bytes must stay."""
+
     def change():
         while name := orders.recv():
             os.close(os.open(a / name, os.O_RDONLY)) if int(name) % 2 else os.chmod(a / name, 0o644)
@@ -1164,6 +1282,7 @@ def a_first_store_beside_a_change_of_attributes_zeroes_anothers_bytes(cluster, a
 @case("B71")
 def a_cached_write_is_undone_by_a_store_to_another_byte(cluster, a, b):
     """A job with a ring opens a file, reads, writes and syncs, again and again. Neighbours open it too, which drops its page, and store to another byte of that."""
+
     def keep_opening():
         while True:
             os.close(create(a / "f")), time.sleep(0.001)
@@ -1200,6 +1319,7 @@ def a_cached_write_to_a_page_that_has_gone_hangs(cluster, a, b):
 @by_hand
 def sendfile_beside_a_lengthening_shows_zeros(cluster, a, b, size=5000, files=20):
     """A file's last page is cached, and another node adds to it. A job with a dirty first page lengthens the file. A follower by sendfile should get the added bytes."""
+
     def follow():
         while not (news := sent(file, size, 50)):
             pass
@@ -1225,6 +1345,7 @@ def sendfile_beside_the_lengthening_of_a_dirty_page_shows_zeros(cluster, a, b):
 @by_hand
 def sendfile_shows_zeros_for_what_was_added_during_a_lengthening(cluster, a, b):
     """The same if the other node's bytes land while the truncation is on its way. They came first if that node then saw no larger size."""
+
     def follow():
         while not (news := sent(file, 5000, 50)):
             pass
@@ -1240,7 +1361,13 @@ def sendfile_shows_zeros_for_what_was_added_during_a_lengthening(cluster, a, b):
         other, page, begin = create(b / name), first_page_of(file), multiprocessing.Event()
         os.pwrite(other, b"a", 0), os.fsync(other), sent(file, 4999, 1), ctypes.memset(page, ord("A"), 1)
         both = [start(follow), start(add)]
-        time.sleep(0.01), begin.set(), time.sleep(random.random() / 300), os.ftruncate(file, 20_000), [it.join() for it in both]
+        (
+            time.sleep(0.01),
+            begin.set(),
+            time.sleep(random.random() / 300),
+            os.ftruncate(file, 20_000),
+            [it.join() for it in both],
+        )
         if has_zeros.value and came_first.value:
             return False, f"zeros were sent for file {name}"
     return True, "no zeros were sent for 300 files"
@@ -1256,12 +1383,15 @@ def a_cached_write_at_the_end_hides_anothers_bytes_from_a_mapping(cluster, a, b)
 @case("B74")
 def an_unseen_append_across_the_end_of_a_page_hangs(cluster, a, b):
     """On a mount in a container, a program sets O_APPEND on an open log. The kernel sends the first part of a record with its page locked."""
+
     def append():
         fcntl.fcntl(file := create(c / "f"), fcntl.F_SETFL, os.O_APPEND), os.write(file, b"b" * 200), os.close(file)
 
     c = mount_under(cluster, *OWN_PROCESSES)
     (b / "f").write_bytes(b"a" * 4000), (job := start(append)).join(60)
-    return (b / "f").read_bytes() == b"a" * 4000 + b"b" * 200, f"the append {'hung' if job.exitcode is None else 'ended'}"
+    return (
+        b / "f"
+    ).read_bytes() == b"a" * 4000 + b"b" * 200, f"the append {'hung' if job.exitcode is None else 'ended'}"
 
 
 @case("B75")
@@ -1278,6 +1408,7 @@ def fstat_of_a_grown_file_leaves_the_kernel_its_old_owner(cluster, a, b):
 def a_synced_store_after_an_open_has_emptied_the_file_is_lost(cluster, a, b):
     """A job opens a file that has many dirty pages with O_TRUNC. Another sees from elsewhere that it is empty, writes a header, stores to that, and syncs.
     It may get SIGBUS, if the kernel empties the file between those steps."""
+
     def work():
         os.ftruncate(file := create(a / name), 32 * MIB)
         mapping = mmap.mmap(file, 0)
@@ -1300,6 +1431,7 @@ def a_synced_store_after_an_open_has_emptied_the_file_is_lost(cluster, a, b):
 
 def store_after_emptying(a, b, lengthen, allowed=("kept", "SIGBUS")):
     """As in B76, but the job gives the file its former size again, and stores near the end."""
+
     def work():
         os.ftruncate(file := create(a / name), size)
         (mapping := mmap.mmap(file, 0))[:] = b"o" * size
@@ -1307,7 +1439,7 @@ def store_after_emptying(a, b, lengthen, allowed=("kept", "SIGBUS")):
         while (b / name).stat().st_size:
             pass
         lengthen(file, size)
-        mapping[at:at + 3] = b"NEW"
+        mapping[at : at + 3] = b"NEW"
         mapping.flush(at, 4096), os.fsync(file)
 
     size, at, seen = 32 * MIB, 32 * MIB - 8192, []
@@ -1316,7 +1448,9 @@ def store_after_emptying(a, b, lengthen, allowed=("kept", "SIGBUS")):
         worker = start(work)
         may_open.wait(), os.close(os.open(a / name, os.O_WRONLY | os.O_TRUNC)), worker.join()
         assert worker.exitcode in (0, -signal.SIGBUS)
-        seen.append("SIGBUS" if worker.exitcode else "kept" if (b / name).read_bytes()[at:at + 3] == b"NEW" else "lost")
+        seen.append(
+            "SIGBUS" if worker.exitcode else "kept" if (b / name).read_bytes()[at : at + 3] == b"NEW" else "lost"
+        )
     return set(seen) <= set(allowed), f"the stores ended so: {seen}"
 
 
@@ -1354,12 +1488,15 @@ def lengthening_waits_beside_an_unused_descriptor_that_truncated(cluster, a, b):
         mapping.resize(100 * n)
     took = time.monotonic() - began
     mapping.flush()
-    return took < 3 and (b / "f").read_bytes() == (bytes(99) + b"A") * 6 + bytes(100), f"six lengthenings took {took:.2f} s"
+    return took < 3 and (b / "f").read_bytes() == (bytes(99) + b"A") * 6 + bytes(
+        100
+    ), f"six lengthenings took {took:.2f} s"
 
 
 @case("B77")
 def sendfile_finds_nothing_after_an_append_beside_an_open_that_truncates(cluster, a, b):
     """Both calls have returned, and the descriptor that truncated is unused. What a read shows, sendfile must give."""
+
     def append():
         time.sleep(random.random() / 500), os.write(log, b"x" * 5000)
 
@@ -1379,6 +1516,7 @@ def sendfile_finds_nothing_after_an_append_beside_an_open_that_truncates(cluster
 @by_hand
 def a_follower_waits_while_a_neighbour_computes(cluster, a, b):
     """A log has had a cached page. A neighbour sets its times and computes, again and again. A follower's reads should not wait for that."""
+
     def compute():
         while True:
             os.utime(a / "log")
@@ -1398,6 +1536,7 @@ def a_follower_waits_while_a_neighbour_computes(cluster, a, b):
 
 def send_what_has_shrunk(cluster, a, shrink):
     """shrink(file) leaves it with 70,000 bytes and the kernel with more. The mount's helper is held up, and a neighbour keeps writing the first byte."""
+
     def write_beside():
         while True:
             os.pwrite(neighbours, b"x", 0), time.sleep(0.05)
@@ -1416,6 +1555,7 @@ def send_what_has_shrunk(cluster, a, shrink):
 @on(small_data_pool)
 def sendfile_of_a_refused_write_shows_zeros_if_the_helper_is_late(cluster, a, b):
     """A full store refuses a write at the end, and its writer is told."""
+
     def shrink(file):
         subprocess.run(f"cat /dev/zero > {cluster.pool}/filler", shell=True, stderr=subprocess.DEVNULL)
         os.write(file, b"x" * 100_000)
@@ -1427,7 +1567,9 @@ def sendfile_of_a_refused_write_shows_zeros_if_the_helper_is_late(cluster, a, b)
 @case("B8")
 def sendfile_after_a_truncation_shows_zeros_if_the_helper_is_late(cluster, a, b):
     """Another node cuts a file back."""
-    return send_what_has_shrunk(cluster, a, lambda file: (os.write(file, b"x" * 100_000), os.fsync(file), os.truncate(b / "f", 70_000)))
+    return send_what_has_shrunk(
+        cluster, a, lambda file: (os.write(file, b"x" * 100_000), os.fsync(file), os.truncate(b / "f", 70_000))
+    )
 
 
 def clear_after_a_truncation(cluster, ours, b, seconds=3):
@@ -1460,6 +1602,7 @@ def zeros_are_lost_after_an_unseen_truncation_if_the_helper_is_held(cluster, a, 
 @case("B61")
 def an_unseen_truncation_beside_an_appender_is_refused(cluster, a, b):
     """On a mount in a container, a program empties a log again and again, while another node appends to it. No truncation may fail."""
+
     def append():
         log = os.open(b / "log", os.O_WRONLY | os.O_APPEND)
         while True:
@@ -1487,6 +1630,7 @@ def an_append_by_flag_after_a_plain_write_overwrites(cluster, a, b):
 @by_hand
 def zeros_are_lost_if_the_truncating_job_goes_on_computing(cluster, a, b):
     """A job lengthens a header and computes on, and another node writes after the header. The job's second process clears those bytes in a mapping, while the helper is held up."""
+
     def lengthen():
         may_lengthen.wait(), os.ftruncate(file, 8192), is_long.set()
         while True:
@@ -1504,6 +1648,7 @@ def zeros_are_lost_if_the_truncating_job_goes_on_computing(cluster, a, b):
 
 def store_beside_a_locked_top(cluster, a, b, maps_first):
     """Rank 0 is down, and a mkdir waits for it at the mount's top. Another node adds to a mapped header of rank 1. The job stores to the last byte that fstat shows, and syncs."""
+
     def lock_top():
         may_lock.set()
         while not Path(f"/proc/{stranger.pid}/wchan").read_text().startswith(("request_wait", "fuse")):
@@ -1538,7 +1683,9 @@ def a_store_to_a_mounts_first_mapping_is_lost_while_another_rank_is_down(cluster
 @case("A160")
 def lost_writes_are_read_back_through_the_cache(cluster, a, b):
     """The job has a ring for asynchronous calls, so its reads go through the page cache. A stat has told the kernel that the new file is empty."""
-    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: subprocess.run(["stat", a / "new"], process_group=0, capture_output=True))
+    return lost_writes_are_read_back_as_the_old_bytes(
+        cluster, a, b, ring, lambda: subprocess.run(["stat", a / "new"], process_group=0, capture_output=True)
+    )
 
 
 @case("A160")
@@ -1551,4 +1698,10 @@ def lost_writes_are_read_back_from_another_openings_pages(cluster, a, b):
 def lost_writes_are_read_back_from_another_jobs_pages(cluster, a, b):
     """Another job fills it, through a mapping."""
     fill = "import mmap, os, sys; mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ).read()"
-    return lost_writes_are_read_back_as_the_old_bytes(cluster, a, b, ring, lambda: subprocess.run([sys.executable, "-c", fill, a / "old"], process_group=0, stderr=subprocess.DEVNULL))
+    return lost_writes_are_read_back_as_the_old_bytes(
+        cluster,
+        a,
+        b,
+        ring,
+        lambda: subprocess.run([sys.executable, "-c", fill, a / "old"], process_group=0, stderr=subprocess.DEVNULL),
+    )

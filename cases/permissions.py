@@ -1,4 +1,5 @@
 """What is wrong with `-o default_permissions`, which closes several holes of `access.py`."""
+
 import shutil, signal, threading
 
 from access import STRANGER, issue, mount_with
@@ -45,7 +46,10 @@ def open_after_chmod(a, b, path):
         rounds.append((not may_open(0o644), may_open(0o600)))
     [process.kill() for process in processes]
     refused, let_in = map(sum, zip(*rounds))
-    return not refused and not let_in, f"in {len(rounds)} rounds the stranger was wrongly refused {refused} times, and wrongly let in {let_in}"
+    return (
+        not refused and not let_in,
+        f"in {len(rounds)} rounds the stranger was wrongly refused {refused} times, and wrongly let in {let_in}",
+    )
 
 
 @case("H9")
@@ -73,7 +77,10 @@ def kernels_checks_wait_for_rank_0(cluster, a, b, patience=120):
     finally:
         os.kill(holder, signal.SIGCONT)
     looker.join(30)
-    return went_on and seen == [true], f"the job {'went on' if went_on else f'still waited after {patience} s'}; the stat was {'right' if seen == [true] else 'wrong, or hung'}"
+    return (
+        went_on and seen == [true],
+        f"the job {'went on' if went_on else f'still waited after {patience} s'}; the stat was {'right' if seen == [true] else 'wrong, or hung'}",
+    )
 
 
 @case("H9")
@@ -102,7 +109,9 @@ def access_allows_what_an_open_refuses(cluster, a, b):
         (asker := multiprocessing.Process(target=ask, args=user)).start(), asker.join()
         assert asker.exitcode == 0
     seen = [said.get() for _ in range(4)]
-    return seen == [[(True, False)] * 3] * 4, f"whether root, the owner, a member and a stranger may read and write each: {seen}"
+    return seen == [
+        [(True, False)] * 3
+    ] * 4, f"whether root, the owner, a member and a stranger may read and write each: {seen}"
 
 
 def squashed_root_asks_about_a_sealed_file(cluster, a, *options):
@@ -151,9 +160,19 @@ def access_allows_writing_to_a_sealed_file_by_a_name_outside(cluster, a, b):
     with open(a / "failed/file", "w"):
         assert cluster.run("seal", "/failed").returncode != 0
     assert fails(os.open, a / "lab/tree", os.O_WRONLY)
-    labs = [a / "lab", b / "lab", mount_with(cluster, "c", "nodefault_permissions") / "lab", mount_with(cluster, "d", "credential=lab")]
-    said = [[os.access(lab / name, os.W_OK) for name in ("tree", "pipe", "failed")] + [os.access(lab / "tree", os.R_OK)] for lab in labs]
-    return said == [[False, True, True, True]] * 4, f"of writing to the sealed file, the pipe and the other file, and of reading the first, access said {said}"
+    labs = [
+        a / "lab",
+        b / "lab",
+        mount_with(cluster, "c", "nodefault_permissions") / "lab",
+        mount_with(cluster, "d", "credential=lab"),
+    ]
+    said = [
+        [os.access(lab / name, os.W_OK) for name in ("tree", "pipe", "failed")] + [os.access(lab / "tree", os.R_OK)]
+        for lab in labs
+    ]
+    return said == [
+        [False, True, True, True]
+    ] * 4, f"of writing to the sealed file, the pipe and the other file, and of reading the first, access said {said}"
 
 
 @case("C30")
@@ -180,11 +199,21 @@ def access_allows_an_unseen_caller_to_write_to_a_sealed_file(cluster, a, b):
 @case("C30")
 def access_allows_a_squashed_root_everything(cluster, a, b):
     """Where root is squashed, `access` and `chdir` must allow it what they allow a stranger, and no more."""
-    (a / "closed").mkdir(0o700), (a / "passage").mkdir(0o711), (a / "passage/public").touch(0o644), (a / "private").touch(0o700)
+    (
+        (a / "closed").mkdir(0o700),
+        (a / "passage").mkdir(0o711),
+        (a / "passage/public").touch(0o644),
+        (a / "private").touch(0o700),
+    )
     issue(cluster, "squashed", "--root-squash")
     theirs = mount_with(cluster, "squashed-mount", "credential=squashed")
-    rights = lambda name: "".join(letter for letter, right in zip("frwx", (os.F_OK, os.R_OK, os.W_OK, os.X_OK)) if os.access(theirs / name, right))
-    seen = [rights(name) for name in ("closed", "passage", "passage/public", "private")], [fails(os.chdir, theirs / name) for name in ("closed", "passage")]
+    rights = lambda name: "".join(
+        letter for letter, right in zip("frwx", (os.F_OK, os.R_OK, os.W_OK, os.X_OK)) if os.access(theirs / name, right)
+    )
+    seen = (
+        [rights(name) for name in ("closed", "passage", "passage/public", "private")],
+        [fails(os.chdir, theirs / name) for name in ("closed", "passage")],
+    )
     os.chdir("/")
     return seen == (["f", "fx", "fr", "f"], [True, False]), f"the rights, and whether chdir failed: {seen}"
 
@@ -217,7 +246,9 @@ def deep_job_beside(cluster, mount, fault):
     before = max(waits("before"))
     os.kill(cluster.status()["ranks"][0]["pid"], fault)
     during = list(waits("during"))
-    return max(during) < 0.25, f"the longest took {before:.2f} s before, and then {[round(it, 2) for it in during if it > 0.04]}"
+    return max(
+        during
+    ) < 0.25, f"the longest took {before:.2f} s before, and then {[round(it, 2) for it in during if it > 0.04]}"
 
 
 @case("H38")

@@ -1,4 +1,5 @@
 """Early replies, syncs, sessions and leases. They need `chattr`. Some have a network namespace of their own, and need `nft`."""
+
 import ctypes, fcntl, signal, threading
 
 from rig import *
@@ -140,7 +141,11 @@ def own_network(cluster):
 
 
 def firewall(*rules):
-    text = "flush ruleset\ntable ip case {\nchain out {\ntype filter hook output priority 0\n" + "\n".join(rules) + "\n}\n}\n"
+    text = (
+        "flush ruleset\ntable ip case {\nchain out {\ntype filter hook output priority 0\n"
+        + "\n".join(rules)
+        + "\n}\n}\n"
+    )
     subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
 
 
@@ -148,7 +153,9 @@ def mount_as_group(cluster, name, gid, *words):
     """A firewall can tell its packets by the group."""
     path = cluster.folder / name
     path.mkdir()
-    cluster.mounts[path] = subprocess.Popen([*cluster.command, "mount", "--foreground", *words, path], group=gid, stderr=subprocess.DEVNULL)
+    cluster.mounts[path] = subprocess.Popen(
+        [*cluster.command, "mount", "--foreground", *words, path], group=gid, stderr=subprocess.DEVNULL
+    )
     while not path.is_mount():
         assert cluster.mounts[path].poll() is None, "the mount did not start"
         time.sleep(0.05)
@@ -177,9 +184,14 @@ def reader_that_keeps_dialing_blocks_writers(cluster, a, b):
     100 KB, so its hello arrives and its list of capabilities never does. (A hostile client could do the same on purpose.) The rank is handed
     over. Another node's create in `/` must wait 1.6 s at most, as it does if the reader is simply dead."""
     (a / "lab").mkdir(), [(a / "lab" / str(n)).touch() for n in range(1100)]  # too many to be leased whole
-    cluster.run("credential", "issue", "lab", "--out", cluster.folder / "lab", "--read-only", "--path", "/lab").check_returncode()
+    cluster.run(
+        "credential", "issue", "lab", "--out", cluster.folder / "lab", "--read-only", "--path", "/lab"
+    ).check_returncode()
     seen, waits = [], []
-    for gid, how, rule in ((7001, "dead", "drop"), (7002, "dialing", "ct original bytes > 100000 reject with tcp reset")):
+    for gid, how, rule in (
+        (7001, "dead", "drop"),
+        (7002, "dialing", "ct original bytes > 100000 reject with tcp reset"),
+    ):
         reader = mount_as_group(cluster, f"reader-{how}", gid, "-o", "credential=lab")
         for n in range(30000):
             (reader / f"absent{n}").exists()
@@ -187,8 +199,17 @@ def reader_that_keeps_dialing_blocks_writers(cluster, a, b):
         firewall(f"meta skgid {gid} tcp dport {ports(cluster)} {rule}")
         cluster.run("rank", "handover", 0).check_returncode()
         waits.append(took(lambda: (b / f"beside-{how}").touch(), 70))
-        listed = any(f"pid {cluster.mounts[reader].pid} " in line for line in cluster.run("client", "list").stdout.splitlines())
-        seen.append(f"beside a {how} reader a create " + (f"took {waits[-1]:.1f} s" if waits[-1] else f"hung for 70 s, and the reader was {'not ' * listed}evicted"))
+        listed = any(
+            f"pid {cluster.mounts[reader].pid} " in line for line in cluster.run("client", "list").stdout.splitlines()
+        )
+        seen.append(
+            f"beside a {how} reader a create "
+            + (
+                f"took {waits[-1]:.1f} s"
+                if waits[-1]
+                else f"hung for 70 s, and the reader was {'not ' * listed}evicted"
+            )
+        )
         firewall()
     return all(wait and wait < 10 for wait in waits), "; ".join(seen)
 
@@ -275,4 +296,7 @@ def replay_that_meets_damage_hangs_its_mount(cluster, a, b):
     losers = took(lambda: fails((a / "other/own").touch), 70)
     waits = [took((cluster.mount("again") / "other/new").touch, 70), took(lambda: os.listdir(b / "job"), 10), losers]
     said = [f"took {wait:.1f} s" if wait else "hung" for wait in waits]
-    return all(waits), f"on a new mount a create in another directory {said[0]}, and the losing job's {said[2]}; on another node a listing of the job's directory {said[1]}; status: {[it['cause'][:150] for it in cluster.status()['warnings']]}"
+    return (
+        all(waits),
+        f"on a new mount a create in another directory {said[0]}, and the losing job's {said[2]}; on another node a listing of the job's directory {said[1]}; status: {[it['cause'][:150] for it in cluster.status()['warnings']]}",
+    )

@@ -221,6 +221,7 @@ def a_copy_of_a_folder_removes_no_snapshot_that_the_original_had_begun(cluster, 
 @case("F1203")
 def a_backup_restores_after_the_repair_of_a_pack(cluster, a, _):
     """With far fewer files, a compaction would drop the hidden rows at once."""
+    run(cluster, "balancer", "off")
     for batch, count in ("first", 3000), ("second", 5):
         (a / batch).mkdir()
         for number in range(count):

@@ -1,4 +1,5 @@
 """What the cases share: a cluster, and ways to watch it."""
+
 import json, multiprocessing, os, subprocess, time
 from pathlib import Path
 
@@ -8,10 +9,12 @@ CASES = {}
 
 def case(defect):
     """A case of the defect with this number in `journal/`. It returns whether all was well, and what it saw."""
+
     def register(function):
         function.defect = defect
         CASES[function.__name__] = function
         return function
+
     return register
 
 
@@ -35,9 +38,11 @@ def starves_the_machine(function):
 
 def on(prepare):
     """prepare(cluster) runs before `up`, and returns more words for it."""
+
     def mark(function):
         function.prepare = prepare
         return function
+
     return mark
 
 
@@ -62,7 +67,11 @@ class Cluster:
     def mount(self, name):
         path = self.folder / name
         path.mkdir()
-        self.mounts[path] = subprocess.Popen(self.adapt_mount([*self.command, "mount", "--foreground", path]), stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+        self.mounts[path] = subprocess.Popen(
+            self.adapt_mount([*self.command, "mount", "--foreground", path]),
+            stderr=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+        )
         while not path.is_mount():
             assert self.mounts[path].poll() is None, "the mount did not start"
             time.sleep(0.05)
@@ -145,7 +154,11 @@ def longest_wait(directory, seconds):
 def await_inodes(cluster, count):
     """Returns the status once rank 0 reports that many."""
     until = time.monotonic() + 120
-    while not (status := cluster.status()) or not (report := status["ranks"][0].get("status")) or report["counters"]["inodes"] != count:
+    while (
+        not (status := cluster.status())
+        or not (report := status["ranks"][0].get("status"))
+        or report["counters"]["inodes"] != count
+    ):
         assert time.monotonic() < until, f"rank 0 never had {count} inodes"
         time.sleep(0.2)
     return status

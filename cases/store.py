@@ -1,4 +1,5 @@
 """The storage engine and the object store: pools that are full, and objects that are damaged, lost or old. One case needs `nft` and `ss`."""
+
 import errno, re, shutil, signal, threading
 
 from durable import kill
@@ -8,7 +9,10 @@ from outages import DATA, METADATA, ask, own_ceph, says, took, tool
 
 def objects(cluster, pattern, pool="metadata"):
     """Of the local store."""
-    return sorted((path for path in (cluster.folder / "cluster/store" / pool).glob(f"*/{pattern}") if "~" not in path.name), key=lambda path: path.name)
+    return sorted(
+        (path for path in (cluster.folder / "cluster/store" / pool).glob(f"*/{pattern}") if "~" not in path.name),
+        key=lambda path: path.name,
+    )
 
 
 def lose(path):
@@ -85,6 +89,7 @@ def small_disk(size, part=""):
         cluster.undo.append(["umount", "-l", disk])
         cluster.disk = disk
         return []
+
     return prepare
 
 
@@ -94,7 +99,10 @@ def way_out(cluster, a, b, free):
     listing = command(cluster, "fs", "ls", "/", timeout=10)[1]
     time.sleep(20)
     well, seen = took(lambda: ((b / "new").write_bytes(os.urandom(MIB)), sync(b / "new")), 15)
-    return removal[0] and well, f"rm and fsync {removal[1]}; `ls /` by a new client: {listing}; 20 s later {free()} MiB are free, and writing a new file {seen}; status: {troubles(cluster)[:1]}"
+    return (
+        removal[0] and well,
+        f"rm and fsync {removal[1]}; `ls /` by a new client: {listing}; 20 s later {free()} MiB are free, and writing a new file {seen}; status: {troubles(cluster)[:1]}",
+    )
 
 
 @case("E9")
@@ -110,7 +118,11 @@ def full_disk_cannot_be_emptied(cluster, a, b):
 
 def shrink_ceph(cluster):
     used = max(osd["utilization"] for osd in ask(cluster, "osd", "df")["nodes"]) / 100
-    for limit, more in ("nearfull", 0.05), ("backfillfull", 0.07), ("full", 0.1):  # so that 200 MiB fill it: an OSD goes by the highest
+    for limit, more in (
+        ("nearfull", 0.05),
+        ("backfillfull", 0.07),
+        ("full", 0.1),
+    ):  # so that 200 MiB fill it: an OSD goes by the highest
         tool(cluster, "ceph", "osd", f"set-{limit}-ratio", used + more)
 
 
@@ -129,7 +141,9 @@ def fill_ceph(cluster, a, patience=60):
         assert time.monotonic() < end, "Ceph did not fill up"
         time.sleep(1)
     time.sleep(6), job.kill()
-    closer = threading.Thread(target=fails, args=(os.close, file), daemon=True)  # an open file would rightly keep its blocks
+    closer = threading.Thread(
+        target=fails, args=(os.close, file), daemon=True
+    )  # an open file would rightly keep its blocks
     closer.start(), closer.join(2)
 
 
@@ -152,7 +166,10 @@ def full_ceph_beside_a_backup_cannot_be_emptied(cluster, a, b):
     fill_ceph(cluster, a, 300), time.sleep(5), checkpoint(cluster)
     removed, seen = took(lambda: ((a / "big").unlink(), sync(a)), 40)
     listed, began = command(cluster, "fs", "ls", "/", timeout=30)[0] == 0, time.monotonic()
-    while not (works := took(lambda: ((b / "new").write_bytes(os.urandom(MIB)), sync(b / "new")), 30)[0]) and time.monotonic() < began + 120:
+    while (
+        not (works := took(lambda: ((b / "new").write_bytes(os.urandom(MIB)), sync(b / "new")), 30)[0])
+        and time.monotonic() < began + 120
+    ):
         time.sleep(1)
     return removed and listed and works, (
         f"rm and fsync {seen}; a new client {'can' if listed else 'cannot'} list; writing {'works' if works else 'still fails'} {time.monotonic() - began:.0f} s later"
@@ -175,7 +192,7 @@ def full_store_beside_a_snapshot_survives_a_takeover(cluster, a, b):
         for n in range(100_000):
             os.mkdir(b / f"d{n}"), os.setxattr(b / f"d{n}", "user.x", os.urandom(4000))
 
-    refused = took(lambda: (fails(grow) or 1 / 0), 60)[0]
+    refused = took(lambda: fails(grow) or 1 / 0, 60)[0]
     os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
     removal = took(lambda: ((a / "old").unlink(), sync(a)), 60)
     code, _ = command(cluster, "snapshot", "remove", "kept", timeout=30)
@@ -198,14 +215,19 @@ def fill_and_empty(cluster, a, b, snapshot):
     fails(os.close, file), time.sleep(10)
     os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
     steps = {
-        "a hole": took(lambda: subprocess.run(["fallocate", "-p", "-o", "1000", "-l", "100000", b / "old"], check=True), 60),
+        "a hole": took(
+            lambda: subprocess.run(["fallocate", "-p", "-o", "1000", "-l", "100000", b / "old"], check=True), 60
+        ),
         "ls": took(lambda: os.listdir(b), 30),
         "rm": took(lambda: ((a / "old").unlink(), sync(a)), 60),
     }
     if snapshot:
         steps["snapshot remove"] = took(lambda: cluster.run("snapshot", "remove", "kept").check_returncode(), 60)
     began = time.monotonic()
-    while not (works := took(lambda: ((b / "new").write_bytes(os.urandom(MIB)), sync(b / "new")), 30)[0]) and time.monotonic() < began + 60:
+    while (
+        not (works := took(lambda: ((b / "new").write_bytes(os.urandom(MIB)), sync(b / "new")), 30)[0])
+        and time.monotonic() < began + 60
+    ):
         time.sleep(1)
     seen = ", ".join(f"{name} {said}" for name, (_, said) in steps.items())
     return warned and works and all(well for well, _ in steps.values()), (
@@ -270,7 +292,9 @@ def migration_beside_a_snapshot_uses_the_reserve_up(cluster, a, b):
 def every_kind_of_object_can_be_put_back_on_ceph(cluster, a, b):
     """One object of each kind is lost, and put back with `rados put`, which gives it no attributes. `check` should name each while it is gone.
     Then every file should be there, through a takeover and a restore, and a deleted file's blocks should be freed."""
-    names = lambda pool, prefix: sorted(name for name in tool(cluster, "rados", "-p", pool, "ls").split() if name.startswith(prefix))
+    names = lambda pool, prefix: sorted(
+        name for name in tool(cluster, "rados", "-p", pool, "ls").split() if name.startswith(prefix)
+    )
     files, copy = {"large": os.urandom(MIB), "small": os.urandom(5000)}, cluster.folder / "copy"
 
     def lose_and_put_back(pool, prefix):
@@ -290,7 +314,12 @@ def every_kind_of_object_can_be_put_back_on_ceph(cluster, a, b):
     (a / "late").mkdir(), sync(a)
     unnamed = [it for prefix in ("block.", "rank.0.pack.") for it in lose_and_put_back(DATA, prefix)]
     stop_daemons(cluster)
-    kinds = ["cluster-id", "rank-map", "map-copy", *(f"rank.0.{kind}" for kind in ("manifest", "journal", "ledger", "table"))]
+    kinds = [
+        "cluster-id",
+        "rank-map",
+        "map-copy",
+        *(f"rank.0.{kind}" for kind in ("manifest", "journal", "ledger", "table")),
+    ]
     unnamed += [it for prefix in kinds for it in lose_and_put_back(METADATA, prefix)]
     [lose_and_put_back(METADATA, f"rank.0.{kind}") for kind in ("fence.0", "bookmark", "formatted")]
     start_daemons(cluster)
@@ -303,7 +332,10 @@ def every_kind_of_object_can_be_put_back_on_ceph(cluster, a, b):
     restored = reads_back(d)
     (d / "large").unlink(), cluster.run("snapshot", "remove", "restored").check_returncode(), time.sleep(30)
     left = names(DATA, "block.")
-    return not unnamed and whole and restored and not left, f"not named: {unnamed}; whole: {whole}, and after a restore: {restored}; blocks left: {left}"
+    return (
+        not unnamed and whole and restored and not left,
+        f"not named: {unnamed}; whole: {whole}, and after a restore: {restored}; blocks left: {left}",
+    )
 
 
 @case("E10")
@@ -311,6 +343,7 @@ def every_kind_of_object_can_be_put_back_on_ceph(cluster, a, b):
 @on(small_disk("200m", "data"))
 def deleted_small_files_stay_in_a_full_data_pool(cluster, a, b):
     """Small files fill the data pool, and the first third of them, which have packs to themselves, are deleted. Within a minute or so that room should be back."""
+
     def fill():
         for n in range(10_000):
             (a / f"run{n // 1200}").mkdir(exist_ok=True)
@@ -334,7 +367,11 @@ def deleted_small_files_stay_in_a_full_data_pool(cluster, a, b):
 @on(own_ceph())
 def older_manifest_by_rados_put(cluster, a, b):
     """The manifest is saved with `rados get`, a tree is imported, and the copy is put back with `rados put`. It is older, so it should be refused, and nothing deleted."""
-    rados, copy, latest = lambda *words: tool(cluster, "rados", "-p", METADATA, *words), cluster.folder / "copy", cluster.folder / "latest"
+    rados, copy, latest = (
+        lambda *words: tool(cluster, "rados", "-p", METADATA, *words),
+        cluster.folder / "copy",
+        cluster.folder / "latest",
+    )
     tables = lambda: sum(name.startswith("rank.0.table.") for name in rados("ls").split())
     (a / "early").mkdir(), sync(a)
     rados("get", "rank.0.manifest", copy)
@@ -361,7 +398,9 @@ def lost_manifest_formats_the_rank(cluster, a, b):
         (a / f"p/{n}").write_bytes(os.urandom(4000))
     sync(a / "p"), cluster.run("snapshot", "create", "kept").check_returncode()
     stop_daemons(cluster)
-    had = objects(cluster, "rank.0.table.*") + objects(cluster, "rank.0.journal.*") + objects(cluster, "rank.0.ledger.*")
+    had = (
+        objects(cluster, "rank.0.table.*") + objects(cluster, "rank.0.journal.*") + objects(cluster, "rank.0.ledger.*")
+    )
     [lose(path) for name in ("manifest", "formatted") for path in objects(cluster, f"rank.0.{name}")]
     code, verdict = command(cluster, "journal", "verify")
     start_daemons(cluster), time.sleep(40)
@@ -380,7 +419,11 @@ def lost_rank_map_is_made_afresh(cluster, a, b):
     """A rank is added and a credential revoked. The object `rank-map` is lost while all daemons are down. The monitors should say so, and not start on a new map."""
     kit = cluster.folder / "stolen"
     cluster.run("credential", "issue", "stolen", "--out", kit).check_returncode()
-    thief = lambda: subprocess.run(["timeout", "-s", "KILL", "8", cluster.binary, "--cluster", kit, "fs", "ls", "/"], capture_output=True, text=True)
+    thief = lambda: subprocess.run(
+        ["timeout", "-s", "KILL", "8", cluster.binary, "--cluster", kit, "fs", "ls", "/"],
+        capture_output=True,
+        text=True,
+    )
     thief().check_returncode()
     cluster.run("credential", "revoke", "stolen").check_returncode()
     cluster.run("rank", "add").check_returncode()
@@ -393,7 +436,10 @@ def lost_rank_map_is_made_afresh(cluster, a, b):
     time.sleep(3)
     health, after, (code, listing) = cluster.status() and says(cluster), thief(), command(cluster, "fs", "ls", "/p")
     well = after.returncode != 0 and (not started or health != "healthy" or code == 0)
-    return well, f"status: {health}; the revoked credential's `ls /` exits with {after.returncode} and shows {after.stdout.split()}; `ls /p`, which is on rank 2: {listing}"
+    return (
+        well,
+        f"status: {health}; the revoked credential's `ls /` exits with {after.returncode} and shows {after.stdout.split()}; `ls /p`, which is on rank 2: {listing}",
+    )
 
 
 def fill_directory(cluster, a, rank, count=3000):
@@ -419,27 +465,46 @@ def snapshot_keeps_damage_that_was_mended(cluster, a, b):
     flip(table, at), cold_holder(cluster, 1)
     past = cluster.folder / "past"
     past.mkdir()
-    cluster.mounts[past] = subprocess.Popen([*cluster.command, "mount", "--foreground", "--snapshot", "past", past], stderr=subprocess.DEVNULL)
+    cluster.mounts[past] = subprocess.Popen(
+        [*cluster.command, "mount", "--foreground", "--snapshot", "past", past], stderr=subprocess.DEVNULL
+    )
     time.sleep(2)
     before = len(unreadable(b / "p")), len(unreadable(past / "p"))
     assert all(before), "the damage hit nothing"
     flip(table, at), time.sleep(90)
     now, then = len(unreadable(b / "p")), len(unreadable(past / "p"))
-    return now + then == 0, f"{before[0]} files gave EIO, and {before[1]} in the snapshot; 90 s after the table was restored, {now} and {then} do; status: {says(cluster)}"
+    return (
+        now + then == 0,
+        f"{before[0]} files gave EIO, and {before[1]} in the snapshot; 90 s after the table was restored, {now} and {then} do; status: {says(cluster)}",
+    )
 
 
 @case("E11")
 @by_hand
 def emptied_objects_hang_their_readers(cluster, a, b):
     """In the local store, a block, a pack and a table are cut to nothing. What lay in them should give EIO, as it does when they are deleted or cut in half."""
-    (a / "large").write_bytes(os.urandom(MIB)), (a / "small").write_bytes(os.urandom(9000)), sync(a / "large"), sync(a / "small")
+    (
+        (a / "large").write_bytes(os.urandom(MIB)),
+        (a / "small").write_bytes(os.urandom(9000)),
+        sync(a / "large"),
+        sync(a / "small"),
+    )
     fill_directory(cluster, a, 1, 10), checkpoint(cluster)
-    victims = [path for path in objects(cluster, "*", "data") if path.name != "cluster-id" and path.is_file()] + objects(cluster, "rank.1.table.*")
+    victims = [
+        path for path in objects(cluster, "*", "data") if path.name != "cluster-id" and path.is_file()
+    ] + objects(cluster, "rank.1.table.*")
     stop_daemons(cluster)
     [os.truncate(path, 0) for path in victims]
     start_daemons(cluster)
     c = cluster.mount("c")
-    seen = {kind: took(work, 30)[1] for kind, work in [("block", (c / "large").read_bytes), ("pack", (c / "small").read_bytes), ("table", (c / "p/00001").stat)]}
+    seen = {
+        kind: took(work, 30)[1]
+        for kind, work in [
+            ("block", (c / "large").read_bytes),
+            ("pack", (c / "small").read_bytes),
+            ("table", (c / "p/00001").stat),
+        ]
+    }
     return not any("hung" in it for it in seen.values()), f"{seen}"
 
 
@@ -453,10 +518,15 @@ def damage_on_the_other_rank_hangs_a_mount(cluster, a, b):
     assert fails(os.stat, b / "lab/p/f"), "the damage hit nothing"
     job = multiprocessing.Process(target=fails, args=[os.rename, b / "lab", b / "old/lab"], daemon=True)
     job.start(), job.join(40)
-    seen = {"the rename": "hung for 40 s" if job.is_alive() else "ended", "meanwhile, another job's rename of a sound file": took(lambda: os.rename(b / "x/f", b / "y/f"), 15)[1]}
+    seen = {
+        "the rename": "hung for 40 s" if job.is_alive() else "ended",
+        "meanwhile, another job's rename of a sound file": took(lambda: os.rename(b / "x/f", b / "y/f"), 15)[1],
+    }
     seen["and its mkdir in the root"] = took(lambda: os.mkdir(b / "new"), 15)[1]
     job.kill(), time.sleep(1)
-    seen["with the first job killed, writing and syncing a file"] = took(lambda: ((b / "y/g").write_bytes(b"g"), sync(b / "y/g")), 15)[1]
+    seen["with the first job killed, writing and syncing a file"] = took(
+        lambda: ((b / "y/g").write_bytes(b"g"), sync(b / "y/g")), 15
+    )[1]
     return not any("hung" in it for it in seen.values()), "; ".join(f"{what} {it}" for what, it in seen.items())
 
 
@@ -485,21 +555,32 @@ def abandon_tail_gives_up_thousands_of_appends(cluster, a, b):
         (a / f"d/{n}").mkdir(), sync(a / "d")
     time.sleep(35)  # until the manifest says how far the journal has come
     stop_daemons(cluster)
-    [extent] = [path for segment in objects(cluster, "rank.0.journal.*") for path in segment.parent.glob(segment.name + "~*/extent*")]
+    [extent] = [
+        path
+        for segment in objects(cluster, "rank.0.journal.*")
+        for path in segment.parent.glob(segment.name + "~*/extent*")
+    ]
     os.truncate(extent, extent.stat().st_size // 2)
     code, answer = command(cluster, "journal", "abandon-tail", 0, "--lose-safe-changes")
     if code or "records" in answer:
         return True, answer
     start_daemons(cluster)
     left = len(os.listdir(cluster.mount("c") / "d"))
-    return left >= 1999, f"'{answer}' Then {left} of 2000 directories are left, each of which had its own append and fsync"
+    return (
+        left >= 1999,
+        f"'{answer}' Then {left} of 2000 directories are left, each of which had its own append and fsync",
+    )
 
 
 @case("E8")
 def block_ids_are_issued_again_after_abandon_tail(cluster, a, b):
     """The journal's end, which reserved block ids, is lost and abandoned. Blocks had been stored under them. New files should be writable."""
     (a / "dir").mkdir(), sync(a)
-    [extent] = [path for segment in objects(cluster, "rank.0.journal.*") for path in segment.parent.glob(segment.name + "~*/extent*")]
+    [extent] = [
+        path
+        for segment in objects(cluster, "rank.0.journal.*")
+        for path in segment.parent.glob(segment.name + "~*/extent*")
+    ]
     sound = extent.stat().st_size
     (a / "old").write_bytes(os.urandom(MIB)), sync(a / "old"), stop_daemons(cluster)
     os.truncate(extent, sound + 5)
@@ -517,19 +598,29 @@ def block_ids_are_issued_again_after_abandon_tail(cluster, a, b):
 def second_opinion_accepts_a_journal_that_went_back(cluster, a, b):
     """The last segment goes back by a few seconds under a running holder, which reports that as damage. The rank should then stop, or lose nothing that was synced."""
     (a / "d").mkdir(), sync(a)
-    [head] = [path for segment in objects(cluster, "rank.0.journal.*") for path in segment.parent.glob(segment.name + "~*/head*")]
+    [head] = [
+        path
+        for segment in objects(cluster, "rank.0.journal.*")
+        for path in segment.parent.glob(segment.name + "~*/head*")
+    ]
     for n in range(300):
         (a / f"d/{n}").mkdir(), sync(a / "d")
     assert len(os.listdir(b / "d")) == 300
     while fails(lambda: next(head.parent.glob("head*"), head).rename(head)):  # that name is the segment's length
         pass
     time.sleep(10)
-    status, logs = cluster.status(), "".join(path.read_text() for path in (cluster.folder / "cluster/logs").glob("s*.log"))
+    status, logs = (
+        cluster.status(),
+        "".join(path.read_text() for path in (cluster.folder / "cluster/logs").glob("s*.log")),
+    )
     if status["ranks"][0]["damage"]:
         return True, "the rank has stopped"
     code, listing = command(cluster, "fs", "ls", "/d")
     noticed = [words for words in ("has gone back", "the store has lost records") if words in logs]
-    return len(listing.split()) == 300, f"{len(listing.split())} of 300 synced directories are left; status: {says(cluster)}; check: '{command(cluster, 'check')[1]}'; the servers' logs say {noticed}"
+    return (
+        len(listing.split()) == 300,
+        f"{len(listing.split())} of 300 synced directories are left; status: {says(cluster)}; check: '{command(cluster, 'check')[1]}'; the servers' logs say {noticed}",
+    )
 
 
 def erasure_coded(cluster):
@@ -542,19 +633,42 @@ def erasure_coded(cluster):
 @on(erasure_coded)
 def unreadable_objects_hang_their_readers(cluster, a, b):
     """Ceph itself answers EIO for a pack and for one file's blocks, since two of their three shards are bad. Those files should give EIO, and others be readable."""
-    (a / "large").write_bytes(os.urandom(128 * MIB)), (a / "small").write_bytes(os.urandom(9000)), sync(a / "large"), sync(a / "small"), checkpoint(cluster)
+    (
+        (a / "large").write_bytes(os.urandom(128 * MIB)),
+        (a / "small").write_bytes(os.urandom(9000)),
+        sync(a / "large"),
+        sync(a / "small"),
+        checkpoint(cluster),
+    )
     victims = set(tool(cluster, "rados", "-p", DATA, "ls").split()) - {"cluster-id"}
     (a / "sound").write_bytes(os.urandom(MIB)), sync(a / "sound"), cold_holder(cluster, 0)
     injections = []
     for name in victims:
         for shard, osd in enumerate(ask(cluster, "osd", "map", DATA, name)["acting"][:2]):
-            injections.append(subprocess.Popen(["ceph", "--conf", cluster.ceph / "ceph.conf", "tell", f"osd.{osd}", "injectdataerr", DATA, name, str(shard)], stdout=subprocess.DEVNULL))
+            injections.append(
+                subprocess.Popen(
+                    [
+                        "ceph",
+                        "--conf",
+                        cluster.ceph / "ceph.conf",
+                        "tell",
+                        f"osd.{osd}",
+                        "injectdataerr",
+                        DATA,
+                        name,
+                        str(shard),
+                    ],
+                    stdout=subprocess.DEVNULL,
+                )
+            )
         [injection.wait() for injection in injections]
     piece = lambda at: os.pread(os.open(b / "large", os.O_RDONLY), MIB, at * MIB)
     seen = {"the small file": took((b / "small").read_bytes, 30)[1], "the large file": took(lambda: piece(0), 30)[1]}
     [took(lambda: piece(at), 0.1) for at in range(4, 128)]
     well, seen["a sound file, after those readers were killed,"] = took((b / "sound").read_bytes, 20)
-    return well and not any("hung" in it for it in seen.values()), "; ".join(f"reading {what} {it}" for what, it in seen.items())
+    return well and not any("hung" in it for it in seen.values()), "; ".join(
+        f"reading {what} {it}" for what, it in seen.items()
+    )
 
 
 @case("E15")
@@ -569,7 +683,10 @@ def one_small_table_takes_the_whole_file_system(cluster, a, b):
     size = table.stat().st_size
     lose(table), cold_holder(cluster, 0)
     lost, (code, listing) = len(unreadable(b / "p")), command(cluster, "fs", "ls", "/other")
-    return lost == 0 and code == 0, f"with a table of {size} bytes lost, {lost} of 3000 files that were not in it give EIO; `ls` of a directory on rank 1: {listing or 'works'}"
+    return (
+        lost == 0 and code == 0,
+        f"with a table of {size} bytes lost, {lost} of 3000 files that were not in it give EIO; `ls` of a directory on rank 1: {listing or 'works'}",
+    )
 
 
 @case("A18")
@@ -578,11 +695,15 @@ def one_small_table_takes_the_whole_file_system(cluster, a, b):
 def block_resent_by_librados_fails_the_write(cluster, a, b):
     """A block is stored, but the mount's path to the OSDs breaks before the answer. Meanwhile others make 12,000 writes in that placement group, so Ceph
     forgets the request. When the path is back, librados sends it again. The fsync should wait, and succeed."""
-    nft = lambda *lines: subprocess.run(["nft", "-f", "-"], input="".join(line + "\n" for line in lines), text=True, check=True)
+    nft = lambda *lines: subprocess.run(
+        ["nft", "-f", "-"], input="".join(line + "\n" for line in lines), text=True, check=True
+    )
     blocks = lambda: set(tool(cluster, "rados", "-p", DATA, "ls").split())
     c, results, others = cluster.folder / "c", multiprocessing.Queue(), 12_000
     c.mkdir()
-    mount = cluster.mounts[c] = subprocess.Popen([*cluster.command, "mount", "--foreground", c], group=7000, stderr=open(cluster.folder / "log", "w"))
+    mount = cluster.mounts[c] = subprocess.Popen(
+        [*cluster.command, "mount", "--foreground", c], group=7000, stderr=open(cluster.folder / "log", "w")
+    )
     time.sleep(2)
 
     def output(name):
@@ -590,20 +711,38 @@ def block_resent_by_librados_fails_the_write(cluster, a, b):
         os.write(file, os.urandom(70_000)), os.fsync(file), os.close(file)
 
     [output(f"warm{n}") for n in range(20)]
-    sockets, before = subprocess.run(["ss", "-Htnp", "dport >= 6800 and dport <= 7568"], capture_output=True, text=True).stdout.splitlines(), blocks()
+    sockets, before = (
+        subprocess.run(
+            ["ss", "-Htnp", "dport >= 6800 and dport <= 7568"], capture_output=True, text=True
+        ).stdout.splitlines(),
+        blocks(),
+    )
     ports = ", ".join(line.split()[3].split(":")[1] for line in sockets if f"pid={mount.pid}," in line)
-    nft("add table ip case", "add chain ip case out { type filter hook output priority 0; }", "add rule ip case out tcp flags rst accept", f"add rule ip case out tcp dport {{ {ports} }} drop")
+    nft(
+        "add table ip case",
+        "add chain ip case out { type filter hook output priority 0; }",
+        "add rule ip case out tcp flags rst accept",
+        f"add rule ip case out tcp dport {{ {ports} }} drop",
+    )
     end = time.monotonic() + 120
-    (job := multiprocessing.Process(target=lambda: results.put(took(lambda: output("result"), None)))).start(), time.sleep(1)
+    (
+        (job := multiprocessing.Process(target=lambda: results.put(took(lambda: output("result"), None)))).start(),
+        time.sleep(1),
+    )
     nft("add rule ip case out meta skgid 7000 tcp dport 6800-7568 reject with tcp reset")
     [block], done = blocks() - before, 0
     while done < others:
-        report = tool(cluster, "rados", "-p", DATA, "--object-locator", block, *"bench 5 write -t 32 -b 512 --no-cleanup".split())
+        report = tool(
+            cluster, "rados", "-p", DATA, "--object-locator", block, *"bench 5 write -t 32 -b 512 --no-cleanup".split()
+        )
         done += int(re.search(r"Total writes made: +(\d+)", report)[1])
     # The others' writes can take minutes on a busy machine, so the fsync has at least 30 s once the path is back.
     nft("flush ruleset"), job.join(max(end - time.monotonic(), 30))
     well, seen = (False, "hung after the path was back") if job.is_alive() else results.get()
-    return well, f"after {done} writes by others, the fsync {seen}; the mount's log: {re.findall('cannot write .*', (cluster.folder / 'log').read_text())}; status: {says(cluster)}"
+    return (
+        well,
+        f"after {done} writes by others, the fsync {seen}; the mount's log: {re.findall('cannot write .*', (cluster.folder / 'log').read_text())}; status: {says(cluster)}",
+    )
 
 
 @case("E13")
@@ -626,12 +765,19 @@ def replay_that_meets_damage_locks_a_directory(cluster, a, b):
 
     status, filler = cluster.status(), cluster.disk / "filler"
     [((a / "p/00001").chmod(mode), sync(a / "p")) for mode in (0o600, 0o644) * 3]
-    fails(filler.write_bytes, bytes(100 * MIB))  # For a moment the journal takes nothing, so the replies are early ones.
+    fails(
+        filler.write_bytes, bytes(100 * MIB)
+    )  # For a moment the journal takes nothing, so the replies are early ones.
     took(lambda: [os.chmod(a / f"p/{n:05}", 0o600) for n in [1] * 60 + victims[50:55]], 2)
     [os.kill(server["pid"], signal.SIGKILL) for server in status["ranks"] + status["standbys"]]
     time.sleep(0.5), filler.unlink(), start_daemons(cluster), time.sleep(3)
-    seen = {"another mount's stat of a sound file": took((b / "p/00000").stat, 70)[1], "the job's fsync": took(lambda: sync(a / "p"), 10)[1]}
-    return not any("hung" in it for it in seen.values()), f"{'; '.join(f'{what} {it}' for what, it in seen.items())}; status: {says(cluster)}"
+    seen = {
+        "another mount's stat of a sound file": took((b / "p/00000").stat, 70)[1],
+        "the job's fsync": took(lambda: sync(a / "p"), 10)[1],
+    }
+    return not any(
+        "hung" in it for it in seen.values()
+    ), f"{'; '.join(f'{what} {it}' for what, it in seen.items())}; status: {says(cluster)}"
 
 
 @case("E11")
@@ -644,19 +790,47 @@ def every_object_comes_back_by_rados_put(cluster, a, b):
     (a / "p/late").write_bytes(b"only in the journal"), sync(a / "p/late")
     stop_daemons(cluster)
     for name in rados("ls").split():
-        copy.unlink(missing_ok=True), rados("get", name, copy), copy.touch(), rados("rm", name), rados("put", name, copy)
+        (
+            copy.unlink(missing_ok=True),
+            rados("get", name, copy),
+            copy.touch(),
+            rados("rm", name),
+            rados("put", name, copy),
+        )
     start_daemons(cluster)
     c = cluster.mount("c")
-    well, seen = took(lambda: ((c / "p/late").read_bytes(), (c / "p/new").touch(), sync(c / "p"), checkpoint(cluster), cold_holder(cluster, 1), (c / "p/new").stat()), 120)
-    return well and command(cluster, "journal", "verify")[0] == 0, f"reading, writing and another takeover {seen}; status: {troubles(cluster)}"
+    well, seen = took(
+        lambda: (
+            (c / "p/late").read_bytes(),
+            (c / "p/new").touch(),
+            sync(c / "p"),
+            checkpoint(cluster),
+            cold_holder(cluster, 1),
+            (c / "p/new").stat(),
+        ),
+        120,
+    )
+    return well and command(cluster, "journal", "verify")[
+        0
+    ] == 0, f"reading, writing and another takeover {seen}; status: {troubles(cluster)}"
 
 
 def save_objects(cluster, pattern):
     """Returns what puts the copies in the place of those objects of the local store."""
-    paths, copy = lambda: list((cluster.folder / "cluster/store/metadata").glob(f"*/{pattern}")), cluster.folder / "saved"
+    paths, copy = (
+        lambda: list((cluster.folder / "cluster/store/metadata").glob(f"*/{pattern}")),
+        cluster.folder / "saved",
+    )
     copy.mkdir()
-    subprocess.run(["cp", "-a", "--parents", *(path.relative_to(cluster.folder) for path in paths()), copy], cwd=cluster.folder, check=True)
-    return lambda: (subprocess.run(["rm", "-r", *paths()], check=True), subprocess.run(["cp", "-a", copy / "cluster", cluster.folder], check=True))
+    subprocess.run(
+        ["cp", "-a", "--parents", *(path.relative_to(cluster.folder) for path in paths()), copy],
+        cwd=cluster.folder,
+        check=True,
+    )
+    return lambda: (
+        subprocess.run(["rm", "-r", *paths()], check=True),
+        subprocess.run(["cp", "-a", copy / "cluster", cluster.folder], check=True),
+    )
 
 
 @case("E2")
@@ -677,7 +851,10 @@ def older_segment_after_every_daemon_has_died(cluster, a, b):
     if waits:
         return synced.wait(60), f"the sync waited for the bookmark; status: {status}"
     # A monitor that outlived the holder would record how far that had come.
-    [os.kill(int(record.read_text().split()[0]), signal.SIGSTOP) for record in (cluster.folder / "cluster/run").glob("*.pid")]
+    [
+        os.kill(int(record.read_text().split()[0]), signal.SIGSTOP)
+        for record in (cluster.folder / "cluster/run").glob("*.pid")
+    ]
     stop_daemons(cluster), put_back(), start_daemons(cluster), time.sleep(3)
     if damage := cluster.status()["ranks"][0]["damage"]:
         return True, f"the loss was noticed: {damage}"

@@ -1,4 +1,5 @@
 """The times of files, when clocks differ or a time was set by hand."""
+
 import importlib, os, subprocess, sys, time
 
 from operate import again, own_clock
@@ -38,13 +39,22 @@ def times_stand_still_after_a_takeover(cluster, a, b):
     sys.path.append(str(b / "d")), imports(b / "d", a / "d", "first")
     cluster.run("rank", "handover", 0).check_returncode()
     still = []
-    for what, watched, change in [("create", "d", lambda: (a / "d/x").touch()), ("rename", "d", lambda: os.rename(a / "d/x", a / "d/y")), ("unlink", "d", lambda: os.unlink(a / "d/y")),
-                                  ("truncate", "d/f", lambda: os.truncate(a / "d/f", 3)), ("touch", "d/f", lambda: os.utime(a / "d/f")), ("chmod", "d/f", lambda: os.chmod(a / "d/f", 0o600))]:
+    for what, watched, change in [
+        ("create", "d", lambda: (a / "d/x").touch()),
+        ("rename", "d", lambda: os.rename(a / "d/x", a / "d/y")),
+        ("unlink", "d", lambda: os.unlink(a / "d/y")),
+        ("truncate", "d/f", lambda: os.truncate(a / "d/f", 3)),
+        ("touch", "d/f", lambda: os.utime(a / "d/f")),
+        ("chmod", "d/f", lambda: os.chmod(a / "d/f", 0o600)),
+    ]:
         old = times(b / watched)
         time.sleep(1.1), change()
         still += [what] * (times(b / watched) == old)
     found = imports(b / "d", a / "d", "second")
-    return not still and found, f"neither mtime nor ctime moved at {still}; Python {'finds' if found else 'does NOT find'} a new module"
+    return (
+        not still and found,
+        f"neither mtime nor ctime moved at {still}; Python {'finds' if found else 'does NOT find'} a new module",
+    )
 
 
 @case("C200")
@@ -56,7 +66,13 @@ def times_stand_still_after_a_fast_nodes_write(cluster, a, b):
     c, cluster.command = cluster.mount("c"), command
     (c / "f").write_text("0123456789")
     still = []
-    for what, change in [("truncate", lambda: os.truncate(a / "f", 3)), ("touch", lambda: os.utime(a / "f")), ("chmod", lambda: os.chmod(a / "f", 0o600)), ("write", lambda: write_in_place(a / "f")), ("empty", lambda: open(a / "f", "w").close())]:
+    for what, change in [
+        ("truncate", lambda: os.truncate(a / "f", 3)),
+        ("touch", lambda: os.utime(a / "f")),
+        ("chmod", lambda: os.chmod(a / "f", 0o600)),
+        ("write", lambda: write_in_place(a / "f")),
+        ("empty", lambda: open(a / "f", "w").close()),
+    ]:
         old = times(b / "f")
         time.sleep(1.1), change()
         still += [what] * (times(b / "f") == old)

@@ -1,4 +1,5 @@
 """Legal calls in an unusual order or size, with no fault. A local disk passes each."""
+
 import collections, ctypes, errno, fcntl, itertools, mmap, multiprocessing, random, resource, signal, socket, struct, tempfile
 
 from access import mount_with
@@ -31,6 +32,7 @@ def stored_to(path):
 @case("B41")
 def a_short_append_is_held_back(cluster, a, b):
     """An append ends early, at a bad address or at `ulimit -f`. What it wrote must show at once, and must not outlive a truncation."""
+
     def sizes(name, buffers):
         file = appender(a / name)
         written, shown = os.writev(file, buffers), os.fstat(file).st_size
@@ -45,7 +47,9 @@ def a_short_append_is_held_back(cluster, a, b):
         resource.setrlimit(resource.RLIMIT_FSIZE, (limit, before[1]))
         seen.append(sizes(f"limited{limit}", [b"line"] * 1000))
     resource.setrlimit(resource.RLIMIT_FSIZE, before)
-    return all(written == shown and not left for written, shown, left in seen), f"written, shown, and left after a truncation: {seen}"
+    return all(
+        written == shown and not left for written, shown, left in seen
+    ), f"written, shown, and left after a truncation: {seen}"
 
 
 @case("B42")
@@ -62,6 +66,7 @@ def a_file_is_published_without_its_mapped_stores(cluster, a, b):
 @case("B42")
 def earlier_stores_take_a_programs_new_rights(cluster, a, b):
     """A linker fills a program through a mapping, gives it a set-id bit or a capability, and then unmaps it."""
+
     def link():
         file, mapping = stored_to(a / "set-id")
         os.fchmod(file, 0o4755), mapping.close(), os.close(file)
@@ -84,7 +89,10 @@ def writes_back_in_bulk(a, b, act):
         before = requests()
         act(file)
         sent, found = requests() - before, other.read().count(b"x")
-    return sent < pages and found == 4 * MIB, f"it took {sent} requests for {pages} pages, and another node found {found} bytes"
+    return (
+        sent < pages and found == 4 * MIB,
+        f"it took {sent} requests for {pages} pages, and another node found {found} bytes",
+    )
 
 
 @case("B35")
@@ -117,12 +125,15 @@ def mapping_a_filled_file_again_commits_each_page_by_itself(cluster, a, b):
 @case("B35")
 def mapping_a_leased_file_again_commits_each_page_by_itself(cluster, a, b):
     """The same for a file that has a lease."""
-    return writes_back_in_bulk(a, b, lambda file: (fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK), mmap.mmap(file, 0).close()))
+    return writes_back_in_bulk(
+        a, b, lambda file: (fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK), mmap.mmap(file, 0).close())
+    )
 
 
 @case("B63")
 def writing_back_in_bulk_overlooks_a_lease(cluster, a, b):
     """A job has a lease on a file that it fills through a mapping and maps again, while a neighbour takes locks elsewhere and gives them up. It must keep the lease."""
+
     def churn():
         files = [tempfile.TemporaryFile() for _ in range(8)]
         while True:
@@ -170,6 +181,7 @@ def storing_the_same_bytes_leaves_the_time(cluster, a, b):
 @case("B44")
 def a_direct_read_from_a_local_disk_into_a_mapping_is_lost(cluster, a, b):
     """A job reads its scratch file with O_DIRECT, straight into its mapped output, while another process maps that too."""
+
     def keep_mapping():
         while True:
             mmap.mmap(output, mmap.PAGESIZE).close()
@@ -181,7 +193,7 @@ def a_direct_read_from_a_local_disk_into_a_mapping_is_lost(cluster, a, b):
     os.ftruncate(output, size)
     mapping, other = mmap.mmap(output, 0), start(keep_mapping)
     for offset in range(0, size, step):
-        assert os.preadv(source, [memoryview(mapping)[offset:offset + step]], offset) == step
+        assert os.preadv(source, [memoryview(mapping)[offset : offset + step]], offset) == step
     end(other), mapping.flush()
     lost = size - (b / "output").read_bytes().count(b"x")
     return not lost, f"{lost} bytes were lost"
@@ -224,12 +236,18 @@ def synced_appends_by_io_uring_are_not_in_their_files(cluster, a, b):
         raise AssertionError("this machine has no io_uring")
     tail, array = (struct.unpack_from("I", parameters, at)[0] for at in (44, 64))
     queue, entries = mmap.mmap(ring, array + 64 * 4), mmap.mmap(ring, 64 * 64, offset=0x10000000)
-    logs, record, (inlet, outlet) = [appender(a / f"log{n}") for n in range(8)], ctypes.create_string_buffer(1000), os.pipe()
+    logs, record, (inlet, outlet) = (
+        [appender(a / f"log{n}") for n in range(8)],
+        ctypes.create_string_buffer(1000),
+        os.pipe(),
+    )
     submitted = missing = 0
     for rounds in range(1, 5):
         start(lambda: (time.sleep(0.3), os.write(outlet, b"x")))
         for log in logs:
-            struct.pack_into("=BBHiqQI", entries, 64 * submitted, 23, 0, 0, log, -1, ctypes.addressof(record), len(record))
+            struct.pack_into(
+                "=BBHiqQI", entries, 64 * submitted, 23, 0, 0, log, -1, ctypes.addressof(record), len(record)
+            )
             struct.pack_into("I", queue, array + 4 * submitted, submitted)
             submitted += 1
         struct.pack_into("I", queue, tail, submitted)
@@ -274,7 +292,11 @@ def a_file_that_was_moved_is_taken_for_a_rename(cluster, a, b):
     for number, last_call in enumerate((os.utime, only_look_up)):
         os.mknod("file"), os.mkdir("dir"), (server := socket.socket(socket.AF_UNIX)).bind("socket"), server.listen()
         seen.append(error_of(os.fstat, os.open(after_anothers_rename("file", f"file{number}", last_call), os.O_PATH)))
-        seen.append(error_of(socket.socket(socket.AF_UNIX).connect, after_anothers_rename("socket", f"socket{number}", last_call)))
+        seen.append(
+            error_of(
+                socket.socket(socket.AF_UNIX).connect, after_anothers_rename("socket", f"socket{number}", last_call)
+            )
+        )
         os.chdir(after_anothers_rename("dir", f"dir{number}", last_call))
         start(os.stat, mount / f"dir{number}").join()
         seen.append(error_of(os.getcwd)), os.chdir(mount)
@@ -317,6 +339,7 @@ def rename_again(cluster, first_rename):
 @case("C61")
 def a_directory_that_is_opened_during_its_rename_has_gone(cluster, a, b):
     """One process renames a directory to and fro. Another opens it with O_PATH, and must be able to use whatever it gets."""
+
     def rename():
         while True:
             for old, new in (("one", "two"), ("two", "one")):
@@ -327,7 +350,9 @@ def a_directory_that_is_opened_during_its_rename_has_gone(cluster, a, b):
     while time.monotonic() < until:
         if (directory := libc.open(b"one", os.O_PATH)) >= 0:
             opened += 1
-            errors.append(error_of(os.fstat, directory) if opened % 2 else error_of(lambda: os.stat("inside", dir_fd=directory)))
+            errors.append(
+                error_of(os.fstat, directory) if opened % 2 else error_of(lambda: os.stat("inside", dir_fd=directory))
+            )
             os.close(directory)
     end(renamer)
     errors = [error for error in errors if error]
@@ -344,12 +369,21 @@ def watch_for_deletion(path):
 @by_hand
 def a_watcher_is_not_told_at_once_that_its_file_is_deleted(cluster, a, b):
     """inotify must give IN_DELETE_SELF for a file that this very mount removes or replaces, once it is closed and has no other name."""
-    [(a / name).touch() for name in ("removed", "replaced", "open", "linked", "new")], os.link(a / "linked", a / "other")
-    watchers, file = [watch_for_deletion(a / name) for name in ("removed", "replaced", "open", "linked")], os.open(a / "open", os.O_RDONLY)
+    (
+        [(a / name).touch() for name in ("removed", "replaced", "open", "linked", "new")],
+        os.link(a / "linked", a / "other"),
+    )
+    watchers, file = (
+        [watch_for_deletion(a / name) for name in ("removed", "replaced", "open", "linked")],
+        os.open(a / "open", os.O_RDONLY),
+    )
     told = lambda: time.sleep(1) or [not fails(os.read, watcher, 4096) for watcher in watchers]
     [(a / name).unlink() for name in ("removed", "open", "linked")], os.rename(a / "new", a / "replaced")
     seen = [told(), os.close(file) or told()]
-    return seen == [[True, True, False, False], [False, False, True, False]], f"who was told within a second of the removals, and of the close: {seen}"
+    return seen == [
+        [True, True, False, False],
+        [False, False, True, False],
+    ], f"who was told within a second of the removals, and of the close: {seen}"
 
 
 @case("C62")
@@ -365,8 +399,11 @@ def a_watcher_is_not_told_at_once_of_another_nodes_removal(cluster, a, b):
 @case("C62")
 def a_watched_file_is_never_freed(cluster, a, b):
     """Two files are watched, and one is removed by each node. Their room must come back, and their watchers must be told."""
+
     def stored():
-        return int(subprocess.run(["du", "-sm", cluster.folder / "cluster/store/data"], capture_output=True).stdout.split()[0])
+        return int(
+            subprocess.run(["du", "-sm", cluster.folder / "cluster/store/data"], capture_output=True).stdout.split()[0]
+        )
 
     watchers = []
     for name in ("here", "there"):
@@ -383,6 +420,7 @@ def a_watched_file_is_never_freed(cluster, a, b):
 
 def rename_an_open_file(a, use):
     """One process renames a file to and fro, and another uses its old name. `/proc` must go on showing a name that it has."""
+
     def look():
         while True:
             fails(use, a / "one")
@@ -408,7 +446,14 @@ def an_open_file_seems_deleted_after_its_own_nodes_rename(cluster, a, b):
 @case("C63")
 @by_hand
 def an_open_file_seems_deleted_if_its_old_name_is_being_changed(cluster, a, b):
-    changes = itertools.cycle([os.utime, lambda name: os.chmod(name, 0o644), lambda name: os.chown(name, 0, 0), lambda name: os.truncate(name, 0)])
+    changes = itertools.cycle(
+        [
+            os.utime,
+            lambda name: os.chmod(name, 0o644),
+            lambda name: os.chown(name, 0, 0),
+            lambda name: os.truncate(name, 0),
+        ]
+    )
     return rename_an_open_file(a, lambda name: next(changes)(name))
 
 
@@ -422,6 +467,7 @@ def an_open_file_seems_deleted_if_its_old_name_is_only_looked_up(cluster, a, b):
 @by_hand
 def an_exchange_of_busy_directories_gives_estale(cluster, a, b):
     """Two nodes exchange directories within and across parents, while one of them uses the files inside."""
+
     def exchange(mount):
         return error_of(rename_with, EXCHANGE, mount / "one", mount / random.choice(["two", "below/three"]))
 
@@ -432,7 +478,10 @@ def an_exchange_of_busy_directories_gives_estale(cluster, a, b):
 
     for name in ("one", "two", "below/three"):
         (a / name).mkdir(parents=True), (a / name / "f").touch()
-    others = [start(repeat, work) for work in (lambda: exchange(b), lambda: os.path.exists(a / "one/f"), lambda: fails(os.listdir, a / "one"))]
+    others = [
+        start(repeat, work)
+        for work in (lambda: exchange(b), lambda: os.path.exists(a / "one/f"), lambda: fails(os.listdir, a / "one"))
+    ]
     errors, until = collections.Counter(), time.monotonic() + 20
     while time.monotonic() < until and "ESTALE" not in errors:
         errors[exchange(a)] += 1
@@ -454,8 +503,14 @@ def median_stat(path, count):
 def anothers_open_directories_slow_every_call(cluster, a, b):
     """A `stat` should take no longer because other jobs have a directory open 8,000 times."""
     (a / "many").mkdir(), (a / "own").touch()
-    before, script = median_stat(a / "own", 501), "exec " + " ".join(f"{fd}<many" for fd in range(3, 11)) + "; echo; read"
-    hoarders = [subprocess.Popen(["bash", "-c", script], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0) for _ in range(1000)]
+    before, script = (
+        median_stat(a / "own", 501),
+        "exec " + " ".join(f"{fd}<many" for fd in range(3, 11)) + "; echo; read",
+    )
+    hoarders = [
+        subprocess.Popen(["bash", "-c", script], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0)
+        for _ in range(1000)
+    ]
     assert all(it.stdout.readline() for it in hoarders)
     after = median_stat(a / "own", 501)
     [it.kill() for it in hoarders]
@@ -486,6 +541,7 @@ def median_turn(file):
 @by_hand
 def closed_files_slow_every_unlock(cluster, a, b):
     """A lock and its unlock should take no longer because other jobs once mapped 100,000 files, and closed them."""
+
     def visit(directory):
         directory.mkdir()
         for n in range(12500):
@@ -505,6 +561,7 @@ def closed_files_slow_every_unlock(cluster, a, b):
 @by_hand
 def anothers_open_files_slow_every_lock(cluster, a, b):
     """A lock and its unlock should take no longer because another job has 100,000 descriptors."""
+
     def hoard():
         resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
         [os.open(a / "many", os.O_RDONLY) for _ in range(4000)]

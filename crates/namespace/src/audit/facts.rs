@@ -27,6 +27,7 @@ pub(super) enum Says {
     },
     /// Another of the inode's own rows.
     Part,
+    Marks,
     Chunk {
         end: u64,
     },
@@ -102,7 +103,7 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         }
         Key::Target(ino) => (ino, decode::<bytes::Bytes>(value).map(|_| Says::Part)?),
         Key::Xattrs(ino) => (ino, decode::<Xattrs>(value).map(|_| Says::Part)?),
-        Key::Marks(ino) => (ino, decode::<Vec<Mark>>(value).map(|_| Says::Part)?),
+        Key::Marks(ino) => (ino, decode::<Vec<Mark>>(value).map(|_| Says::Marks)?),
         Key::Dismantle(dir) => (dir, Says::Unfinished("is being deleted with its sealed tree".into())),
         Key::Locks(ino) => (ino, decode::<LockTable>(value).map(|_| Says::Part)?),
         Key::Lock(ino, _) => (ino, decode::<HeldLock>(value).map(|_| Says::Part)?),

@@ -26,6 +26,7 @@ pub struct Dossier {
     counts: Option<(u32, u64)>,
     /// The ranks that hold its other rows, or its entries.
     rows_on: BTreeSet<RankId>,
+    marks_on: SmallVec<[RankId; 2]>,
     contents_end: u64,
     entries: u64,
     subdirectories: u32,
@@ -50,7 +51,10 @@ impl Dossier {
     pub fn add(&mut self, fact: Fact) {
         self.evidence = self.evidence.wrapping_add(FxBuildHasher.hash_one(encode(&fact)));
         let Fact { rank, says } = fact;
-        if matches!(says, Says::Counts { .. } | Says::Part | Says::Chunk { .. } | Says::Holds { .. }) {
+        if matches!(
+            says,
+            Says::Counts { .. } | Says::Part | Says::Marks | Says::Chunk { .. } | Says::Holds { .. }
+        ) {
             self.rows_on.insert(rank);
         }
         match says {
@@ -58,6 +62,7 @@ impl Dossier {
             Says::Place(Place::Moved { to, .. }) => self.stubs.push((rank, to)),
             Says::Counts { links, entries, .. } => self.counts = Some((links, entries)),
             Says::Part => {}
+            Says::Marks => self.marks_on.push(rank),
             Says::Chunk { end } => self.contents_end = self.contents_end.max(end),
             Says::Holds { subdirectory } => {
                 self.entries += 1;
@@ -156,6 +161,9 @@ impl Dossier {
         self.wrong.extend(
             astray.map(|rank| format!("is on rank {owner}, and its stub on rank {rank} leads elsewhere")),
         );
+        self.require(inode.core.seal.has_marks() || !self.marks_on.contains(&owner), || {
+            "has the marks of a seal that it has lost".into()
+        });
         let is_being_cut = inode.cuts.unswept().is_some();
         self.require(is_being_cut || self.contents_end <= inode.core.size, || {
             "has contents beyond its size".into()

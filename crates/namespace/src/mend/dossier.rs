@@ -158,6 +158,10 @@ impl Mender<'_> {
                 self.delete(*rank, key.clone());
             }
         }
+        // Neither a move nor a purge would take this row along, and it would keep its rank from retiring.
+        if !inode.core.seal.has_marks() && dossier.raw(owner, &Key::Marks(ino)).is_some() {
+            self.delete(owner, Key::Marks(ino));
+        }
 
         let former = inode.came_from.iter().map(|&rank| self.map.resolve(rank));
         let unsure: Vec<_> = former.filter(|&rank| !self.survey.is_sound(rank)).collect();

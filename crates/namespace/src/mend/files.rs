@@ -81,9 +81,7 @@ impl Mender<'_> {
         if is_found {
             (inode.parent, inode.parent_rank) = (self.lost_and_found, 0);
             self.give_name((self.lost_and_found, 0), &found_name(ino), entry);
-            if std::mem::take(&mut inode.core.seal).has_marks() {
-                self.delete(rank, Key::Marks(ino));
-            }
+            (inode.core.seal, inode.core.trees) = (Seal::None, self.survey.trees_of_the_found.clone());
         }
         self.settle(&dossier, rank, &mut inode);
         let counts = self.set_counts(&dossier, rank, links, 0);
@@ -102,6 +100,7 @@ impl Mender<'_> {
             holes: core.size - remains.bytes(),
             version: core.version + 1,
             seal: Seal::None,
+            trees: self.survey.trees_of_the_found.clone(),
             rdev: 0,
             ..core
         };

@@ -8,7 +8,11 @@ use std::{
 
 use rankfs_database::{Value, salvage::Trace};
 use rankfs_proto::{
-    BlockId, Entry, Ino, Name, RankId, content::Data, inode_numbers::RANK_SHIFT, quota::TreeId, seal::SealId,
+    BlockId, Entry, Ino, Name, RankId,
+    content::Data,
+    inode_numbers::RANK_SHIFT,
+    quota::{TreeId, Trees},
+    seal::SealId,
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
@@ -65,6 +69,8 @@ pub struct Survey {
     pub(super) exports: BTreeMap<(RankId, Ino), Export>,
     pub(super) sweeps: BTreeSet<(RankId, Ino)>,
     pub(super) recounts: BTreeSet<Ino>,
+    /// The quota trees that lost+found inherits from the root.
+    pub(super) trees_of_the_found: Trees,
     pub(super) arrivals: BTreeMap<Ino, (RankId, u64)>,
     /// The latest of each top.
     pub(super) seals: BTreeMap<Ino, SealId>,
@@ -152,6 +158,9 @@ impl Survey {
     fn see_inode(&mut self, rank: RankId, ino: Ino, place: Place) {
         let Place::Here(inode) = place else { return };
         self.last_quota_tree = self.last_quota_tree.max(inode.core.trees.ids().max());
+        if ino == Ino::ROOT {
+            self.trees_of_the_found = inode.core.trees.for_child(None);
+        }
         let claim = Some(self.claim(rank, &inode));
         if let Some(directory) = inode.directory
             && self.homes.get(&ino).is_none_or(|known| known.claim < claim)

@@ -9,7 +9,7 @@ use rankfs_proto::{
 use super::{Harm, trial};
 use crate::{
     audit::tests::{A, B, FILE, Rows},
-    rows::{Inode, Key, Place, decode},
+    rows::{Inode, Key, Mark, Place, decode, encode},
 };
 
 fn mend(rows: &mut Rows) -> Vec<(String, Harm)> {
@@ -78,4 +78,14 @@ fn a_file_that_two_ranks_have_stays_on_one() {
         rows.0.insert((0, key.clone()), rows.0[&(1, key)].clone());
     }
     assert_eq!(mend(&mut rows), []);
+}
+
+#[test]
+fn marks_that_their_inode_does_not_know_of_go() {
+    for it in [A, FILE] {
+        let mut rows = Rows::sound();
+        rows.0.insert((it.rank, Key::Marks(it.ino)), encode(&Vec::<Mark>::new()));
+        assert_eq!(mend(&mut rows), []);
+        assert_eq!(rows.0, Rows::sound().0);
+    }
 }
