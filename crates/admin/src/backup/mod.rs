@@ -90,7 +90,7 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
     folder.note_begun(&name)?;
     let snapshot = snapshots::create(client, &name).await?;
-    let (taken, target) = (snapshot.id, folder.clone());
+    let target = folder.clone();
     let present = backups.iter().flat_map(|backup| backup.index.objects.clone()).collect();
     // Off the runtime's thread, which must go on renewing the session.
     let index =
@@ -99,7 +99,9 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
             Err(error) => {
                 // A backup that has filled the disk must not leave it full.
                 _ = folder.keep_only(&backups);
-                return snapshots::ask(client, SnapshotRequest::Remove(taken)).await.and(Err(error));
+                remove_unfinished(client, &folder, &backups).await?;
+                _ = folder.forget_begun();
+                return Err(error);
             }
         };
     // A rank that had dropped its part would have been taken for a new one.
