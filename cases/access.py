@@ -6,6 +6,7 @@ Some cases need a C compiler. One needs Ceph's packages.
 import base64, ctypes, errno, fcntl, select, signal, socket, ssl, struct, threading
 
 from durable import kill
+import durable
 from rig import *
 
 STRANGER, OWNER = 1234, 1235
@@ -654,9 +655,10 @@ def a_files_token_opens_a_directory_outside_the_path(cluster, a, b):
         holder, raw, name = servers(cluster), Raw.session(cluster, "lab"), b"results%d" % attempt
         for number in range(4):
             raw.make(number, lab, b"%d.%d" % (attempt, number)), raw.until(Raw.REPLY), time.sleep(0.1)
+        mend = durable.jam(cluster, 0)
         raw.make(4, lab, b"file%d" % attempt)
         token = raw.until(Raw.TOKENS)[1:]
-        kill(holder), cluster.run("up").check_returncode()
+        kill(holder), mend(), cluster.run("up").check_returncode()
         raw = Raw.session(cluster, "lab", resumes=raw)
         raw.make(4, lab, name, is_directory=True), raw.until(Raw.REPLY)
         if (made := a / "lab" / name.decode()).exists():

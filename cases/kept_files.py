@@ -16,7 +16,7 @@ def status_names_the_client_that_keeps_deleted_files(cluster, a, b):
     def table():
         return cluster.run("status").stdout.partition("KEPT BY")[2].split("\n\n")[0]
 
-    seconds_until(table, 120)
+    seconds_until(lambda: table().split()[:2] == ["0", "3"], 120)
     named = table()
     for file in files:
         os.close(file)

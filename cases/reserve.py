@@ -5,7 +5,7 @@ import shutil
 import subprocess
 
 from full import soon
-from rig import MIB, case, create, fails, on, sync
+from rig import MIB, case, create, expected_to_fail, fails, on, sync
 
 
 def disk(size, place="store"):
@@ -103,8 +103,35 @@ def a_pin_beside_a_snapshot_waits_for_room_in_the_data_pool(cluster, a, b):
 
 
 @case("E1513")
-@on(disk("100m"))
-def a_quotas_count_beside_a_snapshot_waits_for_room(cluster, a, b):
-    cluster.run("import", "--generate", 10_000, "/archive").check_returncode()
+@on(disk("400m"))
+def a_quotas_count_beside_a_snapshot_waits_while_the_store_is_full(cluster, a, b):
+    cluster.run("import", "--generate", 1_000_000, "/archive", timeout=600).check_returncode()
     cluster.run("snapshot", "create", "kept").check_returncode()
-    return waits_for_room(cluster, "quota", "set", "/archive", "--files", 100_000)
+    counter = start(cluster, "quota", "set", "/archive", "--files", 2_000_000)
+    assert soon(lambda: "/archive" in cluster.run("quota", "list").stdout, 120)
+    leave(cluster, -8 * MIB)
+    soon(lambda: says(cluster, "fewer snapshots") or counter.poll() is not None, 120)
+    return says(cluster, "fewer snapshots"), f"{free(cluster)} MiB are free; `quota set` gave {counter.poll()}"
+
+
+@case("E1513")
+@on(disk("100m"))
+def a_quota_takes_hold_beside_a_snapshot_while_room_is_only_short(cluster, a, b):
+    (a / "lab/run/out").mkdir(parents=True)
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    cluster.run("quota", "set", "/lab", "--files", 10).check_returncode()
+    is_bound = soon(lambda: fails((a / "lab/run/out" / os.urandom(4).hex()).touch))
+    return is_bound, f"the quota came to refuse a file: {is_bound}"
+
+
+@case("E1523")
+@expected_to_fail
+@on(disk("200m"))
+def a_cut_that_frees_nearly_all_works_on_a_full_store_after_others(cluster, a, b):
+    with open(a / "log", "ab", 0) as log:
+        for _ in range(60):
+            log.write(os.urandom(20_000))
+            os.fsync(log.fileno())
+    assert copies_are_refused(cluster, a, b, ["truncate", "-s", "59900"])[0]
+    is_refused = fails(os.truncate, a / "log", 10_000)
+    return not is_refused, f"a cut from 1,200,000 bytes to 10,000 was refused: {is_refused}"

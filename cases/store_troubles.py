@@ -97,7 +97,7 @@ def logins(program, seconds):
         lines = subprocess.check_output(["ss", "-tnpH", "state", "established", "dport = :4100"], text=True)
         return set(re.findall(rf'(\S+) +\S+ +users:\(\("{program}",', lines))
 
-    first, later, end = connections(), set(), time.monotonic() + seconds
+    first, later, end = comes_true(connections), set(), time.monotonic() + seconds
     while time.monotonic() < end:
         later |= connections() - first
         time.sleep(1)

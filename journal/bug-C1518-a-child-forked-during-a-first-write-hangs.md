@@ -1,6 +1,6 @@
 # C1518. On RADOS, a child that is forked during another thread's first write hangs
 
-State: mended
+State: open
 
 **How it showed.** The child connected for itself, and its write still waited after 30 s.
 
@@ -8,8 +8,10 @@ State: mended
 
 **Cause.** It inherited the locked list of connections, and whatever librados held as it started.
 
-**Mend.** That list, and that of open operations, are made anew in each process. `fork` waits while a connection to Ceph is being made.
+**Mend.** That list, and that of open operations, are made anew in each process. So are the locks that `exit` takes, for which a tester of the mend saw a few children in a hundred wait 10 s. `fork` waits while a connection to Ceph is being made.
 
-**Test.** The case of C1518, which failed on `938540b6`.
+**What is left.** In one run of 150 children that were forked beside writing threads, one never got as far as its exit. That was not traced. It may have inherited a lock inside librados, which only a process of its own could avoid. Fork before the first write, or `exec`.
+
+**Test.** `a_child_that_is_forked_during_a_first_write_can_connect` failed on `938540b6`. The race beside writers is run by hand, and is expected to fail.
 
 **Cost.** While Ceph's monitors are away, a `fork` can wait for the 10 s of one attempt.

@@ -8,7 +8,7 @@ State: mended
 
 **Cause.** A subdirectory that has yet to follow its parent is on a rank that keeps no shadow of the top, so the new order never reaches it.
 
-**Mend.** `pin` first waits for the migrations of each rank that still forwards to the directory.
+**Mend.** If a rank that still forwards to the directory is migrating, `pin` moves the tree, waits for that rank, and gives its order again. At first it waited before the order, and a tester of the mend showed that another tree's stalled migration then kept it from moving anything.
 
 **Test.** The case of D1515, which failed on `938540b6`.
 

@@ -8,10 +8,11 @@ State: mended
 
 **Cause.** As in E23. Only the export of directories asked for room, and only in the metadata pool.
 
-**Mend.** A drain's moves of single files and a count now wait as an export does. Beside a snapshot all three also wait while the data pool is short. `status` says so.
+**Mend.** A drain's moves of single files now wait as an export does, and beside a snapshot both also wait while the data pool is short. A count waits beside a snapshot while the metadata pool is full. `status` says so.
+At first a count waited whenever a migration would. A tester of the mend showed that its quota then bound nothing while jobs could still add files.
 
 **Weighed.** Purges also add to the tables beside a snapshot. They do not wait, since they free the blocks of files that no snapshot has.
 
-**Test.** The three cases of E1513, which failed on `938540b6`.
+**Test.** The cases of E1513. The three that wait for room failed on `938540b6`.
 
-**Cost.** On a store with under about 256 MiB of room and a snapshot, `quota set` waits.
+**Cost.** Those waits.

@@ -19,11 +19,23 @@ const MOVE_ATTEMPTS: usize = 20;
 /// Moves a directory and all below it that is not pinned or spread, and returns once `rank` owns them.
 pub async fn pin(paths: &Paths, path: impl AsRef<[u8]>, rank: RankId) -> Result<()> {
     let client = paths.client();
-    let mut dir = directory(paths, path.as_ref()).await?;
+    let dir = directory(paths, path.as_ref()).await?;
     ensure!(dir != Handle::ROOT || rank == 0, "the root stays on rank 0: pin the directories in it");
+    // What has yet to follow the directory from a former rank is out of an order's reach, and needs a second one.
+    let stub = Query::GetAttr { node: dir.ino, counts: false };
+    let unfinished = migrating_ranks(client, stub, |answer| matches!(answer, Answer::Moved(_))).await?;
+    move_tree(paths, dir, rank).await?;
+    if !unfinished.is_empty() {
+        try_join_all(unfinished.into_iter().map(|from| await_moves(client, from))).await?;
+        move_tree(paths, dir, rank).await?;
+    }
+    Ok(())
+}
+
+async fn move_tree(paths: &Paths, mut dir: Handle, rank: RankId) -> Result<()> {
+    let client = paths.client();
     for _ in 0..MOVE_ATTEMPTS {
         let source = locate(client, dir).await?;
-        await_earlier_move(client, source).await?;
         let started =
             client.change(paths.caller(), Change::Move { dir: source, to: rank, pinned: true }).await?;
         match started.done() {
@@ -52,33 +64,30 @@ async fn await_moves(client: &Client, from: RankId) -> Result<()> {
     Ok(())
 }
 
-/// What has yet to follow a directory from its former ranks is out of a new order's reach, and would stop halfway.
-async fn await_earlier_move(client: &Client, dir: Handle) -> Result<()> {
-    let stub = Query::GetAttr { node: dir.ino, counts: false };
-    await_other_ranks(client, dir, stub, |answer| matches!(answer, Answer::Moved(_))).await
-}
-
 /// Waits for the other ranks that had parts of a subtree, which are those that keep a shadow of its top.
 async fn await_parts(client: &Client, dir: Handle) -> Result<()> {
     let shadow = Query::Shadow { dir: dir.ino, name: Name::default() };
-    await_other_ranks(client, dir, shadow, |answer| matches!(answer, Answer::Lookup { .. })).await
+    let ranks = migrating_ranks(client, shadow, |answer| matches!(answer, Answer::Lookup { .. })).await?;
+    try_join_all(ranks.into_iter().filter(|&rank| rank != dir.rank).map(|rank| await_moves(client, rank)))
+        .await
+        .map(drop)
 }
 
-async fn await_other_ranks(
+/// Those with a migration under way whose answer to the question shows a part in the subtree.
+async fn migrating_ranks(
     client: &Client,
-    dir: Handle,
     question: Query,
     has_part: fn(&Answer) -> bool,
-) -> Result<()> {
+) -> Result<Vec<RankId>> {
     let map = client.map();
-    let waits = map.living().filter(|&rank| rank != dir.rank).map(async |rank| {
+    let looks = map.living().map(async |rank| {
         // One that is down has no part, or the move could not have begun without it.
-        match timeout(ANSWER_PATIENCE, client.query(rank, question.clone())).await {
-            Ok(Ok(answer)) if has_part(&answer) => await_moves(client, rank).await,
-            _ => Ok(()),
-        }
+        let answer = timeout(ANSWER_PATIENCE, client.query(rank, question.clone())).await;
+        let is_migrating = matches!(answer, Ok(Ok(answer)) if has_part(&answer))
+            && matches!(client.query(rank, Query::Usage).await?, Answer::Usage { exporting: true, .. });
+        anyhow::Ok(is_migrating.then_some(rank))
     });
-    try_join_all(waits).await.map(drop)
+    Ok(try_join_all(looks).await?.into_iter().flatten().collect())
 }
 
 /// Sets whether each new child directory goes to a rank chosen by its name.

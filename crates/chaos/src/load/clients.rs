@@ -32,6 +32,7 @@ use crate::{
 const FINISH_PATIENCE: Duration = Duration::from_secs(45 + 60);
 /// After that, while a long job goes on getting answers.
 const LOOK_FOR_A_HANG_EVERY: Duration = Duration::from_secs(15);
+const LONGEST_JOB: Duration = Duration::from_secs(600);
 pub const PROBE: &str = "probe";
 
 pub fn client_name(seat: Seat) -> String {
@@ -246,7 +247,7 @@ impl Member {
 
     async fn finish(mut self, seat: Option<Seat>, history: &Path) -> Option<Event> {
         let name = self.name;
-        let mut patience = FINISH_PATIENCE;
+        let (mut patience, began) = (FINISH_PATIENCE, std::time::Instant::now());
         let ending = loop {
             // Waiting closes a process's standard input, which tells it to stop.
             let callers =
@@ -259,6 +260,12 @@ impl Member {
                 History::load(history).map(|history| progress::hang(&history, seat, self.seated, asked));
             if let Some(what) = hang.unwrap_or_else(|error| Some(format!("has not ended: {error:#}"))) {
                 return Some(Event::Broken(Promise::Takeover, format!("{name} {what}")));
+            }
+            if began.elapsed() > LONGEST_JOB {
+                return Some(Event::Broken(
+                    Promise::Takeover,
+                    format!("{name} gets answers, and never ends"),
+                ));
             }
             patience = LOOK_FOR_A_HANG_EVERY;
         };

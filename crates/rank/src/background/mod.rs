@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use rankfs_database::Database;
+use rankfs_database::{ChangesRoom, Database};
 use rankfs_namespace::{
     FileLocks, Part, Plan, RemoteRows, TaskName, cost_of_row, import, maintenance,
     rows::{self, BlockIds, Key, SessionNo, Table},
@@ -142,9 +142,8 @@ impl Background {
     }
 
     pub fn migration_waits_for(&self, cx: &Context) -> Option<String> {
-        let waits = !cx.db.has_room_to_migrate()
-            && (cx.heir().is_some()
-                || self.exporting.keys().any(|key| matches!(key, Key::Export(_) | Key::Recount(_))));
+        let waits = (cx.heir().is_some() && !cx.db.has_room_to_migrate())
+            || self.exporting.keys().filter_map(Work::for_migration).any(|work| lacks_room(cx, &work));
         waits.then(|| {
             "more room in the store, or fewer snapshots, before a migration or a quota's count can go on"
                 .into()
@@ -383,10 +382,7 @@ impl Background {
         remote: &mut RemoteRows,
     ) -> Progress<Option<Proposal>> {
         cx.admit_change()?;
-        // A count rewrites every inode of its tree, and a snapshot keeps the old ones.
-        let copies = matches!(work, Work::Export(_) | Work::Evacuate { .. })
-            || (matches!(work, Work::Recount(_)) && cx.db.has_snapshots());
-        if copies && !cx.db.has_room_to_migrate() {
+        if lacks_room(cx, work) {
             return Err(Wait::Until(cx.now.instant + WITHOUT_ROOM_REST).into());
         }
         let (heir, closed, published) = (cx.heir(), self.is_closed(), cx.db.is_published());
@@ -444,5 +440,15 @@ impl Background {
         let revoked = coherence.clear_caches(cx, &plan, None, false, &[]);
         coherence.recall_pages(cx, &plan, Cause::Upkeep, revoked)?;
         Ok(Some(Proposal { plan, edits: Edits::new(), tombstones, outcome: Outcome::Done }))
+    }
+}
+
+fn lacks_room(cx: &Context, work: &Work) -> bool {
+    match work {
+        Work::Export(_) | Work::Evacuate { .. } => !cx.db.has_room_to_migrate(),
+        // A count rewrites every inode of its tree, and a snapshot keeps the old ones. Its quota binds only what has
+        // been counted, so it goes on for as long as anything can be added.
+        Work::Recount(_) => cx.db.has_snapshots() && cx.db.room_for_changes() != ChangesRoom::Any,
+        _ => false,
     }
 }

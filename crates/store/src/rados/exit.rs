@@ -3,7 +3,7 @@
 //! Exit handlers run in the reverse of the order in which they were registered. Ours is registered after each
 //! connection is made, so it runs before those of librados and OpenSSL.
 
-use std::{io, process, time::Duration};
+use std::{io, time::Duration};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
@@ -11,17 +11,16 @@ use super::{
     cluster::Cluster,
     ffi::{Api, Handle},
 };
+use crate::PerProcess;
 
 /// A call to silent monitors blocks for longer. Then the process ends with librados still running.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whether the process is exiting. Each use of a pool's connection holds it for reading.
-static EXITING: RwLock<bool> = RwLock::new(false);
-static CONNECTED: Mutex<Vec<Connected>> = Mutex::new(Vec::new());
+static EXITING: PerProcess<RwLock<bool>> = PerProcess::new(RwLock::default);
+static CONNECTED: PerProcess<Mutex<Vec<Connected>>> = PerProcess::new(Mutex::default);
 
 struct Connected {
-    /// The process that made it, for a forked child has none of the threads.
-    maker: u32,
     api: &'static Api,
     handle: Handle,
 }
@@ -30,37 +29,36 @@ struct Connected {
 unsafe impl Send for Connected {}
 
 pub fn shut_down_at_exit(cluster: &Cluster) {
-    CONNECTED.lock().push(Connected { maker: process::id(), api: cluster.api, handle: cluster.handle });
+    CONNECTED.get().lock().push(Connected { api: cluster.api, handle: cluster.handle });
     // SAFETY: the handler is a function of this library, and runs before it is unloaded.
     unsafe { libc::atexit(shut_down) };
 }
 
 /// For a connection that is shut down before then.
 pub fn forget(cluster: &Cluster) {
-    CONNECTED.lock().retain(|it| it.handle != cluster.handle);
+    CONNECTED.get().lock().retain(|it| it.handle != cluster.handle);
 }
 
 /// Keeps the connections up for as long as it is held.
 pub fn stay() -> io::Result<RwLockReadGuard<'static, bool>> {
-    Some(EXITING.read_recursive())
+    Some(EXITING.get().read_recursive())
         .filter(|exiting| !**exiting)
         .ok_or_else(|| io::Error::other("the process is exiting"))
 }
 
 /// Whether only the [helper](super::exit_helper) can reach Ceph. If that fails too, trying again could keep the process from ending.
 pub fn has_shut_down() -> bool {
-    *EXITING.read_recursive()
+    *EXITING.get().read_recursive()
 }
 
 extern "C" fn shut_down() {
-    let ours = |it: &Connected| it.maker == process::id();
-    if CONNECTED.try_lock_for(PATIENCE).is_some_and(|connected| connected.iter().any(ours))
-        && let Some(mut exiting) = EXITING.try_write_for(PATIENCE)
+    if CONNECTED.get().try_lock_for(PATIENCE).is_some_and(|connected| !connected.is_empty())
+        && let Some(mut exiting) = EXITING.get().try_write_for(PATIENCE)
     {
         *exiting = true;
         drop(exiting);
         // SAFETY: nobody is using them, and `stay` now lets nobody begin.
-        CONNECTED.lock().drain(..).filter(ours).for_each(|it| unsafe { (it.api.shutdown)(it.handle) });
+        CONNECTED.get().lock().drain(..).for_each(|it| unsafe { (it.api.shutdown)(it.handle) });
         // A later exit handler may wait for one of those.
         super::pool::end_operations();
     }
