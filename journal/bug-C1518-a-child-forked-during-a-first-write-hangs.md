@@ -10,7 +10,7 @@ State: open
 
 **Mend.** That list, and that of open operations, are made anew in each process. So are the locks that `exit` takes, for which a tester of the mend saw a few children in a hundred wait 10 s. `fork` waits while a connection to Ceph is being made.
 
-**What is left.** In one run of 150 children that were forked beside writing threads, one never got as far as its exit. That was not traced. It may have inherited a lock inside librados, which only a process of its own could avoid. Fork before the first write, or `exec`.
+**What is left.** In one run of 150 children that were forked beside writing threads, one never got as far as its exit. A tester's stacks show why, also on `938540b6`: it inherits a locked bucket of parking_lot's global table, and `try_threads` parks enough threads to grow that table. That function now uses the standard lock, which has no table. Any other contended lock of the library can still meet such a bucket. Fork before the first write, or `exec`.
 
 **Test.** `a_child_that_is_forked_during_a_first_write_can_connect` failed on `938540b6`. The race beside writers is run by hand, and is expected to fail.
 

@@ -167,7 +167,8 @@ async fn within(patience: Duration, answered: impl Future<Output = bool> + Unpin
 
 /// librados aborts the process if it cannot start a thread, so find out first whether there is room for them all.
 fn try_threads() -> io::Result<()> {
-    let gate = RwLock::new(());
+    // So many waiters would grow parking_lot's table, of which a forked child may have inherited a locked part.
+    let gate = std::sync::RwLock::new(());
     thread::scope(|scope| {
         let _shut = gate.write();
         (0..THREADS)
