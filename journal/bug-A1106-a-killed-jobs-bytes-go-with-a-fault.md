@@ -1,6 +1,6 @@
 # A1106. A killed job's bytes are dropped for a fault that is mended a moment later
 
-State: mended
+State: partly mended
 
 **Found by.** The guide to compatibility admitted it. There was no script.
 
@@ -11,6 +11,10 @@ State: mended
 **Mend.** They are held for every writer that has not had the error, so for a killed one until they land or the file goes (`client/src/contents/faults.rs`).
 Bytes whose writer has had the error are still given up, as on a local disk. An unmount gives up all, and says so.
 
-**Cost.** Their memory, until the fault is mended.
+**Tried and failed.** A model that tested the mend found two faults in it (`m-five/killed_beside_damage.py`). The error of the kernel's release counted as told, so a mount still lost the bytes. And where they were held, they kept the job's lock from the rerun that would have cured the damage.
 
-**Test.** `a_killed_jobs_bytes_are_held_until_uploads_work_again`.
+**Cost.** Their memory, until the fault is mended. `status` names the file only while some call waits for it.
+
+**What is left.** A killed job that had a lock still loses such bytes when that is handed over, with the same error as before. To wait would stop its rerun, and to land them later would change the file under the next holder.
+
+**Test.** `a_killed_jobs_bytes_are_held_until_uploads_work_again`, and `cases/killed_beside_damage.py`.

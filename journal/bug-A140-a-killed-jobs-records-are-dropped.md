@@ -50,3 +50,7 @@ Others can write any subset of a chunk meanwhile, with any values, the old ones 
 | Join only ranges that touch | It moves the bound, does nothing for a file that was filled beforehand, and makes scattered writes journal 86 KB each |
 
 So unsynced bytes of a killed job give way, and that is reported. `killed_jobs_short_records_are_not_dropped_in_silence` shows it with 7,000 records.
+
+**Worked out later, and not built.** "No bound" assumes one row. Each join could instead write the ranges that it forgets into a further row, keyed by chunk and version, to be deleted after ten minutes.
+A late commit that meets a rough range would refine it by the rows since the version that it saw, the newest first, and fail as now if one is missing.
+That takes a new kind of row in moves, checks and repairs, and a write for every 64 or so commits of any log. It also takes a commit in steps, since ten minutes of a busy chunk do not fit in one task. Cuts, and a longer absence, would still lose bytes.

@@ -2,7 +2,8 @@
 //!
 //! They are [held](super::full) as for a full store, so a close whose error would reach nobody waits for them. But a fault
 //! may never be mended. So they are held only for writers that have not had the error, killed ones too. Once each has had it,
-//! or the file has been removed, they are lost, and that is [reported](super::failures) like any loss.
+//! or the file has been removed, or a killed job's lock is to be handed over, they are lost,
+//! and that is [reported](super::failures) like any loss.
 
 use rankfs_proto::{Errno, Ino, mark};
 
@@ -62,7 +63,10 @@ impl Contents {
             Op::Flush { opening } => (opening, None),
             _ => return,
         };
-        self.note_told(ino, Writer::by(opening, process));
+        // The error of an exit or a release reaches nobody.
+        if !matches!(run.op, Op::FlushBy { if_held: IfHeld::Wait | IfHeld::Exit, .. }) {
+            self.note_told(ino, Writer::by(opening, process));
+        }
         // Another writer may keep the bytes held until they land, but no later call may take this error back.
         if self.files[&ino].backlog.has_writes_of(opening) || run.syncs() {
             self.openings.entry(opening).and_modify(|opening| _ = opening.failed.get_or_insert(errno));
@@ -86,6 +90,11 @@ impl Contents {
                 // No living writer will bring a killed job's to an end.
                 let file = &self.files[&ino];
                 (file.is_awaited_by(None) || !file.backlog.has_unrefused_writes()).then_some(false)
+            }
+            // The rerun that would cure the fault may be waiting for this lock. A killed job's bytes must not land under that.
+            Op::HandOver { .. } if !file.is_awaited_by(None) => {
+                self.woken(ino).backlog.note_all_told();
+                Some(false)
             }
             // The client is ending, and says what it has lost.
             Op::CommitAll => {

@@ -1,0 +1,17 @@
+# G1101. Other ranks' changes starve while a file's own rank keeps changing it
+
+State: mended
+
+**Found by.** A model that tested sustained load, on real processes: `load/renames-of-staged-links-starve.py`.
+
+**How it showed.** 768 jobs on four ranks linked, renamed and removed one reference. The 192 on its rank made 75,000 calls. The others made 3,100, and waited for over 60 s.
+
+**Cause.** A transaction loses its vote if a row has changed since it was fetched. The row's rank remembered one loser, and held the row for 200 ms while that one was mostly asleep.
+
+**Mend.** All losers stand in a line, the oldest first, and the rank calls each when its turn has come (`rank/src/txn/priority.rs`). The rank's own changes take their places by age too, so that a line which never ends does not starve them.
+To leave the parent of a file with several names alone was weighed. It would have cured this one load, and not the kind.
+
+**Cost.** The file's own rank no longer has it to itself, and a wait grows with the line, since each turn takes a commit. In one run of the script, with a lightly optimised build on a very busy machine,
+that rank's jobs made 46,914 calls and waited up to 14.9 s. The others made 4,527, and waited up to 37.7 s. So nobody starves, but a longer line or a slower store can still mean a minute.
+
+**Test.** `renames_of_one_files_links_take_turns_on_all_ranks`.
