@@ -26,4 +26,7 @@ def a_read_under_snap_before_an_outage_holds_up_no_purge(cluster, a, _):
         cluster.run("find", "/", "--older-than", "30d", "--delete", timeout=120).check_returncode()
     except subprocess.TimeoutExpired as late:
         return False, late.stderr
-    return not (a / "old").exists(), "the purge ended"
+    # Counters come with the next beacon.
+    time.sleep(2)
+    evictions = sum(rank["status"]["counters"]["evictions_total"] for rank in cluster.status()["ranks"])
+    return evictions == 0 and not (a / "old").exists(), f"the purge ended, after {evictions} evictions"

@@ -7,7 +7,7 @@ import sys
 
 from full import soon
 from refusals import NEW, damage_output
-from rig import case, fails, sync
+from rig import case, expected_to_fail, fails, sync
 
 
 def kill_a_writer(a, b, *prefix):
@@ -52,3 +52,16 @@ def a_rerun_on_the_same_node_replaces_a_killed_jobs_damaged_output(cluster, a, b
     damage_output(cluster, a)
     kill_a_writer(a, b)
     return rerun_ends(a)
+
+
+@case("A1106")
+@expected_to_fail
+def a_killed_jobs_bytes_outlast_damage_though_it_had_a_lock(cluster, a, b):
+    mend = damage_output(cluster, a)
+    kill_a_writer(a, b, "flock", "lock")
+    subprocess.run(["flock", "lock", "true"], cwd=b, check=True, timeout=120)
+    mend()
+    assert soon(lambda: not fails((b / "output").read_bytes), 120), "the damage stayed"
+    fails(lambda: sync(a / "output"))
+    have_landed = (b / "output").read_bytes() == NEW
+    return have_landed, f"the bytes have landed: {have_landed}"

@@ -114,12 +114,16 @@ def a_killed_worker_is_closed_though_its_job_has_directories_open(cluster, a, b)
         is_stalled.wait()
         (a / "next").mkdir()
 
-    holder, worker = cluster.status()["ranks"][0]["pid"], start(work)
+    status, worker = cluster.status(), start(work)
+    holder, standbys = status["ranks"][0]["pid"], [it["pid"] for it in status["standbys"]]
     assert has_written.wait(120)
-    os.kill(holder, signal.SIGSTOP)
+    for server in *standbys, holder:
+        os.kill(server, signal.SIGSTOP)
     is_stalled.set()
     await_call(worker)
     worker.kill()
+    for standby in standbys:
+        os.kill(standby, signal.SIGCONT)
     os.waitid(os.P_PID, worker.pid, os.WEXITED | os.WNOWAIT)
     os.kill(holder, signal.SIGCONT)
     rerun = create(b / "out")

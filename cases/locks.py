@@ -1150,6 +1150,15 @@ def killed_jobs_short_records_are_not_dropped_in_silence(cluster, a, b):
 
 
 @case("A140")
+@expected_to_fail
+def killed_jobs_records_are_kept_between_very_many_of_anothers(cluster, a, b):
+    try:
+        return kill_beside_a_mapping(cluster, a, b, length=64, count=7000)
+    except OSError as error:
+        return False, f"the next fsync gave: {error.strerror}"
+
+
+@case("A140")
 @by_hand
 def a_dense_fill_of_a_mapping_is_not_sent_in_parts(cluster, a, b):
     """One byte in 800 stays as it was, so the stored parts are long and their gaps are not."""

@@ -54,3 +54,4 @@ So unsynced bytes of a killed job give way, and that is reported. `killed_jobs_s
 **Worked out later, and not built.** "No bound" assumes one row. Each join could instead write the ranges that it forgets into a further row, keyed by chunk and version, to be deleted after ten minutes.
 A late commit that meets a rough range would refine it by the rows since the version that it saw, the newest first, and fail as now if one is missing.
 That takes a new kind of row in moves, checks and repairs, and a write for every 64 or so commits of any log. It also takes a commit in steps, since ten minutes of a busy chunk do not fit in one task. Cuts, and a longer absence, would still lose bytes.
+`killed_jobs_records_are_kept_between_very_many_of_anothers` is expected to fail.

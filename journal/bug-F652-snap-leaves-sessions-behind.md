@@ -10,4 +10,4 @@ A rank that is down just then keeps the session, and takes it for a silent node'
 
 **Mend.** The monitors pass on a goodbye that its rank did not hear, as for any client: see [A1107](bug-A1107-an-unmount-in-an-outage-stops-freeing.md).
 
-**Test.** The case `a_read_under_snap_before_an_outage_holds_up_no_purge`. Before the mend, the purge ended with a read of the present in place of the snapshot. So it did after an outage of 9 s in place of 14.
+**Test.** The case `a_read_under_snap_before_an_outage_holds_up_no_purge`. It gave the purge 20 s while it was expected to fail. It now gives it 120 s, for slow machines, and requires that nobody is evicted. Before the mend, the purge ended with a read of the present in place of the snapshot. So it did after an outage of 9 s in place of 14.
