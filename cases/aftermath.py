@@ -6,10 +6,11 @@ import os
 import shutil
 import signal
 import subprocess
+from collections import Counter
 
 from durable import kill, servers, stall_rank_one
 from full import error_of
-from repairs import HEADER_BYTES, damage, repair, run, stored, without_standbys
+from repairs import HEADER_BYTES, damage, files_of, repair, run, stored, without_standbys
 from retention import (
     IN_A_BLOCK,
     await_collection,
@@ -23,8 +24,8 @@ from retention import (
     wait_until,
     write_block,
 )
-from rig import MIB, by_hand, case, expected_to_fail, on
-from salvage import aim, everything, judge, populate
+from rig import MIB, by_hand, case, expected_to_fail, on, sync
+from salvage import aim, everything, harm, judge, populate
 from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
 
 
@@ -83,8 +84,8 @@ def a_repair_takes_nothing_from_a_holder_that_is_frozen(cluster, a, _):
 def lose_the_manifest_and_the_journal(cluster, top, way):
     populate(cluster, top)
     before = everything(cluster, top)
-    damage(aim(cluster, "rank.1.manifest", 0), "missing")
-    damage(aim(cluster, "rank.1.journal.*", -1), way)
+    harm(cluster, aim(cluster, "rank.1.manifest", 0), "missing")
+    harm(cluster, aim(cluster, "rank.1.journal.*", -1), way)
     if way == "missing":
         wait_until(lambda: cluster.status()["ranks"][1]["damage"], "the rank stops")
     report = repair(cluster, "--yes")
@@ -191,6 +192,31 @@ def a_lost_seal_is_reported_and_can_be_made_again(cluster, a, _):
     run(cluster, "seal", "/env")
     errors = {error_of(path.write_bytes, b"changed") for path in top.glob("env/*/*")}
     return errors == {errno.EPERM}, f"once it is sealed again, writes give {errors}"
+
+
+@case("F1209")
+@on(one_rank)
+def a_sealed_tree_can_be_read_after_a_gap_among_its_marks(cluster, a, _):
+    def lengths():
+        files = (file for parts in stored(cluster, "rank.0.journal.*") for file in files_of(parts))
+        return {file: len(file.read_bytes().rstrip(b"\0")) for file in files}
+
+    names = [f"env/d{number % 8}/f{number}" for number in range(40)]
+    for name in names:
+        (a / name).parent.mkdir(parents=True, exist_ok=True)
+        (a / name).write_text("published")
+    run(cluster, "snapshot", "create", "for-its-checkpoint")
+    before = Counter(lengths())
+    run(cluster, "seal", "/env")
+    ((journal, grown),) = (Counter(lengths()) - before).most_common(1)
+    (a / "later").mkdir(), sync(a), stop(cluster)
+    with open(journal, "r+b") as file:
+        os.pwrite(file.fileno(), b"J" * 16, before[journal] + grown // 2)
+    gaps = repair(cluster, "--yes")["gaps"]
+    top = start(cluster)
+    run(cluster, "check")
+    errors = {(error_of((top / name).read_text), error_of((top / name).write_text, "changed")) for name in names}
+    return errors == {(None, errno.EPERM)}, f"after {len(gaps)} gaps, reads and writes give {errors}"
 
 
 @case("E1219")

@@ -10,7 +10,7 @@ use rankfs_proto::{BlockId, Counts, Entry, Handle, Ino, Name, RankId};
 use serde::de::DeserializeOwned;
 
 use super::{Clue, Harm, Health, Mender, survey::part_of};
-use crate::rows::{Export, Inode, Key, Place, Purge, StoredCounts, decode};
+use crate::rows::{Export, Inode, Key, Mark, Place, Purge, StoredCounts, decode};
 
 /// An entry that leads to the inode.
 #[derive(Clone)]
@@ -86,6 +86,10 @@ impl Dossier {
     pub fn everywhere<T: DeserializeOwned>(&self, key: fn(Ino) -> Key) -> BTreeMap<RankId, T> {
         let rows = self.rows.iter().filter(|((_, its), _)| *its == key(self.ino));
         rows.filter_map(|((rank, _), value)| Some((*rank, decode(value)?))).collect()
+    }
+
+    pub fn marks(&self, rank: RankId) -> Vec<Mark> {
+        self.get(rank, Key::Marks).unwrap_or_default()
     }
 
     pub fn counts(&self, rank: RankId) -> Option<Counts> {

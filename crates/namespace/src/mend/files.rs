@@ -9,13 +9,14 @@ use rankfs_proto::{
 use super::{Harm, Mender, contents::Remains, dossier::Dossier, found_name, report::Spot};
 use crate::{
     Part,
-    rows::{Inode, Key, Place, Purge, StoredCounts, decode},
+    rows::{Inode, Key, Mark, Place, Purge, StoredCounts, decode},
 };
 
 pub struct Unmarked {
     pub file: Handle,
     pub counts: Counts,
     pub dirs: Vec<Ino>,
+    pub kept: Vec<Mark>,
 }
 
 impl Dossier {
@@ -83,13 +84,27 @@ impl Mender<'_> {
             self.give_name((self.lost_and_found, 0), &found_name(ino), entry);
             (inode.core.seal, inode.core.trees) = (Seal::None, self.survey.trees_of_the_found.clone());
         }
+        let lacks_a_mark = !was_deleted && self.lacks_a_mark(&dossier, rank, &inode);
+        if lacks_a_mark {
+            inode.core.seal = Seal::Marked;
+        }
         self.settle(&dossier, rank, &mut inode);
         let counts = self.set_counts(&dossier, rank, links, 0);
-        if inode.core.seal == Seal::Marked && dossier.raw(rank, &Key::Marks(ino)).is_none() {
+        if lacks_a_mark || inode.core.seal == Seal::Marked && dossier.raw(rank, &Key::Marks(ino)).is_none() {
             let dirs = dossier.names.iter().map(|link| link.dir).collect();
-            self.unmarked.push(Unmarked { file: entry.handle, counts, dirs });
+            self.unmarked.push(Unmarked { file: entry.handle, counts, dirs, kept: dossier.marks(rank) });
         }
         self.note_each(&spots, &harm, is_found.then_some(ino), counts.ctime);
+    }
+
+    /// A gap can take the record that marks a file, and leave the one that publishes its tree's seal.
+    fn lacks_a_mark(&self, dossier: &Dossier, rank: RankId, inode: &Inode) -> bool {
+        let has_mark = |top| {
+            let seal = self.survey.seals.get(&top);
+            inode.core.seal.has_marks() && dossier.marks(rank).iter().any(|mark| Some(&mark.seal) == seal)
+        };
+        let mut tops = dossier.names.iter().filter_map(|link| self.survey.sealed_top_over(link.dir));
+        !self.survey.is_sound(rank) && !tops.all(has_mark)
     }
 
     /// Makes a new file in lost+found of what is left.

@@ -12,13 +12,13 @@ use rankfs_proto::{
     content::Data,
     inode_numbers::RANK_SHIFT,
     quota::{TreeId, Trees},
-    seal::SealId,
+    seal::{Seal, SealId},
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{
-    Arrival, BlockIds, Export, Inode, Key, Mark, Outline, Place, Purge, SessionNo, decode, head_length,
+    Arrival, BlockIds, Export, Inode, Key, Mark, Outline, Place, Purge, SessionNo, Stage, decode, head_length,
 };
 
 /// How far a rank's rows can be trusted, from the least.
@@ -47,13 +47,15 @@ pub enum Clue {
 }
 
 /// Where a directory's entries are.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Home {
     pub rank: RankId,
     /// None if no rank has its inode.
     claim: Option<Claim>,
     pub is_removed: bool,
     is_leaving: bool,
+    parent: Option<Ino>,
+    is_sealed_top: bool,
 }
 
 /// A lost record can leave an inode on two ranks. The greater claim wins.
@@ -72,8 +74,9 @@ pub struct Survey {
     /// The quota trees that lost+found inherits from the root.
     pub(super) trees_of_the_found: Trees,
     pub(super) arrivals: BTreeMap<Ino, (RankId, u64)>,
-    /// The latest of each top.
+    /// For each top, the one that has completed it, or else the latest.
     pub(super) seals: BTreeMap<Ino, SealId>,
+    completed: Vec<SealId>,
     /// Once the survey is finished there is one.
     pub(super) freed: Vec<BlockIds>,
     pub sessions: BTreeSet<(RankId, SessionNo)>,
@@ -115,7 +118,8 @@ impl Survey {
                 return Some((ino, Clue::Row(rank, key, head)));
             }
             Key::Marks(ino) => {
-                for Mark { seal, .. } in decode::<Vec<Mark>>(value)? {
+                for Mark { seal, stage, .. } in decode::<Vec<Mark>>(value)? {
+                    self.completed.extend((seal.top.ino == ino && stage == Stage::Complete).then_some(seal));
                     let known = self.seals.entry(seal.top.ino).or_insert(seal);
                     *known = std::cmp::max_by_key(*known, seal, |it| it.serial);
                 }
@@ -151,7 +155,7 @@ impl Survey {
         // If its inode is lost, it was on the rank that has lost rows.
         let is_likelier = |known: &Home| known.claim.is_none() && self.health(rank) < self.health(known.rank);
         if self.homes.get(&dir).is_none_or(is_likelier) {
-            self.homes.insert(dir, Home { rank, claim: None, is_removed: false, is_leaving: false });
+            self.homes.insert(dir, Home { rank, ..Home::default() });
         }
     }
 
@@ -165,7 +169,14 @@ impl Survey {
         if let Some(directory) = inode.directory
             && self.homes.get(&ino).is_none_or(|known| known.claim < claim)
         {
-            let home = Home { rank, claim, is_removed: directory.removed, is_leaving: directory.leaving };
+            let home = Home {
+                rank,
+                claim,
+                is_removed: directory.removed,
+                is_leaving: directory.leaving,
+                parent: (ino != Ino::ROOT).then_some(inode.parent),
+                is_sealed_top: inode.core.seal == Seal::Top,
+            };
             self.homes.insert(ino, home);
         }
     }
@@ -189,6 +200,7 @@ impl Survey {
 
     pub(super) fn finish(&mut self) {
         self.names.sort_unstable();
+        self.seals.extend(self.completed.drain(..).map(|seal| (seal.top.ino, seal)));
         self.freed = vec![BlockIds::union(self.freed.iter())];
     }
 
@@ -202,6 +214,15 @@ impl Survey {
 
     pub(super) fn claim(&self, rank: RankId, inode: &Inode) -> Claim {
         (self.health(rank), inode.core.version, inode.came_from.len(), rank)
+    }
+
+    /// The top of the sealed tree that this directory is in. Damage may have made a cycle.
+    pub(super) fn sealed_top_over(&self, dir: Ino) -> Option<Ino> {
+        let (lineage, mut seen) =
+            (std::iter::successors(Some(dir), |dir| self.homes.get(dir)?.parent), BTreeSet::new());
+        lineage
+            .take_while(|&dir| seen.insert(dir))
+            .find(|dir| self.homes.get(dir).is_some_and(|home| home.is_sealed_top))
     }
 
     pub(super) fn has_name(&self, dir: Ino, name: &Name) -> bool {

@@ -191,25 +191,36 @@ impl Mender<'_> {
     }
 
     fn restore_marks(&mut self) {
-        let dirs = self.dirs.iter().filter(|(ino, dir)| {
-            !self.survey.is_sound(dir.rank)
-                && (dir.is_resettled || dir.dossier.raw(dir.rank, &Key::Marks(**ino)).is_none())
+        let files = std::mem::take(&mut self.unmarked);
+        let dirs = self.dirs.iter().filter(|(_, dir)| {
+            !self.survey.is_sound(dir.rank) && (dir.is_resettled || !self.has_its_mark(dir))
         });
         let dirs = dirs.map(|(&ino, dir)| Unmarked {
             file: Handle { ino, rank: dir.rank },
             counts: dir.dossier.counts(dir.rank).unwrap_or(Counts { links: 2, ..Counts::default() }),
             dirs: vec![ino],
+            kept: Vec::new(),
         });
-        let all = dirs.chain(std::mem::take(&mut self.unmarked)).collect_vec();
-        for Unmarked { file, counts: Counts { links, ctime, .. }, dirs } in all {
+        let all = dirs.chain(files).collect_vec();
+        for Unmarked { file, counts: Counts { links, ctime, .. }, dirs, kept } in all {
             let seals = dirs.into_iter().filter_map(|dir| self.seal_over(dir)).unique_by(|seal| seal.top.ino);
-            let marks = seals.map(|seal| Mark { seal, links, ctime, stage: Stage::Complete }).collect_vec();
+            let lacking = seals.filter(|seal| kept.iter().all(|mark| mark.seal != *seal));
+            let marks = lacking.map(|seal| Mark { seal, links, ctime, stage: Stage::Complete }).collect_vec();
             if !marks.is_empty() {
-                self.put(file.rank, Key::Marks(file.ino), &marks);
+                self.put(file.rank, Key::Marks(file.ino), &[kept, marks].concat());
                 let unmarked = self.dirs.get_mut(&file.ino).filter(|dir| !dir.inode.core.seal.has_marks());
                 unmarked.into_iter().for_each(|dir| dir.inode.core.seal = Seal::Marked);
             }
         }
+    }
+
+    fn has_its_mark(&self, dir: &Dir) -> bool {
+        let ino = dir.dossier.ino;
+        let mark = dir.dossier.marks(dir.rank).pop().filter(|_| dir.inode.core.seal.has_marks());
+        mark.is_some_and(|mark| {
+            self.survey.sealed_top_over(ino).is_none()
+                || (mark.stage == Stage::Complete && Some(mark.seal) == self.seal_over(ino))
+        })
     }
 
     fn seal_over(&self, dir: Ino) -> Option<SealId> {
