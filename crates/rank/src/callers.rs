@@ -36,6 +36,7 @@ const PATIENCE: Duration = Duration::from_millis(200);
 const MAX_DOUBLINGS: u32 = 5;
 /// A question goes with its connection, and must then be put on the next.
 const LOOK_AT_ITS_CONNECTION_EVERY: Duration = Duration::from_millis(250);
+const LOOK_FOR_A_RECALL_EVERY: Duration = Duration::from_millis(20);
 
 type ChangeId = (SessionNo, RequestId);
 /// When a change arrived, and which it is.
@@ -128,6 +129,25 @@ impl Callers {
     /// For a plan that the guarded changes are themselves waiting for. Their questions become void.
     pub fn overtake(&mut self, cx: &mut Context, plan: &Plan) {
         while let Some(id) = self.last_before((Instant::NEVER, <_>::default()), plan) {
+            self.lift_guard(cx, id);
+        }
+    }
+
+    /// The same for a write by a storer, once its pages are recalled: it may give them up only after this write. It keeps its own
+    /// guard, and passes no change that has been asked about many times.
+    pub fn let_storer_pass(
+        &mut self,
+        cx: &mut Context,
+        (change, arrived): (&ChangeTask, Instant),
+        plan: &Plan,
+        is_recalled: bool,
+    ) {
+        while let Some(id) = self.last_before((arrived, id_of(change)), plan)
+            && self.questions[&id].number < MAX_DOUBLINGS
+        {
+            if !is_recalled {
+                return cx.tasks.wake_at(cx.now.instant + LOOK_FOR_A_RECALL_EVERY, wait_for(id));
+            }
             self.lift_guard(cx, id);
         }
     }

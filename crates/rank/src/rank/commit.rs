@@ -36,7 +36,7 @@ impl Rank {
     }
 
     fn await_turn(&mut self, task: &Task, Proposal { plan, outcome, .. }: &Proposal) -> Progress<()> {
-        let Rank { cx, txns, callers, sessions, .. } = self;
+        let Rank { cx, txns, callers, coherence, sessions, .. } = self;
         if matches!(&task.goal, Goal::Change(change) if change.replay.is_some()) {
             return Ok(());
         }
@@ -49,6 +49,11 @@ impl Rank {
         match &task.goal {
             Goal::Change(_) if outcome.is_refusal() => Ok(()),
             Goal::Change(change) => {
+                if let Change::Write { file, .. } = &change.request.change
+                    && let Some(is_recalled) = coherence.is_storer_recalled(change.session, file.ino)
+                {
+                    callers.let_storer_pass(cx, (change, task.began), plan, is_recalled);
+                }
                 callers.admit(cx, (change, sessions.welcomed_conn(change.session)), task.began, plan)
             }
             _ => callers.give_way(cx, task.began, plan),

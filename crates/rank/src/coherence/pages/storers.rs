@@ -58,6 +58,12 @@ impl Coherence {
         }
     }
 
+    /// None if it is no storer. A lease that is recalled at once never gets its mark, so any recalled one counts.
+    pub fn is_storer_recalled(&self, no: SessionNo, file: Ino) -> Option<bool> {
+        let is_recalled = self.pages.files.get(&file)?.recalled.contains(&no);
+        (is_recalled || self.pages.is_storer(no, file)).then_some(is_recalled)
+    }
+
     pub fn end_storer(&mut self, no: SessionNo, file: Ino) {
         self.pages.files.entry(file).and_modify(|leases| _ = leases.storers.remove(&no));
     }
