@@ -554,7 +554,8 @@ fn slow_readers_of_two_files_do_not_keep_their_directory_from_moving() {
         Node::new(client, file)
     });
     for step in 0..2000 {
-        if step == 100 {
+        // At the start of a turn, so that its node has the time to take its lease again.
+        if step == 120 {
             scene.begin(C, Change::Move { dir, to: 1, pinned: true });
         }
         // They are at work in turn, for 0.3 s each.
@@ -563,8 +564,10 @@ fn slow_readers_of_two_files_do_not_keep_their_directory_from_moving() {
         node.read(&mut scene);
         scene.run_for(millis(5));
     }
-    let look = scene.begin_read(C, Read::GetAttr { node: dir });
-    scene.run_for(millis(20));
-    let found = scene.history.records[look].result();
-    assert!(matches!(found, Some(Ok(Value::Attr(attr))) if attr.handle.rank == 1), "{found:?}");
+    for node in [dir, nodes[0].file, nodes[1].file] {
+        let look = scene.begin_read(C, Read::GetAttr { node });
+        scene.run_for(millis(20));
+        let found = scene.history.records[look].result();
+        assert!(matches!(found, Some(Ok(Value::Attr(attr))) if attr.handle.rank == 1), "{found:?}");
+    }
 }
