@@ -1,4 +1,4 @@
-# What `/proc` does not prove is unknown
+# 340. What `/proc` does not prove is unknown
 
 ## The problem
 A request does not say which call made it, so the mount looks in `/proc`, in about a hundred places. Most of those looks gave a `bool`. A file that could not be read, or a call that was not recognised, therefore meant "no": no append, no lock, no mapping, no group.

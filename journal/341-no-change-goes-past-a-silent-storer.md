@@ -1,4 +1,4 @@
-# No change goes past a silent storer
+# 341. No change goes past a silent storer
 
 ## The problem
 A recall of pages lapsed after a second. A kernel serves mapped pages without its mount, so on a node that was paused or cut off, a store could then meet an old page. If it put back the value that was there, the write-back saw no store ([B24](bug-B24-a-store-of-a-stale-value-is-lost.md)). The same lapse tore long appends ([B12](bug-B12-long-appends-are-torn.md)), and left a size that was too large ([B380](bug-B380-a-read-that-waits-in-vain-shows-zeros.md)).

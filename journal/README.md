@@ -84,6 +84,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 215 [One order for all of a client's steps](215-one-order-for-a-client.md)
 - 216 [A change carries its client's earlier steps](216-carrying-earlier-steps.md)
 - 232 [An intent for a subtree only for a sweep](232-intents-for-sweeps-only.md)
+- 350 [A change expires](350-a-change-expires.md)
 
 ## Deaths and takeovers
 - 08 [Telling a dead server from a slow observer](08-telling-dead-from-slow.md)
@@ -169,6 +170,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 290 [Containers](290-containers.md)
 - 300 [The pipeline with only names lent](300-the-pipeline-with-only-names-lent.md)
 - 334 [Lending only names](334-lending-only-names.md)
+- 340 [What `/proc` does not prove is unknown](340-what-proc-does-not-prove-is-unknown.md)
+- 341 [No change goes past a silent storer](341-no-change-goes-past-a-silent-storer.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -188,6 +191,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 285 [Repair: salvage what can be read, then mend the namespace](285-repair-by-salvage-and-mending.md)
 - 286 [Snapshots under `.snap`, and several schedules](286-snapshots-under-snap.md)
 - 287 [Draining a rank that has parts of snapshots](287-a-retired-ranks-estate.md)
+- 360 [A repair gives up only what it has failed to read](360-reading-round-damage.md)
+- 361 [A holder restarts a journal that has lost its last segment](361-restarting-a-journal.md)
 
 ## Access and sharing a site
 - 27 [Attacking a credential](27-attacking-a-credential.md)
@@ -202,6 +207,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 281 [Removing what a scan has found](281-removing-what-a-scan-has-found.md)
 - 282 [Whose the load is, and limits on it](282-whose-load-and-limits.md)
 - 320 [A shared site, point by point](320-a-shared-site-point-by-point.md)
+- 380 [Overlays, and the kernel's checks on every shared mount](380-overlays-and-the-kernels-checks.md)
+- 381 [Binds that cannot follow a rename](381-binds-that-cannot-follow.md)
 
 ## Operating and moving in
 - 28 [What an operator sees](28-what-an-operator-sees.md)
@@ -214,6 +221,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 190 [Importing whole files](190-importing-whole-files.md)
 - 225 [A second review of the import](225-a-second-review-of-the-import.md)
 - 332 [Trying the guides and the packages as a new user](332-trying-the-guides-and-packages.md)
+- 370 [What a purge can prove](370-what-a-purge-can-prove.md)
 
 ## The servers' speed, and measuring
 - 11 [Cheap handshakes, and what real processes showed](11-handshakes-and-real-processes.md)
@@ -273,6 +281,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 331 [Runs of chaos and the fuzzers up to `5a48fb40`](331-chaos-and-fuzzing-runs-up-to-5a48fb40.md)
 - 333 [Runs of standard test suites, mostly before the first release](333-compatibility-runs-before-the-first-release.md)
 - [Runs of chaos before the mends](chaos-runs-before-the-mends.md)
+- 390 [Cases under conditions](390-cases-under-conditions.md)
+- 391 [Another record of `938540b6` under faults](391-a-record-of-the-release.md)
+- 392 [A check of the changed tests](392-a-check-of-the-changed-tests.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -323,7 +334,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A42 | [Stores through a mapping land after their lock was lost](bug-A42-stores-under-a-lost-lock-land.md) | mended |
 | A43 | [A lock ends without the writes of a daemon that had inherited it](bug-A43-daemons-writes-are-not-passed-on.md) | mended |
 | A44 | [After `umount -f`, a job reads on while its lock is free](bug-A44-job-reads-on-after-a-forced-unmount.md) | mended |
-| A45 | [A killed job's appends land after its rerun's](bug-A45-killed-jobs-appends-land-late.md) | **partly mended** |
+| A45 | [A killed job's appends land after its rerun's](bug-A45-killed-jobs-appends-land-late.md) | mended |
 | A50 | [A census evicts an honest client that is only slow](bug-A50-slow-client-is-evicted-by-a-census.md) | mended |
 | A51 | [A census evicts a mount that cannot say what its kernel holds](bug-A51-stuck-mount-is-evicted-by-a-census.md) | mended |
 | A52 | [A credential that is confined to nothing keeps every deleted file](bug-A52-confined-credential-stops-all-purges.md) | mended |
@@ -399,6 +410,34 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A520 | [A file that only a reader has shown to a client is purged while that uses it](bug-A520-a-file-shown-by-a-reader-is-purged.md) | mended |
 | A570 | [`find --delete` removes an open FIFO and a listening socket](bug-A570-an-open-fifo-is-expired.md) | mended |
 | A650 | [`find --delete` removes a file that a job opens just then](bug-A650-a-purge-takes-a-file-that-is-being-opened.md) | mended |
+| A1000 | [What io_uring writes by a direct descriptor is not saved by its close](bug-A1000-a-rings-own-descriptor-saves-nothing.md) | mended |
+| A1001 | [A linked `O_SYNC` append by io_uring is kept only in the mount's memory](bug-A1001-a-linked-append-is-kept-in-memory.md) | mended |
+| A1010 | [On a full store, a killed job's lock passes on without what it wrote](bug-A1010-a-killed-holders-lock-passes-without-its-bytes.md) | mended |
+| A1014 | [A job reads old bytes under its lock once its mount is aborted or killed](bug-A1014-a-job-reads-under-a-lost-lock.md) | **open** |
+| A1015 | [On a full store the library's unlock passes on nothing, and its bytes later cover the next holder's](bug-A1015-the-librarys-unlock-leaves-held-bytes.md) | mended |
+| A1017 | [On a full store, any child of a lock's holder makes its unlock skip the held bytes](bug-A1017-a-childs-close-hides-held-bytes.md) | mended |
+| A1031 | [A killed job's bytes show in the output of its untraced rerun](bug-A1031-an-untraced-truncation-records-no-cut.md) | mended |
+| A1100 | [A drain takes an open `O_TMPFILE` file from its job](bug-A1100-a-drain-takes-an-open-tmpfile.md) | mended |
+| A1101 | [An eviction takes an open file that has no name, and its node goes on](bug-A1101-an-eviction-takes-an-open-file.md) | mended |
+| A1102 | [After a full store, a job that has gone overwrites its rerun's synced output](bug-A1102-held-bytes-cover-a-rerun.md) | mended |
+| A1103 | [A killed library program's last change can be made after it has gone](bug-A1103-a-killed-library-programs-change-lands-late.md) | **open** |
+| A1104 | [A killed process's `close` is never run if its job has a directory open](bug-A1104-a-killed-workers-close-is-never-run.md) | mended |
+| A1105 | [A seal passes over uncommitted bytes](bug-A1105-a-seal-passes-over-uncommitted-bytes.md) | mended |
+| A1106 | [A killed job's bytes are dropped for a fault that is mended a moment later](bug-A1106-a-killed-jobs-bytes-go-with-a-fault.md) | **partly mended** |
+| A1107 | [An unmount during an outage stops the freeing of deleted files](bug-A1107-an-unmount-in-an-outage-stops-freeing.md) | mended |
+| A1108 | [An eviction takes a removed file that is held by `O_PATH`, and its node goes on](bug-A1108-an-eviction-takes-a-file-held-by-its-path.md) | **open** |
+| A1300 | [The health check runs a whole job array again](bug-A1300-the-health-check-reruns-a-whole-array.md) | mended |
+| A1302 | [The health check misses a mount that SIGTERM has detached](bug-A1302-the-health-check-misses-a-detached-mount.md) | mended |
+| A1304 | [An age with a comma is misread](bug-A1304-an-age-with-a-comma-is-misread.md) | mended |
+| A1305 | [A second import leaves old times of access](bug-A1305-a-second-import-leaves-old-access-times.md) | mended |
+| A1306 | [A purge takes what a listing has just imported](bug-A1306-a-listing-backdates-ctimes.md) | mended |
+| A1307 | [A second import replaces a file that a job has open](bug-A1307-an-import-replaces-an-open-file.md) | mended |
+| A1309 | [`rankfs find . --delete` purges the whole file system](bug-A1309-find-dot-purges-everything.md) | mended |
+| A1320 | [A purge takes a file whose reader's note was never stored](bug-A1320-a-purge-misses-a-dead-nodes-reads.md) | mended |
+| A1321 | [A purge takes files whose reads move no time of access](bug-A1321-a-purge-misses-reads-that-move-no-time.md) | mended |
+| A1328 | [A purge takes a file that is held only by `O_PATH` or a bind mount](bug-A1328-a-purge-takes-a-file-that-is-only-bound.md) | **open** |
+| A1330 | [Making a file smaller in a full quota empties it](bug-A1330-shrinking-a-file-in-a-full-quota-empties-it.md) | mended |
+| A1400 | [A purge deletes files that a confined or squashed mount is reading](bug-A1400-a-purge-takes-what-a-limited-mount-reads.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -407,14 +446,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B2 | [One dirty mapped byte undoes other nodes' bytes in its page](bug-B2-write-back-commits-whole-pages.md) | mended |
 | B3 | [An unlock leaves stores through a mapping behind](bug-B3-unlock-leaves-mapped-pages-behind.md) | mended |
 | B4 | [A mapped page's write-back undoes a write to its other bytes](bug-B4-a-mapped-page-undoes-a-write.md) | mended |
-| B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | **mended, but for a limit** |
+| B5 | [Appends by `RWF_APPEND` overwrite each other](bug-B5-append-by-flag-overwrites.md) | **open** |
 | B6 | [Reads that follow a growing log show zeros](bug-B6-a-growing-log-reads-as-zeros.md) | **partly mended** |
 | B7 | [An append that a full store refused reads as zeros](bug-B7-a-refused-append-reads-as-zeros.md) | mended |
 | B8 | [A read beside a truncation shows zeros](bug-B8-a-read-beside-a-truncation-shows-zeros.md) | **partly mended** |
 | B9 | [After a write at the end, another node's bytes before it read as zeros](bug-B9-a-write-at-the-end-hides-bytes.md) | mended |
 | B10 | [Contents change under the same size, mtime and ctime](bug-B10-contents-change-and-times-do-not.md) | mended |
 | B11 | [Appends are torn and misread if `fcntl` has set `O_APPEND`](bug-B11-append-set-by-fcntl.md) | mended |
-| B12 | [Appends of under 1 MiB are torn](bug-B12-long-appends-are-torn.md) | **partly mended** |
+| B12 | [Appends of under 1 MiB are torn](bug-B12-long-appends-are-torn.md) | **open** |
 | B13 | [Once a mount has been moved, its reads have wrong lengths](bug-B13-a-moved-mount-reads-wrong-lengths.md) | mended |
 | B14 | [An evicted job reads old bytes under the lock that it lost](bug-B14-evicted-job-reads-old-bytes-under-its-lock.md) | mended |
 | B15 | [An asynchronous read misses its own mount's append](bug-B15-an-asynchronous-read-misses-an-append.md) | mended |
@@ -423,10 +462,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B18 | [`RENAME_EXCHANGE` publishes an empty file](bug-B18-exchange-publishes-an-empty-file.md) | mended |
 | B19 | [On an evicted mount, `fstat` of a purged file shows old attributes](bug-B19-fstat-of-a-lost-file.md) | mended |
 | B20 | [`chattr` deadlocks with the mount's helper](bug-B20-chattr-deadlocks.md) | mended |
-| B21 | [A `read` into a shared mapping is lost if its pages are dropped meanwhile](bug-B21-a-read-into-a-mapping-is-lost.md) | **mended, but for a limit** |
+| B21 | [A `read` into a shared mapping is lost if its pages are dropped meanwhile](bug-B21-a-read-into-a-mapping-is-lost.md) | **open** |
 | B22 | [An asynchronous reader stops at the old end of a file](bug-B22-asynchronous-followers-stop.md) | mended |
 | B23 | [A mount that cannot see its callers refuses their truncations](bug-B23-unseen-truncations-are-refused.md) | mended |
-| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **mended, but for a limit** |
+| B24 | [A store of the value that a stale page already has is lost](bug-B24-a-store-of-a-stale-value-is-lost.md) | **open** |
 | B25 | [A mapped page's write-back turns another node's append into zeros](bug-B25-the-kernel-zeroes-a-pages-tail.md) | mended |
 | B26 | [A seek to the end finds an old size](bug-B26-a-seek-finds-an-old-size.md) | mended |
 | B27 | [`tail` cuts a shared log's last line](bug-B27-tail-cuts-a-shared-log.md) | mended |
@@ -443,7 +482,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B41 | [An append that ends early is held back, and outlives a truncation](bug-B41-a-short-append-is-held-back.md) | mended |
 | B42 | [Stores through a mapping land after a later `rename`, `link` or `chmod`](bug-B42-mapped-stores-come-after-a-rename.md) | mended |
 | B43 | [Storing the bytes that a file already has leaves its mtime](bug-B43-same-bytes-leave-the-time.md) | mended |
-| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **mended, but for a limit** |
+| B44 | [An `O_DIRECT` read from another file system into a shared mapping can be lost](bug-B44-a-direct-read-from-elsewhere-is-lost.md) | **open** |
 | B45 | [`read` and `write` give EFAULT for memory that cannot be pinned](bug-B45-memory-that-cannot-be-pinned.md) | **partly mended** |
 | B46 | [Appends by io_uring are not in their file after `fsync`](bug-B46-appends-by-io-uring-are-held-back.md) | mended |
 | B47 | [Zeros that are stored over a write beyond an earlier end are lost](bug-B47-stored-zeros-are-lost.md) | mended |
@@ -478,13 +517,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B91 | [The C library's `stat` misses a write that a full store has refused](bug-B91-the-librarys-stat-misses-a-refused-write.md) | mended |
 | B240 | [Each job fetches its own copy of a file, and one user's locks hold up all opens](bug-B240-each-job-fetches-its-own-copy.md) | mended |
 | B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | **partly mended** |
-| B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | mended |
+| B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | **open** |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
 | B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **mended, but for a limit** |
 | B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
-| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | **mended, but for a limit** |
+| B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | **open** |
 | B381 | [A read-only mount shows zeros beside truncations](bug-B381-a-read-only-mount-shows-zeros.md) | **partly mended** |
 | B382 | [`munmap` returns before its stores can be seen](bug-B382-munmap-returns-before-its-stores-are-seen.md) | mended |
 | B383 | [A seek to the end leaves zeros in the pages](bug-B383-a-seek-leaves-zeros-in-the-pages.md) | mended |
@@ -493,8 +532,24 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B422 | [An overwrite by io_uring at a file's old end gives EAGAIN for ever](bug-B422-io-uring-is-refused-for-ever.md) | mended |
 | B423 | [A direct append by io_uring covers another node's, if its thread wakes for a moment](bug-B423-a-waking-thread-hides-io-uring.md) | mended |
 | B480 | [A new file's last byte reads as zero](bug-B480-a-new-files-last-byte-reads-as-zero.md) | mended |
-| B510 | [An append by flag is misplaced after another node's truncation](bug-B510-an-append-by-flag-after-a-truncation-overwrites.md) | mended |
 | B503 | [A lock waits for the rank of a file that its job only writes](bug-B503-a-lock-waits-for-a-logs-rank.md) | mended |
+| B510 | [An append by flag is misplaced after another node's truncation](bug-B510-an-append-by-flag-after-a-truncation-overwrites.md) | mended |
+| B1002 | [A linked `RWF_APPEND` write by io_uring overwrites another node's bytes](bug-B1002-a-linked-append-by-flag-overwrites.md) | mended |
+| B1011 | [Before Linux 6.16, an unlock does not pass on stores that were unmapped first](bug-B1011-an-unlock-skips-unmapped-stores.md) | mended |
+| B1012 | [An unlock skips the stores of a program whose first thread has ended](bug-B1012-an-unlock-skips-a-program-without-its-first-thread.md) | mended |
+| B1013 | [On a mount that cannot see its callers, an unlock skips a child of another user](bug-B1013-an-unseen-unlock-skips-another-user.md) | mended |
+| B1018 | [Root's grant does not renew the files of its child of another user](bug-B1018-roots-grant-skips-another-users-files.md) | mended |
+| B1020 | [Lost writes are still read on the writer's node](bug-B1020-lost-writes-are-still-read.md) | mended |
+| B1021 | [io_uring's overwrite gives EAGAIN on one node, beside a `stat`](bug-B1021-a-rings-overwrite-is-refused-beside-a-stat.md) | mended |
+| B1022 | [`posix_fadvise(WILLNEED)` on a write-only descriptor hangs for 40 s](bug-B1022-advice-on-a-writer-hangs.md) | mended |
+| B1024 | [Stores through a mapping are not seen within 5 s](bug-B1024-stores-are-not-seen-in-5-s.md) | mended |
+| B1027 | [After a killed synchronous write, the node's next append overwrites synced bytes](bug-B1027-an-append-after-a-killed-write-overwrites.md) | mended |
+| B1028 | [A killed job's punch or truncation leaves its own node old pages for good](bug-B1028-a-killed-jobs-punch-leaves-old-pages.md) | mended |
+| B1029 | [After a takeover a confined mount reads old bytes, though the writer's `fsync` has returned](bug-B1029-a-confined-mount-keeps-old-pages.md) | mended |
+| B1033 | [An untraced caller's plain write gives EINTR after another node's](bug-B1033-an-unknown-plain-write-is-refused.md) | **open** |
+| B1035 | [An append by `RWF_APPEND` overwrites lines after another node's truncation](bug-B1035-an-append-by-flag-overwrites-after-a-rotation.md) | mended |
+| B1331 | [Overwriting bytes that are not yet committed gets EDQUOT](bug-B1331-an-overwrite-of-fresh-bytes-gets-edquot.md) | mended |
+| B1336 | [A limit holds back appends](bug-B1336-a-limit-holds-back-appends.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -584,20 +639,54 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C202 | [Three errors of the C library differ from Linux's](bug-C202-three-errors-of-the-library.md) | mended |
 | C282 | [Inode numbers collide in programs that keep them as doubles](bug-C282-inode-numbers-collide-as-doubles.md) | mended |
 | C290 | [Copies fill a file's holes, and the store](bug-C290-copies-fill-holes.md) | mended |
-| C450 | [A read moves no time of access, if another node has just set that back](bug-C450-a-second-read-moves-no-atime.md) | mended |
 | C332 | [Clients that only read use up a rank's inode numbers](bug-C332-readers-use-up-inode-numbers.md) | mended |
 | C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | **mended, but for a limit** |
 | C420 | [A snapshot's program and the present file give each other ETXTBSY](bug-C420-a-snapshots-program-is-busy.md) | mended |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |
 | C441 | [Each step of a path takes up to three trips](220-lending-directories-to-the-kernel.md) | partly mended |
+| C450 | [A read moves no time of access, if another node has just set that back](bug-C450-a-second-read-moves-no-atime.md) | mended |
 | C500 | [A walk that begins with no request sees old directories for good](bug-C500-a-walk-begins-with-no-request.md) | mended |
 | C502 | [A walk waits for the recall of thousands of names](bug-C502-a-walk-waits-for-many-recalls.md) | mended |
 | C540 | [A file that gets its first name in an overlay cannot be read](bug-C540-a-file-named-in-an-overlay-cannot-be-read.md) | mended |
 | C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |
 | C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | mended |
 | C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | **partly mended** |
-| C641 | [Renames that fail in their walk escape a limit](bug-C641-failing-renames-escape-a-limit.md) | open |
+| C641 | [Renames that fail in their walk escape a limit](bug-C641-failing-renames-escape-a-limit.md) | mended |
 | C651 | [Waiters for a lock lose their order while their rank is silent](bug-C651-waiters-lose-their-order.md) | **open** |
+| C1003 | [Reads under `.snap` use up a mount's descriptors, and other jobs then lose data](bug-C1003-snapshots-use-up-the-descriptors.md) | mended |
+| C1004 | [A directory's `flock` excludes no other node if the mount may not trace its job](bug-C1004-an-untraced-job-locks-no-directory.md) | mended |
+| C1005 | [Under another namespace's `/proc`, both nodes win a rename](bug-C1005-a-foreign-proc-shows-strangers.md) | mended |
+| C1006 | [io_uring's calls lose their groups after a drop of privileges](bug-C1006-a-ring-goes-by-old-groups.md) | mended |
+| C1007 | [A program of 32 bits gets a false EDEADLK from `F_OFD_SETLKW`](bug-C1007-a-false-deadlock-for-32-bits.md) | mended |
+| C1008 | [Core files are empty without `default_permissions`](bug-C1008-core-files-are-empty.md) | mended |
+| C1016 | [A file that the library has unlocked and closed stays locked for 45 s after its program](bug-C1016-a-closed-file-keeps-its-flock.md) | mended |
+| C1019 | [`execve` with a close-on-exec descriptor hangs on Linux 6.1.170](bug-C1019-an-exec-waits-for-its-own-flush.md) | mended |
+| C1023 | [`F_GETLK` shows bytes of a kept lock that were unlocked](bug-C1023-getlk-shows-kept-bytes.md) | mended |
+| C1025 | [A job with an interval timer never hears of a deadlock](bug-C1025-a-timer-hides-a-deadlock.md) | mended |
+| C1026 | [A waiter with an interval timer starves](bug-C1026-a-waiter-with-a-timer-starves.md) | mended |
+| C1030 | [A cached `read` does not wait for a directory's `flock`](bug-C1030-a-cached-read-passes-a-directorys-lock.md) | **open** |
+| C1032 | [Untraced jobs wait for their neighbours' locks on directories, and deadlock](bug-C1032-untraced-jobs-wait-for-neighbours-locks.md) | mended |
+| C1034 | [An untraced `ftruncate` gives EINVAL while another node resizes the file](bug-C1034-an-untraced-truncation-gives-einval.md) | **open** |
+| C1036 | [A move that waits for a silent storer holds up the readers of its other files](bug-C1036-a-move-behind-a-silent-storer-holds-up-readers.md) | mended |
+| C1037 | [A rename that waits for a silent storer holds up its node's other renames](bug-C1037-a-rename-behind-a-silent-storer-holds-up-its-node.md) | **open** |
+| C1100 | [A library write that fails has landed in part](bug-C1100-a-refused-library-write-lands-in-part.md) | mended |
+| C1101 | [A node keeps a stale cache after its deposits were replayed for it](bug-C1101-a-cut-off-node-keeps-a-stale-cache.md) | mended |
+| C1332 | [A file leaves its quota when a second name is moved out](bug-C1332-a-second-name-takes-a-file-out-of-its-quota.md) | mended |
+| C1335 | [`df -i` shows 100% in a tree that has no limit on files](bug-C1335-df-shows-no-inodes-in-a-full-tree.md) | mended |
+| C1341 | [A second import makes a bound file give ESTALE](bug-C1341-an-import-makes-a-bound-file-stale.md) | mended |
+| C1342 | [`tar --atime-preserve` moves the time of an old file with two names](bug-C1342-tar-cannot-restore-a-linked-files-atime.md) | mended |
+| C1401 | [Crossed record locks wait for ever on a confined mount](bug-C1401-a-deadlock-is-never-found-on-a-confined-mount.md) | mended |
+| C1402 | [On a squashed mount, `..` leads to the old parent](bug-C1402-a-squashed-mount-keeps-the-old-parent.md) | mended |
+| C1413 | [In an overlay, a set-gid directory refuses those whom its list lets in](bug-C1413-an-overlay-forgets-groups-in-a-set-gid-directory.md) | mended |
+| C1414 | [Sealing a tree breaks the containers that use it](bug-C1414-a-seal-breaks-running-containers.md) | mended |
+| C1417 | [`cp -p` and `setfacl` give EIO in an overlay](bug-C1417-setting-a-list-in-an-overlay-gives-eio.md) | mended |
+| C1418 | [An overlay's copy-up strips set-id bits and capabilities](bug-C1418-a-copy-up-strips-set-id-bits.md) | mended |
+| C1419 | [A container loses a bound file's other hard link, or waits for its rank](bug-C1419-a-container-loses-a-files-other-name.md) | mended |
+| C1422 | [In a user's overlay, a member's write clears a set-gid bit that a disk keeps](bug-C1422-a-members-write-clears-an-idle-set-gid-bit.md) | **open** |
+| C1516 | [A program that has ended gives ETXTBSY, if its node is silent and a writer was refused before](bug-C1516-an-ended-program-gives-etxtbsy.md) | mended |
+| C1517 | [A call from a C++ `thread_local`'s destructor aborts the program](bug-C1517-a-threads-destructor-aborts-the-program.md) | mended |
+| C1518 | [On RADOS, a child that is forked during another thread's first write hangs](bug-C1518-a-child-forked-during-a-first-write-hangs.md) | **open** |
+| C1519 | [Under a read-only credential, the library gives EROFS for a name that exists](bug-C1519-erofs-for-a-name-that-exists.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -625,6 +714,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D21 | [A removed tree is never freed, if an open file was renamed into it](bug-D21-removed-tree-stays-for-a-renamed-file.md) | mended |
 | D450 | [One job's small files at a stalled rank hold up every change of its node](bug-D450-one-job-fills-the-deposits.md) | **open** |
 | D580 | [A drain does not end in time](bug-D580-a-drain-does-not-end-in-time.md) | mended |
+| D1100 | [`du`, `find` and `check` miss changes that a rank still awaits](bug-D1100-scans-miss-awaited-changes.md) | mended |
+| D1101 | [Readers on slow nodes stall a drain](bug-D1101-slow-readers-stall-a-drain.md) | mended |
+| D1339 | [With a drain under way, a full store can never be emptied](bug-D1339-a-drain-keeps-a-full-store-full.md) | mended |
+| D1340 | [While one rank is down, another frees no deleted file](bug-D1340-a-dead-rank-stops-anothers-freeing.md) | mended |
+| D1514 | [A migration that waits stops its rank's imports, other migrations and the freeing of sealed trees](bug-D1514-a-waiting-migration-stops-other-work.md) | mended |
+| D1515 | [A second pin leaves part of the tree on the first pin's rank](bug-D1515-a-second-pin-leaves-part-of-the-tree.md) | mended |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
@@ -672,13 +767,61 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E263 | [An erasure-coded metadata pool is accepted](bug-E263-an-erasure-coded-metadata-pool.md) | mended |
 | E350 | [If `abandon-tail` fails once, the rank's deposits run without the records that they build on](bug-E350-abandoned-tail-keeps-its-deposits.md) | mended |
 | E352 | [`rankfs check` misses damaged deposits](bug-E352-check-misses-damaged-deposits.md) | mended |
-| E560 | [`check` calls a large tree with a quota damaged](bug-E560-check-calls-a-large-quota-tree-damaged.md) | mended |
 | E480 | [A new field spoils the deposits that store 12 has kept](bug-E480-a-new-field-spoils-stored-deposits.md) | mended |
 | E550 | [Repair pauses a rank of a sound cluster](bug-E550-repair-pauses-a-sound-rank.md) | mended |
 | E551 | [A repair ends well, and `check` still fails](bug-E551-check-fails-after-a-repair.md) | mended |
+| E560 | [`check` calls a large tree with a quota damaged](bug-E560-check-calls-a-large-quota-tree-damaged.md) | mended |
 | E570 | [Sixteen bad bytes cost every rank all since the last backup](bug-E570-small-damage-costs-a-restore.md) | mended |
 | E571 | [`repair` panics on a rank with 256 files in packs or blocks](bug-E571-repair-panics-on-many-files.md) | mended |
 | E640 | [A hang-up leaves the list of `find --delete` incomplete](bug-E640-a-hang-up-cuts-a-purges-list-short.md) | mended |
+| E1210 | [For one bad sector, a repair throws away a whole table or segment](bug-E1210-a-bad-sector-costs-a-whole-object.md) | mended |
+| E1211 | [One bad stripe costs hundreds of sound small files](bug-E1211-a-bad-stripe-costs-its-neighbours.md) | mended |
+| E1212 | [A repair of one block throws away sound bytes in it and beside it](bug-E1212-repair-drops-sound-bytes.md) | mended |
+| E1213 | [`repair` and `check` wait in silence when Ceph has no good copy](bug-E1213-repair-waits-in-silence.md) | mended |
+| E1214 | [With the monitors down, a repair gives up what the holder has](bug-E1214-repair-without-monitors.md) | mended |
+| E1215 | [A holder drops the only copy of a lost segment, and never leaves an unreadable one](bug-E1215-a-holder-drops-a-lost-segment.md) | mended |
+| E1216 | [After a repair, a sealed file reads as zeros under its own name](bug-E1216-zeros-under-an-old-name.md) | mended |
+| E1217 | [A file with zeros in it is reported as having lost only its owner](bug-E1217-lost-bytes-behind-a-lost-owner.md) | mended |
+| E1218 | [A repair unseals a tree, and does not say so](bug-E1218-repair-unseals-in-silence.md) | mended |
+| E1219 | [A repair of rank 0's ledger renames snapshots and lifts limits, and reports no loss](bug-E1219-a-lost-ledger-hides-its-losses.md) | mended |
+| E1220 | [A repair gives inode numbers twice](bug-E1220-repair-gives-a-number-twice.md) | mended |
+| E1221 | [`repair` pauses rank 0 of a sound cluster, again and again](bug-E1221-repair-pauses-for-a-removed-tree.md) | mended |
+| E1222 | [Just after an upgrade, one damaged manifest cannot be repaired](bug-E1222-no-spare-manifest-after-the-upgrade.md) | mended |
+| E1223 | [A retired rank's damaged manifest fails every snapshot, and nothing names it](bug-E1223-a-retired-ranks-manifest.md) | mended |
+| E1224 | [Emptied deposits lose a file, and the report says that nothing is lost](bug-E1224-emptied-deposits-are-not-reported.md) | mended |
+| E1225 | [`check` and `repair` do not read the contents that only snapshots have](bug-E1225-check-misses-what-only-snapshots-have.md) | mended |
+| E1226 | [A repair that is killed can hide its losses, or lose an object](bug-E1226-a-killed-repair-hides-its-losses.md) | mended |
+| E1227 | [Three panics depend on what is stored](bug-E1227-three-panics-on-stored-data.md) | mended |
+| E1228 | [Blocks that only lost rows named stay in the data pool](bug-E1228-a-repair-leaks-the-blocks-of-lost-rows.md) | **open** |
+| E1229 | [A holder that loses its manifest and its last segment at once drops that segment's records](bug-E1229-a-manifest-and-a-segment-lost-at-once.md) | **open** |
+| E1230 | [A file in lost+found stays charged to the tree that it has left](bug-E1230-found-files-stay-in-their-quota.md) | mended |
+| E1231 | [A repaired rank cannot be drained, and `check` calls it clean](bug-E1231-stray-marks-hold-a-drain.md) | mended |
+| E1301 | [The health check brings a cancelled job back](bug-E1301-the-health-check-revives-a-cancelled-job.md) | **open** |
+| E1303 | [`client evict c1` also stops `c1.physics.example`](bug-E1303-evict-takes-a-namesake.md) | **open** |
+| E1308 | [An import passes over what is renamed at the source, and exits with 0](bug-E1308-an-import-skips-a-renamed-directory.md) | mended |
+| E1312 | [A path through `/proc/PID/root` names another tree](bug-E1312-a-path-through-proc-names-another-tree.md) | mended |
+| E1313 | [`import --tree` refuses a listing's symlinks and empty files](bug-E1313-a-tree-refuses-a-listings-symlinks.md) | mended |
+| E1322 | [A purge by use takes hard links to sealed files](bug-E1322-a-purge-takes-links-to-sealed-files.md) | mended |
+| E1323 | [A purge forgets that a file was read since its scan](bug-E1323-a-purge-forgets-a-read-since-the-scan.md) | mended |
+| E1324 | [An interrupted purge goes on removing files](bug-E1324-an-interrupted-purge-goes-on.md) | mended |
+| E1325 | [A purge lists files that a user has removed](bug-E1325-a-purge-lists-what-a-user-removed.md) | mended |
+| E1326 | [A purge ignores a rate under 5](bug-E1326-a-purge-ignores-a-low-rate.md) | mended |
+| E1329 | [A purge that runs out of room removes files unlisted](bug-E1329-a-purge-out-of-room-removes-unlisted.md) | mended |
+| E1333 | [A recount that is cut short lifts the quota](bug-E1333-a-refused-recount-lifts-the-quota.md) | mended |
+| E1334 | [A rank that is taken over while rank 0 is down enforces no quota](bug-E1334-a-new-holder-enforces-no-quota-without-rank-0.md) | **open** |
+| E1337 | [One `timeout` or hang-up makes a purge leave a batch unlisted](bug-E1337-one-timeout-is-two-signals.md) | mended |
+| E1338 | [`status` says healthy while a limit holds calls for over 10 s](bug-E1338-healthy-while-a-limit-holds-calls.md) | mended |
+| E1343 | [The health check ends jobs for a mount that it only takes for missing](bug-E1343-the-health-check-ends-jobs-for-no-fault.md) | mended |
+| E1501 | [One dead OSD makes a pool with a quota look full](bug-E1501-a-dead-osd-makes-a-pool-look-full.md) | mended |
+| E1502 | [A rank hangs for good after an OSD was past its fail-safe limit](bug-E1502-a-rank-hangs-after-an-osd-was-very-full.md) | mended |
+| E1503 | [After `prepare-ceph`, a slow link between OSDs stops the file system](bug-E1503-a-slow-link-between-osds-stops-everything.md) | mended |
+| E1505 | [Every process logs in to Ceph again every 3 s](bug-E1505-every-process-logs-in-every-three-seconds.md) | mended |
+| E1506 | [A local store that is out of inodes allows no takeover](bug-E1506-a-store-out-of-inodes-allows-no-takeover.md) | mended |
+| E1509 | [After `prepare-ceph`, an OSD that has lost its monitor logs in again every 4.5 s](bug-E1509-osds-log-in-again-and-again.md) | **open** |
+| E1512 | [On a full store, renames between ranks and cuts use the reserve up](bug-E1512-copies-use-the-reserve-up.md) | mended |
+| E1513 | [Beside a snapshot, a drain, a pin or a quota's count fills the store](bug-E1513-background-work-fills-the-store-beside-a-snapshot.md) | mended |
+| E1522 | [`credential issue` drops Ceph's monitors from a valid `ceph.conf`](bug-E1522-a-kit-lacks-cephs-monitors.md) | mended |
+| E1523 | [On a full store, a cut that would free room can get ENOSPC](bug-E1523-a-cut-that-frees-room-gets-enospc.md) | **open** |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -711,7 +854,24 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F267 | [The next backup spoils yesterday's copy of the folder](bug-F267-the-next-backup-spoils-a-copy.md) | mended |
 | F570 | [Users cannot reach snapshots, and a second schedule ends the first](bug-F570-users-cannot-reach-snapshots.md) | mended |
 | F571 | [A snapshot blocks a drain](bug-F571-a-snapshot-blocks-a-drain.md) | mended |
-| F652 | [A read under `.snap` just before an outage holds up purges and the freeing of files](bug-F652-snap-leaves-sessions-behind.md) | **open** |
+| F652 | [A read under `.snap` just before an outage holds up purges and the freeing of files](bug-F652-snap-leaves-sessions-behind.md) | mended |
+| F1200 | [After a drain, a restore destroys the contents of older backups](bug-F1200-restore-after-a-drain-spoils-older-backups.md) | mended |
+| F1201 | [After an upgrade, ending the old schedule has another delete its snapshots](bug-F1201-an-ended-schedule-loses-its-snapshots.md) | mended |
+| F1202 | [Interrupted backups delete the folder's good ones](bug-F1202-interrupted-backups-crowd-out-good-ones.md) | mended |
+| F1203 | [Backups that follow the repair of a pack are refused](bug-F1203-backups-after-a-repair-do-not-restore.md) | mended |
+| F1204 | [After a drain, a snapshot keeps blocks that were written after it](bug-F1204-a-drain-makes-a-snapshot-keep-later-blocks.md) | mended |
+| F1205 | [After a repair, snapshots' ids begin again](bug-F1205-snapshot-ids-begin-again.md) | mended |
+| F1206 | [After going back, the first release's `backup` destroys the later backups](bug-F1206-the-old-backup-destroys-new-ones.md) | mended |
+| F1207 | [Once a restored cluster's pools have moved, a second can be restored onto its data pool](bug-F1207-a-moved-data-pool-takes-a-second-restore.md) | mended |
+| F1208 | [A restore leaves all that was written after its backup in the data pool, for ever](bug-F1208-a-restore-leaks-what-came-later.md) | mended |
+| F1209 | [After the repair of a gap among its marks, a sealed tree is empty or stale](bug-F1209-a-gap-in-a-seal-hides-the-tree.md) | mended |
+| F1344 | [A purge beside a snapshot can use a full store's reserve up](bug-F1344-a-purge-beside-a-snapshot-uses-the-reserve-up.md) | **open** |
+| F1404 | [`.snap` says that snapshots do not exist when no monitor answers](bug-F1404-snap-takes-an-error-for-absence.md) | mended |
+| F1405 | [A snapshot gives EIO as a drain to a newer rank ends](bug-F1405-a-snapshot-gives-eio-as-a-drain-ends.md) | mended |
+| F1406 | [A copy from `.snap` loses hard links](bug-F1406-a-copy-from-snap-loses-hard-links.md) | mended |
+| F1407 | [`access` allows writing under `.snap`](bug-F1407-access-allows-writing-under-snap.md) | mended |
+| F1408 | [On a mount with `root=`, `.snap` shows another tree after a rename](bug-F1408-snap-of-a-renamed-root-shows-another-tree.md) | mended |
+| F1409 | [`mkdir -p` of a directory under `.snap` hides the snapshots](bug-F1409-mkdir-p-hides-the-snapshots.md) | **open** |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -766,12 +926,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G266 | [A moved monitor leaves `status` healthy, and then no takeover comes](bug-G266-a-moved-monitor-stops-takeovers.md) | mended |
 | G268 | [A server's unit cannot take an IPv6 address](bug-G268-the-unit-escapes-an-address.md) | mended |
 | G300 | [After a takeover, `status` warns of a dead client for ten minutes](bug-G300-status-warns-of-a-dead-client-for-ten-minutes.md) | mended |
-| G462 | [`status` hides that a silent OSD cannot be marked down](bug-G462-status-hides-a-watch-that-cannot-act.md) | mended |
-| G470 | [A silent OSD stops jobs for 25 s](bug-G470-a-silent-osd-stops-jobs-for-25-s.md) | mended |
 | G320 | [A server of a copied site joins the original](bug-G320-a-copys-server-joins-the-original.md) | mended |
 | G430 | [Early replies end at a session's 256th change while the journal stalls](bug-G430-early-replies-end-with-a-sessions-numbers.md) | mended |
 | G460 | [One rack could have a rank's holder, its witness and its standby](bug-G460-a-rack-takes-holder-and-witness.md) | mended |
 | G461 | [A server that limps keeps its rank, or is given one](bug-G461-a-limping-server-keeps-its-rank.md) | mended |
+| G462 | [`status` hides that a silent OSD cannot be marked down](bug-G462-status-hides-a-watch-that-cannot-act.md) | mended |
+| G470 | [A silent OSD stops jobs for 25 s](bug-G470-a-silent-osd-stops-jobs-for-25-s.md) | mended |
 | G480 | [A limping holder evicts nobody](bug-G480-a-limping-holder-evicts-nobody.md) | mended |
 | G481 | [Stuttering nodes keep a dead node's lock](bug-G481-stutterers-keep-a-dead-nodes-lock.md) | mended |
 | G482 | [A killed mount's locks stay though its path is mounted again](bug-G482-a-killed-mounts-locks-outlast-the-next-mount.md) | mended |
@@ -779,13 +939,21 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G491 | [A standby's slight pauses delay takeovers](bug-G491-a-standbys-slight-pauses-delay-takeovers.md) | mended |
 | G530 | [A lease, and the wait for one, rested on reads of a fence](bug-G530-a-lease-rests-on-reads-of-a-fence.md) | mended |
 | G531 | [A silent rack costs up to 28 s if one of Ceph's monitors is in it](bug-G531-a-rack-with-a-monitor-of-cephs-costs-28-s.md) | mended |
-| G540 | [A server whose clients have taken all its descriptors aborts](bug-G540-a-server-out-of-descriptors-aborts.md) | mended |
 | G532 | [An OSD that falls silent just after its start costs 27 s](bug-G532-an-osd-that-fails-just-after-its-start-costs-27-s.md) | mended |
 | G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **partly mended** |
+| G540 | [A server whose clients have taken all its descriptors aborts](bug-G540-a-server-out-of-descriptors-aborts.md) | mended |
 | G580 | [`up` gives up during Ceph's first election](bug-G580-up-gives-up-during-cephs-first-election.md) | mended |
 | G630 | [At full size, some calls wait for most of a minute with no fault](bug-G630-calls-starve-after-a-split.md) | **open** |
-| G631 | [A monitor aborted with `free(): invalid pointer`](bug-G631-a-monitor-aborts-in-free.md) | **open** |
-| G680 | [A standby and a client that come back together depose a healthy holder](bug-G680-two-that-come-back-depose-a-holder.md) | **open** |
+| G631 | [A late answer from Ceph's manager crashes the monitors](bug-G631-a-monitor-aborts-in-free.md) | mended |
+| G680 | [A server that comes back from a cut deposes a healthy holder](bug-G680-two-that-come-back-depose-a-holder.md) | mended |
+| G1100 | [Nodes that rewrite one file cost the square of their number](bug-G1100-nodes-that-rewrite-one-file-collapse.md) | mended |
+| G1101 | [Other ranks' changes starve while a file's own rank keeps changing it](bug-G1101-other-ranks-starve-on-a-busy-file.md) | mended |
+| G1102 | [Behind a slow store, a stream of transactions starves a `chmod` or a listing](bug-G1102-a-stream-of-transactions-starves-a-call.md) | mended |
+| G1327 | [A killed command holds up purges for ten minutes](bug-G1327-a-killed-command-holds-up-purges.md) | mended |
+| G1504 | [Under load, a silent OSD is not marked down](bug-G1504-a-silent-osd-is-not-marked-down-under-load.md) | mended |
+| G1507 | [Restarted monitors mark down an OSD that has often been down, and it exits](bug-G1507-restarted-monitors-make-an-osd-exit.md) | mended |
+| G1508 | [`rankfs up` fails if a node is dying as it looks](bug-G1508-up-takes-a-dying-node-for-a-live-one.md) | mended |
+| G1521 | [No alert fires for a monitor that is cut off](bug-G1521-no-alert-for-a-monitor-that-is-cut-off.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -839,6 +1007,18 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H420 | [A user's write by io_uring keeps a set-uid bit, if root opened the file](bug-H420-io-uring-keeps-set-uid.md) | mended |
 | H501 | [A capability leads through a closed directory whose names are lent](bug-H501-a-capability-passes-lent-names.md) | mended |
 | H580 | [A linked file tells a confined mount of another tree's quota](bug-H580-a-linked-file-names-another-trees-quota.md) | mended |
+| H1310 | [Root's commands follow a user's symlink](bug-H1310-commands-follow-a-users-symlink.md) | **open** |
+| H1311 | [`import --listing` opens a file to its group](bug-H1311-a-listing-opens-a-file-to-its-group.md) | mended |
+| H1314 | [After a listing, `import --tree` gives one user's directory to another](bug-H1314-a-listed-directory-goes-to-another-owner.md) | mended |
+| H1403 | [The status page and limited credentials are shown the paths of quotas](bug-H1403-the-status-shows-the-paths-of-quotas.md) | mended |
+| H1410 | [In an overlay, strangers read and write a file of mode 600](bug-H1410-an-overlay-judges-by-the-mode-before-a-list.md) | mended |
+| H1411 | [Without `default_permissions`, strangers get past modes and the sticky bit](bug-H1411-a-shared-mount-without-the-kernels-checks.md) | mended |
+| H1412 | [In an overlay, a user's write keeps a file set-uid root](bug-H1412-a-write-in-an-overlay-keeps-set-uid.md) | mended |
+| H1415 | [Another node's rename of a file strips its bind](bug-H1415-a-rename-elsewhere-strips-a-files-bind.md) | **open** |
+| H1416 | [Clearing set-id bits undoes another node's `chmod`](bug-H1416-clearing-set-id-undoes-a-chmod.md) | mended |
+| H1420 | [A bind is lost if its old directory leaves too](bug-H1420-a-bind-is-lost-with-its-old-directory.md) | mended |
+| H1421 | [`.snap` on a mount with `root=` shows what lay in a closed home](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md) | mended |
+| H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | **open** |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
@@ -864,9 +1044,11 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I42 | [Two judges excuse an ended session that no fault explains](bug-I42-judges-excuse-ended-sessions.md) | mended |
 | I43 | [Another cluster takes the port of a test's stopped node](bug-I43-a-test-loses-its-port.md) | mended |
 | I300 | [The simulator's judge blames an eviction after a broken path and a pause](bug-I300-the-judge-counts-too-little-silence.md) | mended |
-| I430 | [The simulator's judge takes old news for a second eviction](bug-I430-the-judge-hears-of-one-eviction-twice.md) | mended |
 | I301 | [Other tests' programs commit a part of a test's write](bug-I301-a-test-forbids-a-part-that-fits.md) | mended |
+| I430 | [The simulator's judge takes old news for a second eviction](bug-I430-the-judge-hears-of-one-eviction-twice.md) | mended |
 | I480 | [A test races its own pause](bug-I480-a-test-races-its-own-pause.md) | mended |
 | I540 | [A step that a rank refused to carry counted as carried](bug-I540-a-refused-step-counts-as-carried.md) | mended |
 | I580 | [A test tears a segment that has ended](bug-I580-a-test-tears-a-segment-that-has-ended.md) | mended |
 | I581 | [A test expects a shadow that goes by itself](bug-I581-a-test-expects-a-shadow-that-goes.md) | mended |
+| I1510 | [Cases of lost writes passed without losing any](bug-I1510-cases-that-staged-no-loss.md) | mended |
+| I1511 | [Chaos takes a long job for a call that still waits](bug-I1511-chaos-takes-a-long-job-for-a-hang.md) | mended |
