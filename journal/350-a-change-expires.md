@@ -25,7 +25,7 @@ The model is `models/src/callers.rs`. Each of its seven flaws lets a change come
 | Let a change follow a chain of versions | The rank cannot tell a rival's version from a rerun's |
 
 ## A wrong guess
-At first only the guard could confirm. It doubled until a slow client's answer fitted in, so one node on a link of 4.5 s held up every appender of a shared log for that long, where the release took 1.1 s. A model that tested the mend found that (`m-two/m_two.py`, T11).
+At first only the guard could confirm. It doubled until a slow client's answer fitted in, so one node on a link of 4.5 s held up every appender of a shared log for that long, where the release took 1.1 s. A model that tested the mend found that.
 From its second answer on, a mount now promises to keep the caller until the deadline, which needs no guard. The others then waited 0.4 s. A program of the library cannot promise that, so on such a link it still holds up the file's other writers, for 6.4 s at most each time.
 
 ## Figures

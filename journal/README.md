@@ -548,6 +548,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B1029 | [After a takeover a confined mount reads old bytes, though the writer's `fsync` has returned](bug-B1029-a-confined-mount-keeps-old-pages.md) | mended |
 | B1033 | [An untraced caller's plain write gives EINTR after another node's](bug-B1033-an-unknown-plain-write-is-refused.md) | **open** |
 | B1035 | [An append by `RWF_APPEND` overwrites lines after another node's truncation](bug-B1035-an-append-by-flag-overwrites-after-a-rotation.md) | mended |
+| B1038 | [A confirmed change and a long append wait for each other, until the append is torn](bug-B1038-a-guard-and-a-recall-wait-for-each-other.md) | mended |
 | B1331 | [Overwriting bytes that are not yet committed gets EDQUOT](bug-B1331-an-overwrite-of-fresh-bytes-gets-edquot.md) | mended |
 | B1336 | [A limit holds back appends](bug-B1336-a-limit-holds-back-appends.md) | mended |
 

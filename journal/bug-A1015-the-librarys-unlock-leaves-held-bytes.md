@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** `rankfs_flock(LOCK_UN)` gave 0 at once. Another node read the old table, wrote and synced, and the older bytes then landed on top.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/library_held.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** For files other than the locked one, the library only tried a commit, and dropped its error.
 

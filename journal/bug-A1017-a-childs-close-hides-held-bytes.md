@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** The holder wrote a table, ran `true` and unlocked at once. Its bytes later covered the next holder's synced ones.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/forgotten_writes.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** The child's flush gave up on its parent's bytes, and the mount still forgot who had written the file.
 

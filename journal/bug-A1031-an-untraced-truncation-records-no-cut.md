@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** It came with the mend of [B86](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md). The rerun emptied a file that was still empty, wrote and synced. The first run's late bytes then followed its own.
 
-**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-two/m_two.py`, case T1.
+**Found by.** A tester of the mend, a model that wrote none of it.
 
 **Cause.** A truncation that may be the kernel's own was not carried out if the file had that size. So the late commit had no cut to go beneath.
 

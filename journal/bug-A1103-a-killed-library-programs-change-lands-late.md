@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by.** The model that gave changes their [deadlines](350-a-change-expires.md), in the simulator. Another showed the loss on real processes: `m-two/m_two.py`, T12.
+**Found by.** The model that gave changes their [deadlines](350-a-change-expires.md), in the simulator. Another showed the loss on real processes.
 
 **How it shows.** A program of the C library is killed while its change is on the way to a rank, or waits there. The change is still made, up to 2.1 s after the program has gone. One that had been kept waiting for long has up to 34 s. A mount that is itself killed is the same.
 Before deadlines there was no limit.

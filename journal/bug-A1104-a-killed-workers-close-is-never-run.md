@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A model that tested the clients, on real processes: `t-clients/killed_flushes.py`.
+**Found by.** A model that tested the clients, on real processes.
 
 **How it showed.** A launcher had an output and a directory open. Its worker wrote and was killed while the holder paused. The worker's bytes then landed on its rerun's synced ones, and its record lock stayed.
 

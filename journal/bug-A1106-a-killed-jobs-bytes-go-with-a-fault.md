@@ -11,7 +11,7 @@ State: partly mended
 **Mend.** They are held for every writer that has not had the error, so for a killed one until they land or the file goes (`client/src/contents/faults.rs`).
 Bytes whose writer has had the error are still given up, as on a local disk. An unmount gives up all, and says so.
 
-**Tried and failed.** A model that tested the mend found two faults in it (`m-five/killed_beside_damage.py`). The error of the kernel's release counted as told, so a mount still lost the bytes. And where they were held, they kept the job's lock from the rerun that would have cured the damage.
+**Tried and failed.** A model that tested the mend found two faults in it. The error of the kernel's release counted as told, so a mount still lost the bytes. And where they were held, they kept the job's lock from the rerun that would have cured the damage.
 
 **Cost.** Their memory, until the fault is mended. `status` names the file only while some call waits for it.
 

@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by.** A model that tested the mend of [A1101](bug-A1101-an-eviction-takes-an-open-file.md), on real processes: `m-two/m_two.py`, T6.
+**Found by.** A model that tested the mend of [A1101](bug-A1101-an-eviction-takes-an-open-file.md), on real processes.
 
 **How it shows.** A job holds a file only by an `O_PATH` descriptor. The file is removed, and the node is evicted. Opening it through `/proc/self/fd` then gives ESTALE, but the mount still says `serving`. By reading, a bind mount is the same.
 

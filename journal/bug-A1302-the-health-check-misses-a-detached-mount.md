@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, by reading. It was then staged on the release. `t-tools/health_check.py` shows that an option for mount(8) alone kept the check from mounting at all.
+**Found by.** A tester, which was a model, by reading. It was then staged on the release. Its script shows that an option for mount(8) alone kept the check from mounting at all.
 
 **How it showed.** The node stayed in service, so its jobs found the bare directory beneath the mount. And a mount that the check made again lacked the `noexec` that fstab's `user` implies.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `t-tools/purge_of_dot.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** Run in a mount's `scratch`, it also removed `/archive/old`.
 

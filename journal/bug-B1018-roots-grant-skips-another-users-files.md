@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** Under the lock, the worker's `sendfile` found the file's old end.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/grants.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** A grant renewed only what root or its own user had opened.
 

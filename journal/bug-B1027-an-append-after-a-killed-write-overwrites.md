@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** A job with `O_DSYNC` was killed while its append waited for the journal. Another job's `O_APPEND` write then landed at offset 0.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/appends_after_errors.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** The mount raised its lower bound on the kernel's size before the request had its answer. After an error the kernel keeps the old size, and a write before that bound counted as no append, even with `O_APPEND`.
 

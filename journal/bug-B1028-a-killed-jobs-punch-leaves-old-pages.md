@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** The punch landed after another job on that node had read the file. New openings there still had the old bytes 8 s later.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/forgotten_writes.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** The mount swept when the caller went, and the change landed later. No recall goes to a change's author.
 

@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** It did so for about 0.12 s, in 5 of 8 takeovers in which it rejoined after the writer.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/confined_pages.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** A rank cannot check a bare claim to pages, so a confined client made none in its hello.
 

@@ -4,7 +4,7 @@ State: open
 
 **How it showed.** It came with the mend of [B5](bug-B5-append-by-flag-overwrites.md). `echo mine > status` failed if another node wrote the file between its `open` and its `write`. Neither bash nor the C library's streams repeat the call.
 
-**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-two/m_two.py`, case T3.
+**Found by.** A tester of the mend, a model that wrote none of it.
 
 **Cause.** Its request is, byte for byte, that of an append by `RWF_APPEND`, which would destroy the other node's synced bytes.
 

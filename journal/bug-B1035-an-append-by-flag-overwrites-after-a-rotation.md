@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** It came with the mend of [B1021](bug-B1021-a-rings-overwrite-is-refused-beside-a-stat.md). After `copytruncate` elsewhere and a `stat` here, the next append went over the other node's synced line.
 
-**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-four/m_four.py`, case T1.
+**Found by.** A tester of the mend, a model that wrote none of it.
 
 **Cause.** An offset within `kept_length` counted as proof of a plain write. But a `stat` lowers the kernel's size, and the client's contents never hear of it.
 

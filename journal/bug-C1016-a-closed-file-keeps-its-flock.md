@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** A program locked and unlocked 20 times, closed the file, and ended with no `rankfs_disconnect`.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/library.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** Only a close that ended record locks gave back what the client kept.
 

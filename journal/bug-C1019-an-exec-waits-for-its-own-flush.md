@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** It did so with a lock that had been used several times, with held bytes, or under `rankfs limit`.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/execs.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** That kernel sends the FLUSH while it holds a lock which most files of `/proc` need, and the mount waited for one of those.
 

@@ -4,7 +4,7 @@ State: open
 
 **How it showed.** Two nodes had a counter open. Each locked its directory, read, wrote and synced. The counter ended at 1.
 
-**Found by.** A tester, a model that wrote none of the code, at `938540b6`. Its script is `t-clients/directory_lock_reads.py`.
+**Found by.** A tester, a model that wrote none of the code, at `938540b6`.
 
 **Cause.** Such a lock takes effect at its job's next request ([C14](bug-C14-directory-flock-is-local.md)). A read from the page cache makes none, and a fill must not wait.
 

@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** It came with the mend of [C1004](bug-C1004-an-untraced-job-locks-no-directory.md). Two jobs each locked one directory and merely had the other open, and both waited for ever.
 
-**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-two/m_two.py`, case T2.
+**Found by.** A tester of the mend, a model that wrote none of it.
 
 **Cause.** Any `flock` on a directory counted as that of every untraced process which had it open.
 

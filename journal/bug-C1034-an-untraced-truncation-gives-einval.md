@@ -4,7 +4,7 @@ State: open
 
 **How it showed.** It came with the mend of [B86](bug-B86-a-look-for-capabilities-passes-for-a-truncation.md). About one call in a hundred fails, if another node resizes the file in a loop and its own node reads it. Nothing is changed, and the call can be repeated.
 
-**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-two/m_two.py`, case T9.
+**Found by.** A tester of the mend, a model that wrote none of it.
 
 **Cause.** By reading: the kernel has been offered that very size since the caller's look, so the request may be its own truncation after a failed write, which must take no byte.
 

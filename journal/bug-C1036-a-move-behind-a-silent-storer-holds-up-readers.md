@@ -4,7 +4,7 @@ State: mended
 
 **How it showed.** It came with [341](341-no-change-goes-past-a-silent-storer.md). While a `pin` waited 45 s for one file, no node could read the tree's other files that had been leased lately.
 
-**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-four/m_four.py`, case T2.
+**Found by.** A tester of the mend, a model that wrote none of it.
 
 **Cause.** A change of several files kept all of them free of leases until its last recall had ended.
 

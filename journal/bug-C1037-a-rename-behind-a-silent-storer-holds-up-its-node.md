@@ -4,7 +4,7 @@ State: open
 
 **How it showed.** It came with [341](341-no-change-goes-past-a-silent-storer.md). A file that a silent node has used through `O_RDWR` is moved to another rank's directory. For up to 45 s, the mover's node can then use neither directory, nor rename between any two.
 
-**Found by.** A tester of the mend, a model that wrote none of it. Its script is `m-four/m_four.py`, case T3.
+**Found by.** A tester of the mend, a model that wrote none of it.
 
 **Cause.** The kernel keeps both directories' locks, and the mount's lock for renames, until the request is answered. Another rank's transaction does not say what it does to a file, so it recalls the pages.
 

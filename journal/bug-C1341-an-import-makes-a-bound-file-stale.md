@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `m-three/m_three.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** A container had a file bound, and could no longer open it once the import had replaced it.
 

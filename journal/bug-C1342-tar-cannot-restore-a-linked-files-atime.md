@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `m-three/m_three.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** If its pages were cached, the look that follows the `open` showed the new time.
 

@@ -10,7 +10,7 @@ State: mended
 
 **Mend.** Whatever the mount reads in a directory for itself goes through `Client::for_itself`. If root is refused because it is squashed, that asks again as a user who is let in: the owner, a member of the group, or one whom the list names. A credential can speak for any of those anyway. The helper's look-ups, the renewal of loans, `rmdir`, and sealed trees' listings and holds use the same.
 
-**Review.** A model that attacked the mends, with `m-one/m_one.py` (M20). The new path was found by listing, which nobody may do in root's directory of mode 711. A rank now tells a directory's name to whoever may use that directory (`Query::OwnName`). A squashed credential that guesses numbers learns such names by that, but it could enter those directories before. The case is `a_squashed_mount_follows_a_move_below_a_directory_that_only_root_may_list`.
+**Review.** A model that attacked the mends. The new path was found by listing, which nobody may do in root's directory of mode 711. A rank now tells a directory's name to whoever may use that directory (`Query::OwnName`). A squashed credential that guesses numbers learns such names by that, but it could enter those directories before. The case is `a_squashed_mount_follows_a_move_below_a_directory_that_only_root_may_list`.
 
 **Test.** The case `a_squashed_mount_follows_a_move_in_a_private_tree`, which fails without the mend.
 

@@ -14,4 +14,4 @@ State: mended
 
 **Cost.** On a mount that has had an overlay, files that the kernel knew before their seal are no faster until it has forgotten them.
 
-**Review.** A model that attacked the mends, with `m-one/m_one.py` (M9 and M17). Only 64 names of a file were known, and a search from before a directory's move was believed afterwards. Both are mended, and have cases.
+**Review.** A model that attacked the mends. Only 64 names of a file were known, and a search from before a directory's move was believed afterwards. Both are mended, and have cases.

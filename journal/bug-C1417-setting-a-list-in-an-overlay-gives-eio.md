@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A model that attacked the mends, with `m-one/m_one.py` (M2).
+**Found by.** A model that attacked the mends.
 
 **How it showed.** It came with the mend of [H1410](bug-H1410-an-overlay-judges-by-the-mode-before-a-list.md). They failed while a directory above was renamed, once the host had unmounted, or if the overlay covered its own layers. There a copy-up also hung for a minute.
 

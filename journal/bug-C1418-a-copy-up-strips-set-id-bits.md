@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A model that attacked the mends, with `m-one/m_one.py` (M14). The release has it too.
+**Found by.** A model that attacked the mends. The release has it too.
 
 **How it showed.** `mv su su2` turned a lower layer's 4755 into 755, and `touch ping` dropped its capability.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A model that attacked the mends, with `m-one/m_one.py` (M4 and M6).
+**Found by.** A model that attacked the mends.
 
 **How it showed.** It came with the mend of [H1415](bug-H1415-a-rename-elsewhere-strips-a-files-bind.md). One name was bound read-only. The other gave EROFS once the first's rank had been paused, or the first had been removed. And a look-up waited 250 ms for each other name on a silent rank.
 

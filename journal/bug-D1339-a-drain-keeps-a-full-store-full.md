@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** Two testers, which were models, on real processes: `t-tools/drain_on_a_full_store.py` and `t-core/full_drains.py`.
+**Found by.** Two testers, which were models, on real processes.
 
 **How it showed.** The drain waited for room, and deleting the files that it had moved freed none.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `t-core/full_drains.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** One deleted file had once been on the dead rank. 150 MiB that had never been there stayed too.
 

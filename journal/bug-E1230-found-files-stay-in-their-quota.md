@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by** a tester (a model), with `m-three` 11.
+**Found by** a tester (a model).
 
 **How it showed.** After a repair, a tree's quota counted a file that its users could neither see nor remove.
 

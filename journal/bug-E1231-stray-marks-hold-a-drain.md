@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by** a tester (a model), with `m-three` 12.
+**Found by** a tester (a model).
 
 **How it showed.** 938540b6 had repaired a table in which a sealed file or directory lost its inode. `rank drain` of that rank never ended.
 

@@ -10,6 +10,6 @@ State: open
 
 **Mend.** A host with just that name comes first. A short name that fits several hosts is refused, and nobody is evicted.
 
-**What is left.** If the host that is meant has no session, as after an earlier eviction, its short name fits only the namesake, which is evicted (`m-three`, a model's). The command cannot tell that from Slurm's usual short name for a host with a domain. A mend needs to be told the domain, and was not built. `a_host_that_has_gone_already_is_not_taken_for_its_namesake` is expected to fail.
+**What is left.** If the host that is meant has no session, as after an earlier eviction, its short name fits only the namesake, which is evicted, as a tester showed. The command cannot tell that from Slurm's usual short name for a host with a domain. A mend needs to be told the domain, and was not built. `a_host_that_has_gone_already_is_not_taken_for_its_namesake` is expected to fail.
 
 **Test.** `a_short_name_evicts_no_namesake_in_another_domain`.

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `m-one/m_one.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** `import --tree /proc/PID/root/data` copied the host's `/data`, and `seal` sealed another directory. Both exited with 0.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `m-one/m_one.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** Each that had changed at the source was said to have been written in rankfs.
 

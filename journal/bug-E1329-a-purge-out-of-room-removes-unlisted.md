@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `t-tools/purge_on_a_full_store.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** On a full store beside a backup it said "2000 removed", and 3,000 names had gone.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `t-tools/purge_and_signals.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** Under `timeout`, or when its terminal closed, a purge quit at once in about half of the tries, and its batch went on.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `t-tools/alerts.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** 30 calls had each waited 16 s.
 

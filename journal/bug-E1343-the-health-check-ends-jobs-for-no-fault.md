@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `m-three/m_three.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** It did so when an administrator unmounted on a draining node, and when a mount's path led through a frozen one.
 

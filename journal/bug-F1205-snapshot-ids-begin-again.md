@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by** a tester (a model), with `t-tools/backups.py`.
+**Found by** a tester (a model).
 
 **How it showed.** A cluster of one rank had removed its backups' snapshots, and then lost its ledger. After the repair, `restore` took an old backup for the latest, and a backup that gave up an old one removed a snapshot that had been taken by hand.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by** a tester (a model), with `t-tools/backups.py`.
+**Found by** a tester (a model).
 
 **How it showed.** The program of `44879182` ran on a folder that a later one had filled. It deleted the objects of all those backups.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by** a tester (a model), with `t-tools/backups.py`.
+**Found by** a tester (a model).
 
 **How it showed.** A backup from after the move was restored into a second metadata pool, with no refusal. That one then deleted the original's blocks: [F13](bug-F13-trial-restore-shares-the-data-pool.md) again.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by** a tester (a model), with `m-three` 13.
+**Found by** a tester (a model).
 
 **How it showed.** 16 bytes of a journal were damaged among the records of a `seal`. After `repair --yes`, the tree listed as empty, its files gave ESTALE, and `check` was content.
 

@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by.** The mender, a model, while staging [E1329](bug-E1329-a-purge-out-of-room-removes-unlisted.md). The release does the same.
+**Found by.** A model, while staging [E1329](bug-E1329-a-purge-out-of-room-removes-unlisted.md). The release does the same.
 
 **How it showed.** A store of 64 MiB was full, and had a snapshot. A purge of 30,000 long names removed about 20,000, by which time the disk had no block left. No rank could then append to its journal, so the purge waited without end. On a store of 300 MiB a purge of 60,000 stopped in time, with ENOSPC.
 

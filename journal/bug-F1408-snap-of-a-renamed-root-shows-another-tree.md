@@ -14,4 +14,4 @@ State: mended
 
 **Cost.** Where the text does not lead to that inode, a request to the rank that made it.
 
-**Review.** A model that attacked the mends, with `m-one/m_one.py` (M5 and M19). The first mend asked every rank, so `.snap` waited for any that was down: see the case `snap_of_a_new_root_waits_for_no_other_rank`. It also brought [H1421](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md).
+**Review.** A model that attacked the mends. The first mend asked every rank, so `.snap` waited for any that was down: see the case `snap_of_a_new_root_waits_for_no_other_rank`. It also brought [H1421](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md).

@@ -14,4 +14,4 @@ State: open
 
 **Cost.** The first name in a real `.snap` needs rank 0, and cannot be that of a snapshot.
 
-**Review.** A model that attacked the mends, with `m-one/m_one.py` (M10). `mkdir -p` under a snapshot that has been removed makes a real `.snap` like any other. An archive of `.snap/monday` gives EROFS where `monday` is a snapshot, which is the mend's price: a clear error, where the old bug hid snapshots in silence. Both stay, since nothing tells `mkdir -p` from `tar`. `mkdir_p_under_a_removed_snapshot_hides_no_other` and `tar_unpacks_a_path_through_snap_where_that_snapshot_shows` are expected to fail.
+**Review.** A model that attacked the mends. `mkdir -p` under a snapshot that has been removed makes a real `.snap` like any other. An archive of `.snap/monday` gives EROFS where `monday` is a snapshot, which is the mend's price: a clear error, where the old bug hid snapshots in silence. Both stay, since nothing tells `mkdir -p` from `tar`. `mkdir_p_under_a_removed_snapshot_hides_no_other` and `tar_unpacks_a_path_through_snap_where_that_snapshot_shows` are expected to fail.

@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** A command says what it is, and the ledger keeps that. An expiry does not ask it. After 45 s of silence it is evicted for the sake of deleted files too, or if it has been absent since a takeover.
 
-**Review.** The first version evicted any command whose connection had closed. Another tester (`m-three`) showed that this failed a living import which was cut off for 65 s, though nobody waited.
+**Review.** The first version evicted any command whose connection had closed. Another tester showed that this failed a living import which was cut off for 65 s, though nobody waited.
 
 **Test.** The cases of G1327.

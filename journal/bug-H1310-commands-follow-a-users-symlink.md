@@ -10,8 +10,8 @@ State: open
 
 **Mend.** Every command's paths come from one place, which as root follows only a link that nobody else can have put there: root's own, in a directory of root's that others cannot write to, or that is sticky (`client/src/paths.rs`). An import's source and a seal's path in a mount go by the same rule, and are opened a name at a time (`admin/src/local_paths.rs`).
 
-**Review.** Another tester (`m-one/m_one.py`) found that `mount -o root=` and `backup` still followed such links. Those are mended, and `credential issue --out` with them. `mount --sealed` still follows any link, since it shows only a tree that everybody can reach. The folders of `backup` and `credential issue` are checked and then used by name, so keep them where no user can write.
+**Review.** Another tester found that `mount -o root=` and `backup` still followed such links. Those are mended, and `credential issue --out` with them. `mount --sealed` still follows any link, since it shows only a tree that everybody can reach. The folders of `backup` and `credential issue` are checked and then used by name, so keep them where no user can write.
 
-**What is left.** A user who has a link of root's in a directory of her own can move it into a sticky one, where it is trusted. She cannot choose its target. Trusting only a link whose ctime is still its mtime mended that, and was undone: a third tester (`m-five/repointed_links.py`) found that it refused `/current` after root's own `ln -sfn`, so that a line of fstab failed at the next boot. `no_command_follows_a_link_of_roots_that_a_user_has_moved` is expected to fail.
+**What is left.** A user who has a link of root's in a directory of her own can move it into a sticky one, where it is trusted. She cannot choose its target. Trusting only a link whose ctime is still its mtime mended that, and was undone: a third tester found that it refused `/current` after root's own `ln -sfn`, so that a line of fstab failed at the next boot. `no_command_follows_a_link_of_roots_that_a_user_has_moved` is expected to fail.
 
 **Test.** `no_command_of_roots_follows_a_users_link`.

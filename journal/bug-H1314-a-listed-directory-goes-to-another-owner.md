@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A tester, which was a model, on real processes: `m-one/m_one.py`.
+**Found by.** A tester, which was a model, on real processes.
 
 **How it showed.** Bob's new directory at the source had the name and the inode number of Alice's old one. Her copy became his.
 

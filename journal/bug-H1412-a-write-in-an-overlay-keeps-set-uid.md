@@ -14,4 +14,4 @@ State: mended
 
 **Cost.** A look at `/proc` for each of root's writes to a set-id file. Root's write from a PID namespace that the mount cannot see now clears the bits.
 
-**Review.** A model that attacked the mends, with `m-one/m_one.py` (M13). A list that a non-member set in an overlay left the set-gid bit. That is mended, and has a case. The first mend also brought [H1416](bug-H1416-clearing-set-id-undoes-a-chmod.md).
+**Review.** A model that attacked the mends. A list that a non-member set in an overlay left the set-gid bit. That is mended, and has a case. The first mend also brought [H1416](bug-H1416-clearing-set-id-undoes-a-chmod.md).

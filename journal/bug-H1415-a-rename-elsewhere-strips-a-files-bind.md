@@ -16,4 +16,4 @@ State: open
 
 **Cost.** A request when a look-up finds that another node has taken a file from its name, and a search of `/proc` if that file still exists. That entry has the figures.
 
-**Review.** A model that attacked the mends, with `m-one/m_one.py` (M17 and M18). The refusal ended when the container's first process exited, and never began if the tree was sealed after the rename. Both have cases now. See also [C1419](bug-C1419-a-container-loses-a-files-other-name.md) and [H1420](bug-H1420-a-bind-is-lost-with-its-old-directory.md).
+**Review.** A model that attacked the mends. The refusal ended when the container's first process exited, and never began if the tree was sealed after the rename. Both have cases now. See also [C1419](bug-C1419-a-container-loses-a-files-other-name.md) and [H1420](bug-H1420-a-bind-is-lost-with-its-old-directory.md).

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A model that attacked the mends, with `m-one/m_one.py` (M1).
+**Found by.** A model that attacked the mends.
 
 **How it showed.** It came with the mend of [H1412](bug-H1412-a-write-in-an-overlay-keeps-set-uid.md). Root without `CAP_FSETID` wrote to a file of mode 4755 while another node ran `chmod 600`. The mode ended as 755 in over half of the tries.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A model that attacked the mends, with `m-one/m_one.py` (M7). The release has it too.
+**Found by.** A model that attacked the mends. The release has it too.
 
 **How it showed.** Another node ran `mv in/job done; rm -r in`. A look at the old path then left what was bound read-only in `job` writable. So it went for a file.
 

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by.** A model that attacked the mends, with `m-one/m_one.py` (M19).
+**Found by.** A model that attacked the mends.
 
 **How it showed.** It came with the mend of [F1408](bug-F1408-snap-of-a-renamed-root-shows-another-tree.md). A user removed a key from a directory in her home of mode 700, and moved that to `/public`. On a mount of `/public`, a stranger read the key under `.snap`.
 
