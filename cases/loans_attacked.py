@@ -2,11 +2,12 @@
 
 import ctypes
 import os
+import signal
 import subprocess
 import time
 
 from loans import DEEP, STRANGER, lend, start, stopped, trips
-from rig import await_inodes, case, fails
+from rig import await_inodes, case, fails, on
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 OPENAT, OPEN_TREE, MOVE_MOUNT = 257, 428, 429
@@ -129,6 +130,29 @@ def a_capability_leads_through_no_closed_directory(cluster, a, b):
         result = subprocess.run([*command, a / DEEP / "secret"], capture_output=True, text=True, check=False)
         read.append(result.stdout or result.stderr.split(": ")[-1].strip())
     return read == ["Permission denied"] * 2, f"it got {read}"
+
+
+@case("H1524")
+@on(lambda _: ["--standbys", 0])
+def a_capability_leads_through_no_closed_directory_whose_check_is_slow(cluster, a, b):
+    """The check of `two` waits a moment for its paused rank, and the mount is stopped again and again meanwhile."""
+    (b / DEEP).mkdir(parents=True)
+    (b / DEEP / "secret").write_text("secret")
+    (b / "one/two").chmod(0o700)
+    user = [f"--reuid={STRANGER}", f"--regid={STRANGER}", "--clear-groups"]
+    command = ["setpriv", *user, "--inh-caps=+dac_override", "--ambient-caps=+dac_override", "cat", a / DEEP / "secret"]
+    holder, mount, said = cluster.status()["ranks"][0]["pid"], cluster.mounts[a].pid, []
+    for attempt in range(30):
+        lend(a)
+        (b / f"one/two/{attempt}").touch()
+        os.kill(holder, signal.SIGSTOP)
+        reader = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        for order, seconds in [(signal.SIGSTOP, 0.07), (signal.SIGCONT, 0.001 * (1 + attempt % 10))] * 8:
+            os.kill(mount, order)
+            time.sleep(seconds)
+        os.kill(holder, signal.SIGCONT)
+        said.append(reader.communicate(timeout=120)[0])
+    return all("Permission denied" in it for it in said), f"{said.count('secret')} of {len(said)} read the secret"
 
 
 @case("C502")

@@ -96,13 +96,13 @@ impl Loans {
     }
 
     async fn await_end(self: Arc<Self>, thread: u32) {
-        let latest = |walk: &Walk| (walk.purpose.clone(), walk.call.clone(), walk.serial);
+        let latest = |walk: &Walk| (walk.call.clone(), walk.serial);
         loop {
             sleep(LOOK_EVERY).await;
             let seen = latest(&self.book.lock().walks[&thread]);
-            if seen.0 == Purpose::Pass || process::has_left(thread, seen.1.as_deref()).await {
+            if process::has_left(thread, seen.0.as_deref()).await {
                 let mut book = self.book.lock();
-                if book.walks[&thread].serial == seen.2 {
+                if book.walks[&thread].serial == seen.1 {
                     book.walks.remove(&thread);
                     return;
                 }
