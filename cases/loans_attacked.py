@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from loans import DEEP, STRANGER, lend, start, stopped, trips
-from rig import await_inodes, case, fails, on
+from rig import await_inodes, case, fails
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 OPENAT, OPEN_TREE, MOVE_MOUNT = 257, 428, 429
@@ -133,7 +133,6 @@ def a_capability_leads_through_no_closed_directory(cluster, a, b):
 
 
 @case("H1524")
-@on(lambda _: ["--standbys", 0])
 def a_capability_leads_through_no_closed_directory_whose_check_is_slow(cluster, a, b):
     """The check of `two` waits a moment for its paused rank, and the mount is stopped again and again meanwhile."""
     (b / DEEP).mkdir(parents=True)
@@ -147,7 +146,7 @@ def a_capability_leads_through_no_closed_directory_whose_check_is_slow(cluster, 
         (b / f"one/two/{attempt}").touch()
         os.kill(holder, signal.SIGSTOP)
         reader = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        for order, seconds in [(signal.SIGSTOP, 0.07), (signal.SIGCONT, 0.001 * (1 + attempt % 10))] * 8:
+        for order, seconds in [(signal.SIGSTOP, 0.07), (signal.SIGCONT, 0.002)] * 8:
             os.kill(mount, order)
             time.sleep(seconds)
         os.kill(holder, signal.SIGCONT)

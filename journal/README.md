@@ -549,6 +549,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B1033 | [An untraced caller's plain write gives EINTR after another node's](bug-B1033-an-unknown-plain-write-is-refused.md) | **open** |
 | B1035 | [An append by `RWF_APPEND` overwrites lines after another node's truncation](bug-B1035-an-append-by-flag-overwrites-after-a-rotation.md) | mended |
 | B1038 | [A confirmed change and a long append wait for each other, until the append is torn](bug-B1038-a-guard-and-a-recall-wait-for-each-other.md) | mended |
+| B1039 | [Berkeley DB waits for minutes before it is refused](bug-B1039-berkeley-db-waits-minutes-for-its-refusal.md) | **open** |
+| B1040 | [Pages that were mapped stay beyond the bound while their file is open](bug-B1040-unmapped-pages-are-not-evicted.md) | **open** |
+| B1041 | [Small random calls beside a scan take a mount past its bound on memory](bug-B1041-a-mount-outgrows-its-memory.md) | **open** |
+| B1042 | [A daemon's stores through a mapping are not seen within 5 s](bug-B1042-a-daemons-stores-are-not-seen.md) | **open** |
 | B1331 | [Overwriting bytes that are not yet committed gets EDQUOT](bug-B1331-an-overwrite-of-fresh-bytes-gets-edquot.md) | mended |
 | B1336 | [A limit holds back appends](bug-B1336-a-limit-holds-back-appends.md) | mended |
 
@@ -1020,6 +1024,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H1420 | [A bind is lost if its old directory leaves too](bug-H1420-a-bind-is-lost-with-its-old-directory.md) | mended |
 | H1421 | [`.snap` on a mount with `root=` shows what lay in a closed home](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md) | mended |
 | H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | **open** |
+| H1524 | [A capability leads through a closed directory whose check is slow](bug-H1524-a-slow-check-lets-a-capability-through.md) | mended |
 
 ### I. Checks that could not see a defect
 | | Bug | State |

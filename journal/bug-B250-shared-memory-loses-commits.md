@@ -15,3 +15,5 @@ The scripts that first showed this counted any error as a fault. These cases all
 
 **Berkeley DB.** An opening of `__db.NNN` for reading and writing now holds a shared `flock`, and gives EBUSY after 2 s if another node has one (`mount/src/ops/regions.rs`). `berkeley_dbs_regions_are_for_one_node_at_a_time` fails on `938540b6`. It opens such a file as Berkeley DB does, and does not run that library.
 Other programs that share memory through a file cannot be recognised: they send the same requests as nodes that fill separate slices of one array.
+
+**Review.** A tester, which is a model, got round the rule for Berkeley DB: `DB_RECOVER` on the refused node replaces the region files, and 11 of 21 commits were kept. `a_refused_node_cannot_replace_berkeley_dbs_regions` is expected to fail.

@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** Such a walk is kept until its thread is seen to have left its call, as the other kinds are.
 
-**Test.** The case of H1524 stops the mount during the checks. In trials of that staging, 8 of 60 reads got through on `938540b6`, 3 of 60 just before the mend, and none of 60 after it. Pausing only the rank showed nothing, since a check waits just 25 ms for it.
+**Test.** The case of H1524 stops the mount during the checks. In trials of that staging, 8 of 60 reads got through on `938540b6`, 3 of 60 just before the mend, and none of 60 after it. A second trial on `938540b6` gave 3 of 60. The case itself is a weak guard: it caught that build in only one run of five. Pausing only the rank showed nothing, since a check waits just 25 ms for it.
 
 **Cost.** A privileged thread that stays in its call keeps the directories that are closed to it from being lent.
