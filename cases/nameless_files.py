@@ -8,7 +8,7 @@ import time
 
 from durable import evict
 from locks import start
-from rig import await_inodes, case, expected_to_fail
+from rig import await_inodes, case
 from stops import STOPPED, eventually, state
 
 
@@ -42,7 +42,6 @@ def a_mount_stops_if_an_eviction_takes_an_open_file(cluster, a, _):
 
 
 @case("A1108")
-@expected_to_fail
 def a_mount_stops_if_an_eviction_takes_a_file_that_is_held_by_its_path(cluster, a, _):
     def hold(file):
         os.open(f"/proc/self/fd/{file}", os.O_PATH)
@@ -52,5 +51,5 @@ def a_mount_stops_if_an_eviction_takes_a_file_that_is_held_by_its_path(cluster, 
     # It has heard of its eviction by the end of this call.
     with contextlib.suppress(OSError):
         (a / "later").mkdir()
-    has_stopped = eventually(lambda: state(cluster, a)[0] == STOPPED, 3)
+    has_stopped = eventually(lambda: state(cluster, a)[0] == STOPPED)
     return has_stopped, f"the mount says `{state(cluster, a)[1]}`"

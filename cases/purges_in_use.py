@@ -277,11 +277,3 @@ def tar_restores_the_time_of_an_old_file_that_has_two_names(cluster, a, b):
     os.pread(os.open(b / "file", os.O_RDONLY | os.O_NOATIME), 4, 0)
     found = os.fstat(os.open(b / "file", os.O_RDONLY)).st_atime
     return found == LONG_AGO[0], f"the look that follows its open shows {found}"
-
-
-@case("A1328")
-@expected_to_fail
-def a_purge_spares_a_file_that_is_only_bound_somewhere(cluster, a, b):
-    make_old(a / "bound"), (place := cluster.folder / "place").touch()
-    subprocess.run(["mount", "--bind", b / "bound", place], check=True), cluster.undo.append(["umount", "-lc", place])
-    return not (removed := purge(cluster)), f"it removed {removed}"

@@ -1,6 +1,6 @@
 # A1108. An eviction takes a removed file that is held by `O_PATH`, and its node goes on
 
-State: open
+State: mended
 
 **Found by.** A model that tested the mend of [A1101](bug-A1101-an-eviction-takes-an-open-file.md), on real processes.
 
@@ -8,8 +8,8 @@ State: open
 
 **Cause.** The client stops for a purged file only if that is open, and such a descriptor sends the mount no request.
 
-**Why it is not mended.** The mount would have to guess, from an inode that the kernel does not forget, that a job counts on it. A watch or a call in flight keeps one too, and before Linux 6.18 the kernel cannot be asked to forget. A wrong guess stops every job on the node, whereas this job does get an error.
+**Mend.** After an eviction the mount finds the files that may be held in that way, and asks their ranks for each. That keeps one which is still there. If one has gone, and the kernel will not forget it, the mount stops ([410](410-files-that-are-used-without-being-open.md)).
 
-**Remedy.** Open the file for reading.
+**Cost.** A search of `/proc` after each eviction. A mount that cannot see its callers asks about every file that its kernel has.
 
-**Test.** The case `a_mount_stops_if_an_eviction_takes_a_file_that_is_held_by_its_path`, which is expected to fail.
+**Test.** The case `a_mount_stops_if_an_eviction_takes_a_file_that_is_held_by_its_path` fails without the mend. `an_eviction_that_takes_only_cached_files_stops_nobody` guards against a wrong guess.

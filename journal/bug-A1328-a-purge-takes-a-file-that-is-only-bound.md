@@ -1,6 +1,6 @@
 # A1328. A purge takes a file that is held only by `O_PATH` or a bind mount
 
-State: open
+State: mended
 
 **Found by.** It was known, and only documented.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** The kernel tells the mount of neither. It keeps any file that has a name, so that it still has the inode proves nothing.
 
-**Mend.** None was built. Each node would have to search every process's descriptors and mounts for each batch, or drop each candidate's name from its kernel and see which inodes stay, which detaches the very binds. Any read through the bind counts as ever.
+**Mend.** An expiry's census now goes to the mount, as a purge's does. That has the kernel drop the candidates' unused entries, and claims those that stay (`mount/src/unopened.rs`). [410](410-files-that-are-used-without-being-open.md) has the options, and what an older kernel does.
 
-**Test.** `a_purge_spares_a_file_that_is_only_bound_somewhere`, which is expected to fail.
+**Cost.** There too.
+
+**Test.** The cases of A1328 in `cases/unopened_files.py`, which fail without the mend. One first failed by sparing too much, on a busy machine. A slow search is the guess: that now ends before the client's own limit does.

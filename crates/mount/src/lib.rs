@@ -36,6 +36,7 @@ mod sealed;
 mod serve;
 mod stop;
 mod table;
+mod unopened;
 
 use std::{
     io,

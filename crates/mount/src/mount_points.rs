@@ -121,9 +121,12 @@ fn search(device: &str) -> io::Result<Arc<[Point]>> {
     Ok(tables()?.into_iter().flat_map(points_of).collect())
 }
 
-/// The last names of whatever is bound from the file system that has this device. It may take long.
+/// The last names of whatever is bound from the file system that has this device, or has a mount on it there. It may take long.
 pub fn bound_names(device: &str) -> io::Result<FxHashSet<Vec<u8>>> {
-    Ok(tables()?.iter().flat_map(|(_, table)| names_in(table, device)).collect())
+    let tables = tables()?;
+    let points = tables.iter().flat_map(|(_, table)| points_in(table, device));
+    let covered = points.filter_map(|(path, _)| Some(path.file_name()?.as_bytes().to_vec()));
+    Ok(tables.iter().flat_map(|(_, table)| names_in(table, device)).chain(covered).collect())
 }
 
 fn tables() -> io::Result<Vec<(Namespace, Vec<u8>)>> {

@@ -269,19 +269,33 @@ impl Client {
         Held { client: Arc::downgrade(&self.0), ino, release: ClientMachine::let_go_of_note }
     }
 
-    /// For a caller that uses inodes without holding them. Before a rank purges any, `in_use` picks those that it
-    /// must keep for now, in their order.
-    pub fn also_hold(&self, in_use: impl Fn(&Candidates) -> Vec<Ino> + Send + 'static) {
+    /// For a caller that uses inodes without holding them. Before a rank purges any or has their names expire, `in_use`
+    /// picks those that it must keep for now.
+    pub fn also_hold<F>(&self, in_use: impl Fn(Candidates) -> F + Send + 'static)
+    where
+        F: Future<Output = Vec<Ino>> + Send + 'static,
+    {
         let mut questions = self.0.driver.read(|shell, _| shell.refer_censuses());
         let client = Arc::downgrade(&self.0);
         tokio::spawn(async move {
-            while let Some(question) = questions.recv().await
-                && let Some(client) = client.upgrade()
-            {
-                let in_use = in_use(&question.candidates);
-                client.driver.with(|shell, _, out| shell.machine.answer_census(question, &in_use, out));
+            while let Some(question) = questions.recv().await {
+                let (client, picking) = (client.clone(), in_use(question.candidates.clone()));
+                tokio::spawn(async move {
+                    let mut in_use = picking.await;
+                    in_use.sort_unstable();
+                    if let Some(client) = client.upgrade() {
+                        client
+                            .driver
+                            .with(|shell, _, out| shell.machine.answer_census(question, &in_use, out));
+                    }
+                });
             }
         });
+    }
+
+    /// For such a caller, if an eviction has let a rank purge a file that it was using. The client [stops](Self::loss).
+    pub fn stop_for_purged_file(&self, file: Ino) {
+        self.0.driver.with(|shell, _, _| shell.machine.stop_for_purged_file(file));
     }
 
     /// If this has not risen since before an inode was made, a hold of that has come in time.

@@ -33,12 +33,25 @@ pub struct Question {
     number: u64,
 }
 
+/// A rank's two kinds of census run side by side.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Asker {
+    rank: RankId,
+    is_expiry: bool,
+}
+
+impl Question {
+    fn asker(&self) -> Asker {
+        Asker { rank: self.rank, is_expiry: self.candidates.unless_used_since.is_some() }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Censuses {
     /// The questions that are for the machine's owner to answer, if it has asked for them.
     referred: Option<VecDeque<Question>>,
-    /// Each rank's last such question and when it is due, until it is answered.
-    unanswered: BTreeMap<RankId, (Question, Instant)>,
+    /// Each asker's last such question and when it is due, until it is answered.
+    unanswered: BTreeMap<Asker, (Question, Instant)>,
     missed_holds: u64,
     /// When each file was last closed, in two generations. A second read within a day leaves no other trace.
     last_uses: [FxHashMap<Ino, Timestamp>; 2],
@@ -64,7 +77,7 @@ impl Censuses {
             ToClient::Renewed { sent, .. } => link.is_latest_renewal(sent),
             _ => false,
         };
-        if is_current && !self.unanswered.contains_key(&rank) {
+        if is_current && self.unanswered.keys().all(|asker| asker.rank != rank) {
             link.on_caught_up();
         }
     }
@@ -105,7 +118,7 @@ impl ClientMachine {
     /// Claims the candidates that are held, and those that are `in_use`, which are in order.
     pub fn answer_census(&mut self, question: Question, in_use: &[Ino], out: &mut Out) {
         let is_it = |(open, _): &(Question, _)| (open.conn, open.number) == (question.conn, question.number);
-        if self.censuses.unanswered.get(&question.rank).is_some_and(is_it) {
+        if self.censuses.unanswered.get(&question.asker()).is_some_and(is_it) {
             self.answer(question, in_use);
             out.append(&mut self.env.out);
         }
@@ -126,10 +139,8 @@ impl ClientMachine {
         // A caller may hold an inode whose number it had from elsewhere.
         self.env.seen.note(self.held.keys().copied());
         session.cache.distrust_answers_due();
-        // An expiry's census runs beside the purge's.
-        if outline.iter().all(|part| part.unless_used_since.is_none()) {
-            self.censuses.unanswered.remove(&rank);
-        }
+        let is_expiry = outline.iter().any(|part| part.unless_used_since.is_some());
+        self.censuses.unanswered.remove(&Asker { rank, is_expiry });
         self.censuses.note_missed_holds();
         let parts = Candidates::parts_with(outline, |stretch| self.env.seen.has(stretch));
         session.link.send(ToRank::Knows { census, parts }, &mut self.env);
@@ -138,13 +149,10 @@ impl ClientMachine {
     pub(super) fn on_census(&mut self, rank: RankId, conn: Conn, number: u64) {
         let Some(session) = self.sessions.get_mut(&rank) else { return };
         let question = Question { candidates: mem::take(&mut session.candidates), rank, conn, number };
-        if let Some(since) = question.candidates.unless_used_since {
-            return self.answer_expiry(question, since);
-        }
         match &mut self.censuses.referred {
             Some(referred) => {
                 referred.push_back(question.clone());
-                self.censuses.unanswered.insert(rank, (question, self.env.now + OWNERS_TIME));
+                self.censuses.unanswered.insert(question.asker(), (question, self.env.now + OWNERS_TIME));
                 self.env.wake_by(self.env.now + OWNERS_TIME);
             }
             None => self.answer(question, &[]),
@@ -173,9 +181,11 @@ impl ClientMachine {
         }
     }
 
-    /// The owner is not asked: a kernel keeps any file that has a name, in use or not.
-    fn answer_expiry(&mut self, Question { candidates, rank, conn, number }: Question, since: Timestamp) {
-        let Some(session) = self.sessions.get_mut(&rank) else { return };
+    fn answer_expiry(&mut self, question: Question, since: Timestamp, in_use: &[Ino]) {
+        let Question { candidates, rank, conn, number } = question;
+        let Some(session) = self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) else {
+            return;
+        };
         let files = || candidates.iter().filter(|_| self.env.config.snapshot.is_none());
         if !Breach::ExpiryBehindCaches.planted() {
             session.cache.distrust_answers_due();
@@ -190,8 +200,12 @@ impl ClientMachine {
             }
         }
         let last_use = |file| self.censuses.last_uses.iter().find_map(|uses| uses.get(&file).copied());
-        let open =
-            files().filter(|file| self.held.contains_key(file) || last_use(*file) >= Some(since)).collect();
+        let is_used = |file: &Ino| {
+            self.held.contains_key(file)
+                || last_use(*file) >= Some(since)
+                || in_use.binary_search(file).is_ok()
+        };
+        let open = files().filter(is_used).collect();
         self.censuses.note_missed_holds();
         if self.censuses.last_forgotten >= Some(since) {
             self.env.send(conn, ToRank::HasUntoldUses);
@@ -202,14 +216,18 @@ impl ClientMachine {
     pub(super) fn tick_censuses(&mut self) {
         let overdue = self.censuses.unanswered.values().filter(|(_, due)| self.env.is_due(*due));
         for (question, _) in overdue.cloned().collect::<Vec<_>>() {
-            tracing::warn!("it is not known which deleted files are in use here, so all are kept for now");
+            tracing::warn!("it is not known which files are in use here, so all are kept for now");
             let all: Vec<_> = question.candidates.iter().collect();
             self.answer(question, &all);
         }
     }
 
-    fn answer(&mut self, Question { candidates, rank, conn, number }: Question, in_use: &[Ino]) {
-        self.censuses.unanswered.remove(&rank);
+    fn answer(&mut self, question: Question, in_use: &[Ino]) {
+        self.censuses.unanswered.remove(&question.asker());
+        if let Some(since) = question.candidates.unless_used_since {
+            return self.answer_expiry(question, since, in_use);
+        }
+        let Question { candidates, rank, conn, number } = question;
         let Some(session) = self.sessions.get_mut(&rank).filter(|session| session.link.is(conn)) else {
             return;
         };

@@ -83,6 +83,10 @@ impl Kernel {
         self.file_entries.0.lock().by_place.get(place).copied()
     }
 
+    pub fn names_of(&self, id: INodeNo) -> Vec<Place> {
+        self.file_entries.0.lock().by_file.get(&id).into_iter().flatten().cloned().collect()
+    }
+
     pub fn other_names_of(&self, id: INodeNo, place: &Place, most: usize) -> Vec<Place> {
         let entries = self.file_entries.0.lock();
         entries

@@ -148,8 +148,15 @@ impl Kernel {
     }
 
     pub fn is_opening_again(&self, thread: u32) -> bool {
-        self.is_the_helper(thread)
-            && process::read(thread, "comm").is_ok_and(|name| name.trim() == OPEN_AGAIN)
+        self.is_on_errand(thread, OPEN_AGAIN)
+    }
+
+    pub(super) fn is_only_walking(&self, thread: u32) -> bool {
+        self.is_on_errand(thread, WALK)
+    }
+
+    fn is_on_errand(&self, thread: u32, errand: &str) -> bool {
+        self.is_the_helper(thread) && process::read(thread, "comm").is_ok_and(|name| name.trim() == errand)
     }
 
     pub fn is_helpers_opening(&self, thread: u32, flags: i32) -> bool {
@@ -310,6 +317,11 @@ impl Helper {
     /// Starts a walk from the mount's top, as `touch` does.
     pub fn walk(&self, path: PathBuf) -> impl Future<Output = io::Result<()>> + use<> {
         self.send(WALK, &hexadecimal(&path)).map_ok(drop)
+    }
+
+    /// The same to a name in its own directory.
+    pub fn walk_to_own(&self, name: &[u8]) -> impl Future<Output = io::Result<()>> + use<> {
+        self.walk(Path::new(&self.directory_name).join(std::ffi::OsStr::from_bytes(name)))
     }
 
     /// The same for a look-up that needs this directory's lock.

@@ -77,6 +77,9 @@ pub(super) struct Known {
     /// Where else a file has been found, or renamed to. The kernel may still have those names.
     /// A directory has here the names in it that renames gave to files which the mount could not identify.
     pub other_places: FxHashSet<(INodeNo, Name)>,
+    /// Those by which the [`helper`] has found it.
+    pub helpers_names: Vec<Name>,
+    pub has_had_an_unseen_caller: bool,
     pub pages: pages::State,
     /// How many open file descriptions it has.
     pub openings: u32,
@@ -387,6 +390,8 @@ impl Inodes {
             free_of_renames_at: None,
             probe_failed_at: None,
             other_places: FxHashSet::default(),
+            helpers_names: Vec::new(),
+            has_had_an_unseen_caller: false,
             pages: pages::State::new(core.size),
             openings: 0,
             last_read: None,
@@ -407,6 +412,8 @@ impl Inodes {
             }
             known.found_otherwise_at = known.found_elsewhere_at((found_as.0, &found_as.1));
             (known.found_at, known.found_as) = (now, found_as);
+        } else if !known.helpers_names.contains(&found_as.1) {
+            known.helpers_names.push(found_as.1);
         }
         known.offer(Attr { handle, core, counts: counts.unwrap_or(known.attr.counts) });
         known.weigh(&mut shard.weight, &mut shard.added);

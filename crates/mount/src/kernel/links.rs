@@ -125,7 +125,8 @@ impl Removal<'_> {
 pub(super) struct Links {
     /// It is known to have [no name left](super::unlinked).
     pub is_unlinked: bool,
-    /// When a census first named it, on a kernel that cannot be asked to forget it.
+    pub are_names_being_dropped: bool,
+    /// When a census first named it, if it is a directory.
     pub first_census: Option<Instant>,
     /// This mount has removed a name of it, and has yet to find out whether that was the last.
     pub has_lost_a_name: bool,

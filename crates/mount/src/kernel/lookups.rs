@@ -146,7 +146,10 @@ impl Kernel {
 
     /// For the answer to a look-up, before the kernel has it.
     pub fn note_given(&self, pid: u32, place: (INodeNo, Name), id: INodeNo) {
-        self.inodes.with(id, |known| known.permissions.note_told(pid));
+        self.inodes.with(id, |known| {
+            known.permissions.note_told(pid);
+            known.has_had_an_unseen_caller |= pid == UNSEEN;
+        });
         let mut shard = self.last_lookups.shard(pid);
         if let Some(LastLookup { given, .. }) = shard.by_thread.get_mut(&pid).filter(|_| pid != UNSEEN) {
             if given[0].as_ref().is_some_and(|(last, _)| *last != place) {

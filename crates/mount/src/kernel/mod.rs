@@ -65,7 +65,6 @@ use self::{
     pages::Originals,
     stale::{Obstacles, ToldStale},
     stand_ins::StandIns,
-    unlinked::CannotForget,
 };
 pub use self::{
     directories::Position,
@@ -94,11 +93,7 @@ pub struct Kernel {
     obstacles: Obstacles,
     /// When a check last gave up waiting for a directory's own rank.
     waited_in_vain_at: Mutex<Option<Instant>>,
-    cannot_forget: CannotForget,
-    /// The names of what is bound from this mount.
-    binds: Arc<unlinked::Search<Vec<u8>>>,
-    working_directories: Arc<unlinked::Search<u64>>,
-    held_by_path: Arc<unlinked::Search<u64>>,
+    working_directories: Arc<unlinked::Search>,
     helper: Helper,
     originals: Arc<Mutex<Originals>>,
     notifier: OnceLock<Notifier>,
@@ -165,10 +160,7 @@ impl Kernel {
             told_to_walk: ToldStale::default(),
             moving: ToldStale::default(),
             obstacles: Obstacles::default(),
-            cannot_forget: CannotForget::default(),
-            binds: Arc::default(),
             working_directories: Arc::default(),
-            held_by_path: Arc::default(),
             helper: Helper::new(mount_point),
             originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
             notifier: OnceLock::new(),

@@ -1,32 +1,31 @@
 //! Inodes that have lost their last name, and that the kernel still has.
 //!
-//! It may be using one that it has not opened here: as the source of a bind mount, or through an `O_PATH` descriptor.
-//! It does not say which, but it can be asked to forget those that it is not using. So an inode is kept from being
-//! purged for as long as the kernel has it, and at each census the kernel is asked to forget it.
+//! It may be using one that it has [not opened](crate::unopened). So a file is kept from being purged for as long as the kernel
+//! has it, and at each census the kernel is made to forget it if it can.
 //!
 //! It also keeps an inode that inotify watches, until it drops a name of it and finds no links. It has been given a
 //! [spare one](super::links), so the [helper](super::helper) looks up those that stay, and is told that they have none.
 //! If this mount has removed the file, that does not wait for a census.
 
 use std::{
-    hash::Hash,
-    io, mem,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    mem,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use fuser::{INodeNo, Notifier};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use rankfs_proto::{Counts, Ino, Kind};
 use rustc_hash::FxHashSet;
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
-use super::{Kernel, helper, inodes::Known, links::with_spare_link};
-use crate::{convert, mount_points, process};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, helper, inodes::Known, links::with_spare_link};
+use crate::{process, readers::spawn_blocking};
 
 /// Each takes a thread of the helper's.
 const LOOK_UPS_FOR_A_CENSUS: usize = 256;
@@ -34,15 +33,11 @@ static LOOK_UPS_AFTER_REMOVALS: Semaphore = Semaphore::const_new(8);
 /// The kernel mostly says within this time that it has forgotten an inode. If it is slower, a look-up is wasted.
 const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);
 
-/// Before Linux 6.18 the kernel cannot be asked, and would keep deleted files for as long as it had memory to spare.
-#[derive(Default)]
-pub(super) struct CannotForget(Arc<AtomicBool>);
-
 /// A look at all processes, which takes too long for a census to wait for it.
 #[derive(Default)]
-pub(super) struct Search<T> {
+pub(super) struct Search {
     /// When the last that has ended began, and what it found.
-    found: Mutex<(Option<Instant>, FxHashSet<T>)>,
+    found: Mutex<(Option<Instant>, FxHashSet<u64>)>,
     is_searching: AtomicBool,
 }
 
@@ -54,8 +49,17 @@ pub(super) fn ask_to_forget(notifier: &Notifier, ids: &[INodeNo]) -> bool {
         .is_err_and(|error| matches!(error.raw_os_error(), Some(libc::ENOTSUP | libc::EINVAL)))
 }
 
-fn number(known: &Known) -> u64 {
-    convert::shown(known.attr.handle.ino).0
+/// While it lasts, a later census does not begin to drop the same file's names.
+pub struct Dropping<'a>(&'a Kernel, INodeNo);
+
+impl Drop for Dropping<'_> {
+    fn drop(&mut self) {
+        self.0.inodes.with(self.1, |known| known.links.are_names_being_dropped = false);
+    }
+}
+
+fn is_ordinary_file(known: &Known) -> bool {
+    known.attr.core.kind != Kind::Directory && known.tree.is_none()
 }
 
 impl Kernel {
@@ -89,85 +93,103 @@ impl Kernel {
     /// Those that are not in use. Says whether the kernel can do that.
     async fn drop_entries_of(&self, id: INodeNo) -> bool {
         let Some(notifier) = self.notifier.get().cloned() else { return false };
-        matches!(crate::readers::spawn_blocking(move || notifier.prune(&[id])).await, Ok(Ok(())))
+        matches!(spawn_blocking(move || notifier.prune(&[id])).await, Ok(Ok(())))
     }
 
-    /// Those of these unlinked inodes that must stay for now.
-    ///
-    /// A removed directory that is in use is needed only for its extended attributes, since the mount remembers the others.
-    /// And only those above an open one show that it is inside a credential's path.
-    pub fn unlinked_in_use(&self, unlinked: impl Iterator<Item = Ino>) -> Vec<Ino> {
-        let above_openings = self.inodes.directories.lock().above_openings();
-        let (directories, others): (Vec<_>, Vec<_>) = unlinked.partition(|ino| above_openings.contains(ino));
-        let has_xattrs = |&ino: &Ino| self.directory(self.id(ino)).is_some_and(|attr| attr.core.has_xattrs);
-        let (open, closed) = others
-            .iter()
-            .copied()
-            .filter(has_xattrs)
-            .partition(|&ino| self.inodes.directories.lock().is_open(ino));
-        let entered =
-            self.found_among(closed, &self.working_directories, process::unopened_directories, number);
-        [directories, open, entered, self.unlinked_files_in_use(others.into_iter())].concat()
+    /// The same for many files.
+    pub async fn drop_unused_entries(&self, files: &[Ino]) -> bool {
+        let Some(notifier) = self.notifier.get().filter(|_| !files.is_empty()).cloned() else { return true };
+        let ids: Vec<_> = files.iter().map(|&file| self.id(file)).collect();
+        spawn_blocking(move || ask_to_forget(&notifier, &ids)).await.unwrap_or(false)
     }
 
-    fn unlinked_files_in_use(&self, unlinked: impl Iterator<Item = Ino>) -> Vec<Ino> {
-        let cannot_forget = self.cannot_forget.0.clone();
-        let Some(notifier) = self.notifier.get().cloned() else { return Vec::new() };
-        let is_known = |&ino: &Ino| {
-            self.inodes
-                .with(self.id(ino), |known| known.attr.core.kind != Kind::Directory && known.tree.is_none())
+    /// For an unlinked file on a kernel that cannot. None if that is under way, or if the file is open and so would stay.
+    pub fn begin_dropping_names(&self, id: INodeNo) -> Option<Dropping<'_>> {
+        let begin = |known: &mut Known| {
+            known.openings == 0 && !mem::replace(&mut known.links.are_names_being_dropped, true)
         };
-        let known: Vec<_> = unlinked.filter(is_known).collect();
-        if cannot_forget.load(Relaxed) {
-            // Such a kernel's inodes are kept only if a descriptor names them, or a bind mount has their name.
-            let mut kept = self.found_among(known.clone(), &self.held_by_path, process::held_by_path, number);
-            let name = |known: &Known| known.found_as.1.to_vec();
-            kept.extend(self.found_among(known, &self.binds, mount_points::bound_names, name));
-            kept.sort_unstable();
-            kept.dedup();
-            return kept;
+        self.inodes.with(id, begin).then(|| Dropping(self, id))
+    }
+
+    /// Has the helper look the file up [in vain](Self::is_look_up_in_vain) by each name that it has used.
+    pub async fn drop_helpers_names(&self, id: INodeNo) {
+        for name in self.inodes.with(id, |known| mem::take(&mut known.helpers_names)) {
+            _ = self.helper.walk_to_own(&name).await;
         }
-        let ids: Vec<_> = known.iter().map(|&ino| self.id(ino)).collect();
-        let has_stayed = |&&id: &&INodeNo| {
+    }
+
+    pub fn is_look_up_in_vain(&self, thread: u32, id: INodeNo) -> bool {
+        self.inodes.with(id, |known| known.links.are_names_being_dropped) && self.is_only_walking(thread)
+    }
+
+    /// Those that the kernel has, outside sealed trees, and that are no directories.
+    pub fn files_among(&self, mut inodes: Vec<Ino>) -> Vec<Ino> {
+        inodes.retain(|&ino| self.inodes.with(self.id(ino), |known| is_ordinary_file(known)));
+        inodes
+    }
+
+    /// All such that have contents to lose, and are not open.
+    pub fn unopened_files(&self) -> Vec<Ino> {
+        let found = self.inodes.last_found(|known| {
+            is_ordinary_file(known)
+                && matches!(known.attr.core.kind, Kind::File | Kind::Symlink)
+                && known.openings == 0
+        });
+        found.into_iter().filter_map(|(id, _)| Some(self.handle(id).ok()?.ino)).collect()
+    }
+
+    /// Whether the kernel has had it by any of these names, or has found it for a caller whose mounts no search can see.
+    pub fn may_be_bound(&self, file: Ino, names: &FxHashSet<Vec<u8>>) -> bool {
+        self.inodes.with(self.id(file), |known| {
+            let mut places = known.other_places.iter().chain([&known.found_as]);
+            known.has_had_an_unseen_caller || places.any(|(_, name)| names.contains(&**name))
+        })
+    }
+
+    /// For a census of these unlinked files. Those that an earlier one has named may be kept only by a watch.
+    pub async fn end_watches_of_those_that_stay(&self, files: &[Ino]) {
+        let has_stayed = |&id: &INodeNo| {
             self.inodes
                 .with(id, |known| mem::replace(&mut known.links.is_unlinked, true) && known.openings == 0)
         };
-        let stayed: Vec<_> = ids.iter().filter(has_stayed).collect();
-        stayed
-            .choose_multiple(&mut rand::rng(), LOOK_UPS_FOR_A_CENSUS)
-            .for_each(|&&id| drop(self.helper.look_up(id, 0)));
-        if !ids.is_empty() {
-            crate::readers::spawn_blocking(move || {
-                cannot_forget.fetch_or(!ask_to_forget(&notifier, &ids), Relaxed);
-            });
-        }
-        known
+        let stayed: Vec<_> = files.iter().map(|&file| self.id(file)).filter(has_stayed).collect();
+        let chosen = stayed.choose_multiple(&mut rand::rng(), LOOK_UPS_FOR_A_CENSUS);
+        // One that is late keeps its file until the next census.
+        _ = timeout(PATIENCE_UNDER_A_LOCK, join_all(chosen.map(|&id| self.helper.look_up(id, 0)))).await;
     }
 
-    /// Each counts as found until a search that began after its first census has succeeded.
-    fn found_among<T: Clone + Eq + Hash + Send + 'static>(
-        &self,
-        mut unlinked: Vec<Ino>,
-        search: &Arc<Search<T>>,
-        look: fn(&str) -> io::Result<FxHashSet<T>>,
-        key: impl Fn(&Known) -> T,
-    ) -> Vec<Ino> {
+    /// A removed directory that is in use is needed only for its extended attributes, since the mount remembers the others.
+    /// And only those above an open one show that it is inside a credential's path.
+    pub fn removed_directories_in_use(&self, unlinked: &[Ino]) -> Vec<Ino> {
+        let above_openings = self.inodes.directories.lock().above_openings();
+        let (above, others): (Vec<_>, Vec<_>) = unlinked.iter().partition(|ino| above_openings.contains(ino));
+        let has_xattrs = |&ino: &Ino| self.directory(self.id(ino)).is_some_and(|attr| attr.core.has_xattrs);
+        let (open, closed) = others
+            .into_iter()
+            .filter(has_xattrs)
+            .partition(|&ino| self.inodes.directories.lock().is_open(ino));
+        [above, open, self.entered_among(closed)].concat()
+    }
+
+    /// Each counts as entered until a search that began after its first census has succeeded.
+    fn entered_among(&self, mut removed: Vec<Ino>) -> Vec<Ino> {
+        let search = self.working_directories.clone();
         let (now, (began, found)) = (Instant::now(), search.found.lock().clone());
-        unlinked.retain(|&ino| {
+        removed.retain(|&ino| {
             self.inodes.with(self.id(ino), |known| {
-                began < Some(*known.links.first_census.get_or_insert(now)) || found.contains(&key(known))
+                began < Some(*known.links.first_census.get_or_insert(now)) || found.contains(&ino.shown())
             })
         });
-        if !unlinked.is_empty() && !search.is_searching.swap(true, Relaxed) {
-            let (search, device) = (search.clone(), self.device().to_owned());
-            crate::readers::spawn_blocking(move || {
-                if let Ok(found) = look(&device) {
+        if !removed.is_empty() && !search.is_searching.swap(true, Relaxed) {
+            let device = self.device().to_owned();
+            spawn_blocking(move || {
+                if let Ok(found) = process::unopened_directories(&device) {
                     *search.found.lock() = (Some(now), found);
                 }
                 search.is_searching.store(false, Relaxed);
             });
         }
-        unlinked
+        removed
     }
 
     /// The counts with which to answer a look-up in `dir`.

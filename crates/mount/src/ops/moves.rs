@@ -345,7 +345,7 @@ impl Shared {
 
     /// Whether each name is still good by which the kernel has this directory. A walk along any other has the kernel
     /// drop an entry that may be in use, and wait for the lock of its parent.
-    pub(super) async fn is_way_to(&self, mut id: INodeNo) -> bool {
+    pub async fn is_way_to(&self, mut id: INodeNo) -> bool {
         for _ in 0..MAX_CHECKED_DEPTH {
             let Some(position) = self.kernel.position(id) else { break };
             if self.kernel.has_dropped(id) || self.has_left(id, &position).await == Some(true) {

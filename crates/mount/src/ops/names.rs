@@ -167,6 +167,9 @@ impl Call {
                 self.mount.kernel.note_no_rename_into(dir);
                 return Err(Errno::NotFound);
             }
+            HelperLookup::File(id) if self.mount.kernel.is_look_up_in_vain(self.pid, id) => {
+                return Err(Errno::NotFound);
+            }
             HelperLookup::File(id) => {
                 let handle = self.handle(id)?;
                 let mut core = self.core_with_own_writes(handle).await?;

@@ -72,10 +72,17 @@ impl Shared {
         }
         self.sealed.held_root.get_or_init(|| self.client.hold(root.ino));
         let mount = Arc::downgrade(self);
-        self.client.also_hold(move |candidates| match mount.upgrade() {
-            Some(mount) if candidates.are_trees => mount.trees_in_use(root, candidates.iter().collect()),
-            Some(mount) => mount.kernel.unlinked_in_use(candidates.iter()),
-            None => Vec::new(),
+        tokio::spawn(Shared::check_unopened_after_evictions(mount.clone(), self.client.session_ends()));
+        self.client.also_hold(move |candidates| {
+            let (mount, inodes) = (mount.upgrade(), candidates.iter().collect());
+            async move {
+                match mount {
+                    Some(mount) if candidates.are_trees => mount.trees_in_use(root, inodes),
+                    Some(mount) if candidates.unless_used_since.is_some() => mount.named_in_use(inodes).await,
+                    Some(mount) => mount.unlinked_in_use(inodes),
+                    None => Vec::new(),
+                }
+            }
         });
     }
 

@@ -1,0 +1,97 @@
+"""A file that a job holds by `O_PATH` or a bind mount is in use, and one that the kernel has only cached is not."""
+
+import os
+import signal
+from pathlib import Path
+
+from binds import bind
+from cluster import mount_on_an_older_kernel
+from containers import outcome
+from durable import evict
+from names import mount_apart
+from purges_in_use import make_old, purge
+from rig import await_inodes, case
+from stops import STOPPED, eventually, state
+
+
+def older_and_apart(cluster):
+    """A mount that can neither ask its kernel what that uses, nor see its callers."""
+    mount_on_an_older_kernel(cluster)
+    os.environ["LD_PRELOAD"] = str(cluster.folder / "older.so")
+    mount = mount_apart(cluster, "apart")
+    del os.environ["LD_PRELOAD"]
+    return mount
+
+
+def purge_beside_holders(cluster, node, other, unused):
+    make_old(*(other / name for name in ("bound", "covered", "held", "cached", "unknown")))
+    (place := cluster.folder / "place").touch()
+    bind(node / "bound", place), bind("/dev/null", node / "covered"), cluster.undo.append(["umount", "-lc", place])
+    os.open(node / "held", os.O_PATH), (node / "cached").stat()
+    removed = []
+    # A mount that is short of time spares more than it must.
+    eventually(lambda: removed.extend(purge(cluster)) or set(unused) <= set(removed))
+    return sorted(removed) == unused, f"it removed {removed}"
+
+
+@case("A1328")
+def a_purge_spares_a_file_that_is_only_bound_somewhere(cluster, a, _):
+    return purge_beside_holders(cluster, mount_apart(cluster, "apart"), a, ["/cached", "/unknown"])
+
+
+@case("A1328")
+def a_purge_spares_a_bound_file_on_an_older_kernel(cluster, a, _):
+    return purge_beside_holders(cluster, mount_on_an_older_kernel(cluster), a, ["/cached", "/unknown"])
+
+
+@case("A1328")
+def a_purge_spares_all_that_an_older_kernel_has_found_for_unseen_callers(cluster, a, _):
+    return purge_beside_holders(cluster, older_and_apart(cluster), a, ["/unknown"])
+
+
+def await_at_most(cluster, inodes):
+    assert eventually(lambda: cluster.status()["ranks"][0]["status"]["counters"]["inodes"] <= inodes, 120)
+
+
+@case("A29")
+def an_older_kernel_keeps_just_the_removed_files_that_unseen_jobs_hold(cluster, a, _):
+    node = older_and_apart(cluster)
+    (a / "gone").mkdir()
+    names = "held", "cached", "replaced", "grown", "gone/cached"
+    for name in names:
+        (a / name).write_text("data"), (node / name).stat()
+    held = os.open(node / "held", os.O_PATH)
+    # For this one the helper makes entries of its own.
+    with open(node / "grown") as file:
+        file.read(), os.truncate(a / "grown", 1), (a / "grown").chmod(0o600), (node / "grown").stat()
+    await_inodes(cluster, 7)
+    for name in names:
+        (a / name).unlink()
+    (a / "gone").rmdir(), (a / "replaced").touch()
+    await_at_most(cluster, 3)
+    seen = outcome(Path(f"/proc/self/fd/{held}").read_text)
+    os.close(held), await_at_most(cluster, 2)
+    return seen == "data", seen
+
+
+@case("A1700")
+def a_held_file_outlasts_a_census_that_also_names_open_directories(cluster, a, b):
+    (a / "held").write_text("data"), (a / "unused").touch()
+    held = os.open(b / "held", os.O_PATH)
+    for name in "xyz":
+        (a / name).mkdir(), os.setxattr(a / name, "user.name", b"value"), os.open(b / name, os.O_RDONLY)
+    await_inodes(cluster, 6), (b / "unused").stat()
+    (a / "held").unlink(), (a / "unused").unlink(), [(a / name).rmdir() for name in "xyz"]
+    await_at_most(cluster, 5)
+    seen = outcome(Path(f"/proc/self/fd/{held}").read_text)
+    return seen == "data", seen
+
+
+@case("A1108")
+def an_eviction_that_takes_only_cached_files_stops_nobody(cluster, a, b):
+    (b / "cached").write_text("data"), (a / "cached").read_text(), await_inodes(cluster, 2)
+    node = cluster.mounts[a]
+    node.send_signal(signal.SIGSTOP), evict(cluster, node.pid)
+    (b / "cached").unlink(), await_inodes(cluster, 1)
+    node.send_signal(signal.SIGCONT), outcome((a / "later").mkdir)
+    return not eventually(lambda: state(cluster, a)[0] == STOPPED, 3), state(cluster, a)[1]
