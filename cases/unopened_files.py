@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 from pathlib import Path
 
 from binds import bind
@@ -55,12 +56,14 @@ def await_at_most(cluster, inodes):
 
 @case("A29")
 def an_older_kernel_keeps_just_the_removed_files_that_unseen_jobs_hold(cluster, a, _):
-    node = older_and_apart(cluster)
+    node = mount_on_an_older_kernel(cluster)
     (a / "gone").mkdir()
     names = "held", "cached", "replaced", "grown", "gone/cached"
     for name in names:
         (a / name).write_text("data"), (node / name).stat()
-    held = os.open(node / "held", os.O_PATH)
+    # While it is on its way through a socket, no process shows it.
+    sender, receiver = socket.socketpair()
+    socket.send_fds(sender, [b"x"], [held := os.open(node / "held", os.O_PATH)]), os.close(held)
     # For this one the helper makes entries of its own.
     with open(node / "grown") as file:
         file.read(), os.truncate(a / "grown", 1), (a / "grown").chmod(0o600), (node / "grown").stat()
@@ -69,6 +72,7 @@ def an_older_kernel_keeps_just_the_removed_files_that_unseen_jobs_hold(cluster, 
         (a / name).unlink()
     (a / "gone").rmdir(), (a / "replaced").touch()
     await_at_most(cluster, 3)
+    [held] = socket.recv_fds(receiver, 1, 1)[1]
     seen = outcome(Path(f"/proc/self/fd/{held}").read_text)
     os.close(held), await_at_most(cluster, 2)
     return seen == "data", seen
