@@ -4,9 +4,12 @@ import json
 import mmap
 import os
 import signal
+import socket
 import subprocess
 import time
+from pathlib import Path
 
+from cluster import mount_on_an_older_kernel
 from known import client_of
 from repairs import run
 from rig import by_hand, case, expected_to_fail, fails, on, sync
@@ -261,12 +264,15 @@ def an_import_replaces_no_file_that_a_job_has_open(cluster, a, b):
 @case("C1341")
 def a_bound_file_that_an_import_has_replaced_can_be_read_and_not_written(cluster, a, _):
     (source := cluster.folder / "source").mkdir(), (source / "file").write_text("first")
-    run(cluster, "import", "/lab", "--tree", source), (place := cluster.folder / "place").touch()
-    (
-        subprocess.run(["mount", "--bind", a / "lab/file", place], check=True),
-        cluster.undo.append(["umount", "-lcq", place]),
-    )
-    (source / "file").write_text("second"), run(cluster, "import", "/lab", "--tree", source)
+    run(cluster, "import", "/lab", "--tree", source)
+    # An import spares a file that is held, but an older kernel hides a descriptor that is on its way through a socket.
+    sender, receiver = socket.socketpair()
+    held = os.open(mount_on_an_older_kernel(cluster) / "lab/file", os.O_PATH)
+    socket.send_fds(sender, [b"x"], [held]), os.close(held)
+    (source / "file").write_text("second")
+    until(lambda: cluster.run("import", "/lab", "--tree", source).returncode == 0, 60)
+    assert (a / "lab/file").read_text() == "second"
+    place = Path(f"/proc/self/fd/{socket.recv_fds(receiver, 1, 1)[1][0]}")
     refused = [fails(place.read_text), fails(os.open, place, os.O_WRONLY)]
     return refused == [False, True], f"reading and writing are refused: {refused}"
 
