@@ -114,7 +114,7 @@ def berkeley_dbs_regions_are_for_one_node_at_a_time(cluster, a, b):
     meanwhile = use(a), use(b), outcome((b / "__db.001").read_bytes)
     end(user)
     later = soon(lambda: use(b) == "ok", 120)
-    wanted = "ok", os.strerror(errno.EBUSY), "ok"
+    wanted = "ok", os.strerror(errno.ETXTBSY), "ok"
     return (
         meanwhile == wanted and later,
         f"its node, another and a reader got {meanwhile}; the other got it later: {later}",

@@ -13,7 +13,13 @@ The scripts that first showed this counted any error as a fault. These cases all
 
 **Cost.** LMDB cannot be open on two nodes even to read, unless with `MDB_NOLOCK`. A WAL database cannot be written while another node has it open.
 
-**Berkeley DB.** An opening of `__db.NNN` for reading and writing now holds a shared `flock`, and gives EBUSY after 2 s if another node has one (`mount/src/ops/regions.rs`). `berkeley_dbs_regions_are_for_one_node_at_a_time` fails on `938540b6`. It opens such a file as Berkeley DB does, and does not run that library.
+**Berkeley DB.** An opening of `__db.NNN` for reading and writing now holds a shared `flock`, and is refused after 2 s if another node has one (`mount/src/ops/shared_memory/regions.rs`). `berkeley_dbs_regions_are_for_one_node_at_a_time` fails on `938540b6`. It opens such a file as Berkeley DB does, and does not run that library.
 Other programs that share memory through a file cannot be recognised: they send the same requests as nodes that fill separate slices of one array.
 
-**Review.** A tester, which is a model, got round the rule for Berkeley DB: `DB_RECOVER` on the refused node replaces the region files, and 11 of 21 commits were kept. `a_refused_node_cannot_replace_berkeley_dbs_regions` is expected to fail.
+**Review.** A tester, which is a model, got round the rule for Berkeley DB: `DB_RECOVER` on the refused node replaces the region files, and 11 of 21 commits were kept.
+
+**`DB_RECOVER`.** The removal of a region now takes the same lock, and is refused like an opening. An opener looks afterwards whether its region still has a name. So `rm` of an environment gives ETXTBSY on other nodes while it is in use, or for 45 s after its node's death.
+`cases/berkeley_db.py` runs the library itself. A lock on the directory alone would have refused the second node too, but only after it had removed the first node's regions.
+
+**Why the rest cannot be mended.** Two nodes that each add one to a mapped counter send the same requests as two that each store the same result once: a read of the page, and its write-back. Loads, stores and futexes reach no mount.
+So a rule that refuses the first refuses nodes that fill one array, which is promised to work. `an_unknown_program_loses_counts_in_shared_memory` is expected to fail.

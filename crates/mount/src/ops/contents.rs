@@ -151,7 +151,7 @@ impl Call {
                     file.await_first_read();
                 }
                 let open = OpenFile::new(&self, file, flags);
-                open.keep_region_to_one_node(|| name.to_vec()).await?;
+                self.keep_region_to_one_node(&open, || name.to_vec()).await?;
                 Ok((Found::new(dir, name, attr), open))
             }
             Err(errno) => Err(errno),
@@ -190,7 +190,7 @@ impl Call {
         let moves_atime = self.moves_atime(flags);
         let pages_hide_reads = moves_atime && self.watch_for_reads(id, &file).await;
         let mut open = OpenFile::new(&self, file, flags);
-        open.keep_region_to_one_node(|| self.mount.kernel.path(id).into_bytes()).await?;
+        self.keep_region_to_one_node(&open, || self.mount.kernel.path(id).into_bytes()).await?;
         if access.execute {
             let program = self.as_program(&open.file, &core).await?;
             open.program = self.mount.kernel.begin_program(id, program).await?;

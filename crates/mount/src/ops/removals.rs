@@ -27,6 +27,7 @@ impl Call {
     pub async fn unlink(self, dir: INodeNo, name: Name) -> Result<Unlinked> {
         let (handle, place) = (self.handle(dir)?, (dir, name.clone()));
         self.check_lost_binds_at(&place).await?;
+        let _region = self.lock_region_at(handle, &name).await?;
         let unlink = |expected| Change::Unlink { dir: handle, name: name.clone(), expected };
         let unlinked = self.unlinking((dir, &name), unlink).await?;
         if unlinked == Unlinked::Yes {
