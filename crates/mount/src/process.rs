@@ -24,8 +24,8 @@ pub use self::{
     calls::{SystemCall, waiting_call},
     directories::{held_by_path, unopened_directories},
     family::{
-        Descriptor, Look, children, files_in_use, flock_in, has_a_file_on, has_no_code, living_thread,
-        mappings_of_program, open_files, threads, uses_of,
+        Descriptor, Look, all_shared_mappings, children, files_in_use, flock_in, has_a_file_on, has_no_code,
+        living_thread, mappings_of_program, open_files, threads, uses_of,
     },
     files::{Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read},
     paths::{Target, is_making, may_be_renaming, names_a_directory, target_of_setxattr, unmounts},

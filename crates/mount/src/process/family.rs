@@ -215,6 +215,12 @@ pub fn mappings_of_program(pid: u32) -> Known<Vec<Mapping>> {
     if has_no_code(pid)? { Ok(Vec::new()) } else { read_shared_mappings(pid) }
 }
 
+/// Those of every process in the mount's PID namespace.
+pub fn all_shared_mappings() -> Known<Vec<Mapping>> {
+    let each = super::files::all_processes()?.into_iter().map(|pid| mappings_of_program(living_thread(pid)?));
+    Ok(each.collect::<Known<Vec<_>>>()?.into_iter().flatten().collect())
+}
+
 /// How many descriptors of a file it has, or 1 if it only has that mapped.
 pub fn uses_of(pid: u32, device: &str, ino: u64) -> Known<usize> {
     let mut open = infos(pid)?;

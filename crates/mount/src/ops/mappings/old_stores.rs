@@ -1,6 +1,7 @@
 //! Stores through a mapping become visible as soon as other writes do. The kernel by itself would keep them for 30 s or more.
 //!
-//! Nothing tells a mount of a store. So it has each file written back that its opener's job has mapped, or may have.
+//! Nothing tells a mount of a store. So it has each file written back that may be mapped. Any process can have been given the
+//! descriptor or have inherited the mapping, so the opener's job says nothing of that.
 
 use std::{
     sync::{Arc, Weak},
@@ -9,13 +10,26 @@ use std::{
 
 use fuser::INodeNo;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::sleep;
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
-use crate::{ops::open_files::Group, serve::Shared};
+use crate::{
+    ops::{OpenFile, open_files::Group},
+    process,
+    serve::Shared,
+};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// As long as a client keeps written bytes to itself.
 const WRITTEN_BACK_AFTER: Duration = Duration::from_secs(5);
+/// Up to this many errands of the helper's cost less than a search of all processes.
+const FEW_FILES: usize = 16;
+const PATIENCE_WITH_A_SEARCH: Duration = Duration::from_secs(1);
+
+/// A search can be stuck at a stranger's process, and further ones must not gather behind that.
+static SEARCHES: Semaphore = Semaphore::const_new(1);
 
 impl Shared {
     pub async fn write_old_stores_back(mount: Weak<Shared>) {
@@ -38,17 +52,23 @@ impl Shared {
 async fn write_back_later(mount: Weak<Shared>, files: Vec<(INodeNo, Arc<()>)>) {
     sleep(WRITTEN_BACK_AFTER).await;
     let Some(mount) = mount.upgrade() else { return };
-    let openings = |id: INodeNo| mount.open_files.all_in(Group::Mappers(id.0));
-    let openers: FxHashSet<_> = files
-        .iter()
-        .flat_map(|(id, _)| openings(*id))
-        .filter_map(|open| open.locking.mapper.clone())
-        .collect();
-    let mapped = mount.inodes_mapped_by(&Vec::from_iter(openers)).await;
+    let mapped = if files.len() > FEW_FILES { mapped_by_anybody(&mount).await } else { None };
     for (id, round) in files {
-        if openings(id).iter().any(|open| mapped.as_ref().is_none_or(|mapped| open.is_among(mapped))) {
+        let may_be_mapped = |open: &Arc<OpenFile>| {
+            open.locking.opener_thread == process::UNSEEN
+                || mapped.as_ref().is_none_or(|it| open.is_among(it))
+        };
+        if mount.open_files.all_in(Group::Mappers(id.0)).iter().any(may_be_mapped) {
             let writing = mount.kernel.begin_write_back(id);
             tokio::spawn(async move { (writing.await, drop(round)) });
         }
     }
+}
+
+/// Inode numbers. None if that is unknown.
+async fn mapped_by_anybody(mount: &Shared) -> Option<FxHashSet<u64>> {
+    let turn = SEARCHES.try_acquire().ok()?;
+    let searching = process::aside(move || (process::all_shared_mappings(), turn).0);
+    let mappings = timeout(PATIENCE_WITH_A_SEARCH, searching).await.ok()?.ok()?;
+    Some(mappings.iter().filter(|it| it.device == mount.kernel.device()).map(|it| it.ino).collect())
 }
