@@ -1,6 +1,6 @@
 """What survives a loss of power, an eviction, an unmount or a stop. They need `chattr`. One needs git, and one a network namespace of its own and `nft`."""
 
-import ctypes, errno, fcntl, itertools, signal, sys, threading, types
+import ctypes, errno, fcntl, itertools, mmap, signal, sys, threading, types
 
 from rig import *
 
@@ -1033,7 +1033,7 @@ def unmount_keeps_a_killed_jobs_writes_through_a_long_outage(cluster, a, b):
     return len(left := read(b / "log")) == MIB * 3 // 2, f"the file has {len(left)} of {MIB * 3 // 2} bytes"
 
 
-def mount_without_loop_devices(cluster):
+def mount_without_loop_devices(cluster, *options):
     """As an ordinary user's mount is, or root's in a container."""
     (path := cluster.folder / "plain").mkdir()
     hide = 'mount --make-slave /dev && mount --bind /dev/null /dev/loop-control && exec "$@"'
@@ -1054,6 +1054,7 @@ def mount_without_loop_devices(cluster):
             *cluster.command,
             "mount",
             "--foreground",
+            *options,
             path,
         ],
         stderr=subprocess.DEVNULL,
@@ -1099,13 +1100,23 @@ def mapped_store_is_saved_by(call, cluster, node, b):
 
 @case("A14")
 def munmap_without_a_loop_device_does_not_wait(cluster, a, b):
-    return mapped_store_is_saved_by("pages.close()", cluster, mount_without_loop_devices(cluster), b)
+    return mapped_store_is_saved_by("pages.close()", cluster, mount_without_loop_devices(cluster, "-ommap"), b)
 
 
 @case("A17")
-@expected_to_fail
 def syncfs_without_a_loop_device_misses_mapped_stores(cluster, a, b):
-    return mapped_store_is_saved_by("ctypes.CDLL(None).syncfs(file)", cluster, mount_without_loop_devices(cluster), b)
+    """Such a mount must refuse the mapping. Those that cannot change the file must work, and see later writes."""
+    node = mount_without_loop_devices(cluster)
+    os.write(made := create(node / "f"), b"old")
+    for file in made, *(os.open(node / "f", os.O_RDWR | flag) for flag in (0, os.O_DIRECT, os.O_APPEND)):
+        if not fails(mmap.mmap, file, 0):
+            return mapped_store_is_saved_by("ctypes.CDLL(None).syncfs(file)", cluster, node, b)
+    reader = os.open(node / "f", os.O_RDONLY)
+    others = mmap.mmap(made, 0, access=mmap.ACCESS_COPY), mmap.mmap(reader, 0, access=mmap.ACCESS_READ)
+    seen = [mapping[:] for mapping in others]
+    os.pwrite(made, b"new", 0)
+    seen += [mapping[:] for mapping in others]
+    return seen == [b"old", b"old", b"new", b"new"], f"it was refused, and the other kinds of mapping showed {seen}"
 
 
 @case("A17")

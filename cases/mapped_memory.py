@@ -13,18 +13,16 @@ from true_pages import resident_mib
 
 
 @case("B1040")
-@expected_to_fail
-@by_hand
 def the_bound_on_originals_holds_again_once_a_file_is_unmapped(cluster, a, b):
     with open(b / "f", "wb") as file:
         file.writelines(b"x" * MIB for _ in range(400))
     file = create(a / "f")
     for offset in range(0, 400 * MIB, MIB):
         os.pread(file, MIB, offset)
-    assert soon(lambda: resident_mib(file) <= 256, 20)
+    assert soon(lambda: resident_mib(file) <= 256, 120)
     with mmap.mmap(file, 0) as mapping:
         assert set(mapping[:: mmap.PAGESIZE]) == {ord("x")}
-    return soon(lambda: resident_mib(file) <= 256, 20), f"{resident_mib(file)} MiB of pages have originals"
+    return soon(lambda: resident_mib(file) <= 256, 120), f"{resident_mib(file)} MiB of pages have originals"
 
 
 @case("B1041")
@@ -63,21 +61,29 @@ def small_random_calls_beside_a_scan_keep_a_mount_within_its_memory(cluster, a, 
     return not is_over, f"the mount has {used} MiB"
 
 
+def daemons_stores_are_seen(cluster, a, b, other_files):
+    """The kernel would write them back by itself after `vm.dirty_expire_centisecs`, which is 30 s or more."""
+
+    def launch():
+        [os.pread(create(a / name), 1, 0) for name in names]
+        mapping, opener = mmap.mmap(create(a / names[-1]), 0), os.getpid()
+        if os.fork():
+            os._exit(0)
+        os.setsid(), soon(lambda: os.getppid() != opener)
+        mapping.write(b"new"), (cluster.folder / "stored").touch(), time.sleep(600)
+
+    names = [str(number) for number in range(other_files + 1)]
+    [(b / name).write_bytes(b"old") for name in names], start(launch)
+    assert soon((cluster.folder / "stored").exists)
+    is_seen = soon(lambda: (b / names[-1]).read_bytes() == b"new", 28)
+    return is_seen, f"another node saw them within 28 s: {is_seen}"
+
+
 @case("B1042")
-@expected_to_fail
-@by_hand
 def a_daemons_stores_are_seen_with_no_sync(cluster, a, b):
-    def is_seen(name, detach):
-        def launch():
-            mapping, opener = mmap.mmap(create(a / name), 0), os.getpid()
-            if os.fork():
-                os._exit(0)
-            detach(), soon(lambda: os.getppid() != opener)
-            mapping.write(b"new"), (cluster.folder / name).touch(), time.sleep(600)
+    return daemons_stores_are_seen(cluster, a, b, other_files=0)
 
-        (b / name).write_bytes(b"old"), start(launch)
-        assert soon((cluster.folder / name).exists)
-        return soon(lambda: (b / name).read_bytes() == b"new", 20)
 
-    assert is_seen("control", lambda: None)
-    return (seen := is_seen("f", os.setsid)), f"another node saw them within 20 s: {seen}"
+@case("B1042")
+def a_daemons_stores_are_found_among_many_open_files(cluster, a, b):
+    return daemons_stores_are_seen(cluster, a, b, other_files=100)

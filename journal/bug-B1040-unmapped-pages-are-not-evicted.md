@@ -1,6 +1,6 @@
 # B1040. Pages that were mapped stay beyond the bound while their file is open
 
-State: open
+State: mended
 
 **How it showed.** After `munmap` the mount kept 1,211 MiB, where `938540b6` kept 509.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** It came with B44's mend, which spares mapped pages. Nothing looks again once they are unmapped.
 
-**To try.** Try the eviction again now and then while the bound is exceeded.
+**Mend.** Each second, up to 65,536 of each file's pages that have stayed are tried again (`mount/src/kernel/pages/evictions.rs`).
 
-**Test.** The case of B1040 is run by hand, and is expected to fail.
+**Cost.** An errand of the helper's for as long as a file is mapped beyond the bound. The retries rest ten times as long as they take.
+
+**Test.** `the_bound_on_originals_holds_again_once_a_file_is_unmapped` failed before.

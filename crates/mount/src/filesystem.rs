@@ -105,8 +105,10 @@ impl fuser::Filesystem for Filesystem {
         if self.0.kernel_checks_acls {
             _ = config.add_capabilities(InitFlags::FUSE_POSIX_ACL);
         }
-        self.0.kernel.note_capabilities(config.capabilities());
-        config.remove_capabilities(BACKGROUND_READS);
+        let mut unwanted = BACKGROUND_READS;
+        unwanted.set(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP, self.0.page_cache.refuses_stores());
+        self.0.kernel.note_capabilities(config.capabilities() - unwanted);
+        config.remove_capabilities(unwanted);
         // The kernel keeps these, for this machine. A snapshot can store no locks. A sealed file's record locks are all
         // shared, since nobody can open it for writing.
         if self.0.client.snapshot().is_some() {

@@ -150,7 +150,13 @@ impl Mount {
         let path = &path.canonicalize().map_err(|error| Error::Mount(path.to_owned(), error))?;
         let mut fallback = None;
         let accepts_unsaved_syncs = options.accepts_unsaved_syncs();
-        let if_not_told = |why| fallback = Some(fall_back(&shared.client, accepts_unsaved_syncs, why));
+        let if_not_told = |mut why: String| {
+            if !options.accepts_unsaved_stores() {
+                shared.page_cache.refuse_stores();
+                why += ". For the same reason, writable shared mappings give ENODEV";
+            }
+            fallback = Some(fall_back(&shared.client, accepts_unsaved_syncs, why));
+        };
         let Attached { session, tripwire } =
             attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
                 .map_err(|error| Error::Mount(path.to_owned(), error))?;

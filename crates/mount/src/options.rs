@@ -60,6 +60,11 @@ pub struct Options {
     // nobody uses lists. See journal 187.
     /// Whether a kernel that checks permissions is told of access control lists. The mount and the ranks go by them anyway.
     acl: bool,
+    // `mmap` is off by default. It matters only on a mount that the kernel does not tell of `sync` and `syncfs`, where it
+    // allows shared mappings that can be written, and so SQLite's WAL, LMDB and `numpy.memmap`. It is off because both
+    // calls then succeed without saving the stores. Turn it on if programs save those by `msync` or `fsync`, as these three
+    // do. See journal bug-A17.
+    mmap: bool,
     flags: Vec<MountOption>,
     /// The mount table does not show it, since the library that mounts has no such flag.
     nodiratime: bool,
@@ -78,6 +83,7 @@ impl Options {
             snap: true,
             default_permissions: None,
             acl: true,
+            mmap: false,
             flags: Vec::new(),
             nodiratime: false,
         }
@@ -93,6 +99,7 @@ impl Options {
             }
             ("lend" | "nolend", "") => self.lend = option == "lend",
             ("acl" | "noacl", "") => self.acl = option == "acl",
+            ("mmap", "") => self.mmap = true,
             ("diratime" | "nodiratime", "") => self.nodiratime = option == "nodiratime",
             ("snap" | "nosnap", "") => self.snap = option == "snap",
             ("sealed", "") => self.sealed = true,
@@ -162,6 +169,10 @@ impl Options {
     /// Only `async`, given in so many words, accepts that `syncfs` and `umount` may succeed with nothing saved.
     pub(crate) fn accepts_unsaved_syncs(&self) -> bool {
         self.flags.contains(&MountOption::Async)
+    }
+
+    pub(crate) fn accepts_unsaved_stores(&self) -> bool {
+        self.mmap || self.accepts_unsaved_syncs()
     }
 
     // `noatime` is off by default. It saves a journal record for each file that is read, about once a day. It is off because

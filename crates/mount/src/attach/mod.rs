@@ -5,7 +5,8 @@
 //! mount is given a loop device, which holds no data. Only root can do this. Before Linux 6.18 even such a mount is not told
 //! of `syncfs`, and learns of it through a [`tripwire`] in that device.
 //!
-//! Any other mount cannot know when those calls are made, and so must have nothing to save at any time.
+//! Any other mount cannot know when those calls are made, and so must have nothing to save at any time. Stores through a
+//! mapping stay in the kernel, so such a mount refuses the mappings.
 
 pub mod canary;
 mod loop_device;

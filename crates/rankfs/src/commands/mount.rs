@@ -53,6 +53,8 @@ pub struct Args {
     ///   noacl                    A little faster, if nobody uses access control lists
     ///   async                    Stay fast even where syncfs and umount would then save nothing,
     ///                            as on an ordinary user's mount
+    ///   mmap                     Allow writable shared mappings on such a mount, though only
+    ///                            msync and fsync save their stores there, and syncfs does not
     ///   root=DIRECTORY           Show only this directory
     ///   sealed                   That directory is a sealed tree
     ///   snapshot=NAME            Show this snapshot, read-only
@@ -234,7 +236,10 @@ fn serve(dir: &Path, path: &Path, args: &Args) -> Result<()> {
             // Until it has mounted it must stay in its caller's, since an automounter holds up every other at the mount point.
             _ = rustix::process::setpgid(None, None);
             if let Some(effect) = fallback {
-                _ = writeln!(io::stdout(), "mounted, but {effect}. See `async` in `rankfs mount --help`");
+                _ = writeln!(
+                    io::stdout(),
+                    "mounted, but {effect}. See `async` and `mmap` in `rankfs mount --help`"
+                );
             }
             _ = writeln!(io::stdout(), "{MOUNTED}");
         };

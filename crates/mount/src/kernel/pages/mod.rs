@@ -36,7 +36,7 @@ mod writes;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -72,6 +72,7 @@ pub struct PageCache {
     runtime: tokio::runtime::Handle,
     /// The files of which the client has been told that programs may store to their pages.
     storing: Mutex<FxHashMap<INodeNo, Ino>>,
+    refuses_stores: AtomicBool,
 }
 
 /// The same for one file. Its [`State`] lasts for as long as the kernel knows the inode, and so as long as the pages can.
@@ -137,9 +138,23 @@ impl PageCache {
             files,
             runtime: tokio::runtime::Handle::current(),
             storing: Mutex::default(),
+            refuses_stores: AtomicBool::new(false),
         });
         tokio::spawn(lease::follow_news(Arc::downgrade(&cache), cache.client.page_news()));
+        tokio::spawn(evictions::retry_now_and_then(Arc::downgrade(&cache)));
         cache
+    }
+
+    /// Leaves programs no shared mapping that they could store to. It must come before the kernel's first request.
+    ///
+    /// FUSE passes no `mmap` on. But the kernel gives ENODEV for an opening that goes round the cache, unless the mount has
+    /// allowed those to be mapped. So the mount does not allow that, and sends every writer round the cache.
+    pub fn refuse_stores(&self) {
+        self.refuses_stores.store(true, Relaxed);
+    }
+
+    pub fn refuses_stores(&self) -> bool {
+        self.refuses_stores.load(Relaxed)
     }
 
     pub fn of(self: &Arc<Self>, id: INodeNo) -> Pages {
@@ -200,7 +215,7 @@ impl Pages {
         if access.write && flags & libc::O_APPEND == 0 {
             guards.push(self.count(|state| &mut state.placing_writers));
         }
-        if access.read && access.write {
+        if access.read && access.write && (!is_direct || self.kernel().maps_direct_files()) {
             let is_first = self.kernel().begin_keeping_originals(self.id);
             self.with(|state| state.lease.is_spoilt |= is_first && state.may_have_pages);
             guards.push(self.guard(|pages| pages.kernel().end_keeping_originals(pages.id)));
@@ -223,7 +238,7 @@ impl Pages {
     /// changing would lose its pages at once.
     fn goes_round_cache(&self, flags: i32) -> bool {
         let access = Access::from_flags(flags);
-        if !access.read || flags & libc::O_APPEND != 0 {
+        if !access.read || flags & libc::O_APPEND != 0 || (access.write && self.cache.refuses_stores()) {
             return true;
         }
         // Before Linux 6.6 a direct opening cannot have a shared mapping. Since then, each `mmap` of one drops the file's pages.

@@ -22,6 +22,8 @@ const MAX_BYTES: usize = 256 << 20;
 const DROPPED_AT_ONCE: usize = 8 << 20;
 /// For each page that is to be evicted, this many of those that have stayed are looked for again.
 const LOOKS_PER_EVICTION: usize = 4;
+/// How many of a file's pages that have stayed are tried again at once.
+const RETRIED_AT_ONCE: usize = 1 << 16;
 /// What it takes to keep a page, apart from its bytes.
 const OVERHEAD: usize = 128;
 const MANY_PAGES: usize = 16;
@@ -340,13 +342,24 @@ impl Originals {
         files
     }
 
+    /// The same for some of the pages that were in use when they were last due.
+    pub(super) fn retry_stayed(&mut self) -> Vec<INodeNo> {
+        let is_to_retry = |id: &INodeNo| {
+            let file = self.files.get_mut(id).expect("it has had a page");
+            if file.is_evicting {
+                return false;
+            }
+            file.due = file.take_stayed(RETRIED_AT_ONCE);
+            file.is_evicting = !file.due.is_empty();
+            file.is_evicting
+        };
+        self.with_pages.iter().copied().filter(is_to_retry).collect()
+    }
+
     pub(super) fn next_round(&mut self, id: INodeNo) -> Option<Round> {
         let file = self.files.get_mut(&id)?;
         let mut evicted = std::mem::take(&mut file.due);
-        let looks = file.stayed.len().min(LOOKS_PER_EVICTION * evicted.len());
-        let is_current =
-            |(offset, serial): &Page| file.pages.get(offset).is_some_and(|it| it.serial == *serial);
-        let mut looked_for: Vec<_> = file.stayed.drain(..looks).filter(is_current).collect();
+        let mut looked_for = file.take_stayed(LOOKS_PER_EVICTION * evicted.len());
         evicted.sort_unstable();
         looked_for.sort_unstable();
         file.is_evicting = !evicted.is_empty();
@@ -372,6 +385,15 @@ impl Originals {
         if self.by_age.remove(&original.serial).is_some() {
             self.bytes -= original.cost();
         }
+    }
+}
+
+impl Mappable {
+    /// Leaves out those that have been read again since.
+    fn take_stayed(&mut self, most: usize) -> Vec<Page> {
+        let is_current =
+            |(offset, serial): &Page| self.pages.get(offset).is_some_and(|it| it.serial == *serial);
+        self.stayed.drain(..self.stayed.len().min(most)).filter(is_current).collect()
     }
 }
 
