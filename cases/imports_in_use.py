@@ -163,18 +163,17 @@ def a_short_name_evicts_no_namesake_in_another_domain(cluster, *_):
         listed = run(cluster, "client", "list")
         return [host for host in hosts if f"{host}, pid" in listed]
 
-    hosts = ["c1", "c1.physics", "c2.physics", "c2.biology", "c3.physics"]
+    hosts = ["c1", "c1.physics", "c2.chemistry", "c2.biology", "c3.physics"]
     for host in hosts:
         socket.sethostname(host)
         os.listdir(mount := cluster.mount(host))
         cluster.mounts[mount].kill()
-    socket.sethostname("admin")
+    socket.sethostname("admin.physics")
     statuses = [cluster.run("client", "evict", name).returncode for name in ("c1", "c2", "c3")]
     return (statuses, hosts_left()) == ([0, 1, 0], hosts[1:4]), f"it gave {statuses}, and left {hosts_left()}"
 
 
 @case("E1303")
-@expected_to_fail
 def a_host_that_has_gone_already_is_not_taken_for_its_namesake(cluster, *_):
     socket.sethostname("c1.physics")
     os.listdir(cluster.mount("c")), socket.sethostname("admin")

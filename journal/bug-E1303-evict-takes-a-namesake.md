@@ -1,6 +1,6 @@
 # E1303. `client evict c1` also stops `c1.physics.example`
 
-State: open
+State: mended
 
 **Found by.** A tester, which was a model, on real processes: `tools/evict-takes-a-namesake-in-another-domain.py`.
 
@@ -8,8 +8,10 @@ State: open
 
 **Cause.** A name matched every host whose name began with it and a dot.
 
-**Mend.** A host with just that name comes first. A short name that fits several hosts is refused, and nobody is evicted.
+**Mend.** A name means the host with just that name, or else the one with that name in the domain of the machine that runs the command, as for a resolver. A namesake elsewhere is only mentioned. `evict-down-nodes` can be told the nodes' domain.
 
-**What is left.** If the host that is meant has no session, as after an earlier eviction, its short name fits only the namesake, which is evicted, as a tester showed. The command cannot tell that from Slurm's usual short name for a host with a domain. A mend needs to be told the domain, and was not built. `a_host_that_has_gone_already_is_not_taken_for_its_namesake` is expected to fail.
+**A first mend** only refused a short name that fitted several hosts. If the host that was meant had no session, as after an earlier eviction, its name fitted only the namesake, which was evicted, as a tester showed.
 
-**Test.** `a_short_name_evicts_no_namesake_in_another_domain`.
+**Cost.** Where the nodes' host names have a domain that the controller's has not, whole names must be given. Until then a dead node's locks last their 45 s.
+
+**Test.** The cases of E1303.

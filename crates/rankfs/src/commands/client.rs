@@ -27,7 +27,8 @@ pub enum Args {
     /// It takes until the client's cache has lapsed, a second after it was last heard. A client that is alive then
     /// opens new sessions: to keep it out, revoke its credential.
     Evict {
-        /// A client's id, as `client list` and `blocked` show it, or a host's name for every client on that host
+        /// A client's id, as `client list` and `blocked` show it, or a host's name for every client on that host. Its
+        /// domain may be left out if that is this machine's too
         #[arg(required = true, value_name = "CLIENT|HOST")]
         names: Vec<String>,
         // Off by default. It lets a scheduler's hook name any node, and has no gain to measure. It is off so that a
@@ -103,25 +104,26 @@ fn as_table(survey: Survey<ClientInfo>) -> String {
     table(["CLIENT", "ON", "CREDENTIAL", "RANK", "STATE", "SILENT", "CAPABILITIES", "GRANTS"], rows)
 }
 
-fn host_of(client: &ClientInfo) -> Option<String> {
-    client.label.rsplit_once(", pid ").map(|(host, _)| host.to_ascii_lowercase())
+fn host_of(label: &str) -> Option<String> {
+    label.rsplit_once(", pid ").map(|(host, _)| host.to_ascii_lowercase())
 }
 
-/// A scheduler often knows a host only by the first part of its name. That will do if it can mean only one.
-fn clients_called(all: &[AtRank<ClientInfo>], name: &str) -> Result<BTreeSet<u64>> {
+/// A scheduler often knows a host only by the first part of its name. As for a resolver, that stands for a host in this
+/// machine's own domain. One in another domain may be the living namesake of a host that has no session.
+fn clients_called(all: &[AtRank<ClientInfo>], name: &str, own_label: &str) -> BTreeSet<u64> {
     let name = name.to_ascii_lowercase();
-    let mut hosts: BTreeSet<_> = all.iter().filter_map(|at| host_of(&at.item)).collect();
-    let is_whole = hosts.contains(&name);
-    hosts.retain(|host| if is_whole { *host == name } else { host.split('.').next() == Some(&name) });
-    ensure!(
-        hosts.len() <= 1,
-        "nobody was evicted, since {name} could be any of {hosts:?}: give the whole name"
-    );
+    let hosts: BTreeSet<_> = all.iter().filter_map(|at| host_of(&at.item.label)).collect();
+    let in_own_domain = host_of(own_label).and_then(|own| Some(format!("{name}.{}", own.split_once('.')?.1)));
+    let host = [name.clone()].into_iter().chain(in_own_domain).find(|it| hosts.contains(it));
+    for namesake in hosts.iter().filter(|it| host.is_none() && it.split('.').next() == Some(&name)) {
+        eprintln!(
+            "rankfs: {namesake:?} is not in this machine's domain: if it is meant, give its whole name"
+        );
+    }
     let is_meant = |it: &&ClientInfo| {
-        u64::from_str_radix(&name, 16) == Ok(it.client)
-            || host_of(it).is_some_and(|host| hosts.contains(&host))
+        u64::from_str_radix(&name, 16) == Ok(it.client) || (host.is_some() && host_of(&it.label) == host)
     };
-    Ok(all.iter().map(|at| &at.item).filter(is_meant).map(|it| it.client).collect())
+    all.iter().map(|at| &at.item).filter(is_meant).map(|it| it.client).collect()
 }
 
 async fn evict(
@@ -134,7 +136,7 @@ async fn evict(
     survey.found.retain(|at| at.item.label != own_label);
     let mut doomed = BTreeSet::new();
     for name in names {
-        let meant = clients_called(&survey.found, name)?;
+        let meant = clients_called(&survey.found, name, &own_label);
         ensure!(
             missing_ok || !meant.is_empty(),
             "no rank knows a client or host {name}: see `rankfs client list`"
