@@ -24,7 +24,7 @@ from retention import (
     wait_until,
     write_block,
 )
-from rig import MIB, by_hand, case, expected_to_fail, on, sync
+from rig import MIB, case, expected_to_fail, on, sync
 from salvage import aim, everything, harm, judge, populate
 from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
 
@@ -94,15 +94,17 @@ def lose_the_manifest_and_the_journal(cluster, top, way):
 
 
 @case("E1229")
-@expected_to_fail
 def a_holder_that_loses_its_manifest_and_its_segment_at_once_loses_nothing(cluster, a, _):
     return lose_the_manifest_and_the_journal(cluster, a, "missing")
 
 
+@case("E1229")
+def a_repair_that_meets_a_holder_as_it_stops_loses_nothing(cluster, a, _):
+    return lose_the_manifest_and_the_journal(cluster, a, "unreadable")
+
+
 @case("E1215")
-@by_hand
 def a_holder_without_its_manifest_still_replaces_a_damaged_journal(cluster, a, _):
-    """It must not store a routine manifest meanwhile, as it does 30 s after its last."""
     return lose_the_manifest_and_the_journal(cluster, a, "flipped")
 
 

@@ -12,11 +12,12 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use rankfs_proto::{Epoch, Instant, machine::Job, mark, probe::Breach, time::HOLDER_LEASE};
 use rankfs_store::Guard;
 
 use crate::{
+    bookmark,
     failure::{Failure, Fallible},
     journal::Writer,
     objects::{Object, Objects},
@@ -68,6 +69,27 @@ async fn write(objects: &Objects, fence: Object, epoch: Epoch) -> Fallible<()> {
     // Not `Objects::swap`, which takes a read's word that a refused write had landed before.
     let swap = objects.store.swap(&objects.name(fence), Guard { epoch, ..found }, Default::default());
     swap.await.map_err(Failure::Store)
+}
+
+/// Whether a holder that has met damage may store anew what it has in memory. It has moved the bookmark to `bookmarked`.
+///
+/// The manifest says whose the rank is. If that is lost, the fences do: a successor or a repair seals them all before it
+/// changes anything, and a restore erases them.
+///
+/// If the bookmark has gone back, the whole store has, and blocks may have gone as well. A holder that went on would keep
+/// an administrator from bringing the right store back.
+pub async fn is_still_held(objects: &Objects, epoch: Epoch, bookmarked: u64) -> Fallible<bool> {
+    let epoch_of = async |object| match objects.guard(object).await {
+        Err(failure) if failure.is_damage() => Ok(None),
+        other => other.map(|guard| Some(guard.epoch)),
+    };
+    let mut latest = epoch_of(Object::Manifest).await?;
+    if latest.is_none() {
+        for sealed in join_all(all().map(epoch_of)).await {
+            latest = latest.max(sealed?);
+        }
+    }
+    Ok(latest == Some(epoch) && !(1..bookmarked).contains(&bookmark::read(objects, epoch).await?))
 }
 
 pub struct Renewal {

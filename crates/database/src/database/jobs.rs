@@ -10,7 +10,8 @@ use rankfs_proto::{
 use rankfs_store::{Space, StoreError};
 
 use super::{
-    Database, Packs, checkpoint::Written, scrub::Purpose, space::Pool, throttle::SLOW_APPEND, wards::Strays,
+    Database, Packs, checkpoint::Written, publish::Stored, scrub::Purpose, space::Pool,
+    throttle::SLOW_APPEND, wards::Strays,
 };
 use crate::{
     Done, Halt, Ledger, Seq,
@@ -80,7 +81,7 @@ pub enum Finished {
     Merged(Merged),
     Checkpoint(Fallible<Written>),
     Compaction(Id, Fallible<Stepped>),
-    Manifest(Fallible<()>),
+    Manifest(Fallible<Stored>),
     Deletion(Fallible<()>),
     Leftovers,
     Listing(Fallible<Vec<Object>>),

@@ -3,8 +3,9 @@
 //! Nothing else says which tables count, or in which order. So each manifest that names other objects than the last is
 //! followed by a **spare**, before anything is deleted.
 //!
-//! A holder whose manifest is lost must stop, since nothing fences it there. But if a repair has asked for what it has in
-//! memory, it first leaves that checkpoint in a spare, from which the repair makes the manifest anew.
+//! A holder whose manifest is lost must stop, since nothing fences it there. Whatever took the manifest may have damaged
+//! the journal too. So it first leaves all that it has in memory in a checkpoint under a spare, from which a repair makes
+//! the manifest anew.
 
 use bytes::Bytes;
 use rankfs_proto::{Instant, machine::Job, snapshot::SnapshotId};
@@ -14,6 +15,7 @@ use super::{Database, Finished};
 use crate::{
     Failure, Ledger, Seq,
     failure::Fallible,
+    fences,
     format::envelope::{HEADER_BYTES, Place},
     journal::Position,
     manifest::Manifest,
@@ -29,7 +31,7 @@ pub struct Publisher {
     pub spare: Id,
     /// The stored manifest is from a release that wrote none.
     lacks_spare: bool,
-    pub is_asked_by_a_repair: bool,
+    has_lost_manifest: bool,
     changed: bool,
     /// No longer in use, though the stored manifest may name them.
     dropped: Vec<Object>,
@@ -54,6 +56,12 @@ struct Swap {
     running: bool,
 }
 
+pub enum Stored {
+    Manifest,
+    /// The manifest is lost in this way, and the rank is still this holder's.
+    OnlyTheSpare(Failure),
+}
+
 impl Publisher {
     pub fn new(
         guard: Guard,
@@ -67,7 +75,7 @@ impl Publisher {
             version,
             spare: Id::default(),
             lacks_spare,
-            is_asked_by_a_repair: false,
+            has_lost_manifest: false,
             changed: false,
             dropped: Vec::new(),
             cache_changed: false,
@@ -151,31 +159,37 @@ impl<L: Ledger> Database<L> {
             swap.running = true;
             let (objects, guard, bytes) = (self.objects.clone(), publisher.guard, swap.bytes.clone());
             jobs.run(
-                Job::light(store(objects, guard, bytes, swap.spare, publisher.is_asked_by_a_repair)),
+                Job::light(store(objects, guard, bytes, swap.spare, self.bookmark.volume)),
                 Finished::Manifest,
             );
         }
     }
 
-    pub(super) fn published(&mut self, result: Fallible<()>) -> Fallible<()> {
+    /// Fails with the damage, which halts the holder, once a spare has all that was in memory.
+    fn go_on_without_a_manifest(&mut self, damage: Failure) -> Fallible<()> {
+        let mut swap = self.publisher.swap.take().expect("a swap was running");
+        if !std::mem::replace(&mut self.publisher.has_lost_manifest, true) && self.handover.is_none() {
+            self.refresh();
+        }
+        let has_more_to_leave = match self.journal.restart_cause() {
+            Some(_) => !self.journal.restarts_at(swap.volume),
+            None => {
+                self.publisher.changed || self.checkpoints.is_ordered || self.checkpoints.writing.is_some()
+            }
+        };
+        // The next try is a new one, under another version, and so with a spare of its own.
+        self.publisher.dropped.append(&mut swap.dropped);
+        self.publisher.changed |= swap.has_changes;
+        self.publisher.version = swap.version;
+        Err(if has_more_to_leave { Failure::Store(StoreError::Damaged(damage.to_string())) } else { damage })
+    }
+
+    pub(super) fn published(&mut self, result: Fallible<Stored>) -> Fallible<()> {
         let swap = self.publisher.swap.as_mut().expect("a swap was running");
         swap.running = false;
-        let checkpoints = &self.checkpoints;
-        let has_more_to_leave =
-            self.publisher.changed || checkpoints.is_ordered || checkpoints.writing.is_some();
-        if let Err(damage) = &result
-            && damage.is_damage()
-            && self.publisher.is_asked_by_a_repair
-            && has_more_to_leave
-        {
-            // The next try is a new one, under another version, and so with a spare of its own.
-            self.publisher.dropped.append(&mut swap.dropped);
-            self.publisher.changed |= swap.has_changes;
-            self.publisher.version = swap.version;
-            self.publisher.swap = None;
-            return Err(Failure::Store(StoreError::Damaged(damage.to_string())));
+        if let Stored::OnlyTheSpare(damage) = result? {
+            return self.go_on_without_a_manifest(damage);
         }
-        result?;
         self.publisher.version = swap.version;
         self.checkpoints.note_published(swap.volume);
         if self.journal.restarts_at(swap.volume) {
@@ -201,16 +215,20 @@ async fn store(
     guard: Guard,
     manifest: Bytes,
     spare: Option<Id>,
-    is_for_a_repair: bool,
-) -> Fallible<()> {
-    let swapped = objects.swap(Object::Manifest, guard, manifest.clone()).await;
-    let is_wanted = swapped.as_ref().err().is_none_or(|failure| failure.is_damage() && is_for_a_repair);
-    let Some(spare) = spare.filter(|_| is_wanted).map(Object::SpareManifest) else { return swapped };
+    bookmarked: u64,
+) -> Fallible<Stored> {
+    let stored = match objects.swap(Object::Manifest, guard, manifest.clone()).await {
+        Err(harm) if harm.is_damage() && fences::is_still_held(&objects, guard.epoch, bookmarked).await? => {
+            Stored::OnlyTheSpare(harm)
+        }
+        other => other.map(|()| Stored::Manifest)?,
+    };
+    let Some(spare) = spare.map(Object::SpareManifest) else { return Ok(stored) };
     let mut bytes = Vec::new();
     Place { object: &objects.name(spare), offset: 0 }.wrap(&[&manifest[HEADER_BYTES..]], &mut bytes);
     match objects.ensure(spare, guard.epoch, bytes.into()).await {
         // Only the deletions that wait for this can make room.
-        Err(Failure::Store(StoreError::Full)) | Ok(()) => swapped,
-        failed => failed,
+        Err(Failure::Store(StoreError::Full)) if matches!(stored, Stored::Manifest) => Ok(stored),
+        other => other.map(|()| stored),
     }
 }

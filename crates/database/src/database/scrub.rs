@@ -54,7 +54,7 @@ impl<L: Ledger> Database<L> {
         self.packs.cache.forget_damage();
         self.estates.forget_damage();
         self.garbage.doom(self.journal.leave_segment());
-        (self.checkpoints.is_ordered, self.publisher.is_asked_by_a_repair) = (true, true);
+        self.checkpoints.is_ordered = true;
     }
 
     /// Commits those of these rows again that it can still read, each as it is.

@@ -28,8 +28,9 @@ use super::{
     unsent::Unsent,
 };
 use crate::{
-    Seq, Tuning, bookmark,
+    Seq, Tuning,
     failure::{Failure, Fallible},
+    fences,
     format::envelope::Place,
     objects::{Id, MAX_OBJECT_BYTES, Object, Objects},
 };
@@ -217,7 +218,7 @@ impl Writer {
             match objects.as_holder(guard.epoch, objects.append(object, guard, bytes).await).await {
                 Err(harm)
                     if harm.is_damage()
-                        && is_otherwise_current(&objects, guard.epoch, bookmarked).await? =>
+                        && fences::is_still_held(&objects, guard.epoch, bookmarked).await? =>
                 {
                     Err(Failure::LostSegment(harm.to_string()))
                 }
@@ -338,11 +339,4 @@ impl Writer {
     pub fn needs(&self, segment: Id) -> bool {
         self.spares.may_use(segment) || self.segments.contains(&segment)
     }
-}
-
-/// If the bookmark has gone back too, more than one object has, and blocks may have gone as well. A holder that went on
-/// would keep an administrator from bringing the right store back.
-async fn is_otherwise_current(objects: &Objects, epoch: Epoch, bookmarked: u64) -> Fallible<bool> {
-    let is_ours = objects.find(Object::Manifest).await?.is_some_and(|guard| guard.epoch == epoch);
-    Ok(is_ours && !(1..bookmarked).contains(&bookmark::read(objects, epoch).await?))
 }

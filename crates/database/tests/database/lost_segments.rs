@@ -116,10 +116,54 @@ fn a_refresh_without_a_manifest_leaves_every_record_under_a_spare() {
         world.store.make_unreadable_at(&world.objects("journal")[0], 0..usize::MAX).unwrap();
         world.store.delete(&world.objects("manifest")[0]).now_or_never().unwrap().unwrap();
         world.database(holder).refresh();
-        world.run_until(|world| world.halted(holder).is_some());
-        let store: SharedStore = Arc::new(world.store.clone());
-        let sources = Sources { store: &store, backup: &|_| None, reached: None };
-        let left = Salvage::<History>::read(sources, world.rank).now_or_never().unwrap().unwrap().unwrap();
-        assert_eq!((left.ledger.0.len(), left.gaps), (20, vec![]));
+        assert_eq!(records_left_by(&mut world, holder), 20);
     }
+}
+
+/// Those that a repair finds, with no gap, once the holder has stopped.
+fn records_left_by(world: &mut World, holder: usize) -> usize {
+    world.run_until(|world| world.halted(holder).is_some());
+    let store: SharedStore = Arc::new(world.store.clone());
+    let sources = Sources { store: &store, backup: &|_| None, reached: None };
+    let left = Salvage::<History>::read(sources, world.rank).now_or_never().unwrap().unwrap().unwrap();
+    assert_eq!(left.gaps, vec![]);
+    left.ledger.0.len()
+}
+
+fn delete_all(world: &World, kind: &str) {
+    world.objects(kind).iter().for_each(|name| world.store.delete(name).now_or_never().unwrap().unwrap());
+}
+
+#[test]
+fn a_holder_that_has_lost_its_manifest_too_leaves_every_record_under_a_spare() {
+    for (seed, harm) in (0..60).zip(HARMS.into_iter().cycle()) {
+        let (mut world, holder, ..) = harmed(seed, harm);
+        match seed % 4 {
+            0 | 1 => delete_all(&world, "manifest"),
+            _ => world.store.make_unreadable(&world.objects("manifest")[0]).unwrap(),
+        }
+        world.faults = seed as u32 % 2 * 15;
+        assert_eq!(records_left_by(&mut world, holder), 15 + seed as usize % 20);
+    }
+}
+
+#[test]
+fn a_holder_that_finds_only_its_manifest_lost_trusts_its_journal_no_more() {
+    let mut world =
+        World::new(1, Tuning { segment_bytes: 1 << 20, checkpoint_bytes: 1 << 20, ..Tuning::tiny() });
+    let holder = world.cold_takeover();
+    world.write(holder, 20);
+    world.store.make_unreadable_at(&world.objects("journal")[0], 0..usize::MAX).unwrap();
+    delete_all(&world, "manifest");
+    assert_eq!(records_left_by(&mut world, holder), 20);
+}
+
+#[test]
+fn a_holder_writes_nothing_into_a_store_from_which_its_rank_has_been_erased() {
+    let mut world = World::new(1, Tuning::default());
+    let holder = world.cold_takeover();
+    world.write(holder, 20);
+    delete_all(&world, "");
+    world.run_until(|world| world.halted(holder).is_some());
+    assert_eq!(["ledger", "table", "spare"].map(|kind| world.objects(kind).len()), [0; 3]);
 }

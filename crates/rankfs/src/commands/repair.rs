@@ -135,24 +135,38 @@ async fn save_from_memory(
     diagnosis: &Diagnosis,
     rank: RankId,
 ) -> Result<()> {
-    let began = Instant::now();
-    while !admin.status().await?.ranks.iter().any(|it| it.rank == rank && it.phase.is_some()) {
-        ensure!(began.elapsed() < UNHEARD_AFTER, "the monitors do not hear it");
-        sleep(LOOK_EVERY).await;
-    }
-    let keys = diagnosis.to_rescue.get(&rank).into_iter().flat_map(|keys| keys.chunks(MAX_RESCUED));
-    let refresh = diagnosis.to_refresh.contains(&rank).then_some(Manage::Refresh);
-    ask(dir, rank, keys.map(|keys| Manage::Rescue(keys.to_vec())).chain(refresh.clone())).await?;
-    while refresh.is_some() && !step(repair, move |it| it.has_a_sound_journal(rank)).await? {
-        if !serving(admin).await.is_some_and(|ranks| ranks.contains(&rank)) {
-            ensure!(
-                step(repair, move |it| it.has_left_a_sound_journal(rank)).await?,
-                "its server has stopped"
-            );
-            break;
+    let asked = async {
+        let began = Instant::now();
+        while !admin.status().await?.ranks.iter().any(|it| it.rank == rank && it.phase.is_some()) {
+            ensure!(began.elapsed() < UNHEARD_AFTER, "the monitors do not hear it");
+            sleep(LOOK_EVERY).await;
         }
-        sleep(LOOK_EVERY).await;
-    }
+        let keys = diagnosis.to_rescue.get(&rank).into_iter().flat_map(|keys| keys.chunks(MAX_RESCUED));
+        let refresh = diagnosis.to_refresh.contains(&rank).then_some(Manage::Refresh);
+        ask(dir, rank, keys.map(|keys| Manage::Rescue(keys.to_vec())).chain(refresh.clone())).await?;
+        while refresh.is_some() && !step(repair, move |it| it.has_a_sound_journal(rank)).await? {
+            if !serving(admin).await.is_some_and(|ranks| ranks.contains(&rank)) {
+                return Ok(false);
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        Ok(true)
+    };
+    // A holder without a manifest stores its memory unasked, and stops.
+    let stopped = async {
+        let has_stopped = |it: &RankInfo| it.rank == rank && it.damage.is_some();
+        while !admin.status().await.is_ok_and(|status| status.ranks.iter().any(has_stopped)) {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    let still_serves = tokio::select! {
+        serves = asked => serves?,
+        () = stopped => false,
+    };
+    ensure!(
+        still_serves || step(repair, move |it| it.has_left_a_sound_journal(rank)).await?,
+        "its server has stopped"
+    );
     Ok(())
 }
 
