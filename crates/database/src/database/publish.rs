@@ -5,7 +5,7 @@
 //!
 //! A holder whose manifest is lost must stop, since nothing fences it there. Whatever took the manifest may have damaged
 //! the journal too. So it first leaves all that it has in memory in a checkpoint under a spare, from which a repair makes
-//! the manifest anew.
+//! the manifest anew. That spare has the lost one's version, so that one still counts if it is put back.
 
 use bytes::Bytes;
 use rankfs_proto::{Instant, machine::Job, snapshot::SnapshotId};
@@ -31,7 +31,8 @@ pub struct Publisher {
     pub spare: Id,
     /// The stored manifest is from a release that wrote none.
     lacks_spare: bool,
-    has_lost_manifest: bool,
+    /// How the manifest was lost, if it has been. Only spares are written from then on.
+    loss: Option<Failure>,
     changed: bool,
     /// No longer in use, though the stored manifest may name them.
     dropped: Vec<Object>,
@@ -59,7 +60,7 @@ struct Swap {
 pub enum Stored {
     Manifest,
     /// The manifest is lost in this way, and the rank is still this holder's.
-    OnlyTheSpare(Failure),
+    Lost(Failure),
 }
 
 impl Publisher {
@@ -75,7 +76,7 @@ impl Publisher {
             version,
             spare: Id::default(),
             lacks_spare,
-            has_lost_manifest: false,
+            loss: None,
             changed: false,
             dropped: Vec::new(),
             cache_changed: false,
@@ -96,7 +97,7 @@ impl Publisher {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.changed && self.swap.as_ref().is_none_or(|swap| !swap.has_changes)
+        !self.changed && self.loss.is_none() && self.swap.as_ref().is_none_or(|swap| !swap.has_changes)
     }
 
     /// The stored manifest says that the journal has this record.
@@ -124,7 +125,8 @@ impl<L: Ledger> Database<L> {
         let is_stale = is_stale && self.handover.is_none();
         if publisher.swap.is_none() && (is_urgent || (is_stale && now >= publisher.refresh_at)) {
             let (checkpoint, tables) = (self.checkpoints.latest, &self.rows.tables);
-            let version = publisher.version.max(publisher.guard.position) + 1;
+            let version =
+                publisher.version.max(publisher.guard.position) + u64::from(publisher.loss.is_none());
             let bytes = Manifest {
                 version,
                 checkpoint,
@@ -142,8 +144,9 @@ impl<L: Ledger> Database<L> {
             // A predecessor may have left none. A handover does not wait for that.
             let needs_spare =
                 publisher.changed || (publisher.spare == Id::default() && self.handover.is_none());
+            let number = version.max(publisher.spare.number + 1);
             publisher.swap = Some(Swap {
-                spare: needs_spare.then_some(Id { epoch: publisher.guard.epoch, number: version }),
+                spare: needs_spare.then_some(Id { epoch: publisher.guard.epoch, number }),
                 bytes,
                 version,
                 has_changes: publisher.changed,
@@ -158,36 +161,34 @@ impl<L: Ledger> Database<L> {
         if let Some(swap) = publisher.swap.as_mut().filter(|swap| !swap.running) {
             swap.running = true;
             let (objects, guard, bytes) = (self.objects.clone(), publisher.guard, swap.bytes.clone());
-            jobs.run(
-                Job::light(store(objects, guard, bytes, swap.spare, self.bookmark.volume)),
-                Finished::Manifest,
-            );
+            let stored =
+                store(objects, guard, bytes, swap.spare, self.bookmark.volume, publisher.loss.clone());
+            jobs.run(Job::light(stored), Finished::Manifest);
         }
     }
 
     /// Fails with the damage, which halts the holder, once a spare has all that was in memory.
     fn go_on_without_a_manifest(&mut self, damage: Failure) -> Fallible<()> {
         let mut swap = self.publisher.swap.take().expect("a swap was running");
-        if !std::mem::replace(&mut self.publisher.has_lost_manifest, true) && self.handover.is_none() {
+        let is_news = self.publisher.loss.replace(damage.clone()).is_none();
+        if is_news && self.handover.is_none() {
             self.refresh();
         }
-        let has_more_to_leave = match self.journal.restart_cause() {
-            Some(_) => !self.journal.restarts_at(swap.volume),
-            None => {
-                self.publisher.changed || self.checkpoints.is_ordered || self.checkpoints.writing.is_some()
-            }
-        };
-        // The next try is a new one, under another version, and so with a spare of its own.
         self.publisher.dropped.append(&mut swap.dropped);
-        self.publisher.changed |= swap.has_changes;
-        self.publisher.version = swap.version;
+        self.publisher.changed |= is_news && swap.has_changes;
+        self.publisher.spare = swap.spare.filter(|_| !is_news).unwrap_or(self.publisher.spare);
+        let has_more_to_leave = self.publisher.changed
+            || match self.journal.restart_cause() {
+                Some(_) => !self.journal.restarts_at(swap.volume),
+                None => self.checkpoints.is_ordered || self.checkpoints.writing.is_some(),
+            };
         Err(if has_more_to_leave { Failure::Store(StoreError::Damaged(damage.to_string())) } else { damage })
     }
 
     pub(super) fn published(&mut self, result: Fallible<Stored>) -> Fallible<()> {
         let swap = self.publisher.swap.as_mut().expect("a swap was running");
         swap.running = false;
-        if let Stored::OnlyTheSpare(damage) = result? {
+        if let Stored::Lost(damage) = result? {
             return self.go_on_without_a_manifest(damage);
         }
         self.publisher.version = swap.version;
@@ -216,10 +217,18 @@ async fn store(
     manifest: Bytes,
     spare: Option<Id>,
     bookmarked: u64,
+    loss: Option<Failure>,
 ) -> Fallible<Stored> {
-    let stored = match objects.swap(Object::Manifest, guard, manifest.clone()).await {
+    let swapped = match loss.clone() {
+        None => objects.swap(Object::Manifest, guard, manifest.clone()).await,
+        Some(loss) => Err(loss),
+    };
+    let stored = match swapped {
         Err(harm) if harm.is_damage() && fences::is_still_held(&objects, guard.epoch, bookmarked).await? => {
-            Stored::OnlyTheSpare(harm)
+            if loss.is_none() {
+                return Ok(Stored::Lost(harm));
+            }
+            Stored::Lost(harm)
         }
         other => other.map(|()| Stored::Manifest)?,
     };
