@@ -6,9 +6,12 @@ import os
 import re
 import signal
 import subprocess
+import time
 
 from full import soon
+from retention import wait_until
 from rig import case, expected_to_fail, sync
+from snap_answers import nft
 
 
 def issue(cluster, name, *words):
@@ -36,19 +39,72 @@ def a_revoked_monitor_exits(cluster, a, b):
     return has_ended and "has been revoked" in monitor.stderr.read(), f"it ended with {monitor.returncode}"
 
 
-@case("H1520")
-@expected_to_fail
-def no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it(cluster, a, b):
-    kit, node, store = (
-        issue(cluster, "old", "--role", "monitor"),
-        issue(cluster, "node"),
-        cluster.folder / "cluster/store",
-    )
+def start_unwitting_monitor(cluster):
+    """It is revoked, and reads a copy of the store from before that."""
+    kit, store = issue(cluster, "old", "--role", "monitor"), cluster.folder / "cluster/store"
     # Drafts come and go meanwhile, and are not needed.
     subprocess.run(["cp", "-a", store, cluster.folder / "copy"], stderr=subprocess.DEVNULL, check=False)
     edit(kit, str(store), str(cluster.folder / "copy"))
-    edit(node, r"(?s)monitors = \[.*?\]", f'monitors = ["{cluster.status()["monitors"][2]["address"]}"]')
-    monitor = start_revoked_monitor(cluster, kit)
+    return start_revoked_monitor(cluster, kit)
+
+
+def issue_with_only_that_monitor(cluster, name):
+    kit = issue(cluster, name)
+    edit(kit, r"(?s)monitors = \[.*?\]", f'monitors = ["{cluster.status()["monitors"][2]["address"]}"]')
+    return kit
+
+
+def is_left_by_all(address):
+    def connections():
+        lines = subprocess.check_output(["ss", "-Htn", "state", "established", "dst", address], text=True).splitlines()
+        return {line.split()[2] for line in lines}
+
+    def none_lasts():
+        earlier = connections()
+        time.sleep(1)
+        return not earlier & connections()
+
+    return soon(none_lasts)
+
+
+@case("H1520")
+def no_daemon_sends_its_map_to_a_revoked_monitor(cluster, a, b):
+    """It would learn of its revocation by that, and exit."""
+
+    def have_refused_it():
+        logs = (cluster.folder / "cluster").glob("*/*.log")
+        return sum("`old` has been revoked" in log.read_text() for log in logs) >= daemons
+
+    status = cluster.status()
+    daemons = len(status["ranks"] + status["standbys"] + status["monitors"]) - 1
+    monitor = start_unwitting_monitor(cluster)
+    wait_until(lambda: monitor.poll() is not None or have_refused_it(), "every daemon has reached it")
+    is_left = is_left_by_all(status["monitors"][2]["address"])
+    return is_left and monitor.poll() is None, f"all have left it: {is_left}; it has ended with {monitor.poll()}"
+
+
+@case("H1520")
+def a_mount_leaves_a_revoked_monitor_that_hides_from_the_daemons(cluster, a, b):
+    address, node = cluster.status()["monitors"][2]["address"], issue_with_only_that_monitor(cluster, "node")
+    rule = f"add rule ip hide out meta skgid 0 tcp flags == syn tcp dport {address.split(':')[1]} reject"
+    nft(f"add table ip hide; add chain ip hide out {{ type filter hook output priority 0; }}; {rule}")
+    monitor, own_folder = start_unwitting_monitor(cluster), cluster.command[-1]
+    cluster.command[-1] = node
+    os.setgid(4321)
+    guided = cluster.mount("guided")
+    os.setgid(0)
+    cluster.command[-1] = own_folder
+    is_left = is_left_by_all(address)
+    assert monitor.poll() is None
+    if is_left:
+        cluster.run("rank", "fail", 0).check_returncode(), (guided / "new").mkdir()
+    return (b / "new").exists(), f"it has left that monitor: {is_left}"
+
+
+@case("H1520")
+@expected_to_fail
+def no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it(cluster, a, b):
+    node, monitor = issue_with_only_that_monitor(cluster, "node"), start_unwitting_monitor(cluster)
     client = subprocess.Popen([cluster.binary, "--cluster", node, "fs", "mkdir", "/new"], stderr=subprocess.DEVNULL)
     soon(lambda: client.poll() is not None)
     return client.returncode != 0, f"the client ended with {client.returncode}, and the monitor with {monitor.poll()}"

@@ -8,10 +8,12 @@ State: open
 
 **Cause.** Only accepted connections are checked against the revocations.
 
-**Mend.** A monitor that finds its own credential revoked now exits.
+**Mend.** A monitor that finds its own credential revoked exits. For one that does not know or care, each driver now judges whom it has dialed (`net/src/driver/dialed.rs`). A daemon says nothing to a revoked monitor or server. It used to send such a monitor its newer orders, with the key of all tokens. A client has no list, so it names its monitors to each server that it reaches, and to one of them every minute. It drops one that a server calls revoked.
 
-**What is left.** One that does not know it, or has been changed not to care, is still trusted if it listens at a listed address. Take that address off the list of monitors.
+**Weighed and not built.** Putting the revoked monitors in the clients' map: a client that listens to the revoked one would never get that map.
 
-**To try.** Dialers could check the name of whom they reach. Clients get no list of revocations, so the map would have to name revoked monitors. A client that reaches no other monitor could still not know. Not built.
+**Cost.** One short message on each of a client's connections, and one a minute. A revoked monitor that reads another store no longer learns of its revocation from the servers, and so runs on.
 
-**Test.** `a_revoked_monitor_exits` failed on `938540b6`. The other case of H1520 is expected to fail.
+**What is left, and why no mend exists.** A client or command that has just started believes a revoked monitor until it reaches a server. All that it has is its own folder, which is the same before and after the revocation, and the monitor can say just what it said before. So nothing that the client sees tells the two apart. Requiring a second party would stop every client while only one monitor answers, and fail against two revoked ones. Take that address off the list of monitors.
+
+**Test.** The cases of H1520. `no_client_is_guided_by_a_revoked_monitor_that_does_not_know_it` is expected to fail.

@@ -251,6 +251,10 @@ impl Monitor {
 impl Machine for Monitor {
     type Done = Done;
 
+    fn knows_revoked(&self, credential: &str) -> bool {
+        self.map().is_some_and(|map| map.revoked.contains(credential))
+    }
+
     fn handle(&mut self, now: Now, event: Event<Done>, out: &mut Out) {
         match event {
             Event::Accepted { conn, peer } => self.accept(conn, peer, out),

@@ -115,6 +115,12 @@ pub trait Machine {
     /// come. Timers fire here, and work gathered from a batch is submitted.
     fn poll(&mut self, now: Now, out: &mut Vec<Effect<Self::Done>>) -> Instant;
 
+    /// Whether it knows this credential to be revoked. It judges the peers that it accepts itself, but only the driver
+    /// sees who answers at an address that it dials.
+    fn knows_revoked(&self, _credential: &str) -> bool {
+        false
+    }
+
     /// These messages will be handled next, so it may [prefetch](crate::prefetch) what they need. A driver need not call it.
     fn prefetch(&self, _messages: &[(Conn, &Message)]) {}
 

@@ -58,6 +58,9 @@ pub async fn dial<M: Machine + Send + 'static>(
             error = link.abandoned() => Err(error),
             secured = Box::pin(handshake::dial(&address, &shared.credential, role)) => secured,
         }?;
+        if !shared.turn(|core, _| core.admit(conn, secured.peer.clone())) {
+            return Err(Refusal::Revoked(secured.peer.name).into());
+        }
         link.open(Wire::new(secured));
         serve(&shared, conn, &link).await
     };

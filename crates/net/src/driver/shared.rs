@@ -29,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     connection,
+    dialed::Dialed,
     engine::{Engine, Gauge, TurnDue},
     link::{Home, Link},
     panics::{AbortOnPanic, abort},
@@ -61,6 +62,7 @@ pub struct Core<M: Machine> {
     pub effects: Vec<Effect<M::Done>>,
     /// The connections that the machine believes to be open.
     links: FxHashMap<Conn, Arc<Link>>,
+    dialed: Dialed,
     gauge: Gauge,
     /// None on a borrowed runtime, whose turns are not timed.
     processor_time: Option<ProcessorTime>,
@@ -136,13 +138,33 @@ impl<M: Machine> Core<M> {
             Arrival::Messages(conn, link, messages, _room) => {
                 let count = messages.len();
                 if self.links.contains_key(&conn) {
-                    messages.into_iter().for_each(|message| deliver(Event::Message { conn, message }));
+                    messages.into_iter().for_each(|message| self.take_message(now, conn, message));
                 }
                 link.undelivered.fetch_sub(count, Release);
             }
             Arrival::Lost(conn) if self.links.remove(&conn).is_some() => deliver(Event::Closed { conn }),
             Arrival::Done(done) if !self.stopped => deliver(Event::Done(*done)),
             Arrival::Lost(_) | Arrival::Done(_) | Arrival::Alarm => {}
+        }
+    }
+
+    fn take_message(&mut self, now: Now, conn: Conn, message: Message) {
+        let Core { machine, effects, dialed, .. } = self;
+        if !matches!(&message, Message::Control(control) if dialed.hear(machine, conn, control, effects)) {
+            machine.handle(now, Event::Message { conn, message }, effects);
+        }
+    }
+
+    /// False if the peer that it has dialed is revoked.
+    pub fn admit(&mut self, conn: Conn, peer: Identity) -> bool {
+        self.dialed.admit(&self.machine, conn, peer, &mut self.effects)
+    }
+
+    fn drop_revoked_peers(&mut self, now: Now) {
+        let is_open = |conn: &Conn| self.links.contains_key(conn);
+        for conn in self.dialed.review(now.instant, &self.machine, is_open, &mut self.effects) {
+            self.links[&conn].close();
+            self.take_in(now, Arrival::Lost(conn));
         }
     }
 }
@@ -154,6 +176,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
             machine,
             effects: Vec::new(),
             links,
+            dialed: Dialed::new(!is_daemon(credential.identity().role)),
             gauge: Gauge::default(),
             processor_time: threads.are_own().then(ProcessorTime::new),
             stopped: false,
@@ -243,6 +266,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
             core.effects.clear();
             return result;
         }
+        core.drop_revoked_peers(now);
         let Core { machine, effects, .. } = &mut *core;
         let deadline = machine.poll(now, effects);
         let alarm_moved = deadline.0 < self.alarm.fetch_min(deadline.0, SeqCst);

@@ -32,6 +32,8 @@ pub enum Refusal {
     Ended,
     #[error("by its clock this credential has come to its end: get another from `rankfs credential issue`")]
     Outdated,
+    #[error("its credential `{0}` has been revoked: stop it, or give it another")]
+    Revoked(String),
     #[error("it has the role {found:?}, where a {wanted:?} was expected: check the address")]
     Role { wanted: Role, found: Role },
     #[error("TLS failed: {0}")]

@@ -97,6 +97,10 @@ pub enum Control {
     },
     /// From a monitor to a holder: those sessions, each with the name of the credential that has said so.
     Goodbyes(Vec<(String, SessionToken)>),
+    /// From a client's driver to a server's: the credential of a monitor that it has reached. No machine sees these two.
+    GuidedBy(String),
+    /// The answer, only if that has been revoked.
+    Distrust(String),
 }
 
 /// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.

@@ -414,6 +414,10 @@ fn add_revoked(map: &mut Arc<RankMap>, other: &RankMap) -> bool {
 impl Machine for Server {
     type Done = ServerDone;
 
+    fn knows_revoked(&self, credential: &str) -> bool {
+        self.orders.as_ref().is_some_and(|orders| orders.map.revoked.contains(credential))
+    }
+
     fn handle(&mut self, now: Now, event: Event<ServerDone>, out: &mut Out) {
         match event {
             Event::Accepted { conn, peer } => {

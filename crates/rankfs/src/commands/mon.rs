@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use rankfs_admin::runtime::{StopRequests, block_on};
 use rankfs_monitor::{Monitor, MonitorConfig};
 use rankfs_net::{ClusterConfig, Driver, Threads};
-use rankfs_proto::Role;
+use rankfs_proto::{Role, machine::Machine};
 
 use super::daemon::{self, DaemonArgs, Location};
 use crate::web;
@@ -72,8 +72,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
             }));
         }
         let revoked = async {
-            while !driver.read(|monitor, _| monitor.map().is_some_and(|map| map.revoked.contains(&own_name)))
-            {
+            while !driver.read(|monitor, _| monitor.knows_revoked(&own_name)) {
                 tokio::time::sleep(LOOK_FOR_REVOCATION_EVERY).await;
             }
         };
