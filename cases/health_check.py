@@ -14,7 +14,7 @@ PATIENCE = 120
 class Site:
     """Two nodes, of which only `broken` has the mount. The check is that one's epilog."""
 
-    def __init__(self, cluster, mount, options="_netdev"):
+    def __init__(self, cluster, mount, options="_netdev", settings=()):
         self.cluster, self.mount, self.folder = cluster, mount, cluster.folder / "slurm"
         (folder := self.folder).mkdir(), socket.sethostname("localhost")
         (folder / "fstab").write_text(f"{cluster.folder}/cluster {mount} rankfs {options} 0 0\n")
@@ -33,7 +33,7 @@ class Site:
             """.split()
         for port, node in enumerate(("healthy", "broken"), 17001):
             lines.append(f"NodeName={node} NodeHostname=localhost NodeAddr=127.0.0.1 Port={port} Weight={port}")
-        (folder / "conf").write_text("\n".join([*lines, "PartitionName=all Nodes=ALL Default=YES", ""]))
+        (folder / "conf").write_text("\n".join([*lines, *settings, "PartitionName=all Nodes=ALL Default=YES", ""]))
         os.environ["SLURM_CONF"] = str(folder / "conf")
         for command in (["slurmctld"], ["slurmd", "-N", "healthy"], ["slurmd", "-N", "broken"]):
             subprocess.run(command, check=True)
@@ -77,8 +77,13 @@ def only_the_broken_nodes_task_of_an_array_is_run_again(cluster, a, _):
     return jobs == {"1_1": "COMPLETED", "1_2": "RUNNING", "1_3": "requeued"}, str(jobs)
 
 
-def cancel_beside_a_dead_mount(cluster, mount, script):
-    site = Site(cluster, mount)
+def records_in(cluster):
+    """The settings for what `sacct` can read without a database."""
+    return ["JobCompType=jobcomp/filetxt", f"JobCompLoc={cluster.folder}/slurm/jobs"]
+
+
+def cancel_beside_a_dead_mount(cluster, mount, script, settings=()):
+    site = Site(cluster, mount, settings=settings)
     job = site.submit("-w", "broken", script=script)
     site.kill_mount(), slurm("scancel", job)
     jobs = site.jobs()
@@ -92,8 +97,13 @@ def a_cancelled_job_stays_cancelled(cluster, a, _):
 
 
 @case("E1301")
-@expected_to_fail
 def a_cancelled_job_that_exits_with_0_stays_cancelled(cluster, a, _):
+    return cancel_beside_a_dead_mount(cluster, a, "trap 'exit 0' TERM", records_in(cluster))
+
+
+@case("E1301")
+@expected_to_fail
+def a_cancelled_job_that_exits_with_0_stays_cancelled_where_slurm_keeps_no_records(cluster, a, _):
     return cancel_beside_a_dead_mount(cluster, a, "trap 'exit 0' TERM")
 
 
@@ -104,6 +114,27 @@ def a_job_that_fails_by_itself_beside_a_dead_mount_is_run_again(cluster, a, _):
     site.kill_mount(), (site.folder / "fail").touch()
     jobs = site.jobs()
     return jobs == {job: "requeued"}, str(jobs)
+
+
+@case("E1301")
+def a_job_that_exits_with_0_by_itself_beside_a_dead_mount_is_run_again(cluster, a, _):
+    site = Site(cluster, a, settings=records_in(cluster))
+    job = site.submit("-w", "broken", script="trap 'exit 0' EXIT")
+    site.kill_mount(), (site.folder / "fail").touch()
+    jobs = site.jobs()
+    return jobs == {job: "requeued"}, str(jobs)
+
+
+@case("A1302")
+def a_mount_comes_back_through_the_helper_that_a_package_installs(cluster, a, b):
+    (added := cluster.folder / "sbin").mkdir()
+    helper, used = cluster.folder / "mount.rankfs", cluster.folder / "used"
+    helper.symlink_to(cluster.binary)
+    (added / helper.name).write_text(f'#!/bin/sh\ntouch {used}\nexec {helper} "$@"\n')
+    (added / helper.name).chmod(0o755)
+    subprocess.run(["mount", "-t", "overlay", "-o", f"lowerdir={added}:/sbin", "overlay", "/sbin"], check=True)
+    is_well, seen = a_mount_that_sigterm_has_detached_comes_back_with_its_options(cluster, a, b)
+    return is_well and used.exists(), f"{seen}; the helper was used: {used.exists()}"
 
 
 @case("A1302")

@@ -10,6 +10,10 @@ State: open
 
 **Mend.** A job that has failed by itself has a reason, such as `NonZeroExitCode`. One that has an exit code and no reason was cancelled, and is left alone, as is one that ran out of time.
 
-**What is left.** A job that catches SIGTERM and exits with 0 is still requeued. Seven ways to end were compared under Slurm 22.05, by `squeue`'s fields and its filter on states, by `scontrol show job` and by the epilog's variables of exit codes. None tells that job from one that ended with 0 by itself, whose output may be lost and which must run again. Deciding after the epilog would let that one's dependants start.
+A job that catches SIGTERM and exits with 0 looks like one that has finished, whose output may be lost and which must run again. Slurm's accounting is told at once how a job has ended, so the check now asks `sacct`: the database, or else the log of completed jobs. Both were tried under Slurm 22.05, the first by hand with `slurmdbd` and MariaDB.
 
-**Test.** The cases of E1301 in `cases/health_check.py`. `a_cancelled_job_that_exits_with_0_stays_cancelled` is expected to fail.
+**Cost.** On a broken node, the epilog waits up to 10 s for that record.
+
+**What is left, and why no mend exists.** Where Slurm keeps no records, or they do not answer, such a job is still requeued. Seven ways to end were compared by `squeue`'s fields and its filter on states, by `scontrol show job` and by the epilog's variables. Slurm 22.05's source agrees: no other command shows the state beneath COMPLETING. The node's log says CANCELLED for any SIGTERM, also one after which the job counts as finished. Deciding after the epilog would let a finished job's dependants start without its output. So the check errs towards running a job again.
+
+**Test.** The cases of E1301. `a_cancelled_job_that_exits_with_0_stays_cancelled_where_slurm_keeps_no_records` is expected to fail.
