@@ -3,6 +3,7 @@
 import json
 import mmap
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -12,7 +13,7 @@ from pathlib import Path
 from cluster import mount_on_an_older_kernel
 from known import client_of
 from repairs import run
-from rig import by_hand, case, expected_to_fail, fails, on, sync
+from rig import MIB, by_hand, case, fails, on, sync
 from slurm import until
 
 LONG_AGO = (1e9, 1e9)
@@ -220,10 +221,9 @@ def a_file_is_spared_if_there_was_no_room_for_so_many_reads(cluster, a, b):
 
 
 @case("E1329")
-@by_hand
-@on(on_a_small_store)
+@on(lambda cluster: on_a_small_store(cluster, "64M"))
 def a_purge_that_runs_out_of_room_lists_what_it_has_removed(cluster, a, b):
-    names, done = purge_until_there_is_no_room(cluster, a)
+    names, done = purge_until_there_is_no_room(cluster, a, 20000)
     assert done.returncode != 0, "it had room to the end"
     time.sleep(2)
     listed, gone = {path[5:] for path in done.stdout.split()}, names - set(os.listdir(b / "old"))
@@ -231,11 +231,24 @@ def a_purge_that_runs_out_of_room_lists_what_it_has_removed(cluster, a, b):
 
 
 @case("F1344")
-@expected_to_fail
+@on(lambda cluster: on_a_small_store(cluster, "32M"))
+def changes_that_add_nothing_leave_room_for_the_journal(cluster, a, _):
+    """Their records together are longer than the reserve."""
+    names = [a / (letter * 250) for letter in "xy"]
+    names[0].touch(), fill_the_store(cluster, a)
+    for _ in range(8000):
+        names[0].rename(names[1])
+        names = [names[1], a / os.urandom(125).hex()]
+        if (free := shutil.disk_usage(cluster.folder / "cluster/store").free) < MIB:
+            break
+    return free >= MIB, f"the disk has {free} bytes free"
+
+
+@case("F1344")
 @on(lambda cluster: on_a_small_store(cluster, "64M"))
 def a_purge_beside_a_snapshot_leaves_room_for_the_journal(cluster, a, _):
     try:
-        return True, purge_until_there_is_no_room(cluster, a, 30000, 60)[1].stderr
+        return True, purge_until_there_is_no_room(cluster, a, 30000)[1].stderr
     except subprocess.TimeoutExpired:
         free = os.statvfs(cluster.folder / "cluster/store").f_bavail
         (cluster.folder / "cluster/store/ballast").unlink()

@@ -115,6 +115,7 @@ impl<L: Ledger> Database<L> {
         let journaled = self.journal.framed.volume - self.checkpoints.latest.position.volume;
         let deleted = self.checkpoints.deleted_samples * self.tuning.bytes_per_sample as u64;
         journaled.max(deleted) >= self.checkpoint_bytes()
+            || journaled >= self.journal.allowance
             || self.checkpoints.due_at <= self.last_poll
             || (deleted > 0 && self.needs_all_room() && self.compactions.is_idle())
             || (self.wants_dead_rows_gone() && !self.compactions.awaits_a_merge)

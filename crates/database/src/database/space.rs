@@ -23,6 +23,7 @@ const ASK_EVERY_WHEN_FULL: Duration = Duration::from_millis(500);
 const ASKINGS_WHEN_SHORT: u64 = 16;
 /// What one rank may keep in the reserve. All of them share it.
 const SHARE_OF_RESERVE_ONE_IN: u64 = 32;
+const JOURNAL_OF_ROOM_ONE_IN: u64 = 16;
 
 #[derive(Clone, Copy)]
 pub enum Pool {
@@ -99,6 +100,16 @@ impl SpaceWatch {
 
     pub fn is_critical(&self) -> bool {
         self.room == Room::Critical
+    }
+
+    /// How long the journal may grow before a checkpoint, and a segment before the next. Only then are changes counted
+    /// against the rank's share of the reserve, and their records deleted. A small store's whole reserve is less than
+    /// a segment of the usual size.
+    pub fn journal_allowance(&self) -> u64 {
+        match self.metadata.low() {
+            Some(space) => (space.free_bytes + space.reserve_bytes) / JOURNAL_OF_ROOM_ONE_IN,
+            None => u64::MAX,
+        }
     }
 }
 
@@ -236,6 +247,7 @@ impl<L: Ledger> Database<L> {
             self.packs.has_changed |= earlier != Some(space) && self.data_pool_is_short();
             return;
         }
+        self.journal.allowance = self.space.journal_allowance();
         let tables = self.rows.tables.stored_bytes();
         let when_full = self.space.tables_when_full.map_or(tables, |before| before.min(tables));
         self.space.tables_when_full = self.space.metadata.has_at_most(0).then_some(when_full);

@@ -49,6 +49,8 @@ pub struct Writer {
     objects: Objects,
     epoch: Epoch,
     segment_bytes: u64,
+    /// It rolls over at this length too, since the store is short of room.
+    pub allowance: u64,
     pub unsent: Unsent,
     /// The last record that somebody waits for.
     pub awaited: Seq,
@@ -111,6 +113,7 @@ impl Writer {
             objects,
             epoch: claim.epoch,
             segment_bytes: MAX_SEGMENT_BYTES.min(tuning.segment_bytes as u64),
+            allowance: u64::MAX,
             unsent: Unsent::new(at.seq, tuning.unsent_bytes),
             awaited: at.seq,
             framed,
@@ -173,7 +176,9 @@ impl Writer {
             (label.abandoned, self.abandoned) = (0, 0);
         }
         label.handover = handover.filter(|_| takes_all);
-        if self.must_roll || self.framed.offset + records.len() as u64 >= self.segment_bytes {
+        if self.must_roll
+            || self.framed.offset + records.len() as u64 >= self.segment_bytes.min(self.allowance)
+        {
             label.next = self.spares.take();
             self.must_roll &= label.next.is_none();
         }
