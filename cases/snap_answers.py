@@ -9,6 +9,7 @@ from access import mount_with, result_of
 from binds import rank_1_stopped
 from cluster import seconds_until
 from containers import outcome
+from retention import restore
 from rig import case, expected_to_fail, on
 from snap_directories import ALICE, shell, snapshot
 
@@ -36,9 +37,22 @@ def a_snapshot_is_read_while_a_new_heir_has_an_old_map(cluster, a, _):
     shell(a, "mkdir d; echo kept > d/file")
     cluster.run("pin", "/d", 1).check_returncode()
     snapshot(cluster, "create", "past")
+    return read_while_a_new_heir_has_an_old_map(cluster, a, "past")
+
+
+@case("F1405")
+@on(lambda _: ["--standbys", 3])
+def a_restores_snapshot_is_read_while_a_new_heir_has_an_old_map(cluster, a, _):
+    shell(a, "mkdir d; echo kept > d/file")
+    cluster.run("pin", "/d", 1).check_returncode()
+    cluster.run("backup", cluster.folder / "backup").check_returncode()
+    return read_while_a_new_heir_has_an_old_map(cluster, restore(cluster), "restored")
+
+
+def read_while_a_new_heir_has_an_old_map(cluster, a, name):
     cluster.run("rank", "add").check_returncode()
     assert seconds_until(lambda: cluster.status()["ranks"][2]["phase"] == "active", 60) is not None
-    past, status = mount_with(cluster, "past", "snapshot=past"), cluster.status()
+    past, status = mount_with(cluster, "past", f"snapshot={name}"), cluster.status()
     monitors = [monitor["address"] for monitor in status["monitors"]]
     sockets = [line.split() for line in subprocess.check_output(["ss", "-Htnp"], text=True).splitlines()]
     heirs = [
@@ -48,7 +62,7 @@ def a_snapshot_is_read_while_a_new_heir_has_an_old_map(cluster, a, _):
     nft(f"add rule ip loss in tcp dport {{ {', '.join(heirs)} }} tcp flags & psh == psh drop")
     cluster.run("rank", "drain", 1, "--to", 2).check_returncode()
     with ThreadPoolExecutor() as threads:
-        reads = [threads.submit(outcome, file.read_text) for file in (past / "d/file", a / "d/.snap/past/file")]
+        reads = [threads.submit(outcome, file.read_text) for file in (past / "d/file", a / f"d/.snap/{name}/file")]
         wait(reads, timeout=1)
         nft("delete table ip loss")
     seen = [read.result() for read in reads]

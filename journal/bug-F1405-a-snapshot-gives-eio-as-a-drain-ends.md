@@ -10,8 +10,8 @@ State: mended
 
 **Mend.** A rank that is newer than a snapshot in its catalog, and is no older rank's heir as far as it knows, sends the client on to itself. The client rests and asks again. The rank keeps no waiting task, since anybody can ask any rank. The ENOENT went with [F1404](bug-F1404-snap-takes-an-error-for-absence.md).
 
-**What is left.** By reading, the snapshot `restored` can still give that EIO for a moment: its entry in the catalog does not say which ranks it has.
+The snapshot `restored` does not say which ranks it has, and a case showed the same EIO there. Every restored rank has a part of it, so one that has none answers in the same way. A first try asked the map whether some rank drains here. That failed, since the heir's map can be older than the drain.
 
-**Test.** The case `a_snapshot_is_read_while_a_new_heir_has_an_old_map`, which fails without the mend.
+**Test.** The two cases of F1405, which fail without the mend.
 
 **Cost.** None.

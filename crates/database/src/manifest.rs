@@ -1,6 +1,6 @@
 //! The one mutable object, from which all others of a rank are found. Only its holder's epoch can change it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::join;
@@ -66,6 +66,13 @@ impl Manifest {
     /// The present's and the snapshots'. A compaction may have trimmed one since, so the oldest snapshot's entry counts.
     pub fn all_tables(&self) -> BTreeMap<TableId, &StoredTable> {
         self.tables.iter().map(|table| (table.id, table)).chain(self.snapshots.tables()).collect()
+    }
+
+    /// The objects of the present's and the snapshots'.
+    pub fn tables_and_ledgers(&self) -> BTreeSet<Object> {
+        let present =
+            self.tables.iter().flat_map(|table| table.objects()).chain(self.checkpoint.ledger.objects());
+        present.chain(self.snapshots.objects()).collect()
     }
 
     /// Checks a journal that was read after this manifest, and has `volume` at its end in the segment `last`.

@@ -40,8 +40,12 @@ pub fn read_snapshot<T>(
 /// Whether this rank is newer than the snapshot, and is not known to be the heir of any that is older.
 fn answers_for_no_part(cx: &Context, id: SnapshotId) -> bool {
     let taken = cx.db.ledger().snapshots.taken.iter().find(|taken| taken.snapshot.id == id);
-    taken
-        .is_some_and(|taken| (0..taken.next_blocks.len()).all(|rank| cx.map.resolve(rank as RankId) != cx.id))
+    // The entry that a restore makes does not say what ranks there were, but each of them has a part.
+    let is_restored = id == cx.db.ledger().generation.first_version();
+    taken.is_some_and(|taken| {
+        (is_restored && cx.db.answers_for_no_part_of(id))
+            || (0..taken.next_blocks.len()).all(|rank| cx.map.resolve(rank as RankId) != cx.id)
+    })
 }
 
 /// It shows the parts of retired ranks as if they had been drained before the snapshot.

@@ -113,6 +113,13 @@ impl<L: Ledger> Database<L> {
         Some(all.filter_map(|(keeper, pages)| keeper.read(id, pages, tick, &self.tuning)).collect())
     }
 
+    /// Whether it is sure that neither it nor a ward has one.
+    pub fn answers_for_no_part_of(&self, id: SnapshotId) -> bool {
+        let has_none = |it: &Estate| it.damage.is_none() && !it.snapshots.stored.all.contains_key(&id);
+        !self.snapshots.stored.all.contains_key(&id)
+            && self.wards.ranks.iter().all(|ward| self.estates.known.get(ward).is_some_and(has_none))
+    }
+
     /// Reads any rank's ledger as it was at a snapshot's cut. None if that is gone, or damaged.
     pub fn ledger_in(
         &self,
@@ -242,9 +249,7 @@ async fn delete(
         packs.delete(pack, generation).await?;
         manifest.packs.forget(pack);
     }
-    let last =
-        manifest.tables.iter().flat_map(|table| table.objects()).chain(manifest.checkpoint.ledger.objects());
-    let kept = BTreeSet::from_iter(last.chain(manifest.snapshots.objects()));
+    let kept = manifest.tables_and_ledgers();
     for object in &before - &kept {
         for object in object.keys().into_iter().chain([object]) {
             objects.delete(object, generation).await?;

@@ -2,6 +2,8 @@
 //!
 //! A rank retires with no pack, apart from [those of snapshots](super::estates). But a write that was delayed, or that a frozen holder has yet to send, can bring one
 //! afterwards. Its marker is in the metadata pool, so the heir finds it there, and deletes it as it does its own strays.
+//!
+//! The heir also deletes what the last holder could not: its journal, and whatever it had dropped just before it stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +15,8 @@ use crate::{
     failure::{Failure, Fallible},
     manifest::Manifest,
     objects::{Object, Objects, PREFIX},
-    pack::PackId,
+    pack::{PackId, PackStore},
+    salvage::best_manifest,
     work::Jobs,
 };
 
@@ -51,8 +54,9 @@ impl<L: Ledger> Database<L> {
             for rank in ranks {
                 let objects = Objects { rank, ..objects.clone() };
                 let packs = packs.of(rank);
-                for name in &names {
-                    let Some(marker @ Object::Marker(pack)) = objects.parse(name) else { continue };
+                let listed = Vec::from_iter(names.iter().filter_map(|name| objects.parse(name)));
+                for &marker in &listed {
+                    let Object::Marker(pack) = marker else { continue };
                     let since = known.get(&(rank, pack)).copied().unwrap_or(now);
                     let manifest = Manifest::read(&objects).await?;
                     let is_kept = manifest.is_some_and(|(manifest, _)| manifest.snapshots.has_pack(pack));
@@ -60,6 +64,9 @@ impl<L: Ledger> Database<L> {
                         && now - since >= watch_for
                         && objects.delete(marker, generation).await.is_ok();
                     strays.extend((!is_over).then_some(((rank, pack), since)));
+                }
+                if let Err(failure) = clear_out(&objects, &packs, listed, generation).await {
+                    tracing::warn!("cannot delete what rank {rank} has left: {failure}");
                 }
             }
             Ok(strays)
@@ -73,4 +80,39 @@ impl<L: Ledger> Database<L> {
             self.wards.strays = strays;
         }
     }
+}
+
+/// The segments go last, so once there is none all has been done.
+async fn clear_out(
+    objects: &Objects,
+    packs: &PackStore,
+    listed: Vec<Object>,
+    generation: Generation,
+) -> Fallible<()> {
+    let (segments, others): (Vec<_>, Vec<_>) =
+        listed.into_iter().partition(|it| matches!(it, Object::Segment(_)));
+    if segments.is_empty() {
+        return Ok(());
+    }
+    // A manifest that is damaged, or an older copy, does not show what is needed.
+    let Some((manifest, None)) = best_manifest(objects).await? else { return Ok(()) };
+    // A restore may have brought the rank back to life.
+    if Generation::of(manifest.checkpoint.position.segment.epoch) != generation {
+        return Ok(());
+    }
+    for (pack, live) in Vec::from_iter(manifest.packs.all()) {
+        if live == 0 && !manifest.snapshots.has_pack(pack) {
+            packs.delete(pack, generation).await?;
+        }
+    }
+    let needed = manifest.tables_and_ledgers();
+    let is_dropped = |object: &Object| match *object {
+        Object::Table(id, part) | Object::Keys(id, part) => !needed.contains(&Object::Table(id, part)),
+        Object::Ledger(..) => !needed.contains(object),
+        _ => false,
+    };
+    for object in Vec::from_iter(others.into_iter().filter(is_dropped).chain(segments)) {
+        objects.delete(object, generation).await?;
+    }
+    Ok(())
 }

@@ -266,6 +266,36 @@ fn a_holder_that_wakes_after_its_rank_has_retired_leaves_no_pack() {
 }
 
 #[test]
+fn an_heir_deletes_the_journal_and_the_removed_snapshot_of_a_rank_that_has_retired() {
+    let (mut world, last) = with_files(1, 100);
+    let mut of_the_first = BTreeSet::new();
+    for id in [1, 2] {
+        world.database(last).take_snapshot(id);
+        settle(&mut world, last);
+        if id == 1 {
+            of_the_first = names(&world.data);
+        }
+        (0..100).for_each(|number| put(&mut world, last, number, id == 1));
+    }
+    settle(&mut world, last);
+    world.run_until(|world| world.database(last).shed_packs());
+    world.run(2000);
+    let (packs, ledgers) = (names(&world.data), world.objects("ledger"));
+    world.hanging = Some(("delete", String::new()));
+    world.database(last).remove_snapshot(2);
+    world.run(2000);
+    world.nodes[last].frozen = true;
+    assert!(packs == names(&world.data) && packs != of_the_first && ledgers == world.objects("ledger"));
+
+    let mut heir = World::new(1, tuning());
+    (heir.store, heir.data, heir.rank) = (world.store.clone(), world.data.clone(), 0);
+    let holder = heir.cold_takeover();
+    heir.database(holder).look_after([world.rank].into());
+    heir.run_until(|_| world.objects("journal").is_empty());
+    assert_eq!((names(&world.data), world.objects("ledger").len() < ledgers.len()), (of_the_first, true));
+}
+
+#[test]
 fn damage_costs_only_the_files_that_it_touches_and_ends_when_the_pack_is_restored() {
     for (harm, lost) in
         [("flip", 1), ("cut", 2), ("delete", 16), ("swap", 16), ("unreadable", 16), ("bad sector", 1)]
