@@ -1,7 +1,8 @@
 //! One rank's deposits as they are stored: a single object in the metadata pool, which is read, changed and swapped.
 //!
-//! Every write names the guard that it has read, so the store puts deposits and closings in one order. An object that is
-//! missing counts as empty and open. It is never deleted, since that would open it again.
+//! Every write names the guard that it has read, so the store puts deposits and closings in one order. An object that has
+//! never been made counts as empty and open. It is never deleted, since that would open it again. An empty **marker** beside
+//! it tells one that has been lost from that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +13,7 @@ use rankfs_proto::{
     probe::Breach,
     session::{Request, RequestId, SessionToken},
 };
-use rankfs_store::{SharedStore, StoreError};
+use rankfs_store::{Guard, SharedStore, StoreError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -130,6 +131,29 @@ pub fn object_of(rank: RankId) -> String {
     format!("deposits.{rank}")
 }
 
+fn marker_of(rank: RankId) -> String {
+    format!("deposits.{rank}.made")
+}
+
+/// Fails if the document has been lost. None if it has never been made.
+async fn load(store: &SharedStore, rank: RankId) -> Result<Option<(Bytes, Guard)>, StoreError> {
+    let name = object_of(rank);
+    match store.load(&name).await {
+        Err(StoreError::Missing) => {}
+        loaded => return loaded.map(Some),
+    }
+    match store.guard(&marker_of(rank)).await {
+        Err(StoreError::Missing) => return Ok(None),
+        Ok(_) | Err(StoreError::Damaged(_)) => {}
+        Err(error) => return Err(error),
+    }
+    // Both may have been made between the two reads.
+    match store.load(&name).await {
+        Err(StoreError::Missing) => Err(StoreError::Damaged(format!("`{name}` is missing"))),
+        loaded => loaded.map(Some),
+    }
+}
+
 /// Reads a rank's document, and stores it again if `change` has changed it. That runs once more whenever another
 /// writer comes between. After an error the change may have been stored, or may yet be.
 pub async fn update<T>(
@@ -139,14 +163,13 @@ pub async fn update<T>(
 ) -> Result<T, StoreError> {
     let name = object_of(rank);
     loop {
-        let (before, guard) = match store.load(&name).await {
-            Ok((stored, guard)) => {
+        let (before, guard) = match load(&store, rank).await? {
+            Some((stored, guard)) => {
                 let damage =
                     || StoreError::Damaged(format!("`{name}` is damaged, or a later version wrote it"));
                 (Document::decode(&stored).ok_or_else(damage)?, Some(guard))
             }
-            Err(StoreError::Missing) => (Document::default(), None),
-            Err(error) => return Err(error),
+            None => (Document::default(), None),
         };
         let mut after = before.clone();
         let result = change(&mut after);
@@ -155,9 +178,20 @@ pub async fn update<T>(
             Some(guard) => store.swap(&name, guard, after.encode()).await,
             None => store.create(&name, 0, after.encode()).await,
         };
-        if !matches!(stored, Err(StoreError::Refused | StoreError::Exists)) {
-            return stored.map(|()| result);
+        if matches!(stored, Err(StoreError::Refused | StoreError::Exists)) {
+            continue;
         }
+        stored?;
+        // Its maker may have died before this, or have been of a release that made none.
+        let may_be_unmarked = guard.is_none_or(|it| it.position == 0) && !after.entries.is_empty()
+            || after.entries.len() < before.entries.len();
+        if may_be_unmarked {
+            match store.create(&marker_of(rank), 0, Bytes::new()).await {
+                Ok(()) | Err(StoreError::Exists | StoreError::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        return Ok(result);
     }
 }
 
