@@ -97,14 +97,15 @@ impl Mender<'_> {
         self.note_each(&spots, &harm, is_found.then_some(ino), counts.ctime);
     }
 
-    /// A gap can take the record that marks a file, and leave the one that publishes its tree's seal.
+    /// A gap can take the record that marks a file, and leave the one that publishes its tree's seal. The first release's
+    /// repairs left that so, on a rank that is sound by now.
     fn lacks_a_mark(&self, dossier: &Dossier, rank: RankId, inode: &Inode) -> bool {
         let has_mark = |top| {
             let seal = self.survey.seals.get(&top);
             inode.core.seal.has_marks() && dossier.marks(rank).iter().any(|mark| Some(&mark.seal) == seal)
         };
         let mut tops = dossier.names.iter().filter_map(|link| self.survey.sealed_top_over(link.dir));
-        !self.survey.is_sound(rank) && !tops.all(has_mark)
+        !tops.all(has_mark)
     }
 
     /// Makes a new file in lost+found of what is left.

@@ -4,17 +4,22 @@ use itertools::Itertools;
 use rankfs_proto::{
     Ino, Kind, Name,
     control::{RankMap, RankSlot, Service},
+    seal::{Seal, SealId},
 };
 
 use super::{Harm, trial};
 use crate::{
     audit::tests::{A, B, FILE, Rows},
-    rows::{Inode, Key, Mark, Place, decode, encode},
+    rows::{Inode, Key, Mark, Place, Stage, decode, encode},
 };
 
-fn mend(rows: &mut Rows) -> Vec<(String, Harm)> {
+fn two_ranks() -> RankMap {
     let ranks = vec![RankSlot { epoch: 1, holder: None, service: Service::Serving }; 2];
-    let mended = trial::mend(&mut rows.0, &[0, 1], &RankMap { ranks, ..RankMap::default() }).unwrap();
+    RankMap { ranks, ..RankMap::default() }
+}
+
+fn mend(rows: &mut Rows) -> Vec<(String, Harm)> {
+    let mended = trial::mend(&mut rows.0, &[0, 1], &two_ranks()).unwrap();
     mended.findings.into_iter().map(|it| (String::from_utf8(it.path).unwrap(), it.harm)).collect()
 }
 
@@ -87,5 +92,20 @@ fn marks_that_their_inode_does_not_know_of_go() {
         rows.0.insert((it.rank, Key::Marks(it.ino)), encode(&Vec::<Mark>::new()));
         assert_eq!(mend(&mut rows), []);
         assert_eq!(rows.0, Rows::sound().0);
+    }
+}
+
+#[test]
+fn a_sealed_tree_gets_its_missing_marks_though_no_rank_is_damaged_now() {
+    let (mut rows, seal) = (Rows::sound(), SealId { top: A, serial: 1, sealer: 0 });
+    let mut top = inode(&rows, A.ino).unwrap();
+    top.core.seal = Seal::Top;
+    let mark = Mark { seal, links: 3, ctime: Default::default(), stage: Stage::Complete };
+    rows.0.insert((A.rank, Key::Inode(A.ino)), encode(&Place::Here(top)));
+    rows.0.insert((A.rank, Key::Marks(A.ino)), encode(&vec![mark]));
+    trial::mend(&mut rows.0, &[], &two_ranks()).unwrap();
+    for it in [B, FILE] {
+        let marks: Vec<Mark> = decode(&rows.0[&(it.rank, Key::Marks(it.ino))]).unwrap();
+        assert_eq!((marks[0].seal, inode(&rows, it.ino).unwrap().core.seal), (seal, Seal::Marked));
     }
 }

@@ -193,7 +193,8 @@ impl Mender<'_> {
     fn restore_marks(&mut self) {
         let files = std::mem::take(&mut self.unmarked);
         let dirs = self.dirs.iter().filter(|(_, dir)| {
-            !self.survey.is_sound(dir.rank) && (dir.is_resettled || !self.has_its_mark(dir))
+            let is_sealed = || self.survey.sealed_top_over(dir.dossier.ino).is_some();
+            (!self.survey.is_sound(dir.rank) || is_sealed()) && (dir.is_resettled || !self.has_its_mark(dir))
         });
         let dirs = dirs.map(|(&ino, dir)| Unmarked {
             file: Handle { ino, rank: dir.rank },
