@@ -8,6 +8,7 @@ import signal
 import subprocess
 from collections import Counter
 
+from bad_disk import make_unreadable
 from durable import kill, servers, stall_rank_one
 from full import error_of
 from repairs import HEADER_BYTES, damage, files_of, repair, run, stored, without_standbys
@@ -24,7 +25,7 @@ from retention import (
     wait_until,
     write_block,
 )
-from rig import MIB, case, expected_to_fail, on, sync
+from rig import MIB, case, on, sync
 from salvage import aim, everything, harm, judge, populate
 from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
 
@@ -137,6 +138,29 @@ def a_damaged_block_goes_once_nothing_uses_it(cluster, a, _):
     kept = os.listdir(repair(cluster, "--yes")["kept_in"])
     wait_until(lambda: not blocks(cluster), "the block is deleted")
     return block in kept, f"set aside: {kept}"
+
+
+@case("E1801")
+def a_block_whose_index_is_damaged_loses_nothing(cluster, a, b):
+    """For each way, one block is a file's and one only a snapshot's."""
+
+    def garble(file, at):
+        with open(file, "r+b") as opened:
+            os.pwrite(opened.fileno(), b"J" * 16, at)
+
+    ways = [garble, os.truncate, lambda file, at: make_unreadable(cluster, file, range(at, at + 16))] * 2
+    written = [write_block(cluster, a / f"file{number}")[1].pop() for number in range(len(ways))]
+    run(cluster, "snapshot", "create", "all")
+    for number in range(3):
+        discard(a / f"file{number}")
+    before = everything(cluster, a)
+    for way, block in zip(ways, written):
+        (file,) = files_of(stored(cluster, block)[0])
+        way(file, file.stat().st_size - 100)
+    said, report = cluster.run("check").stdout, repair(cluster, "--yes")
+    assert all(block in said and block in os.listdir(report["kept_in"]) for block in written), said
+    lost = judge(cluster, b, before, report)
+    return not (lost or report["lost"] or report["damaged_snapshots"]), f"{lost} pieces lost"
 
 
 def find_damage_that_costs(cluster, is_wanted):
@@ -269,6 +293,29 @@ def a_repair_straight_after_a_restore_begins_the_new_generation(cluster, a, _):
     return not new & used and snapshots(cluster) == ["restored"], f"given twice: {new & used}; {snapshots(cluster)}"
 
 
+@case("E1803")
+def a_store_that_has_just_been_restored_needs_no_repair(cluster, *_):
+    run(cluster, "backup", cluster.folder / "backup")
+    stop(cluster)
+    run(cluster, "restore", cluster.folder / "backup")
+    report = repair(cluster)
+    return report["clean"], f"damaged: {report['damaged']}"
+
+
+@case("F1802")
+def a_retired_ranks_journal_goes_and_its_part_of_a_snapshot_stays(cluster, a, _):
+    (a / "lab").mkdir(), run(cluster, "pin", "/lab", 1)
+    (a / "lab/small").write_bytes(os.urandom(3000))
+    run(cluster, "snapshot", "create", "before")
+    run(cluster, "rank", "drain", 1)
+    before = everything(cluster, a)
+    wait_until(lambda: not stored(cluster, "rank.1.journal.*"), "the journal is deleted")
+    stop(cluster)
+    lost = judge(cluster, start(cluster), before, report := repair(cluster))
+    run(cluster, "backup", cluster.folder / "backup")
+    return report["clean"] and not lost, f"{lost} pieces lost"
+
+
 @case("F1205")
 @on(one_rank)
 def a_lost_ledger_gives_no_snapshot_the_id_of_an_old_backup(cluster, *_):
@@ -301,10 +348,21 @@ def a_data_pool_that_has_moved_since_a_restore_takes_no_second_file_system(clust
     run(cluster, "backup", cluster.folder / "backup")
     stop(cluster)
     run(cluster, "restore", cluster.folder / "backup")
+    return restore_beside_a_moved_store(cluster, lambda: run(cluster, "backup", cluster.folder / "backup"))
+
+
+@case("F1207")
+def a_data_pool_that_has_moved_since_its_last_backup_takes_no_second_file_system(cluster, *_):
+    run(cluster, "backup", cluster.folder / "backup")
+    stop(cluster)
+    return restore_beside_a_moved_store(cluster, lambda: run(cluster, "check"))
+
+
+def restore_beside_a_moved_store(cluster, use_it):
     home, trial = cluster.folder / "cluster", cluster.folder / "trial"
     (home / "store").rename(home / "moved")
     (home / "rankfs.toml").write_text((home / "rankfs.toml").read_text().replace(str(home / "store"), "moved"))
-    run(cluster, "up"), run(cluster, "backup", cluster.folder / "backup"), run(cluster, "down")
+    run(cluster, "up"), use_it(), run(cluster, "down")
     shutil.copytree(home, trial, ignore=shutil.ignore_patterns("moved"))
     (trial / "moved/metadata").mkdir(parents=True), (trial / "moved/data").symlink_to(home / "moved/data")
     command = [cluster.binary, "--cluster", trial, "restore", cluster.folder / "backup"]
@@ -421,15 +479,24 @@ def new_damage_is_found_in_a_block_that_a_repair_has_met(cluster, a, _):
     return "need it: old, new" in said, said
 
 
-@case("E1224")
-def emptied_deposits_are_reported(cluster, a, _):
+def lose_deposits(cluster, a, way):
     mend = stall_rank_one(cluster, a)
     subprocess.run("echo first >> one/log; sync zero", shell=True, cwd=a, check=True, timeout=120)
     kill([*servers(cluster), cluster.mounts[a].pid])
     mend()
-    damage(stored(cluster, "deposits.1")[0], "flipped")
+    damage(stored(cluster, "deposits.1")[0], way)
     gaps = repair(cluster, "--yes")["gaps"]
     return any("deposits" in gap for gap in gaps), f"the gaps are {gaps}"
+
+
+@case("E1224")
+def emptied_deposits_are_reported(cluster, a, _):
+    return lose_deposits(cluster, a, "flipped")
+
+
+@case("E1800")
+def missing_deposits_are_reported(cluster, a, _):
+    return lose_deposits(cluster, a, "missing")
 
 
 @case("E1226")
@@ -454,12 +521,26 @@ def a_repair_with_nothing_to_do_does_not_wait_for_dead_servers(cluster, *_):
 
 
 @case("E1228")
-@expected_to_fail
-def a_repair_frees_the_blocks_that_only_lost_rows_named(cluster, a, _):
-    write_block(cluster, a / "file")
+def the_backup_after_a_repair_frees_the_blocks_that_only_lost_rows_named(cluster, a, _):
+    (a / "sound").mkdir(), run(cluster, "pin", "/sound", 1)
+    (_, orphan), (kept, _) = write_block(cluster, a / "sound/lost"), write_block(cluster, a / "kept")
     run(cluster, "snapshot", "create", "passing"), run(cluster, "snapshot", "remove", "passing")
     stop(cluster)
-    damage(stored(cluster, "rank.0.table.*")[-1], "missing")
+    for table in stored(cluster, "rank.1.table.*"):
+        damage(table, "missing")
     assert repair(cluster, "--yes")["lost"]
-    await_collection(cluster, start(cluster), [0])
-    return not blocks(cluster), f"no file is left, and these are: {blocks(cluster)}"
+    top, known, unsynced = start(cluster), blocks(cluster), os.urandom(9 * MIB)
+    # A job has uploaded blocks that no row names yet. No child inherits its descriptor, whose closing would commit them.
+    job = subprocess.Popen(["dd", f"of={top}/open", "bs=1M", "iflag=fullblock", "status=none"], stdin=subprocess.PIPE)
+    job.stdin.write(unsynced), job.stdin.flush()
+    wait_until(lambda: blocks(cluster) - known, "a block is uploaded")
+    run(cluster, "backup", cluster.folder / "backup")
+    job.communicate()
+    await_collection(cluster, top, [0])
+    assert orphan <= blocks(cluster), "it went while a snapshot might have had it"
+    run(cluster, "snapshot", "remove", *snapshots(cluster))
+    await_collection(cluster, top, [0])
+    run(cluster, "check")
+    top = start(cluster)
+    assert [(top / name).read_bytes() for name in ("kept", "open")] == [kept, unsynced]
+    return not orphan & blocks(cluster), f"of {orphan}, these are left: {orphan & blocks(cluster)}"

@@ -17,7 +17,7 @@ sound bytes on the local store, whose header of 48 bytes shifts every sector. On
 **A bad first sector** takes the local store's header, and with it every ordinary read. The names of its files say enough to do without (`store/src/local/scavenge.rs`).
 A repair reads such a table, ledger, pack or block as if it were sound, and stores it anew. An object that merely has bad sectors is not replaced, since Ceph may yet mend it for the snapshots that share it.
 
-**Blocks** stay where they are, with extents clipped to their sound segments. Copying those into a new block would have needed ids and a place in the pool. A block whose index is bad is still lost whole: no byte of it can be verified.
+**Blocks** stay where they are, with extents clipped to their sound segments. Copying those into a new block would have needed ids and a place in the pool. A bad index is worked out again ([E1801](bug-E1801-a-damaged-index-costs-a-whole-block.md)).
 
 ## The judge
 `cases/salvage.py` records all that a user can see: each path's owner, mode, time, links, extended attributes, seal and contents in pieces of 16 KiB, the same for every snapshot, and the quotas, limits and schedules.

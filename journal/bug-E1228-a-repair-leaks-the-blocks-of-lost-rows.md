@@ -1,6 +1,6 @@
 # E1228. Blocks that only lost rows named stay in the data pool
 
-State: open
+State: mended
 
 **Found by** its authors, who are models. The guide admits it.
 
@@ -8,6 +8,10 @@ State: open
 
 **Cause.** Their ids were only in those rows.
 
-**Mend.** None. Only the lack of any row shows such a block. A repair reads the ranks that it does not hold at different moments, so it can miss a file that moves between two of them, and would then delete that file's contents. A restore has one instant of all ranks, and so does free them ([F1208](bug-F1208-a-restore-leaks-what-came-later.md)). The same search from a snapshot would be sound, and was not built.
+**Mend.** Only the lack of any row shows such a block. A repair reads the ranks at different moments, so it can miss a file that moves between two of them. A backup is one instant of all ranks, and the guide asks for one after each repair. So a repair that has lost rows leaves a note, and the next backup lists the pool (`admin/src/backup/orphans.rs`). It spares what its rows name, and every id that a session had reserved or that was issued later. Rank 0 frees the rest like any block, so they stay while any snapshot may have them, that backup's included, and `check` now verifies them for those.
 
-**Test.** `a_repair_frees_the_blocks_that_only_lost_rows_named`, which is expected to fail.
+**Weighed and not built.** Holding every rank for the search: a whole cluster would stand still to free some room. A snapshot of the repair's own: the cluster may be stopped.
+
+**Cost.** That one backup reads its rows twice, and lists the data pool. What an older build's repair has left goes only with the next such search, or a restore.
+
+**Test.** `the_backup_after_a_repair_frees_the_blocks_that_only_lost_rows_named`.

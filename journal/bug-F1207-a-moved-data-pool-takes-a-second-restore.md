@@ -8,6 +8,8 @@ State: mended
 
 **Cause.** The last restore's record of the pools' names counted in place of the backup's, however old it was.
 
-**Mend.** Both are checked. If both are older than the move, nothing tells the moved pool from a copy of it, so the guide says to back up after renaming a pool.
+**Mend.** Both are checked. Both may be older than the move, so a backup also leaves the object `home` in the data pool, in which each server notes the pools' present names as it starts. A pool that was renamed and has had no server since has the same bytes as a copy of it, and nothing can tell them apart.
 
-**Test.** `a_data_pool_that_has_moved_since_a_restore_takes_no_second_file_system`.
+**Cost.** One read of the data pool at a server's start, which nothing waits for.
+
+**Test.** The two cases of F1207.

@@ -30,14 +30,14 @@ pub struct Needed {
     /// It is at least so long.
     bytes: u64,
     /// With the ranges of it that are used. Damage elsewhere costs nothing.
-    block: Option<(Block, Vec<Range<u32>>)>,
+    pub block: Option<(Block, Vec<Range<u32>>)>,
 }
 
 /// The ranges of an object that cannot be read.
 pub type Lost = Vec<Range<u32>>;
 /// Objects, each with those.
 pub type Flaws = BTreeMap<String, Lost>;
-const ALL: Range<u32> = 0..u32::MAX;
+pub const ALL: Range<u32> = 0..u32::MAX;
 
 impl Needed {
     pub fn block((block, used): (Block, Vec<Range<u32>>)) -> Needed {

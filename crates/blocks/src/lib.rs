@@ -13,4 +13,4 @@ mod write;
 
 pub use format::{SEGMENT_BYTES, stored_bytes};
 pub use read::{Index, ReadError, get, owner};
-pub use write::{Upload, encrypt};
+pub use write::{Upload, encrypt, reindex};

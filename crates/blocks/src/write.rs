@@ -42,6 +42,21 @@ pub fn encrypt(name: BlockName, owner: Ino, key: BlockKey, parts: &[&[u8]]) -> U
     }
 }
 
+/// The block's whole object, from one whose index is damaged or cut off. None unless every segment is sound, which the
+/// digest shows. `owner` is a guess, for when the label is damaged too.
+pub fn reindex(block: &Block, owner: Ino, damaged: &[u8]) -> Option<Bytes> {
+    let (mut contents, cipher) = (damaged.get(..block.size as usize)?.to_vec(), Cipher::new(&block.key));
+    // GCM is a stream cipher, so encrypting again decrypts, and needs no tag.
+    for (offset, segment) in
+        (0..).step_by(SEGMENT_BYTES as usize).zip(contents.chunks_mut(SEGMENT_BYTES as usize))
+    {
+        cipher.seal(offset, segment);
+    }
+    let owners = format::labelled_owner(damaged).into_iter().chain([owner]);
+    let mut made = owners.map(|owner| encrypt(block.name, owner, block.key, &[&contents]));
+    made.find(|it| it.block.digest == block.digest).map(|it| it.object)
+}
+
 impl Upload {
     /// Good for reading the block. A file must be given the one that [`Upload::put`] returns.
     pub fn block(&self) -> &Block {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::executor::block_on;
 use proptest::prelude::*;
-use rankfs_blocks::{Index, ReadError, SEGMENT_BYTES, encrypt, get, owner};
+use rankfs_blocks::{Index, ReadError, SEGMENT_BYTES, encrypt, get, owner, reindex};
 use rankfs_proto::{
     Ino,
     block::{Block, BlockId, BlockKey, BlockName, Place},
@@ -125,4 +125,15 @@ fn a_block_that_the_stores_own_library_has_sent_twice_is_stored() {
     let second = block_on(upload().put(&store)).unwrap();
     assert_eq!((second.digest, second.resent), (first.digest, true));
     assert_eq!(block_on(encrypt(NAME, FILE, KEY, &[b"old"]).put(&store)), Err(StoreError::Exists));
+}
+
+#[test]
+fn an_index_is_made_anew_only_from_sound_segments() {
+    let (block, object) = stored(&[&contents(SIZE)]);
+    for at in [0].into_iter().chain(SIZE as usize - 1..object.len()) {
+        let (mut garbled, expected) = (object.to_vec(), (at >= SIZE as usize).then(|| object.clone()));
+        garbled[at] ^= 1;
+        assert_eq!(reindex(&block, FILE, &garbled), expected);
+        assert_eq!(reindex(&block, FILE, &object[..at]), expected);
+    }
 }

@@ -68,5 +68,7 @@ pub async fn restore_map(
     deleted.map_err(|error| format!("cannot delete `{}`: {error}", second_copy::OBJECT))?;
     let created =
         create_exactly(store, MAP_OBJECT, FIRST_EPOCH + generation.first_version(), record.encode()).await;
-    created.map_err(|error| format!("cannot create the rank map: {error}"))
+    created.map_err(|error| format!("cannot create the rank map: {error}"))?;
+    let copied = second_copy::keep(store, None, &record).await;
+    copied.map_err(|error| format!("cannot create `{}`: {error}", second_copy::OBJECT))
 }

@@ -36,6 +36,8 @@ pub enum Manage {
     Refresh,
     /// Has it journal those of these rows anew that it has in memory, because their table is damaged.
     Rescue(Vec<Bytes>),
+    /// Has it free these blocks, as if a file had just let go of them. No file may have them.
+    Free(Vec<crate::block::BlockName>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,7 @@ pub enum Report {
 
 /// So many of the largest rows fit in one record.
 pub const MAX_RESCUED: usize = 32;
+pub const MAX_FREED: usize = 256;
 pub const MAX_BLOCKED: usize = 1000;
 pub const MAX_LABEL_BYTES: usize = 128;
 

@@ -14,7 +14,7 @@ use crate::{
     ids::MAX_RANKS,
     load::MAX_TALLIES,
     lock::MAX_LOCKS_NAMED,
-    manage::{MAX_RESCUED, Manage},
+    manage::{MAX_FREED, MAX_RESCUED, Manage},
     name::MAX_NAME,
     ops::{Change, MAX_LAYOUTS, MAX_RESERVED_BLOCKS, MAX_SYMLINK_BYTES, Query, WriteKind},
     quota::QuotaRequest,
@@ -164,6 +164,7 @@ impl Query {
             Query::Layouts { files } => at_most(files, MAX_LAYOUTS, Errno::TooBig),
             // Only an administrator's are run, and anyone's are charged for.
             Query::Rows { from: bytes } | Query::Import(bytes) => Ok(bytes.len()),
+            Query::Manage(Manage::Free(blocks)) => at_most(blocks, MAX_FREED, Errno::TooBig),
             Query::Manage(Manage::Rescue(keys)) => {
                 at_most(keys, MAX_RESCUED, Errno::TooBig)?;
                 keys.iter().map(|key| at_most(key, 2 * MAX_NAME, Errno::NameTooLong)).sum()

@@ -67,7 +67,7 @@ pub use deposits::{
         find_damage as find_damaged_deposits, object_of as deposits_object, replace as replace_deposits,
     },
 };
-pub use ledger::{Edit, Ledger, QuotaEdit, number_base};
+pub use ledger::{Edit, Ledger, QuotaEdit, issuer_of, number_base};
 pub use outbox::RankDone;
 pub use rank::{Limits, Rank, Setup};
 pub use txn::PeerMessage;

@@ -6,8 +6,10 @@
 mod claims;
 mod copies;
 mod folder;
+mod home;
 mod index;
 mod named;
+pub(crate) mod orphans;
 mod restore;
 mod retention;
 
@@ -16,7 +18,7 @@ use std::{
     num::NonZeroU16,
     path::Path,
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
@@ -35,10 +37,11 @@ use rankfs_proto::{
 };
 use rankfs_rank::Ledger;
 use rankfs_store::Pools;
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::timeout};
 
 pub use self::{
     claims::without_abandoned_restores,
+    home::update_home,
     index::Index as BackupIndex,
     restore::{Contents, Restored, restore},
 };
@@ -54,6 +57,8 @@ use crate::{
 };
 
 const THREADS: usize = 16;
+/// A backup needs nothing from the data pool, and must not hang with it.
+const DATA_POOL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Copied {
     pub ranks: usize,
@@ -90,20 +95,19 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
     folder.note_begun(&name)?;
     let snapshot = snapshots::create(client, &name).await?;
-    let target = folder.clone();
+    let (target, pools) = (folder.clone(), config.pools());
     let present = backups.iter().flat_map(|backup| backup.index.objects.clone()).collect();
     // Off the runtime's thread, which must go on renewing the session.
-    let index =
-        match spawn_blocking(move || copy_out(config.pools(), &target, snapshot, &present, keep)).await? {
-            Ok(index) => index,
-            Err(error) => {
-                // A backup that has filled the disk must not leave it full.
-                _ = folder.keep_only(&backups);
-                remove_unfinished(client, &folder, &backups).await?;
-                _ = folder.forget_begun();
-                return Err(error);
-            }
-        };
+    let index = match spawn_blocking(move || copy_out(pools, &target, snapshot, &present, keep)).await? {
+        Ok(index) => index,
+        Err(error) => {
+            // A backup that has filled the disk must not leave it full.
+            _ = folder.keep_only(&backups);
+            remove_unfinished(client, &folder, &backups).await?;
+            _ = folder.forget_begun();
+            return Err(error);
+        }
+    };
     // A rank that had dropped its part would have been taken for a new one.
     snapshots::find(client, &name).await.context("the backup's snapshot was removed meanwhile")?;
     let ranks = index.ranks.len();
@@ -112,6 +116,22 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     remove_unfinished(client, &folder, &backups).await?;
     folder.forget_begun()?;
     spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
+    let pools = config.pools().with_reserve();
+    let noted = async {
+        let (places, data) = (pools.places(), spawn_blocking(move || pools.open_data()).await??);
+        anyhow::Ok(timeout(DATA_POOL_PATIENCE, home::make(&data, &places)).await??)
+    };
+    if let Err(error) = noted.await {
+        eprintln!(
+            "rankfs: the data pool has not noted this backup, so take another if you rename it: {error:#}"
+        );
+    }
+    let latest = &backups[backups.len() - 1].index;
+    if let Err(error) = orphans::free(client, config.pools().with_reserve(), folder.clone(), latest).await {
+        eprintln!(
+            "rankfs: what a repair may have left in the data pool stays until the next backup: {error:#}"
+        );
+    }
     Ok(Copied { ranks, bytes: folder.keep_only(&backups)?, kept: snapshots_of(&backups), spared })
 }
 

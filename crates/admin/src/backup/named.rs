@@ -1,4 +1,5 @@
-//! The blocks and packs that a backup names. All others in the data pool are a restore's [leftovers](rankfs_database::leftovers).
+//! The blocks and packs that a backup names. All others in the data pool are a restore's [leftovers](rankfs_database::leftovers),
+//! or a repair's [orphans](super::orphans).
 //!
 //! This is the one place where anything is given up for the lack of a row. That is sound because a backup is one instant of
 //! all the ranks, with no transaction open, and every row of it has been read and verified.
@@ -7,7 +8,11 @@ use rankfs_namespace::{
     audit::used_parts,
     rows::{Key, Outline, decode},
 };
-use rankfs_proto::control::RANK_OBJECTS;
+use rankfs_proto::{
+    BlockId,
+    block::{BlockName, Place},
+    control::RANK_OBJECTS,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Default)]
@@ -22,9 +27,18 @@ impl Named {
     pub fn see(&mut self, key: &[u8], value: &[u8]) {
         let Some(Key::Chunk(..)) = Key::decode(key) else { return };
         for block in decode::<Outline>(value).into_iter().flat_map(|it| used_parts(&it.extents).into_keys()) {
-            let (word, bit) = place_of(block.name.id.0);
-            *self.blocks.entry(word).or_default() |= bit;
+            self.add(block.name.id);
         }
+    }
+
+    pub fn add(&mut self, block: BlockId) {
+        let (word, bit) = place_of(block.0);
+        *self.blocks.entry(word).or_default() |= bit;
+    }
+
+    pub fn has(&self, block: BlockId) -> bool {
+        let (word, bit) = place_of(block.0);
+        self.blocks.get(&word).is_some_and(|bits| bits & bit != 0)
     }
 
     pub fn join(mut self, other: Named) -> Named {
@@ -38,10 +52,14 @@ impl Named {
         if object.starts_with(RANK_OBJECTS) {
             return object.split('.').nth(2) == Some("pack") && !self.packs.contains(object);
         }
-        let id =
-            object.strip_prefix("block.").and_then(|it| u64::from_str_radix(it.split_once('.')?.1, 16).ok());
-        id.map(place_of).is_some_and(|(word, bit)| self.blocks.get(&word).is_none_or(|bits| bits & bit == 0))
+        block_called(object).is_some_and(|block| !self.has(block.id))
     }
+}
+
+pub fn block_called(object: &str) -> Option<BlockName> {
+    let (place, id) = object.strip_prefix("block.")?.split_once('.')?;
+    let [place, id] = [place, id].map(|number| u64::from_str_radix(number, 16).ok());
+    Some(BlockName { place: Place(place?), id: BlockId(id?) })
 }
 
 fn place_of(id: u64) -> (u64, u64) {

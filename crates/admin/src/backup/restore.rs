@@ -22,7 +22,7 @@ use rankfs_proto::{control::MAP_OBJECT, ids::Generation, snapshot::Snapshot, tok
 use rankfs_rank::Ledger;
 use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 
-use super::{claims, folder::Folder, in_parallel, index::Index, named::Named};
+use super::{claims, folder::Folder, home, in_parallel, index::Index, named::Named};
 use crate::{
     contents::{LOOKS_AT_ONCE, Look, Needed, find_lost},
     repair::silence::{self, Then},
@@ -199,8 +199,11 @@ fn next_generation(
             Err(error) => return Err(error).context("cannot read the data pool"),
         }
     }
-    // Either may be from before the pools got the names that they have now.
-    if let Some(owner) = [&owner, &index.pools].into_iter().find(|it| pools.shares_data_with(it)) {
+    let latest = block_on(home::read(data)).context("cannot read the data pool")?;
+    // Any of them may be from before the pools got the names that they have now.
+    if let Some(owner) =
+        [&owner, &index.pools].into_iter().chain(&latest).find(|it| pools.shares_data_with(it))
+    {
         bail!(
             "the data pool belongs to the file system in {}, and two would delete each other's contents. \
              Restore into that, or delete it first. To try a backup out, copy the data pool too",

@@ -12,7 +12,8 @@ use rankfs_namespace::{
 use rankfs_proto::BlockId;
 use rankfs_store::SharedStore;
 
-use crate::contents::{LOOKS_AT_ONCE, Look, Lost, Needed, find_lost};
+use super::unindexed::Unindexed;
+use crate::contents::{ALL, LOOKS_AT_ONCE, Look, Lost, Needed, find_lost};
 
 #[derive(Clone, Copy)]
 pub enum Scope<'a> {
@@ -50,6 +51,7 @@ pub struct Verifier<'a> {
     look: Look,
     packs: Packs,
     scope: Scope<'a>,
+    unindexed: Option<&'a Unindexed>,
     blocks: Vec<((Key, BlockId), Needed)>,
     tails: Vec<(PackPointer, RawKey)>,
     /// It looks at nothing more once the store has failed.
@@ -58,7 +60,21 @@ pub struct Verifier<'a> {
 
 impl<'a> Verifier<'a> {
     pub fn new(data: &'a SharedStore, look: Look, packs: Packs, scope: Scope<'a>) -> Verifier<'a> {
-        Verifier { data, look, packs, scope, blocks: Vec::new(), tails: Vec::new(), found: Ok(Vec::new()) }
+        Verifier {
+            data,
+            look,
+            packs,
+            scope,
+            unindexed: None,
+            blocks: Vec::new(),
+            tails: Vec::new(),
+            found: Ok(Vec::new()),
+        }
+    }
+
+    /// Such blocks are then noted there, and are no flaws.
+    pub fn saving(self, unindexed: Option<&'a Unindexed>) -> Verifier<'a> {
+        Verifier { unindexed, ..self }
     }
 
     pub fn see(&mut self, raw: &[u8], value: &[u8], tail: Option<PackPointer>) {
@@ -84,14 +100,23 @@ impl<'a> Verifier<'a> {
     }
 
     fn look(&mut self) -> Result<Vec<Flaw>> {
-        let lost = block_on(find_lost(self.data, self.look, self.blocks.drain(..)))?.into_iter();
-        let mut found = Vec::from_iter(lost.map(|((chunk, id), it, lost)| Flaw {
-            is_needed: it.uses_any_of(&lost),
-            object: it.object,
-            lost,
-            chunk,
-            block: Some(id),
-        }));
+        let mut found = Vec::new();
+        for ((chunk, id), it, lost) in block_on(find_lost(self.data, self.look, self.blocks.drain(..)))? {
+            if let (Some(unindexed), Some((block, _)), Some(file)) =
+                (self.unindexed, &it.block, chunk.bulk_owner())
+                && lost.contains(&ALL)
+                && unindexed.note(self.data, *block, file)?
+            {
+                continue;
+            }
+            found.push(Flaw {
+                is_needed: it.uses_any_of(&lost),
+                object: it.object,
+                lost,
+                chunk,
+                block: Some(id),
+            });
+        }
         let packs = &self.packs;
         block_on(packs.read_tails(std::mem::take(&mut self.tails), |key, pointer, tail| {
             let Some(chunk) = Key::decode(key).filter(|_| tail.is_none()) else { return };

@@ -10,11 +10,11 @@ use rankfs_database::{
     salvage::{Harm, Remedy, Salvage, Sources},
 };
 use rankfs_monitor::{backup::find_damage, repair as map};
-use rankfs_proto::{RankId, control::MAP_OBJECT};
+use rankfs_proto::{Ino, RankId, block::Block, control::MAP_OBJECT};
 use rankfs_rank::{Ledger, deposits_object, find_damaged_deposits, replace_deposits};
 use rankfs_store::remains;
 
-use super::{Damaged, Repair, Report, past, plan::Plan};
+use super::{Damaged, Repair, Report, past, plan::Plan, unindexed};
 use crate::{contents::Flaws, revocations};
 
 #[derive(Default)]
@@ -30,6 +30,7 @@ pub struct Elsewhere {
     /// Those in packs and blocks that no earlier repair has given up.
     new_flaws: Flaws,
     unopenable: BTreeSet<String>,
+    unindexed: BTreeMap<String, (Block, Ino)>,
 }
 
 impl Elsewhere {
@@ -58,6 +59,10 @@ impl Elsewhere {
             );
             found.unopenable.insert(object);
         }
+        for (object, block) in repair.unindexed.take() {
+            found.note(&object, Some(format!("the index of {object} is damaged")), Remedy::Rebuild);
+            found.unindexed.insert(object, block);
+        }
         Ok(found)
     }
 
@@ -77,7 +82,13 @@ impl Elsewhere {
             self.heirs.insert(map.resolve(rank));
             self.estates.insert(rank, estate);
         }
-        let search = past::Search { store: &repair.store, data: &repair.data, map, look: repair.look };
+        let search = past::Search {
+            store: &repair.store,
+            data: &repair.data,
+            map,
+            look: repair.look,
+            unindexed: Some(&repair.unindexed),
+        };
         let ranks = (0..).take(map.ranks.len()).collect_vec();
         let found = search.lost_contents(&ranks, seen, &plan.lost_contents)?;
         self.new_flaws = found.new_flaws;
@@ -108,6 +119,12 @@ impl Elsewhere {
         for object in &self.unopenable {
             let bytes = block_on(remains(&**repair.pool_of(object), object));
             repair.replace(object, &bytes.with_context(|| format!("cannot read {object}"))?)?;
+        }
+        for (object, (block, file)) in &self.unindexed {
+            // Its file may have let go of it meanwhile.
+            if let Some(bytes) = unindexed::made_anew(data, block, *file)? {
+                repair.replace(object, &bytes)?;
+            }
         }
         if self.has_bad_map {
             block_on(map::put_back(store, &record))?;

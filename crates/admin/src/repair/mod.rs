@@ -15,6 +15,7 @@ mod plan;
 mod report;
 mod shares;
 pub(crate) mod silence;
+mod unindexed;
 mod unopenable;
 
 use std::{
@@ -44,6 +45,7 @@ use self::{
     elsewhere::Elsewhere,
     plan::Plan,
     silence::Then,
+    unindexed::Unindexed,
     unopenable::{Unopenable, is_contents},
 };
 use crate::{
@@ -72,6 +74,7 @@ pub struct Repair {
     now: Timestamp,
     aside: Aside,
     unopenable: Unopenable,
+    unindexed: Unindexed,
 }
 
 /// What an examination has found.
@@ -101,7 +104,8 @@ impl Repair {
         let (backups, pools) = (backups.iter().map(open).try_collect()?, config.pools().with_reserve());
         let ((store, data), unopenable) = (silence::open(&pools, Then::GiveUp)?, Unopenable::default());
         let [store, data] = [store, data].map(|it| unopenable.over(it));
-        Ok(Repair { store, data, backups, look, now, aside: Aside::new(aside, now), unopenable })
+        let (aside, unindexed) = (Aside::new(aside, now), Unindexed::default());
+        Ok(Repair { store, data, backups, look, now, aside, unopenable, unindexed })
     }
 
     /// Completes the step in which an earlier repair was killed.

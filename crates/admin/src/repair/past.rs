@@ -23,7 +23,10 @@ use rankfs_rank::{Edit, Ledger};
 use rankfs_store::{SharedStore, StoreError, create_exactly};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::contents::{Flaw, Scope, Verifier};
+use super::{
+    contents::{Flaw, Scope, Verifier},
+    unindexed::Unindexed,
+};
 use crate::{
     backup::in_parallel,
     contents::{Flaws, Look, Lost},
@@ -100,6 +103,8 @@ pub struct Search<'a> {
     pub data: &'a SharedStore,
     pub map: &'a RankMap,
     pub look: Look,
+    /// None for a check, to which such a block is as bad as any.
+    pub unindexed: Option<&'a Unindexed>,
 }
 
 impl Search<'_> {
@@ -168,7 +173,8 @@ impl Search<'_> {
     fn flaws(&self, rank: RankId, kept: &BlockIds) -> Result<Vec<Flaw>> {
         let Some(past) = self.open(rank)? else { return Ok(Vec::new()) };
         let mut verifier =
-            Verifier::new(self.data, self.look, past.packs(self.data.clone()), Scope::PacksAnd(kept));
+            Verifier::new(self.data, self.look, past.packs(self.data.clone()), Scope::PacksAnd(kept))
+                .saving(self.unindexed);
         block_on(
             past.rows_of_all(self.map.resolve(rank) != rank, |key, head, tail| verifier.see(key, head, tail)),
         )?;

@@ -25,7 +25,11 @@ use super::{
     contents::{Flaw, Scope, Verifier},
     shares::Shares,
 };
-use crate::{backup::in_parallel, contents::Flaws, external_sort::ExternalSort};
+use crate::{
+    backup::{in_parallel, orphans},
+    contents::Flaws,
+    external_sort::ExternalSort,
+};
 
 pub struct Plan {
     pub record: Record,
@@ -88,7 +92,8 @@ impl Plan {
             ProgressBar::no_length().with_style(ProgressStyle::with_template("reading  {human_pos} rows")?);
         for (&rank, salvage) in &mut ranks {
             let mut verifier =
-                Verifier::new(&repair.data, repair.look, salvage.packs(repair.data.clone()), scope);
+                Verifier::new(&repair.data, repair.look, salvage.packs(repair.data.clone()), scope)
+                    .saving(Some(&repair.unindexed));
             let shares = shares.entry(rank).or_default();
             let mut keep = |clue: Option<(Ino, Clue)>| {
                 clue.map_or(Ok(()), |(ino, it)| clues.put(&ino.0.to_be_bytes(), &it))
@@ -205,6 +210,9 @@ impl Plan {
 
     /// It must have been made under these holds.
     pub fn carry_out(mut self, repair: &Repair, mut holds: BTreeMap<RankId, Hold>) -> Result<()> {
+        if holds.keys().filter_map(|rank| self.ranks.get(rank)).any(|it| health_of(it) != Health::Sound) {
+            orphans::suspect(&repair.store, repair.now)?;
+        }
         for (&rank, hold) in &mut holds {
             let mut salvage =
                 self.ranks.remove(&rank).context("a rank has retired meanwhile: repair again")?;

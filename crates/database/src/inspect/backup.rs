@@ -61,6 +61,11 @@ impl RankImage {
         self.manifest.packs.lengths().map(|(pack, length)| (Object::Pack(pack).name(self.rank), length))
     }
 
+    pub async fn ledger<L: Ledger>(&self, store: SharedStore) -> Result<L, Failure> {
+        let objects = Objects { store, rank: self.rank };
+        Inspector { objects, manifest: self.manifest.clone(), epoch: 0 }.ledger().await
+    }
+
     /// Reads and verifies the ledger and all the tables in `store`, and visits the rows in order. The image then knows
     /// only of the packs that those point into. Also returns the packs that files need, each with the end of the last
     /// bytes that one needs. A hidden row may point into a pack whose loss a repair has dealt with.

@@ -84,6 +84,11 @@ impl Ledger {
     pub(crate) fn reserved_blocks(&self) -> BlockIds {
         BlockIds::union(self.sessions.values().map(|record| &record.blocks))
     }
+
+    /// The ids that a file may yet be given: those, and all of this rank's from the second on.
+    pub fn blocks_to_come(&self, rank: RankId) -> (BlockIds, BlockId) {
+        (self.reserved_blocks(), self.next_block(rank))
+    }
 }
 
 pub fn issuer_of(block: BlockId) -> RankId {

@@ -3,7 +3,10 @@
 use std::{fmt::Debug, io::Write};
 
 use itertools::Itertools;
-use rankfs_namespace::{Obstacle, Step, Stop, Writer, rows::SessionNo};
+use rankfs_namespace::{
+    Obstacle, Step, Stop, Writer,
+    rows::{Garbage, LateUpload, Purge, SessionNo},
+};
 use rankfs_proto::{
     Errno,
     manage::{BlockedRequest, ClientInfo, MAX_BLOCKED, Manage, Report},
@@ -61,6 +64,16 @@ impl Rank {
             }
             Manage::Rescue(keys) => {
                 self.cx.db.rescue(keys.iter().map(|key| &key[..]))?;
+                Report::Done
+            }
+            Manage::Free(_) if self.cx.db.throttled() => return Err(Stop::Retry),
+            Manage::Free(blocks) => {
+                let seq = self.cx.db.submitted() + 1;
+                let rows = (0..).zip(blocks.chunk_by(|a, b| a.place == b.place)).map(|(at, blocks)| {
+                    let ids = blocks.iter().map(|block| block.id).collect();
+                    Purge::Blocks(Garbage::new(blocks[0].place, ids, LateUpload::Impossible)).row(seq, at)
+                });
+                self.cx.db.commit(rows, []);
                 Report::Done
             }
             Manage::Blocked => {

@@ -96,7 +96,8 @@ impl Rank {
                 | Manage::Evict { .. }
                 | Manage::Dead { .. }
                 | Manage::LastRecord
-                | Manage::Rescue(_),
+                | Manage::Rescue(_)
+                | Manage::Free(_),
             ) => cx.db.submitted(),
             _ => plan.depends_on,
         };

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use rankfs_admin::{
-    backup::without_abandoned_restores,
+    backup::{update_home, without_abandoned_restores},
     runtime::{StopRequests, block_on},
 };
 use rankfs_net::{ClusterConfig, Driver, Threads};
@@ -81,7 +81,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         limits,
         witnesses: tuning.witnesses.unwrap_or(USUAL_WITNESSES),
     };
-    let server = Server::new(config, metadata.clone(), data);
+    let server = Server::new(config, metadata.clone(), data.clone());
     super::watchdog::start(server.activity(), metadata);
     super::stalls::count(server.stalled_micros())?;
     block_on(async {
@@ -89,6 +89,12 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         let driver = Arc::new(Driver::start_on(threads, server, credential, Some(listener)));
         let watched = driver.clone();
         super::watchdog::watch_turns(move || watched.read(|_, _| ()));
+        let places = pools.places();
+        tokio::spawn(async move {
+            if let Err(error) = update_home(&data, &places).await {
+                tracing::warn!("cannot note the pools' names in the data pool: {error}");
+            }
+        });
         stop.next().await;
         select! {
             () = hand_over(&driver) => {}
