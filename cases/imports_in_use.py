@@ -7,8 +7,10 @@ import subprocess
 import time
 
 from repairs import run
+from retention import wait_until
 from rig import case, expected_to_fail
 from slurm import until
+from snap_answers import nft
 
 LONG_AGO = 10**9
 LISTING = r"%y %m %U %G %s %T@ %n %D %i %P\0%l\0"
@@ -155,6 +157,25 @@ def a_listed_directory_is_not_given_to_another_owner_of_its_number(cluster, a, _
     (source / "work/secret").unlink(), os.chown(source / "work", 1002, 1002)
     cluster.run("import", "/lab", "--tree", source)
     return (owner := (a / "lab/work").stat().st_uid) == 1001, f"it belongs to {owner}"
+
+
+@case("G1327")
+def an_import_that_is_cut_off_for_a_minute_is_not_evicted_while_nobody_waits(cluster, a, _):
+    def is_known():
+        return f"pid {command.pid} " in run(cluster, "client", "list")
+
+    # A firewall can tell its packets by its group.
+    words = [*cluster.command, "import", "/new", "--listing", "-"]
+    command = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, group=4321)
+    wait_until(is_known, "it has a session")
+    nft("add table ip cut; add chain ip cut out { type filter hook output priority 0; }")
+    nft("add rule ip cut out meta skgid 4321 meta l4proto tcp reject with tcp reset")
+    wait_until(lambda: "disconnected" in run(cluster, "client", "list"), "its connection has closed")
+    time.sleep(55)
+    was_kept = is_known()
+    nft("delete table ip cut")
+    command.communicate(b"d 755 0 0 0 1 2 1 1 \0\0f 644 0 0 0 1 1 1 2 file\0\0")
+    return was_kept and (a / "new/file").exists(), f"it was kept: {was_kept}, and ended with {command.returncode}"
 
 
 @case("E1303")

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from repairs import run
-from rig import MIB, by_hand, case, create
+from rig import MIB, case, create
 from slurm import until
 
 
@@ -88,7 +88,6 @@ def status_names_a_limit_that_keeps_a_call_waiting(cluster, a, _):
 
 
 @case("G1327")
-@by_hand
 def deleted_files_leave_their_quota_though_a_command_was_killed(cluster, a, _):
     def counted():
         return json.loads(run(cluster, "quota", "list", "--json"))["quotas"][0]["files"]

@@ -6,12 +6,13 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import stat
 import subprocess
 import time
 
-from bad_disk import make_unreadable
+from bad_disk import make_silenceable, make_unreadable
 from durable import kill, servers
 from repairs import BULLSEYE, HEADER_BYTES, damage, files_of, fill, fingerprint, repair, run, stored, without_standbys
 from retention import start, stop
@@ -167,8 +168,7 @@ def harm(cluster, parts, way):
     return make_unreadable(cluster, file, range(at, at + 16))
 
 
-def matrix(cluster, top, target, ways, is_serving, most_lost):
-    populate(cluster, top)
+def matrix(cluster, top, targets, ways, is_serving, most_lost):
     before, store, lost = everything(cluster, top), cluster.folder / "cluster/store", {}
     assert len(before["tree"]) > len(dict(before["snapshots"])["noon"]) > 250
     stop(cluster)
@@ -178,10 +178,11 @@ def matrix(cluster, top, target, ways, is_serving, most_lost):
         if is_serving:
             # The holders then have it all in memory.
             tree(start(cluster))
-        harm(cluster, aim(cluster, *target), way)
+        for target in targets:
+            harm(cluster, aim(cluster, *target), way)
         report = repair(cluster, "--yes")
         # A holder replaces a missing segment by itself, and its manifest now and then.
-        is_replaced = is_serving and ("manifest" in target[0] or ("journal" in target[0] and way == "missing"))
+        is_replaced = is_serving and ("manifest" in str(targets) or ("journal" in str(targets) and way == "missing"))
         assert report["damaged"] or is_replaced, f"{way}: nothing was damaged"
         if report["damaged"] and way != "missing":
             assert {it["object"] for it in report["damaged"]} & set(os.listdir(report["kept_in"])), way
@@ -211,7 +212,8 @@ KINDS = {
 def add_matrix(kind, is_serving):
     def attempt(cluster, a, _):
         target, *most_lost = KINDS[kind]
-        return matrix(cluster, a, target, WAYS, is_serving, most_lost[is_serving])
+        populate(cluster, a)
+        return matrix(cluster, a, [target], WAYS, is_serving, most_lost[is_serving])
 
     attempt.__name__ = f"all_is_kept_or_told_of_{kind}_{'serving' if is_serving else 'stopped'}"
     case("E1210")(on(without_standbys)(attempt))
@@ -219,6 +221,64 @@ def add_matrix(kind, is_serving):
 
 for each in KINDS:
     add_matrix(each, False), add_matrix(each, True)
+
+
+# Those that hold nothing of any file. They are damaged all at once.
+LESSER_OBJECTS = [
+    (pattern, -1)
+    for pattern in ["rank-map", "revoked-credentials", "home", "rank.1.formatted"]
+    + [f"rank.1.{kind}.*" for kind in ("fence", "bookmark", "spare", "keys")]
+]
+
+
+def revoke_and_populate(cluster, top):
+    run(cluster, "credential", "issue", "doomed", "--out", cluster.folder / "doomed")
+    run(cluster, "credential", "revoke", "doomed")
+    populate(cluster, top)
+
+
+def damage_the_lesser_objects(cluster, top, is_serving):
+    revoke_and_populate(cluster, top)
+    return matrix(cluster, top, LESSER_OBJECTS, WAYS, is_serving, {})
+
+
+def outwait_silence(cluster, top, is_serving, targets, least_named):
+    """Each object answers again once the repair has named it, so one that it waits for in silence fails the case."""
+    revoke_and_populate(cluster, top)
+    before = everything(cluster, top)
+    stop(cluster)
+    silent = {file.name: make_silenceable(cluster, file) for file in [aim(cluster, *it)[0] for it in targets]}
+    if is_serving:
+        start(cluster)
+    for answers in silent.values():
+        answers.clear()
+    words = ["timeout", "240", *cluster.command, "repair", "--yes", "--json"]
+    command, named = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True), []
+    for line in command.stderr:
+        found = re.search(r"no answer for (\S+) in", line)
+        assert found, line
+        named.append(found[1]), silent.pop(found[1]).set()
+    for answers in silent.values():
+        answers.set()
+    report = json.loads(command.communicate()[0])
+    lost = judge(cluster, start(cluster), before, report)
+    assert report["clean"], report
+    return not lost and len(named) >= least_named, f"{lost} pieces lost; it named {named}"
+
+
+def add_for_both_states(defect, name, stage, *arguments):
+    for state in "stopped", "serving":
+
+        def attempt(cluster, a, _, state=state):
+            return stage(cluster, a, state == "serving", *arguments)
+
+        attempt.__name__ = f"{name}_{state}"
+        case(defect)(on(without_standbys)(attempt))
+
+
+add_for_both_states("E1210", "all_is_kept_of_the_lesser_objects", damage_the_lesser_objects)
+add_for_both_states("E1213", "silence_costs_nothing", outwait_silence, [it[0] for it in KINDS.values()], len(KINDS))
+add_for_both_states("E1213", "silence_of_the_lesser_objects_costs_nothing", outwait_silence, LESSER_OBJECTS, 4)
 
 
 def repair_through_kills(cluster, dice):
