@@ -7,7 +7,7 @@ import sys
 
 from full import soon
 from refusals import NEW, damage_output
-from rig import case, expected_to_fail, fails, sync
+from rig import case, fails, sync
 
 
 def kill_a_writer(a, b, *prefix):
@@ -41,9 +41,18 @@ def rerun_ends(node, *prefix):
 
 
 @case("A1106")
-def a_rerun_gets_the_lock_of_a_killed_job_whose_output_is_damaged(cluster, a, b):
+def a_rerun_gets_the_lock_of_a_killed_job_once_its_damaged_output_is_removed(cluster, a, b):
     damage_output(cluster, a)
     kill_a_writer(a, b, "flock", "lock")
+    (b / "output").unlink()
+    return rerun_ends(b, "flock", "lock")
+
+
+@case("A1106")
+def a_rerun_gets_the_lock_of_a_killed_job_once_its_damaged_output_is_emptied(cluster, a, b):
+    damage_output(cluster, a)
+    kill_a_writer(a, b, "flock", "lock")
+    os.truncate(b / "output", 0)
     return rerun_ends(b, "flock", "lock")
 
 
@@ -55,13 +64,11 @@ def a_rerun_on_the_same_node_replaces_a_killed_jobs_damaged_output(cluster, a, b
 
 
 @case("A1106")
-@expected_to_fail
 def a_killed_jobs_bytes_outlast_damage_though_it_had_a_lock(cluster, a, b):
     mend = damage_output(cluster, a)
     kill_a_writer(a, b, "flock", "lock")
-    subprocess.run(["flock", "lock", "true"], cwd=b, check=True, timeout=120)
+    is_free = subprocess.run(["flock", "-w", "3", "lock", "true"], cwd=b, check=False).returncode == 0
     mend()
     assert soon(lambda: not fails((b / "output").read_bytes), 120), "the damage stayed"
-    fails(lambda: sync(a / "output"))
-    have_landed = (b / "output").read_bytes() == NEW
-    return have_landed, f"the bytes have landed: {have_landed}"
+    have_landed = subprocess.check_output(["flock", "lock", "cat", "output"], cwd=b, timeout=120) == NEW
+    return have_landed and not is_free, f"the lock passed without the bytes: {is_free}; they landed: {have_landed}"

@@ -1,6 +1,6 @@
 # A1106. A killed job's bytes are dropped for a fault that is mended a moment later
 
-State: partly mended
+State: mended
 
 **Found by.** The guide to compatibility admitted it. There was no script.
 
@@ -15,6 +15,13 @@ Bytes whose writer has had the error are still given up, as on a local disk. An 
 
 **Cost.** Their memory, until the fault is mended. `status` names the file only while some call waits for it.
 
-**What is left.** A killed job that had a lock still loses such bytes when that is handed over, with the same error as before. To wait would stop its rerun, and to land them later would change the file under the next holder.
+**What that left.** A killed job that had a lock still lost such bytes when that is handed over, with the same error as before. To wait would stop its rerun, and to land them later would change the file under the next holder.
 
 **Test.** `a_killed_jobs_bytes_are_held_until_uploads_work_again`, and `cases/killed_beside_damage.py`.
+
+**Second mend.** The lock now waits, as it does on a full store. Of three wishes only two can be had: that the lock passes, that no byte is dropped, and that the file does not change under the next holder. Waiting is the one that loses nothing and gives no wrong answer.
+The wait ends when the fault is mended, or when anybody removes or empties the file.
+
+**Its cost.** A rerun that needs the lock before it replaces the damaged output now waits for an administrator.
+
+**Its tests.** `a_killed_jobs_bytes_outlast_damage_though_it_had_a_lock` fails without it. The case that wanted the lock to pass at once is replaced by two, in which the output is first removed or emptied.

@@ -2,8 +2,7 @@
 //!
 //! They are [held](super::full) as for a full store, so a close whose error would reach nobody waits for them. But a fault
 //! may never be mended. So they are held only for writers that have not had the error, killed ones too. Once each has had it,
-//! or the file has been removed, or a killed job's lock is to be handed over, they are lost,
-//! and that is [reported](super::failures) like any loss.
+//! or the file has been removed, they are lost, and that is [reported](super::failures) like any loss.
 
 use rankfs_proto::{Errno, Ino, mark};
 
@@ -91,11 +90,8 @@ impl Contents {
                 let file = &self.files[&ino];
                 (file.is_awaited_by(None) || !file.backlog.has_unrefused_writes()).then_some(false)
             }
-            // The rerun that would cure the fault may be waiting for this lock. A killed job's bytes must not land under that.
-            Op::HandOver { .. } if !file.is_awaited_by(None) => {
-                self.woken(ino).backlog.note_all_told();
-                Some(false)
-            }
+            // A killed job's lock stays until its bytes have landed, or have gone with their file.
+            Op::HandOver { .. } if !file.is_awaited_by(None) => Some(false),
             // The client is ending, and says what it has lost.
             Op::CommitAll => {
                 self.woken(ino).backlog.note_all_told();
