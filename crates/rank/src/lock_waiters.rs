@@ -5,6 +5,8 @@
 //!
 //! The queues are only in memory. A waiter renews its place several times a second, and says for how long it has waited.
 //! So a successor has the same order, a dead waiter drops out, and one that finds no room here still gets its lock in the end.
+//! A queue whose first member has already waited is being made anew, after a takeover or a move. It serves nobody until the
+//! others have had time to come back.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -26,6 +28,8 @@ pub struct LockWaiters {
     queues: BTreeMap<Ino, Vec<Place>>,
     /// At least how many places each session has.
     counts: BTreeMap<SessionNo, usize>,
+    /// The queues that are being made anew, each with the time at which it is whole.
+    rebuilt: BTreeMap<Ino, Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,6 +58,9 @@ impl LockWaiters {
         if self.queues.len() >= MAX_FILES && !self.queues.contains_key(&file) {
             return;
         }
+        if waited > POLLED_WITHIN && !self.queues.contains_key(&file) {
+            self.rebuilt.entry(file).or_insert(now + POLLED_WITHIN);
+        }
         let (queue, count) =
             (self.queues.entry(file).or_default(), self.counts.entry(waiter.session).or_default());
         queue.retain(|place| now < place.gone_at);
@@ -69,6 +76,10 @@ impl LockWaiters {
                 Place { waiter, waited, joined_at: now, gone_at: now + GONE_AFTER, is_called: false },
             );
         }
+    }
+
+    pub fn may_lack_waiters(&self, file: Ino, now: Instant) -> bool {
+        self.rebuilt.get(&file).is_some_and(|&whole_at| now < whole_at)
     }
 
     /// For one that has got its lock, or has given up. Says whether it had been called.
@@ -127,6 +138,8 @@ impl LockWaiters {
     /// The rank has come to this `late`. Nobody could renew a place in that time, so it does not count.
     pub fn sweep(&mut self, now: Instant, late: Duration) {
         self.queues.values_mut().flatten().for_each(|place| place.gone_at = place.gone_at + late);
+        // Kept a little longer, or a waiter that finds no room would begin that wait again and again.
+        self.rebuilt.retain(|_, whole_at| now < *whole_at + GONE_AFTER);
         self.counts.clear();
         self.queues.retain(|_, queue| {
             queue.retain(|place| now < place.gone_at);

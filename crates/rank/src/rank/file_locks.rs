@@ -26,6 +26,7 @@ use crate::{
 const FIRST_PAUSE: Duration = Duration::from_micros(500);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const LOOK_FOR_THE_CALLED_EVERY: Duration = Duration::from_millis(2);
+const LOOK_AT_A_NEW_QUEUE_EVERY: Duration = Duration::from_millis(20);
 /// After one unlock. The others find out when they renew their places.
 const MAX_WAITERS_TRIED: usize = 32;
 
@@ -47,6 +48,9 @@ impl Rank {
         &lock: &FileLock,
     ) -> Progress<()> {
         let now = self.cx.now.instant;
+        if lock.mode != LockMode::Unlock {
+            self.await_whole_queue(file)?;
+        }
         if self
             .lock_waiters
             .called_before(file, Waiter { session, lock }, now)
@@ -55,6 +59,15 @@ impl Rank {
             return Err(Wait::Until(now + LOOK_FOR_THE_CALLED_EVERY).into());
         }
         Ok(())
+    }
+
+    /// After a takeover or a move, the longest waiter need not be the first to come back.
+    fn await_whole_queue(&self, file: Ino) -> Progress<()> {
+        let now = self.cx.now.instant;
+        if self.lock_waiters.may_lack_waiters(file, now) {
+            return Err(Wait::Until(now + LOOK_AT_A_NEW_QUEUE_EVERY).into());
+        }
+        self.coherence.await_hellos(&self.cx, || true)
     }
 
     /// For a lock or an unlock that has been applied. It need not be durable, since a call promises nothing.
@@ -76,6 +89,7 @@ impl Rank {
         let (now, mut tried) = (self.cx.now.instant, Vec::new());
         while tried.len() < MAX_WAITERS_TRIED
             && self.cx.budget.has_room()
+            && self.await_whole_queue(file).is_ok()
             && let Some(waiter) = self.lock_waiters.next_to_call(file, freed, &tried, now)
         {
             tried.push(waiter);
@@ -114,6 +128,7 @@ impl Rank {
             let waiter = Waiter { session: task.session, lock };
             self.lock_waiters.join(file, waiter, waited, now);
             if in_the_way.is_none() {
+                self.await_whole_queue(file)?;
                 self.call_waiters(file, &lock);
                 *in_the_way = self.lock_waiters.called_before(file, waiter, now).next().map(|it| it.lock);
                 return Ok(None);

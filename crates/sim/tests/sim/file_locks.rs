@@ -207,3 +207,20 @@ fn a_lock_is_kept_a_moment_for_a_client_that_has_long_waited_for_it() {
         assert_eq!(scene.finish(again), Some(if comes { REFUSED } else { Outcome::Done }));
     }
 }
+
+#[test]
+fn the_longest_waiter_is_served_first_though_it_is_the_last_to_reach_a_successor() {
+    let mut scene = Scene::new(1, 1);
+    let (file, whole) = (new_file(&mut scene), |mode| record(mode, 1, 0, u64::MAX));
+    let (lock, dir) = (whole(LockMode::Exclusive), scene.dirs[0]);
+    assert_eq!(take(&mut scene, A, file, lock), Outcome::Done);
+    scene.fail_over(0);
+    scene.exists(B, dir, "opens the session");
+    assert_eq!(take(&mut scene, A, file, whole(LockMode::Unlock)), Outcome::Done);
+    let [later, longest] = [(B, 3), (C, 4)].map(|(client, waited)| {
+        scene.run_for(millis(80));
+        scene.begin_read(client, Read::QueueForLock { file, lock, waited: seconds(waited) })
+    });
+    assert_eq!(scene.answer(longest), Ok(Value::Lock(None)));
+    assert_eq!(scene.answer(later), Ok(Value::Lock(Some(lock))));
+}

@@ -231,6 +231,7 @@ fn waiters_are_called_in_their_order_even_after_a_takeover() {
     set(&mut scene, A, file, lock);
     scene.fail_over(0);
     for (client, waited) in [(B, seconds(1)), (C, seconds(2))].repeat(2) {
+        scene.run_for(millis(60));
         let call = scene.begin_read(client, Read::QueueForLock { file, lock, waited });
         scene.finish(call);
         assert_eq!(scene.history.records[call].result(), Some(&Ok(Value::Lock(Some(lock)))));
