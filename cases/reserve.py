@@ -5,7 +5,7 @@ import shutil
 import subprocess
 
 from full import soon
-from rig import MIB, case, create, expected_to_fail, fails, on, sync
+from rig import MIB, case, create, fails, on, sync
 
 
 def disk(size, place="store"):
@@ -125,7 +125,6 @@ def a_quota_takes_hold_beside_a_snapshot_while_room_is_only_short(cluster, a, b)
 
 
 @case("E1523")
-@expected_to_fail
 @on(disk("200m"))
 def a_cut_that_frees_nearly_all_works_on_a_full_store_after_others(cluster, a, b):
     with open(a / "log", "ab", 0) as log:

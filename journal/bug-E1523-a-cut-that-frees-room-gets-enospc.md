@@ -1,6 +1,6 @@
 # E1523. On a full store, a cut that would free room can get ENOSPC
 
-State: open
+State: mended
 
 **How it showed.** Once other cuts had used their rank's share of the reserve, a log of 1.2 MB of small appends could not be cut to 10,000 bytes. Emptying or deleting it works.
 
@@ -8,6 +8,9 @@ State: open
 
 **Cause.** The rank counts the bytes that a cut keeps, and not those that it frees.
 
-**To try.** Let the plan say how many stored bytes it drops. Those come free only when their packs are emptied, so a margin would be needed.
+**Mend.** The plan says how many stored bytes it erases. A cut or a hole that erases at least 32 times what it stores anew is neither refused nor counted. The erased bytes may come free only when their packs are emptied, so the factor is the margin: all such cuts together store a thirty-second of what they erase.
+A cut that keeps more needs room before it frees any, and is refused as E1512 meant it to be.
 
-**Test.** The case of E1523 is expected to fail.
+**Cost.** Those copies come out of the reserve.
+
+**Test.** The case of E1523, which failed before.

@@ -166,6 +166,7 @@ impl View<'_> {
     /// Makes bytes of a local file read as zeros, at its current version. It truncates if they have no end.
     pub fn erase(&mut self, file: &mut Node, client: u64, bytes: Range<u64>, room: Room) -> Step<()> {
         let (size, origin) = (file.core().size, Origin::erasure(file.core().version, client));
+        let holes = file.core().holes;
         let whole = bytes.start.next_multiple_of(CHUNK_BYTES)..bytes.end - bytes.end % CHUNK_BYTES;
         let edges = [bytes.start..whole.start.min(bytes.end), whole.end.max(whole.start)..bytes.end];
         self.count_as_holes(file, whole.start.min(size)..whole.end.min(size))?;
@@ -182,6 +183,7 @@ impl View<'_> {
             open.chunk.note_change(edge, origin);
             self.save_chunk(file, open)?;
         }
+        self.plan.erased_bytes += file.core().holes.saturating_sub(holes);
         if cut.is_empty() {
             return Ok(());
         }

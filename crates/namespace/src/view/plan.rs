@@ -31,6 +31,8 @@ pub struct Plan {
     pub safe_only: bool,
     /// It makes a file shorter.
     pub shortens: bool,
+    /// About how many of a file's stored bytes it erases.
+    pub erased_bytes: u64,
     /// Its author has no business in one of the directories that it touches.
     pub earns_no_intent: bool,
     /// It lists a directory that none of the credential's users may search.

@@ -31,6 +31,8 @@ use crate::{
 
 /// A write of up to this much costs the journal little more than any other change.
 const BYTES_LIKE_METADATA: usize = 1024;
+/// All cuts that erase so many times what they store anew take only a small part of the reserve, before their room comes free.
+const ERASED_FOR_A_FREE_COPY: u64 = 32;
 const LOOK_FOR_ITS_CLIENT_EVERY: Duration = Duration::from_millis(250);
 
 impl Rank {
@@ -216,7 +218,9 @@ fn copied_bytes(change: &Change, plan: &Plan) -> u64 {
     let chunks = rows
         .filter(|(key, _)| matches!(key, rankfs_namespace::rows::Key::Chunk(..)))
         .filter_map(|(_, value)| value.as_ref());
-    chunks.map(|value| value.len()).filter(|&bytes| bytes > BYTES_LIKE_METADATA).sum::<usize>() as u64
+    let copied =
+        chunks.map(|value| value.len()).filter(|&bytes| bytes > BYTES_LIKE_METADATA).sum::<usize>() as u64;
+    if plan.erased_bytes >= copied * ERASED_FOR_A_FREE_COPY { 0 } else { copied }
 }
 
 /// A full store has room only for what deletes, replaces, ends with its session or is stored already.
