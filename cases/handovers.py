@@ -1,6 +1,7 @@
 """A lock passes on all that was written under it, or does not pass. And its waiters get their turn."""
 
 import ctypes
+import errno
 import fcntl
 import mmap
 import multiprocessing
@@ -302,3 +303,17 @@ def a_cached_read_does_not_wait_for_a_directorys_lock(cluster, a, b):
     seen = within(10, read)
     end(holder)
     return seen == "waits", f"while another node had the lock, the read: {seen}"
+
+
+@case("C1650")
+@on(small_pool)
+def the_librarys_unlock_fails_if_another_files_bytes_stay_held(cluster, a, b):
+    (a / "lock").touch(), (a / "table").write_bytes(b"old")
+    library, fs = connect(cluster)
+    lock, table = (library.rankfs_open(fs, name, os.O_RDWR, 0) for name in (b"/lock", b"/table"))
+    assert library.rankfs_flock(fs, lock, fcntl.LOCK_EX) == 0
+    leave_room(cluster)
+    assert library.rankfs_write(fs, table, b"x" * OUTPUT, ctypes.c_size_t(OUTPUT), ctypes.c_int64(0)) == OUTPUT
+    assert library.rankfs_fsync(fs, table) == -errno.ENOSPC
+    said = library.rankfs_flock(fs, lock, fcntl.LOCK_UN)
+    return said == -errno.ENOSPC, f"the unlock gave {said}"

@@ -54,8 +54,12 @@ pub trait Job: Clone + Send + Sync + 'static {
 impl Job for Files {
     async fn pass_on(&self) -> Result<()> {
         let written: Vec<_> = self.0.client.contents(|contents| contents.written().collect());
-        join_all(written.into_iter().map(|ino| self.hand_over(ino))).await;
-        Ok(())
+        let passed_on = written.into_iter().map(async |ino| {
+            self.hand_over(ino).await;
+            // That goes on without bytes whose writer has had an error, and the unlock must not hide it.
+            self.commit_to_name(&Caller::root(), ino).await
+        });
+        join_all(passed_on).await.into_iter().collect()
     }
 }
 
@@ -298,6 +302,11 @@ impl File {
         let (client, file) = (&self.inode.shared.client, self.inode.handle);
         let rank = client.machine(|machine| machine.rank_of(file));
         _ = client.query(rank, Query::AwaitLock { file: file.ino, lock, mark, hops }).await;
+    }
+
+    /// The owner that ranks know for this opening's `flock`.
+    pub fn flock_owner(&self) -> u64 {
+        self.locker.id
     }
 
     fn whole_client(&self) -> Files {
