@@ -30,3 +30,6 @@ Two hangs with no fault were found and mended: [C53](bug-C53-directories-locked-
 A later review staged that: a job that lets go of one directory to take two in the agreed order waits for ever. `/proc` shows it just as it shows a job that kept the first, which must not lose it. `job_that_lets_go_to_keep_the_order_waits_for_ever` is expected to fail.
 
 **Checked in the kernel's source.** `fuse_dir_operations` still has neither operation.
+
+**Mend of the waits with no end.** A job that waits for one directory while it keeps another sends [marks](98-file-locks.md), as waiters for record locks do. In a circle, the call that began last fails with EDEADLK, after 2 to 3 s (`mount/src/ops/directory_locks/circles.rs`).
+`jobs_that_wait_for_each_others_directories_hear_of_it` fails without that. The two older cases still fail, since they want no error at all, and `/proc` shows their jobs just as it shows a true deadlock. A circle is not found if it runs through a file's lock, or through a wait in one kernel.

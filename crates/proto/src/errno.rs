@@ -76,4 +76,7 @@ pub enum Errno {
     OverQuota = 122,
     #[error("a directory cannot be renamed into or out of a tree that has a quota")]
     CrossDevice = 18,
+    /// Only a mount gives this.
+    #[error("jobs wait for each other's locks")]
+    Deadlock = 35,
 }

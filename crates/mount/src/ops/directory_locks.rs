@@ -8,6 +8,8 @@
 //!
 //! Looking is dear, so it leaves out the openings that are there to be listed.
 
+pub(super) mod circles;
+
 use std::{
     collections::BTreeMap,
     ptr,
@@ -24,7 +26,8 @@ use rankfs_proto::{Errno, Handle, Ino, lock::LockMode};
 use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 
-use super::OpenFile;
+use self::circles::{Waiter, Waits};
+use super::{OpenFile, locks::new_mark};
 use crate::{
     jobs::{self, Newest, Process, Tenure, Tie},
     process::{self, Descriptor, Known, Look, UNSEEN, Unknown},
@@ -41,6 +44,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 pub struct DirectoryLocks {
     watchlist: Arc<Watchlist>,
     copies: Mutex<FxHashMap<Ino, Weak<RankLock>>>,
+    pub(super) waits: Waits,
 }
 
 /// Every request looks here, and must not have to pass other jobs' openings.
@@ -224,25 +228,40 @@ impl Call {
             return Ok(());
         };
         let watched = self.mount.directory_locks.watched_for(&caller);
-        let mut refused = None;
+        let (mut refused, mark) = (None, new_mark());
         loop {
             let Ok(mut locks) = self.find_locks(watched.clone(), caller.clone(), id, refused).await else {
                 sleep(process::LOOK_AGAIN_AFTER).await;
                 continue;
             };
             locks.sort_by_key(|seen| (Some(seen.watched.dir.ino) != refused, seen.watched.dir.ino));
-            refused = self.copy_all_or_none(&locks).await?;
+            let keeps = if refused.is_some() { self.relied_on_among(&locks).await } else { Vec::new() };
+            refused = self.copy_all_or_none(&locks, &Waiter { mark, keeps }).await?;
             if refused.is_none() && self.mount.directory_locks.rely_on(&locks).await {
                 return Ok(());
             }
         }
     }
 
+    /// The owners of those of the rank's locks that cannot be given back.
+    async fn relied_on_among(&self, locks: &[Seen]) -> Vec<u64> {
+        let mut owners = Vec::new();
+        for seen in locks {
+            if let Some(held) = &*self.mount.directory_locks.copy_of(seen.watched.dir.ino).lock().await
+                && held.is_relied_on
+                && held.covers(seen)
+            {
+                owners.extend(self.mount.open_files.get(held.opening).map(|open| open.file.flock_owner()));
+            }
+        }
+        owners
+    }
+
     /// Nothing shows in which order the job took its new locks, so it must not keep one while it waits for another.
     /// Returns the directory that it could not have.
-    async fn copy_all_or_none(&self, locks: &[Seen]) -> Result<Option<Ino>> {
+    async fn copy_all_or_none(&self, locks: &[Seen], waiter: &Waiter) -> Result<Option<Ino>> {
         for (index, seen) in locks.iter().enumerate() {
-            if !self.copy_lock(seen).await? {
+            if !self.copy_lock(seen, waiter).await? {
                 for earlier in &locks[..index] {
                     let copy = self.mount.directory_locks.copy_of(earlier.watched.dir.ino);
                     let mut guard = copy.lock().await;
@@ -285,7 +304,7 @@ impl Call {
     }
 
     /// False if the rank has yet to grant it.
-    async fn copy_lock(&self, seen: &Seen) -> Result<bool> {
+    async fn copy_lock(&self, seen: &Seen, waiter: &Waiter) -> Result<bool> {
         let &Seen { ref watched, descriptor, mode } = seen;
         let copy = self.mount.directory_locks.copy_of(watched.dir.ino);
         let mut guard = copy.lock().await;
@@ -307,7 +326,7 @@ impl Call {
         let takers = vec![self.process(), watched.opener.clone()];
         // Two jobs that each have what the other lacks must not give up in step.
         let patience = LOOK_AGAIN_AFTER.mul_f64(rand::random_range(1.0..1.5));
-        match self.lock_directory(held.opening, mode, takers, patience).await {
+        match self.lock_directory(held.opening, mode, takers, patience, waiter.clone()).await {
             // No rank locks a directory that has been removed.
             Ok(()) | Err(Errno::Stale) => held.mode = Some(mode),
             Err(Errno::Again) => {}

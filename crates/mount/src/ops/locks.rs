@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     OpenFile,
+    directory_locks::circles,
     handover::{Leaving, Tenures},
 };
 use crate::{
@@ -31,7 +32,7 @@ use crate::{
 };
 
 /// How long a wait for a record lock lasts before it looks for a circle, and between its looks.
-const SEND_MARK_EVERY: Duration = Duration::from_millis(500);
+pub(super) const SEND_MARK_EVERY: Duration = Duration::from_millis(500);
 /// Linux follows ten owners. The mark of one who waits outside a circle would go round for ever.
 const MAX_HOPS: u8 = 16;
 /// For a signal's handler to run. A thread that asks for the same lock within this time goes on with its wait.
@@ -90,10 +91,7 @@ impl LockWaits {
         let last = self.interrupted.lock().remove(&thread);
         last.filter(|it| it.wanted == wanted && it.at.elapsed() < REPEATED_WITHIN)
             .map(|it| it.age)
-            .unwrap_or_else(|| {
-                let mark = WaitMark { began: convert::timestamp(SystemTime::now()), secret: rand::random() };
-                Age { began: Instant::now(), mark }
-            })
+            .unwrap_or_else(|| Age { began: Instant::now(), mark: new_mark() })
     }
 
     fn note_interrupted(&self, thread: u32, wanted: (FileHandle, FileLock), age: Age) {
@@ -106,13 +104,24 @@ impl LockWaits {
     fn on_mark(&self, owner: u64, mark: WaitMark, hops: u8) {
         for waiter in self.open.lock().values_mut().filter(|it| it.lock.owner == owner) {
             waiter.is_in_circle |= waiter.mark == Some(mark);
-            if waiter.mark.is_some_and(|own| own < mark) && hops < MAX_HOPS {
-                let (open, lock) = (waiter.open.clone(), waiter.lock);
-                tokio::spawn(timeout(SEND_MARK_EVERY, async move {
-                    open.file.pass_mark(lock, mark, hops + 1).await
-                }));
+            if waiter.mark.is_some_and(|own| own < mark) {
+                relay_mark(waiter.open.clone(), waiter.lock, mark, hops);
             }
         }
+    }
+}
+
+pub(super) fn new_mark() -> WaitMark {
+    WaitMark { began: convert::timestamp(SystemTime::now()), secret: rand::random() }
+}
+
+/// Passes another waiter's mark on to whoever is in the way of this lock.
+pub(super) fn relay_mark(open: Arc<OpenFile>, lock: FileLock, mark: WaitMark, hops: u8) {
+    if hops < MAX_HOPS {
+        tokio::spawn(timeout(
+            SEND_MARK_EVERY,
+            async move { open.file.pass_mark(lock, mark, hops + 1).await },
+        ));
     }
 }
 
@@ -123,7 +132,10 @@ impl Shared {
             && let Some(mount) = mount.upgrade()
         {
             match news {
-                LockNews::Awaited { owner, mark, hops } => mount.lock_waits.on_mark(owner, mark, hops),
+                LockNews::Awaited { owner, mark, hops } => {
+                    mount.lock_waits.on_mark(owner, mark, hops);
+                    mount.directory_locks.waits.on_mark(owner, mark, hops);
+                }
                 LockNews::Wanted(inquiry) => drop(tokio::spawn(async move {
                     // A `close` waits for its owner's last request too, and a caller may leave meanwhile.
                     mount.files.hasten_withdrawal(&inquiry);
@@ -236,13 +248,21 @@ impl Call {
         mode: LockMode,
         takers: Vec<Process>,
         patience: Duration,
+        waiter: circles::Waiter,
     ) -> Result<()> {
         let (open, began) = (self.mount.open_files.get(opening)?, Instant::now());
         let lock = FileLock { family: LockFamily::Flock, mode, owner: 0, pid: 0, first: 0, last: u64::MAX };
         let tenure = Tenure::new(opening, lock, takers.clone());
         self.mount.jobs.note_locking(open.file.handle().ino, tenure, open.file.owner_holds_any(lock));
         let job = self.leaving(&open, |it| it.opening == opening);
-        open.file.lock_for(&job, lock, began.into(), || began.elapsed() > patience).await?;
+        let wait = self.mount.directory_locks.waits.begin(waiter, open.clone(), lock);
+        let gives_up = || began.elapsed() > patience || wait.is_in_circle();
+        let locked = tokio::select! {
+            biased;
+            locked = open.file.lock_for(&job, lock, began.into(), gives_up) => locked,
+            never = wait.send_marks() => match never {},
+        };
+        locked.map_err(|errno| if wait.is_in_circle() { Errno::Deadlock } else { errno })?;
         // The request that waits for this may hold a file's lock in the kernel, which that file's renewal needs.
         let call = self.clone();
         let renewing = tokio::spawn(async move { call.refresh_others(open.id, &takers).await });
