@@ -282,3 +282,14 @@ def a_new_file_with_buffered_bytes_does_not_look_imported(cluster, a, b):
         ages = [time.time() - found.st_mtime for found in (os.fstat(file.fileno()), os.stat(a / "new"))]
         ages += [time.time() - entry.stat().st_mtime for entry in os.scandir(a)]
     return max(ages) < 600, f"it looks {ages} s old"
+
+
+@case("E1903")
+def a_listing_keeps_files_apart_that_had_one_number_in_turn(cluster, a, _):
+    records = [("d", 0, 1, "", ""), ("f", 0, 2, "file", ""), ("f", 0, 2, "same", "")]
+    records += [("f", 7, 2, "hers", ""), ("l", 0, 2, "link", "here"), ("l", 0, 2, "other", "there")]
+    lines = [f"{kind} 755 {uid} 0 0 1.0 2 1 {ino} {path}\0{target}\0" for kind, uid, ino, path, target in records]
+    (listing := cluster.folder / "listing").write_text("".join(lines))
+    cluster.run("import", "/lab", "--listing", listing).check_returncode()
+    links = {path.name: path.lstat().st_nlink for path in (a / "lab").iterdir()}
+    return links == {"file": 2, "same": 2, "hers": 1, "link": 1, "other": 1}, f"the counts of links are {links}"

@@ -121,7 +121,9 @@ impl Numbering<'_> {
                 Ok(())
             }
             (_, Some(id)) => {
-                self.links.put(id.map(u64::to_be_bytes).as_flattened(), &(parent, name, attributes))
+                // A source that is in use can give a removed file's number to another while it is being listed.
+                let key = postcard::to_stdvec(&(id, kind, attributes.core.uid, &attributes.target))?;
+                self.links.put(&key, &(parent, name, attributes))
             }
             (_, None) => self.file(vec![(parent, name, attributes)]),
         }
