@@ -235,7 +235,7 @@ def worst_day_survives_a_pause_of_the_successor(cluster, a, b):
 
 
 @case("G461")
-@by_hand
+@starves_the_machine
 @shape("--ranks", 3, "--standbys", 3, "--racks", 3)
 def overload_moves_no_rank_and_evicts_nobody(cluster, a, b, launcher=()):
     """A benchmark beside four busy loops for each core, while daemons and a mount keep pausing.

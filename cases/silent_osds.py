@@ -9,7 +9,7 @@ import signal
 import time
 
 from outages import ask, own_ceph, tool
-from rig import MIB, by_hand, case, on
+from rig import MIB, by_hand, case, on, starves_the_machine
 
 KEYRING = "osd-watch.keyring"
 
@@ -207,7 +207,7 @@ def spin():
 
 
 @case("G470")
-@by_hand
+@starves_the_machine
 @on(ceph_with_grace(20))
 def overload_marks_no_osd_down(cluster, a, b):
     """Ten minutes beside four busy loops for each core, while OSDs and monitors pause for up to half a second."""
