@@ -59,6 +59,43 @@ int main(int, char **words) {
 }
 """
 
+BLOCKS_A_SIGNAL = r"""
+#include <signal.h>
+static char bytes[1 << 20];
+int main(int, char **words) {
+    struct rankfs *fs;
+    struct statvfs space;
+    assert(rankfs_connect(words[1], 0, &fs) == 0 && rankfs_statfs(fs, &space) == 0);
+    int file = rankfs_open(fs, "/out", O_WRONLY | O_CREAT, 0644), taken;
+    assert(rankfs_write(fs, file, bytes, sizeof bytes, 0) > 0 && rankfs_fsync(fs, file) == 0);
+    sigset_t term;
+    sigemptyset(&term), sigaddset(&term, SIGTERM), sigprocmask(SIG_BLOCK, &term, 0);
+    kill(getpid(), SIGTERM), usleep(100000);
+    return sigwait(&term, &taken) || rankfs_disconnect(fs);
+}
+"""
+
+CANCELS_A_THREAD = r"""
+#include <sys/file.h>
+static struct rankfs *fs;
+static int lock() {
+    int file = rankfs_open(fs, "/lock", O_RDWR | O_CREAT, 0644);
+    assert(rankfs_flock(fs, file, LOCK_EX) == 0);
+    return file;
+}
+static void *wait_for_it(void *) {
+    lock(), pause();
+    return 0;
+}
+int main(int, char **words) {
+    assert(rankfs_connect(words[1], 0, &fs) == 0);
+    int file = lock();
+    pthread_t waiter;
+    pthread_create(&waiter, 0, wait_for_it, 0), usleep(300000), pthread_cancel(waiter), usleep(300000);
+    return rankfs_close(fs, file) || pthread_join(waiter, 0) || rankfs_disconnect(fs);
+}
+"""
+
 
 def run_program(cluster, source):
     path, folder = cluster.folder / "program", cluster.binary.parent
@@ -80,4 +117,16 @@ def a_threads_destructor_can_close_its_file(cluster, a, b):
 @on(own_ceph())
 def a_child_that_is_forked_during_a_first_write_can_connect(cluster, a, b):
     status = run_program(cluster, FORKS_WHILE_CONNECTING)
+    return status == 0, f"it ended with {status}"
+
+
+@case("C1905")
+def the_librarys_threads_take_no_signal_that_the_program_has_blocked(cluster, a, b):
+    status = run_program(cluster, BLOCKS_A_SIGNAL)
+    return status == 0, f"it ended with {status}"
+
+
+@case("C1905")
+def a_thread_that_is_cancelled_in_a_call_ends_after_it(cluster, a, b):
+    status = run_program(cluster, CANCELS_A_THREAD)
     return status == 0, f"it ended with {status}"

@@ -4,6 +4,7 @@
  * negated error number, such as -ENOENT, on failure. No umask is applied. Any thread may use a client.
  * Calls wait through a takeover and take effect exactly once. A client does not survive fork(): in the
  * child its calls fail with -ENOTCONN, and the child may connect for itself.
+ * The library's threads take no signals. A thread that is cancelled in a call finishes that call first.
  *
  * A change is seen by every client once its call returns, and written bytes once their file is closed.
  * Either is lost only if this client dies or is evicted first. rankfs_fsync, rankfs_sync and rankfs_disconnect
@@ -45,7 +46,8 @@ struct rankfs_dirent {
 };
 
 /* `cluster` is the folder with rankfs.toml, or NULL for $RANKFS_CLUSTER or else .rankfs. `credential`
- * is the name of one in that folder, or NULL for "client". The client acts as this process's user. */
+ * is the name of one in that folder, or NULL for "client". The client acts as this process's user.
+ * It gives EMFILE or EAGAIN if the process is nearly out of descriptors or threads. */
 int rankfs_connect(const char *cluster, const char *credential, struct rankfs **fs);
 /* Why this thread's last rankfs_connect failed. The text lasts until its next one. */
 const char *rankfs_connect_error(void);

@@ -14,9 +14,10 @@ use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
 use crate::{
     Failure, Result, count,
     files::Descriptors,
+    interruptions::{without_cancellation, without_signals},
     pointers::{Out, Text, empty_statvfs, given},
     status,
-    threads::on_next_reader,
+    threads::{self, on_next_reader},
 };
 
 /// `struct rankfs`.
@@ -66,6 +67,11 @@ thread_local! {
 
 #[unsafe(no_mangle)]
 extern "C" fn rankfs_connect(cluster: Text, credential: Text, fs: Out<Box<Rankfs>>) -> i32 {
+    if let Err(error) = without_cancellation(|| without_signals(threads::start)) {
+        CONNECT_ERROR
+            .set(CString::new(format!("cannot start the library's threads: {error}")).unwrap_or_default());
+        return -error.raw_os_error().unwrap_or(libc::EAGAIN);
+    }
     status(async {
         let fs = given(fs)?;
         // A forked child would otherwise draw the same numbers as its parent, and so the same keys for blocks.

@@ -6,6 +6,7 @@ mod attributes;
 mod client;
 mod directories;
 mod files;
+mod interruptions;
 mod names;
 mod pointers;
 mod threads;
@@ -29,7 +30,7 @@ impl From<rankfs_client::Error> for Failure {
 
 /// Runs a call, and returns its count or its negated error.
 fn count(call: impl Future<Output = Result<u64>>) -> i64 {
-    match threads::run(call) {
+    match interruptions::without_cancellation(|| threads::run(call)) {
         Ok(count) => count as i64,
         Err(Failure(errno)) => -i64::from(errno),
     }

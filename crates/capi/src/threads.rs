@@ -3,24 +3,30 @@
 
 use std::{
     cell::Cell,
+    future::poll_fn,
+    io,
     pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread::{self, available_parallelism},
     time::Duration,
 };
 
 use futures::FutureExt;
-use rankfs_net::{PerProcess, Spinner, Threads};
+use rankfs_client::Client;
+use rankfs_net::{PerProcess, Spinner, Threads, room};
 use rankfs_proto::probe::Breach;
 use tokio::runtime::Handle;
 
+use crate::interruptions::without_signals;
+
 const CORES_PER_READER: usize = 4;
 const MAX_READERS: usize = 8;
+/// More than its runtime opens.
+const DESCRIPTORS_PER_THREAD: usize = 5;
 /// Enough for a rank nearby to answer.
 const LONGEST_SPIN: Duration = Duration::from_micros(150);
 
-static READERS: PerProcess<Threads> = PerProcess::new(|| {
-    Threads::start(available_parallelism().map_or(1, |cores| cores.get() / CORES_PER_READER).min(MAX_READERS))
-});
+static READERS: PerProcess<Threads> = PerProcess::new(|| Threads::start(readers()));
 /// For timers and for transfers of contents.
 static BACKGROUND: PerProcess<Handle> = PerProcess::new(|| READERS.get().next().clone());
 
@@ -29,11 +35,30 @@ thread_local! {
     static IS_PREPARED: Cell<bool> = const { Cell::new(false) };
 }
 
+/// Starts all threads of the library's own, so that no later call can find the program at its limits.
+pub fn start() -> io::Result<()> {
+    static HAVE_STARTED: PerProcess<AtomicBool> = PerProcess::new(AtomicBool::default);
+    if !HAVE_STARTED.get().load(Relaxed) {
+        let count = readers() + Client::TRANSFER_THREADS;
+        room::for_threads(count)?;
+        room::for_descriptors(count * DESCRIPTORS_PER_THREAD)?;
+        READERS.get();
+        Client::start_transfer_threads();
+        HAVE_STARTED.get().store(true, Relaxed);
+    }
+    Ok(())
+}
+
+fn readers() -> usize {
+    available_parallelism().map_or(1, |cores| cores.get() / CORES_PER_READER).clamp(1, MAX_READERS)
+}
+
 pub fn run<T: Send>(call: impl Future<Output = T>) -> T {
     // Exit handlers and static destructors run when the thread's own variables are gone.
     if Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed()) {
         let call = SendCall(call);
-        return thread::scope(|scope| scope.spawn(|| call.run()).join()).expect("a call does not panic");
+        return thread::scope(|scope| without_signals(|| scope.spawn(|| call.run())).join())
+            .expect("a call does not panic");
     }
     run_here(call)
 }
@@ -55,6 +80,8 @@ fn run_here<T>(call: impl Future<Output = T>) -> T {
         make_thread_variables(background);
     }
     let (_context, mut call) = (background.enter(), pin!(call));
+    // Any step may start a thread. Between steps, the caller takes signals as usual.
+    let mut call = poll_fn(|cx| without_signals(|| call.as_mut().poll(cx)));
     let mut look = || (&mut call).now_or_never();
     look().or_else(|| REPLIES.with(|replies| replies.spin(look))).unwrap_or_else(|| background.block_on(call))
 }

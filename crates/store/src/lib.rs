@@ -14,6 +14,7 @@ mod per_process;
 mod pools;
 mod rados;
 mod remains;
+pub mod room;
 mod settings;
 mod watch;
 

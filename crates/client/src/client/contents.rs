@@ -13,10 +13,8 @@ use crate::{
     machine::{ClientMachine, Out},
 };
 
-/// Each encrypts or verifies about 2 GB a second.
-const TRANSFER_THREADS: usize = 4;
 /// For all clients' uploads and fetches, which would hold up the sockets with their cryptography.
-static TRANSFERS: PerProcess<Threads> = PerProcess::new(|| Threads::start(TRANSFER_THREADS));
+static TRANSFERS: PerProcess<Threads> = PerProcess::new(|| Threads::start(Client::TRANSFER_THREADS));
 
 pub(super) struct ContentsShell {
     pub machine: Contents,
@@ -82,6 +80,9 @@ async fn run(client: Weak<Inner>, transfer: Transfer) {
 }
 
 impl Client {
+    /// Each encrypts or verifies about 2 GB a second.
+    pub const TRANSFER_THREADS: usize = 4;
+
     /// Otherwise they are started by whichever thread first needs them.
     pub fn start_transfer_threads() {
         TRANSFERS.get();

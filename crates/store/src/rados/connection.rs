@@ -35,7 +35,7 @@ use super::{
     pool::Pool,
     translate,
 };
-use crate::{Pending, SetupError, StoreError, Watch, layer::Layer, sleep};
+use crate::{Pending, SetupError, StoreError, Watch, layer::Layer, room, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// An operation that has been open for this long puts the connection under suspicion.
@@ -44,10 +44,13 @@ const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(6);
 /// When an outage ends, the old connection may hear of that a little later than the new.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// The pause between experiments doubles up to this, so that an outage does not bring a storm of connections.
-const LONGEST_REST: Duration = Duration::from_secs(60);
+/// The pause between experiments grows up to this, so that an outage does not bring a storm of connections.
+/// A connection that the outage has spoilt stays in use for as long after its end.
+const LONGEST_REST: Duration = Duration::from_secs(8);
 /// More than librados starts for a connection.
 const THREADS: usize = 24;
+/// More than it opens before it has reached any OSD.
+const DESCRIPTORS: usize = 24;
 
 pub struct Connection {
     login: Login,
@@ -165,23 +168,16 @@ async fn within(patience: Duration, answered: impl Future<Output = bool> + Unpin
     matches!(select(answered, sleep(patience)).await, Either::Left((true, _)))
 }
 
-/// librados aborts the process if it cannot start a thread, so find out first whether there is room for them all.
-fn try_threads() -> io::Result<()> {
-    // So many waiters would grow parking_lot's table, of which a forked child may have inherited a locked part.
-    let gate = std::sync::RwLock::new(());
-    thread::scope(|scope| {
-        let _shut = gate.write();
-        (0..THREADS)
-            .try_for_each(|_| thread::Builder::new().spawn_scoped(scope, || drop(gate.read())).map(drop))
-    })
-}
-
 /// It reads the configuration and the keyring afresh.
 fn connect(login: &Login, pool: &str) -> Result<Arc<Pool>, SetupError> {
     let conf = login.ceph_conf.display();
     let _no_forks = forks::hold_back();
     let _staying = exit::stay().map_err(|error| SetupError::Wrong(error.to_string()))?;
-    try_threads()
+    // Threads come free by themselves, but a program may close none of its descriptors until this has returned.
+    room::for_descriptors(DESCRIPTORS).map_err(|error| {
+        SetupError::Wrong(format!("a connection to Ceph needs {DESCRIPTORS} free descriptors: {error}"))
+    })?;
+    room::for_threads(THREADS)
         .map_err(|error| SetupError::Silent(format!("cannot start the threads for Ceph: {error}")))?;
     Pool::open(Cluster::connect(login)?, pool).map_err(|error| {
         let failure = format!("cannot open the pool {pool:?} of {conf}: {error}");
