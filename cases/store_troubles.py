@@ -10,8 +10,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from outages import own_ceph, tool
-from rig import case, create, expected_to_fail, fails, on
+from odd_callers import mount_by
+from outages import DATA, ask, firewall, own_ceph, tool
+from rig import MIB, case, create, expected_to_fail, fails, on
 from silent_osds import Jobs, ceph_that_never_gives_up, comes_true, osds_up, silent, start_watch
 
 
@@ -154,3 +155,39 @@ def up_starts_a_server_that_dies_as_it_looks(cluster, a, b):
     assert comes_true((cluster.folder / "cluster/run/s4.pid").exists)
     os.kill(dying, signal.SIGKILL)
     return up.wait() == 0 and comes_true(lambda: len(standbys()) == 3), f"`up` ended with {up.returncode}"
+
+
+@case("E1901")
+@on(own_ceph())
+def an_infinite_number_in_cephs_map_stops_nothing(cluster, a, b):
+    tool(cluster, "ceph", "osd", "pool", "set", DATA, "target_size_ratio", "inf")
+    assert ":inf" in tool(cluster, "ceph", "osd", "dump", "--format", "json"), "this Ceph prints no such number"
+    said = cluster.run("prepare-ceph")
+    return said.returncode == 0, said.stderr or "prepare-ceph worked"
+
+
+def blocklist_the_mounts(cluster):
+    sessions = ask(cluster, "tell", "mon.a", "sessions")
+    addresses = [it["addrs"]["addrvec"][0] for it in sessions if it["entity_name"] == "client.rankfs-client"]
+    assert addresses, {it["entity_name"] for it in sessions}
+    for address in addresses:
+        tool(cluster, "ceph", "osd", "blocklist", "add", f"{address['addr']}/{address['nonce']}")
+
+
+@case("E1902")
+@on(own_ceph())
+def a_connection_that_a_long_outage_spoilt_is_soon_replaced(cluster, a, b):
+    mounts = [mount_by(cluster, name, ["setpriv", "--regid", "7777", "--clear-groups"]) for name in "cdefg"]
+    for mount in mounts:
+        save(mount / mount.name, bytes(MIB))
+    firewall("filter", "meta skgid 7777 tcp dport { 4100, 6800-7300 } drop")
+    blocklist_the_mounts(cluster)
+    # By then the pauses between their trials of a new connection are at their longest.
+    mender = subprocess.Popen(["sh", "-c", "sleep 105; nft delete table ip case"])
+    jobs = [start(save, mount / mount.name, b"x" * MIB) for mount in mounts]
+    assert not wait(jobs, 60).done, "they were not cut off"
+    assert mender.wait() == 0
+    began = time.monotonic()
+    have_succeeded = all(map(succeeds, jobs))
+    took = time.monotonic() - began
+    return have_succeeded and took < 35, f"the last ended after {took:.0f} s"

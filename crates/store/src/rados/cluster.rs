@@ -13,7 +13,7 @@ use std::{
 use serde_json::Value;
 
 use super::{
-    exit,
+    dumps, exit,
     ffi::{self, Api, Handle, check},
 };
 use crate::SetupError;
@@ -171,7 +171,7 @@ impl Cluster {
     /// The same, for a command that can answer in JSON.
     pub fn query(&self, mut command: Value) -> io::Result<Value> {
         command["format"] = "json".into();
-        Ok(serde_json::from_str(&self.command(&command)?)?)
+        Ok(dumps::parse(&self.command(&command)?)?)
     }
 
     /// `buffer` must be null, or `length` bytes from librados that nobody else frees.

@@ -1,7 +1,8 @@
 //! What Ceph says in JSON of its OSDs, pools and placement groups.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::LazyLock};
 
+use regex_lite::{Captures, Regex};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -12,6 +13,14 @@ pub const READ_LEASE: &str = "read_lease_interval";
 pub const SHORT_LEASE_SECONDS: f64 = 1.5;
 /// Ceph's default.
 pub const LONG_LEASE_SECONDS: f64 = 16.0;
+
+/// Ceph prints a number that is not finite as C does, which is no JSON. Those become null.
+pub fn parse(text: &str) -> serde_json::Result<Value> {
+    static STRING_OR_NOT_FINITE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#"("(?:[^"\\]|\\.)*")|-?(?:inf|nan)"#).expect("the pattern is valid"));
+    let string_or_null = |found: &Captures| found.get(1).map_or("null", |it| it.as_str()).to_owned();
+    serde_json::from_str(&STRING_OR_NOT_FINITE.replace_all(text, string_or_null))
+}
 
 #[derive(Deserialize)]
 pub struct MapDump {
@@ -102,5 +111,16 @@ impl MapDump {
             )
         });
         OsdMap { epoch: self.epoch, up: up.collect(), pools: pools.collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    #[test]
+    fn numbers_that_are_not_finite_are_null_and_strings_stay() {
+        let parsed = super::parse(r#"{"info":inf,"a\":nan":[-nan, -inf,1.5],"pool":"nan\\"}"#).unwrap();
+        assert_eq!(parsed, json!({"info": null, "a\":nan": [null, null, 1.5], "pool": "nan\\"}));
     }
 }
