@@ -99,7 +99,6 @@ def no_command_of_roots_follows_a_users_link(cluster, a, _):
 
 
 @case("H1310")
-@expected_to_fail
 def no_command_follows_a_link_of_roots_that_a_user_has_moved(cluster, a, _):
     (a / "bob").mkdir(), (a / "alice").mkdir(), os.chown(a / "alice", 1234, 1234), a.chmod(0o1777)
     (a / "alice/link").symlink_to("/bob"), subprocess.run(["mv", a / "alice/link", a], user=1234, check=True)

@@ -192,7 +192,6 @@ def a_move_that_waits_for_a_silent_storer_holds_up_no_reader_of_other_files(clus
 
 
 @case("C1037")
-@expected_to_fail
 def a_rename_that_waits_for_a_silent_storer_holds_up_no_other_job(cluster, a, b):
     for name in "d", "e", "x", "y":
         (b / name).mkdir()

@@ -1,6 +1,6 @@
 # C1037. A rename that waits for a silent storer holds up its node's other renames
 
-State: open
+State: mended
 
 **How it showed.** It came with [341](341-no-change-goes-past-a-silent-storer.md). A file that a silent node has used through `O_RDWR` is moved to another rank's directory. For up to 45 s, the mover's node can then use neither directory, nor rename between any two.
 
@@ -8,8 +8,8 @@ State: open
 
 **Cause.** The kernel keeps both directories' locks, and the mount's lock for renames, until the request is answered. Another rank's transaction does not say what it does to a file, so it recalls the pages.
 
-**Mend.** None. To let it pass, the storer's mark would have to stay, or go with the file.
+**Mend.** A rename leaves a file on its rank if another node can store to it, as it does a large one (`namespace/src/changes/rename.rs`). And a participant recalls no pages for a share that keeps each file's version and size (`rank/src/txn/participant.rs`).
 
-**Test.** `a_rename_that_waits_for_a_silent_storer_holds_up_no_other_job` is expected to fail.
+**Test.** `a_rename_that_waits_for_a_silent_storer_holds_up_no_other_job`, which fails without the mend.
 
-**Cost.** None.
+**Cost.** Such a file goes on needing its old rank.

@@ -42,7 +42,7 @@ fn open_from(mut at: File, path: &Path, links_left: &mut usize) -> Result<File> 
         }
         let dir = at.metadata()?;
         let is_trusted = !rustix::process::geteuid().is_root()
-            || is_roots_link((link.uid(), link.nlink()), (dir.uid(), dir.mode() as u16));
+            || is_roots_link(link.uid(), (dir.uid(), dir.mode() as u16));
         ensure!(is_trusted, UntrustedLink(Name::new(name.as_bytes())));
         *links_left = links_left.checked_sub(1).ok_or(Errno::Loop)?;
         // One such as /proc/PID/root does not lead where its text says.

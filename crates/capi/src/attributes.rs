@@ -22,7 +22,7 @@ pub fn fill_stat(out: Out<libc::stat>, Attr { handle, core, counts }: Attr) -> R
     let out = given(out)?.write(empty_stat());
     (out.st_ino, out.st_mode) = (handle.ino.shown(), core.kind.type_bits() | u32::from(core.mode));
     (out.st_nlink, out.st_uid, out.st_gid, out.st_rdev) =
-        (counts.links as _, core.uid, core.gid, core.rdev.into());
+        (counts.links as _, core.uid, core.gid, core.device().into());
     (out.st_size, out.st_blocks, out.st_blksize) =
         (core.shown_size() as i64, core.blocks() as i64, 128 << 10);
     (out.st_atime, out.st_atime_nsec) = (counts.atime.seconds, counts.atime.nanos.into());

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     Attr, Caller, Entry, Errno, Handle, Ino, Kind, Name,
     access::EXECUTE,
-    attr::STICKY,
+    attr::{PLANTED, STICKY},
     name::first_component,
     ops::{Change, NewNode, RenameMode, SetAttr},
 };
@@ -32,9 +32,9 @@ pub struct Paths {
 pub struct UntrustedLink(pub Name);
 
 /// Whether only root can have given a symbolic link its name. Whoever may write to its directory could have moved it there,
-/// but in a sticky one, such as `/`, only from a directory of their own. As Linux does, it lets that pass (journal bug-H1310).
-pub fn is_roots_link((owner, links): (u32, u64), (dir_owner, dir_mode): (u32, u16)) -> bool {
-    owner == 0 && dir_owner == 0 && (dir_mode & 0o022 == 0 || (dir_mode & STICKY != 0 && links == 1))
+/// even to a sticky one.
+pub fn is_roots_link(owner: u32, (dir_owner, dir_mode): (u32, u16)) -> bool {
+    owner == 0 && dir_owner == 0 && dir_mode & 0o022 == 0
 }
 
 /// A path, resolved up to its last component.
@@ -266,9 +266,11 @@ impl Paths {
     }
 
     async fn is_roots_link(&self, dir: Handle, link: Handle) -> Result<bool> {
-        let link = gone_if_stale(self.client.getattr(&self.caller, link).await)?;
+        let link = gone_if_stale(self.client.core(&self.caller, link).await)?;
         let dir = gone_if_stale(self.client.core(&self.caller, dir).await)?;
-        Ok(is_roots_link((link.core.uid, link.counts.links.into()), (dir.uid, dir.mode)))
+        // Unlike a local disk, the ranks mark what a user brings into a sticky directory, such as `/`.
+        let is_vouched_for = (link.uid, dir.uid) == (0, 0) && dir.mode & STICKY != 0;
+        Ok(link.rdev != PLANTED && (is_vouched_for || is_roots_link(link.uid, (dir.uid, dir.mode))))
     }
 
     async fn enter(&self, dir: Handle, name: &[u8]) -> Result<Entry> {

@@ -63,7 +63,7 @@ pub fn file_attr(id: INodeNo, core: &Core, counts: &Counts) -> FileAttr {
         nlink: counts.links,
         uid: core.uid,
         gid: core.gid,
-        rdev: if core.kind == rankfs_proto::Kind::File { 0 } else { core.rdev },
+        rdev: core.device(),
         blksize: PREFERRED_IO_BYTES,
         flags: 0,
     }

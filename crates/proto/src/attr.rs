@@ -68,10 +68,22 @@ pub const UNNAMED: u32 = u32::MAX;
 pub const EXPIRED: u32 = u32::MAX - 1;
 /// The same for one that an import has replaced. It can still be read, as through a bind mount, but not opened for writing.
 pub const SUPERSEDED: u32 = u32::MAX - 2;
+/// Marks a symbolic link of root's that [a user has put](Core::is_planted_by) where root's commands would trust it.
+pub const PLANTED: u32 = u32::MAX - 3;
 
 impl Core {
     pub fn is_expired(&self) -> bool {
         (self.kind, self.rdev) == (Kind::File, EXPIRED)
+    }
+
+    /// Without the marks that other kinds of inode keep in that field.
+    pub fn device(&self) -> u32 {
+        if matches!(self.kind, Kind::CharDevice | Kind::BlockDevice) { self.rdev } else { 0 }
+    }
+
+    /// Whether it gets the mark [`PLANTED`] if this user gives it a name in that directory.
+    pub fn is_planted_by(&self, user: u32, dir: &Core) -> bool {
+        (self.kind, self.uid, dir.uid) == (Kind::Symlink, 0, 0) && user != 0 && dir.mode & STICKY != 0
     }
 
     pub fn is_unnamed(&self) -> bool {

@@ -90,6 +90,10 @@ impl Host for RankHost<'_> {
         self.coherence.hidden_until(resource, self.actor)
     }
 
+    fn has_other_storers(&self, file: Ino) -> bool {
+        self.coherence.has_storers_but(self.actor, file)
+    }
+
     fn awaits_writers(&self) -> bool {
         !self.is_replay && self.db.ledger().awaits_lost_changes()
     }

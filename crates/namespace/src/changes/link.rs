@@ -1,10 +1,10 @@
 //! link. It takes no exclusive lock on the file, so every rank can link a hot one at once.
 
-use rankfs_proto::{Caller, Errno, Handle, Ino, Name, ops::Outcome};
+use rankfs_proto::{Caller, Errno, Handle, Ino, Name, attr::PLANTED, ops::Outcome};
 
 use crate::{
     stop::{Step, require},
-    view::View,
+    view::{Node, View},
 };
 
 /// Far enough below the counter's end for all the links that can be in flight.
@@ -28,9 +28,21 @@ pub fn link(view: &mut View, caller: &Caller, file: Handle, dir: Ino, name: &Nam
         return Err(if unlinked { Errno::NotFound } else { Errno::TooManyLinks }.into());
     }
 
+    mark_if_planted(view, caller, &mut file, &dir)?;
     view.charge_link(&mut file, &dir)?;
     view.count_links(&file, 1)?;
     view.set_entry(&dir, name, Some(file.entry()))?;
     view.count_entries(&dir, 1, 0)?;
     Ok(Outcome::Node(view.attr(&file)?))
+}
+
+/// For an inode that is about to get a name in `dir`.
+pub(super) fn mark_if_planted(view: &mut View, caller: &Caller, node: &mut Node, dir: &Node) -> Step<()> {
+    if !node.core().is_planted_by(caller.uid, dir.core()) {
+        return Ok(());
+    }
+    // Its author has not foreseen that the core changes.
+    view.plan.safe_only = true;
+    node.inode.core.rdev = PLANTED;
+    view.save(node)
 }

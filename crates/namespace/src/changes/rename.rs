@@ -7,7 +7,7 @@ use rankfs_proto::{
     ops::{Expected, NewNode, Outcome, RenameMode},
 };
 
-use super::{Author, check_expected, make, rmdir::remove_empty};
+use super::{Author, check_expected, link::mark_if_planted, make, rmdir::remove_empty};
 use crate::{
     rows::Key,
     stop::{Step, Stop, require},
@@ -31,8 +31,8 @@ pub fn rename(
         view.node(to_dir)?
     };
     to.check_search(caller, to_name)?;
-    let source = view.child(&from, from_name)?.ok_or(Errno::NotFound)?;
-    let target = view.child(&to, to_name)?;
+    let mut source = view.child(&from, from_name)?.ok_or(Errno::NotFound)?;
+    let mut target = view.child(&to, to_name)?;
     let as_expected =
         check_expected(expected[0], Some(&source)).and(check_expected(expected[1], target.as_ref()));
     let exchange = mode == RenameMode::Exchange;
@@ -51,6 +51,10 @@ pub fn rename(
         view.require_same_trees(&from, &to)?;
     }
 
+    mark_if_planted(view, caller, &mut source, &to)?;
+    if let Some(target) = target.as_mut().filter(|_| exchange) {
+        mark_if_planted(view, caller, target, &from)?;
+    }
     match target {
         Some(target) if exchange => swap(view, (&from, from_name, source), (&to, to_name, target))?,
         target => replace(view, (&from, from_name, source), (&to, to_name, target))?,
@@ -164,7 +168,10 @@ fn arrive(view: &mut View, mut node: Node, from: &Node, dir: &Node, name: &Name)
             node.set_parent(dir.handle());
             view.save(&node)?;
         }
-        view.move_with_name(&mut node, dir.rank)?;
+        // A move recalls its pages, and the caller's kernel keeps its lock for all renames meanwhile.
+        if !view.host.has_other_storers(node.ino) {
+            view.move_with_name(&mut node, dir.rank)?;
+        }
     }
     view.count_links(&node, 0)?;
     view.set_entry(dir, name, Some(node.entry()))

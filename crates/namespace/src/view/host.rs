@@ -78,6 +78,11 @@ pub trait Host {
 
     fn use_of(&self, ino: Ino) -> Use;
 
+    /// Whether a node other than the author's can store to the file's pages. If that is silent, their recall takes 45 s.
+    fn has_other_storers(&self, _file: Ino) -> bool {
+        false
+    }
+
     // The rest.
 
     fn tree_state(&self, _tree: TreeId) -> TreeState {

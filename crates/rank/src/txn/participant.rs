@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rankfs_namespace::{
     Mode, Part, Pending, RemoteRows, Step, Stop, View,
-    rows::{Key, StoredCounts},
+    rows::{self, Key, Place, StoredCounts},
     shadows,
 };
 use rankfs_proto::{
@@ -146,7 +146,8 @@ impl Transactions {
         }
         callers.give_way(cx, incoming.arrived, &plan)?;
         let revoked = coherence.clear_caches(cx, &plan, None, false, &[]);
-        coherence.recall_pages(cx, &plan, Cause::Transaction, revoked)?;
+        let cause = if may_alter_contents(part) { Cause::Transaction } else { Cause::Upkeep };
+        coherence.recall_pages(cx, &plan, cause, revoked)?;
         part.reads.keys().for_each(|key| self.priorities.won(cx, key.resource(), incoming.born));
         self.priorities.call(cx);
 
@@ -317,4 +318,16 @@ fn stage(view: &mut View, part: &Part) -> Step<()> {
     }
     part.writes.iter().try_for_each(|(key, value)| view.write_one(rank, key.clone(), value.clone()))?;
     shadows::require_parents(view)
+}
+
+/// A share does not say what it is for. But a rename or a link leaves each file's version and size as it has read them.
+fn may_alter_contents(part: &Part) -> bool {
+    let contents = |row: Option<&[u8]>| match rows::decode(row?)? {
+        Place::Here(inode) => Some((inode.core.version, inode.core.size)),
+        Place::Moved { .. } => None,
+    };
+    let mut inodes = part.writes.iter().filter(|(key, _)| matches!(key, Key::Inode(_)));
+    inodes.any(|(key, new)| {
+        contents(new.as_deref()) != contents(part.reads.get(key).and_then(Option::as_deref))
+    })
 }

@@ -223,6 +223,7 @@ impl FileSystem {
                     file.core.rdev = if file.core.is_unnamed() { 0 } else { file.core.rdev };
                 });
                 self.attach(dir.ino, name, file.ino);
+                self.mark_if_planted(context.caller.uid, (dir.ino, name));
                 Some(file.ino)
             }
             Change::Unlink { dir, name, .. } | Change::Rmdir { dir, name, .. } => {
@@ -230,7 +231,7 @@ impl FileSystem {
                 None
             }
             Change::Rename { from_dir, from_name, to_dir, to_name, mode, .. } => {
-                self.rename((from_dir.ino, from_name), (to_dir.ino, to_name), *mode);
+                self.rename(context.caller.uid, (from_dir.ino, from_name), (to_dir.ino, to_name), *mode);
                 None
             }
             _ => {

@@ -202,7 +202,7 @@ impl FileSystem {
         }
     }
 
-    pub(super) fn rename(&mut self, from: Place, to: Place, mode: RenameMode) {
+    pub(super) fn rename(&mut self, user: u32, from: Place, to: Place, mode: RenameMode) {
         let named = |(dir, name): Place| self.get(dir).and_then(|dir| dir.entries.get(name)).copied();
         if named(from) == named(to) {
             return;
@@ -211,9 +211,21 @@ impl FileSystem {
         if mode == RenameMode::Exchange {
             let other = self.detach(to).expect("objections came first");
             self.attach(from.0, from.1, other);
+            self.mark_if_planted(user, from);
         }
         self.remove(to.0, to.1);
         self.attach(to.0, to.1, moved);
+        self.mark_if_planted(user, to);
+    }
+
+    pub(super) fn mark_if_planted(&mut self, user: u32, (dir, name): Place) {
+        let dir = self.get(dir).expect("it has just gained the name");
+        let (ino, dir) = (dir.entries[name], dir.core.clone());
+        self.edit(ino, |node| {
+            if node.core.is_planted_by(user, &dir) {
+                node.core.rdev = rankfs_proto::attr::PLANTED;
+            }
+        });
     }
 }
 

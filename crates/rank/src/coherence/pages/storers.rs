@@ -64,6 +64,10 @@ impl Coherence {
         (is_recalled || self.pages.is_storer(no, file)).then_some(is_recalled)
     }
 
+    pub fn has_storers_but(&self, spared: Option<SessionNo>, file: Ino) -> bool {
+        self.pages.files.get(&file).is_some_and(|leases| leases.storers.keys().any(|&no| Some(no) != spared))
+    }
+
     pub fn end_storer(&mut self, no: SessionNo, file: Ino) {
         self.pages.files.entry(file).and_modify(|leases| _ = leases.storers.remove(&no));
     }
