@@ -141,7 +141,6 @@ def snap_of_a_root_that_was_in_a_closed_home_stays_closed(cluster, a, _):
 
 
 @case("F1409")
-@expected_to_fail
 def mkdir_p_under_a_removed_snapshot_hides_no_other(cluster, a, b):
     shell(a, "mkdir -p project/results; echo 42 > project/results/table")
     snapshot(cluster, "create", "monday"), shell(a, "mkdir -p project/.snap/sunday/results || true")

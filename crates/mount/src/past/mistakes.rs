@@ -1,7 +1,7 @@
 //! `mkdir -p` of a directory that exists under `.snap`.
 //!
 //! It makes each step before it looks, and nothing tells its `mkdir` of `.snap` from that of `tar`, which must succeed. Only its
-//! next step does. So a real `.snap` hides no snapshot while it is empty, and is taken back if its maker goes on to make one.
+//! next step does. So a real `.snap` hides no snapshot's name, and is taken back if its maker goes on to make one.
 
 use std::collections::VecDeque;
 
@@ -41,11 +41,6 @@ impl Call {
             real => return Ok(Found::Present(self.pid, real?.into())),
         }
         let Position { parent, ino, .. } = self.mount.kernel.position(dir).ok_or(Errno::NotFound)?;
-        match self.mount.client.getattr(&self.caller, self.handle(dir)?).await.map_err(Errno::from) {
-            Ok(attr) if attr.counts.entries > 0 => return Err(Errno::NotFound),
-            Ok(_) | Err(Errno::Stale) => {}
-            Err(errno) => return Err(errno),
-        }
         let found = self.find_snapshot(dir, &*self.index_in(parent)?, &name).await?;
         let has_made_it = self.mount.past.makers.0.lock().contains(&(self.pid, parent));
         if has_made_it && process::is_making(self.pid, &name).await {
