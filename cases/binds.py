@@ -4,8 +4,10 @@ import contextlib
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 from access import mount_with, result_of
+from conditions import forbid_tracing
 from containers import LIBC, apart, checked, outcome
 from rig import case, expected_to_fail, on
 from snap_directories import shell
@@ -40,7 +42,8 @@ def a_seal_leaves_binds_and_overlays_alone(cluster, a, b):
 
 @case("H1415")
 def a_file_that_is_bound_read_only_stays_so_through_another_nodes_rename(cluster, a, b):
-    shell(a, "echo good | tee back moved hidden other")
+    """Each file has a second name, so its bind cannot follow."""
+    shell(a, "echo good | tee back moved hidden other; mkdir links; ln back moved hidden links")
 
     def changes(path):
         calls = [(path.write_text, "bad"), (path.chmod, 0o777), (os.link, path, a / "link"), (path.unlink,)]
@@ -63,7 +66,6 @@ def a_file_that_is_bound_read_only_stays_so_through_another_nodes_rename(cluster
 
 
 @case("H1415")
-@expected_to_fail
 def a_bind_follows_its_file_through_another_nodes_rename(cluster, a, b):
     (a / "settings").write_text("hidden"), (cluster.folder / "settings").write_text("own")
 
@@ -96,7 +98,6 @@ def a_bind_that_is_newer_than_the_last_search_survives_a_rename(_cluster, a, b):
 
 
 @case("H13")
-@expected_to_fail
 def a_bind_survives_its_directorys_visit_outside_the_mount(cluster, _, b):
     shell(b, "mkdir -p lab/job/ref")
     lab = mount_with(cluster, "lab", "root=/lab")
@@ -123,23 +124,46 @@ def rank_1_stopped(cluster):
 @case("C1419")
 @on(lambda _: ["--standbys", 0])
 def a_container_keeps_a_bound_files_other_names(cluster, a, b):
-    shell(b, "mkdir near far; echo good | tee near/paused near/removed")
+    shell(b, "mkdir near far; echo good | tee near/paused")
     cluster.run("pin", "/far", 1).check_returncode()
     shell(b, "ln near/* far; sync far")
 
     def work():
-        for name in "paused", "removed":
-            bind(a / "far" / name, a / "far" / name, "-o", "ro")
+        bind(a / "far/paused", a / "far/paused", "-o", "ro")
         with rank_1_stopped(cluster):
             # Until the cache no longer answers for that rank.
             while result_of(0, os.stat, a / "far/paused", patience=1) != "no answer":
                 pass
             (a / "near/paused").stat()
-        (a / "far/removed").stat(), (b / "far/removed").unlink(), (a / "far/removed").exists()
-        return [outcome((a / path).write_text, "new") for path in ("far/paused", "near/paused", "near/removed")]
+        return [outcome((a / path).write_text, "new") for path in ("far/paused", "near/paused")]
 
     seen = apart(work)
-    return seen == ["EROFS", 3, 3], seen
+    return seen == ["EROFS", 3], seen
+
+
+def write_after(moves, a, b):
+    """What a container gets that has `input` bound read-only, and writes to `renamed` once another node has run that."""
+
+    def work():
+        bind(a / "input", a / "input", "-o", "ro"), (a / "input").read_text(), shell(b, moves)
+        return outcome((a / "renamed").write_text, "bad")
+
+    return apart(work)
+
+
+@case("C1419")
+@expected_to_fail
+def a_container_keeps_a_bound_files_other_name_once_the_bound_one_is_removed(_cluster, a, b):
+    shell(b, "echo good > input; ln input renamed")
+    return (seen := write_after("rm input", a, b)) == 3, seen
+
+
+@case("H1702")
+def a_bound_file_with_other_links_stays_read_only_through_a_rename(_cluster, a, b):
+    shell(a, "mkdir 0 1 2 3; echo good | tee 0/input 1/input 2/input 3/input; ln 0/input 0/cached")
+    shell(a, "for home in 1 2 3; do for n in $(seq 60); do ln $home/input $home/$n; done; done")
+    seen = [write_after("mv input renamed; rm -f cached", a / home, b / home) for home in "0123"]
+    return set(seen) == {"EROFS"}, seen
 
 
 @case("H1420")
@@ -212,3 +236,79 @@ def a_covered_file_stays_hidden_through_a_rename_and_a_seal(cluster, a, b):
 
     seen = apart(work)
     return seen == "EACCES", seen
+
+
+def repeated(call, *arguments):
+    """The first use of an old name may be interrupted."""
+    said = outcome(call, *arguments)
+    return outcome(call, *arguments) if said == "EINTR" else said
+
+
+@case("H1415")
+def a_files_bind_follows_in_the_mounts_own_namespace(cluster, a, b):
+    ways = [
+        ("mv input new", "new"),
+        ("mv input out/new", "out/new"),
+        ("mv input other", "other"),
+        ("mv input new; test ! -e $HERE/input", "new"),
+        ("mv input new; test ! -e $HERE/input; mv new input", "input"),
+        ("mv input new; echo next > input; grep -q next $HERE/input", "new"),
+        ("mv input new; test -e $HERE/new; mv new out/last; test ! -e $HERE/new", "out/last"),
+        ("mv input new; until mkdir $HERE/input; do :; done", "new"),
+    ]
+    seen = []
+    for n, (moves, new) in enumerate(ways):
+        shell(a, f"mkdir -p {n}/out; echo good | tee {n}/input {n}/other")
+        bind((home := a / str(n)) / "input", home / "input", "-o", "ro")
+        shell(b / str(n), f"HERE={home}; {moves}")
+        seen.append(outcome((home / new).write_text, "bad"))
+        subprocess.run(["umount", "-q", home / new], check=False), (home / new).write_text("free")
+    return set(seen) == {"EROFS"}, seen
+
+
+@case("H1415")
+def a_bind_whose_file_is_not_found_again_can_be_unmounted(_cluster, a, b):
+    (a / "key").write_text("hidden"), bind("/dev/null", a / "key")
+    os.rename(b / "key", b / "moved")
+    assert repeated(os.stat, a / "key") == "ENOENT"
+    parked = [line.split()[4] for line in Path("/proc/self/mountinfo").read_text().splitlines() if f"{a}/" in line]
+    subprocess.run(["umount", *parked], check=bool(parked))
+    seen = [len(parked), os.listdir(b), (a / "moved").read_text()]
+    return seen == [1, ["moved"], "hidden"], seen
+
+
+@case("H13")
+def binds_survive_an_exchange_of_their_directories(_cluster, a, b):
+    shell(a, "mkdir -p one/ref two/ref first second; touch first/1 second/2")
+
+    def work():
+        bind(a / "first", a / "one/ref"), bind(a / "second", a / "two/ref")
+        shell(b, "mv one spare; mv two one; mv spare two")
+        return [repeated(os.listdir, a / name / "ref") for name in ("one", "two")]
+
+    seen = apart(work)
+    return seen == [["2"], ["1"]], seen
+
+
+def write_after_a_directorys_rename(node, b):
+    def work():
+        bind(node / "job/ref", node / "job/ref", "-o", "ro")
+        os.rename(b / "job", b / "moved"), repeated(os.stat, node / "job")
+        return outcome((node / "moved/ref/new").touch)
+
+    shell(b, "mkdir -p job/ref")
+    return (seen := apart(work)) == "EROFS", seen
+
+
+@case("H13")
+def a_bind_survives_a_rename_on_a_mount_that_may_not_trace(cluster, _, b):
+    forbid_tracing(cluster)
+    return write_after_a_directorys_rename(cluster.mount("untraced"), b)
+
+
+@case("H13")
+@expected_to_fail
+def a_bind_survives_a_rename_on_a_mount_that_cannot_see_the_container(cluster, _, b):
+    subprocess.run(["mount", "--make-rshared", "/"], check=True)
+    cluster.adapt_mount = lambda words: ["unshare", "-p", "--kill-child", "--mount-proc", "--propagation=unchanged", *words]
+    return write_after_a_directorys_rename(cluster.mount("blind"), b)

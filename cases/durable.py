@@ -1277,10 +1277,17 @@ def killed_umount_by_a_relative_path_stays_while_another_waits(cluster, a, b):
 
 
 @case("A37")
-@expected_to_fail
 def killed_umount_by_a_link_stays_while_another_waits(cluster, a, b):
     (link := cluster.folder / "link").symlink_to(a)
     return killed_umount_ends_beside_another(link, cluster, a, b)
+
+
+@case("A37")
+@expected_to_fail
+def killed_umount_of_a_last_bind_stays_while_another_waits(cluster, a, b):
+    (bound := cluster.folder / "bound").mkdir()
+    subprocess.run(["mount", "--bind", a, bound], check=True), subprocess.run(["umount", a], check=True)
+    return killed_umount_ends_beside_another(bound, cluster, bound, b)
 
 
 @case("B40")

@@ -99,7 +99,6 @@ def a_squashed_mount_follows_a_move_below_a_directory_that_only_root_may_list(cl
 
 
 @case("C15")
-@expected_to_fail
 def a_mount_that_cannot_read_stacks_follows_a_move(cluster, a, _):
     (own := cluster.folder / "untraced").mkdir()
     subprocess.run(

@@ -260,7 +260,6 @@ def an_overlays_copy_keeps_set_id_bits_and_capabilities(cluster, a, _):
 
 
 @case("C1422")
-@expected_to_fail
 def a_members_write_in_a_users_overlay_keeps_a_set_gid_bit_that_grants_nothing(cluster, a, _):
     def work(top):
         (path := top / "file").touch(), os.chown(path, 5, 5), path.chmod(0o2767)

@@ -7,12 +7,13 @@ State: partly mended
 **Cause.** Since the mend of [A14](bug-A14-umount-does-not-wait.md) the kernel waits for the answer to DESTROY, and no signal ends that wait. The same goes for whichever process lets go of a mount last, after `umount -l`.
 
 **Mend.** While it waits, the mount looks in `/proc` for the threads that wait for a FUSE mount's end. Once all of them are being killed it answers, and its process goes on until the changes are safe (`mount/src/kills.rs`).
-If some of them are in an unmount that names the mount's own path, in full as `umount` does or from its working directory, only those count.
+If some of them are in an unmount that names the mount's own path, in whatever way, only those count.
 
-**Still open.** The FUSE library does not pass on who sent DESTROY. So a process that ends the mount in another way, such as through a link or `..`, by a bind mount's path or by its last file after `umount -l`, stays when killed while another mount's unmount waits too. Any stays if the mount cannot read its stack.
+**Still open.** The FUSE library does not pass on who sent DESTROY. So a process that ends the mount in another way, such as by a bind mount's path or by its last file after `umount -l`, stays when killed while another mount's unmount waits too. Any stays if the mount cannot read its stack.
+Resolving each caller's path was the last attempt. It mended links and `..`, but a bind has left the table by then. A whole mend needs a change in the library.
 Kill those too, or run `sync -f` first, which can always be killed.
 
-**Test.** The cases `waiting_umount_cannot_be_killed`, `killed_umount_stays_while_another_waits` and `killed_umount_by_a_relative_path_stays_while_another_waits`. `killed_umount_by_a_link_stays_while_another_waits` is expected to fail.
+**Test.** The cases `waiting_umount_cannot_be_killed`, `killed_umount_stays_while_another_waits`, `killed_umount_by_a_relative_path_stays_while_another_waits` and `killed_umount_by_a_link_stays_while_another_waits`. `killed_umount_of_a_last_bind_stays_while_another_waits` is expected to fail.
 
 **Cost.** One pass over `/proc` for an unmount that takes over 200 ms. If a mount cannot see its own `umount`, which is in another PID namespace, but sees another that is killed just then, its own returns too early.
 

@@ -1,6 +1,6 @@
 # C1422. In a user's overlay, a member's write clears a set-gid bit that a disk keeps
 
-State: open
+State: mended
 
 **Found by.** A model that attacked the mends, with `SEED=2 STEPS=1500` in the random case of `cases/overlay_permissions.py`. The release has it too.
 
@@ -8,8 +8,8 @@ State: open
 
 **Cause.** The write comes in the name of the overlay's mounter, who is no member.
 
-**Mend.** None was tried. Each commit would have to carry the thread's primary group in place of the mounter's.
+**Mend.** If the thread is a member of the file's group, its write goes in that group's name (`mount/src/ops/set_id.rs`).
 
-**Test.** The case `a_members_write_in_a_users_overlay_keeps_a_set_gid_bit_that_grants_nothing`, which is expected to fail.
+**Test.** The case `a_members_write_in_a_users_overlay_keeps_a_set_gid_bit_that_grants_nothing`, which fails without the mend.
 
-**Cost.** None.
+**Cost.** A few looks at `/proc` for each write to a set-id file under an overlay.

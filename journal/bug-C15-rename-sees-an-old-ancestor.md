@@ -14,7 +14,9 @@ The same old tree gave `..` the old parent, and `getcwd` the old path.
 
 **Cost.** A relative path costs a look in the client's cache for each directory above its start. So it now waits for shadows while a rank above is down, as a path from the top does, but for 5 s at most. Not measured.
 
-**What is left.** `getcwd` sends no request (`fs/d_path.c` reads only the entries), so it is old until the job has used a relative path or somebody the new name: `getcwd_alone_gives_the_old_path` is expected to fail, and it answered while the mount's process was stopped. So a `git status` that began straight after such a move failed once. A walk is held only with `default_permissions` and the right to read stacks, as root's mounts have: `a_mount_that_cannot_read_stacks_follows_a_move` is expected to fail. Only the stack tells a walk's check from one under a lock that the helper would wait for. The tree also stays old if the new place is outside the mount, or if finding it takes over 5 s.
+**A second mend.** A mount that cannot read stacks now holds a walk too. A check under a lock that the helper needs can then wait for 5 s. `a_mount_that_cannot_read_stacks_follows_a_move` fails without that. On any other mount, a call whose path has `..` in it waits for as long as the move takes to find.
+
+**What is left.** `getcwd` sends no request (`fs/d_path.c` reads only the entries), so it is old until the job has used a relative path or somebody the new name: `getcwd_alone_gives_the_old_path` is expected to fail, and it answered while the mount's process was stopped. So a `git status` that began straight after such a move failed once. No mend of that exists. Nor is there one without `default_permissions`, where `..` sends no request either. The tree also stays old for a caller that the mount cannot see, or if the new place is outside the mount.
 While the kernel has a directory twice, a rename of it into its own subtree that is also forbidden gives EACCES, where ext4 gives EINVAL. [C187](bug-C187-a-move-is-not-followed-soon-after-another.md) made that rarer.
 
 **Tried and failed.** To wait only 50 ms for the names above, and then rest: on a loaded machine the differential test found a wrong `..`. To take it for granted that the kernel had moved an entry, unless the next look-up showed otherwise: that race then gave an ESTALE. A place now stays in doubt until the kernel has asked about the directory there.

@@ -10,4 +10,6 @@ State: partly mended
 
 **Test.** The case of C640 in `cases/purges_and_limits.py`. The longest of 177 renames now took 18 ms, and the limited job made 2.8 a second.
 
-**What is left.** A mount that cannot see stacks, such as a user's own, or whose kernel checks no permissions, waits under the lock as before. A limited create or unlink still waits under its own directory's lock, and so holds up a rename of a name in that directory, and the renames behind that.
+**A second mend.** Every call that makes or removes a name does likewise, since it held up a rename in its directory, and all those behind that. `a_limited_job_that_makes_names_holds_up_no_rename_in_its_directory` fails without it.
+
+**What is left.** A limited job's first look-up of a name, or its listing, still waits under the directory's lock. A listing makes no request before it takes that. A mount that cannot see stacks waits under the locks as before: nothing tells it a walk from a check under them. `a_limited_job_holds_up_no_rename_on_a_mount_that_may_not_trace` is expected to fail.

@@ -14,7 +14,10 @@ State: partly mended
 
 **A second mend.** A search was kept for up to 2 s, and one that failed counted as finding nothing. Each is now made afresh, and a failure counts as mounts. The case `a_bind_that_is_newer_than_the_last_search_survives_a_rename` lost 20 of 20 binds without that.
 
-**What is left.** The EINTR, from a first `mkdir`, `chmod`, `rename` or the like of the old name: by the source above, the only other answers detach the mounts or let the call act on the moved directory. `old_name_of_a_directory_with_mounts_gives_eintr` is expected to fail. And by the code, mounts are still detached if they are in a namespace with no process that the mount can see; if the new place is outside the mount, as in `a_bind_survives_its_directorys_visit_outside_the_mount`, which is expected to fail too; or if the entry cannot be moved within 30 s, as when two such directories are exchanged. The log then says so. A mount without `CAP_SYS_PTRACE` sees no other namespace's mounts, and no stacks, so it has none of this mend. [381](381-binds-that-cannot-follow.md) says why the old name is not refused for good.
+**A third mend.** A directory that cannot be followed is parked under an alias, with its mounts ([412](412-moving-a-bound-entry.md)). And root's mount needs no `CAP_SYS_PTRACE` to find them: it tells namespaces apart by their tables. `a_bind_survives_its_directorys_visit_outside_the_mount`, `binds_survive_an_exchange_of_their_directories` and `a_bind_survives_a_rename_on_a_mount_that_may_not_trace` fail without that.
+
+**What is left.** The EINTR, from a first `mkdir`, `chmod`, `rename` or the like of the old name. No mend exists: by the source above, the only other answers detach the mounts or let the call act on the moved directory. `old_name_of_a_directory_with_mounts_gives_eintr` is expected to fail.
+Mounts are still detached if their namespace has no process in the mount's `/proc`: `a_bind_survives_a_rename_on_a_mount_that_cannot_see_the_container` is expected to fail. Such a mount gets the same requests with and without them, so it could keep them only by giving EINTR for every directory's old name. They also go if the directory cannot be parked within 30 s, or if it has left the mount and its old parent is removed.
 
 **Review.** Somebody else renamed a directory with a job but no mounts inside from another node, 60 times, and made and moved the old name here. No call failed, so the EINTR is only for directories with mounts inside, and is better than a bind that goes in silence.
 

@@ -1,6 +1,6 @@
 # H1415. Another node's rename of a file strips its bind
 
-State: open
+State: partly mended
 
 **Found by.** A model that tested the release, with `user/renaming-a-file-elsewhere-strips-its-bind.py`.
 
@@ -10,9 +10,11 @@ State: open
 
 **Mend.** The container is refused what the bind kept it from, by whatever name: EROFS for a change of a file that was bound read-only, and EACCES for one that something else had covered. That ends with its namespace ([381](381-binds-that-cannot-follow.md)).
 
-**What is left.** The bind itself still goes, and the log says so. Nothing is refused in the mount's own namespace, in one that it cannot see, or in one that the container makes afterwards. Before Linux 6.8, the refusal ends with the processes that the namespace had when the bind was lost.
+**A second mend.** The helper now moves the kernel's entry, so the bind follows, in every namespace ([412](412-moving-a-bound-entry.md)).
 
-**Test.** The case `a_file_that_is_bound_read_only_stays_so_through_another_nodes_rename` fails without the mend. `a_bind_follows_its_file_through_another_nodes_rename` is expected to fail.
+**What is left,** after that attempt. A bind in a namespace that the mount cannot see is lost, as in [H13](bug-H13-rename-elsewhere-strips-a-container.md), whose case shows that. Only the refusal is left if the file has several names, its old directory has gone too, its tree is sealed, or the mount is read-only or cannot see stacks. That does not reach the mount's own namespace, or one that the container makes afterwards. And while the old name's rank is down, the new name is unguarded.
+
+**Test.** The cases of H1415 in `cases/binds.py`, which fail without their mends.
 
 **Cost.** A request when a look-up finds that another node has taken a file from its name, and a search of `/proc` if that file still exists. That entry has the figures.
 

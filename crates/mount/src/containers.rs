@@ -11,14 +11,16 @@ use std::{
     sync::{LazyLock, atomic::Ordering::Relaxed},
 };
 
+use fuser::INodeNo;
 use rankfs_proto::{
-    Caller, Errno,
+    Caller, Errno, Ino, Kind, Name,
     powers::{FSETID, OF_AN_OVERLAY, OVER_FILES},
 };
 
 use crate::{
+    kernel::Found,
     process::{self, SystemCall},
-    serve::{Call, Result},
+    serve::{Call, Result, Shared},
 };
 
 /// A thread as it is by itself, whatever an overlay makes of it.
@@ -48,6 +50,40 @@ fn id_map(pid: u32, file: &str) -> IdMap {
 impl Call {
     pub async fn is_under_a_writable_overlay(&self) -> bool {
         self.mount.has_made_a_whiteout.load(Relaxed) && Box::pin(self.is_under_an_overlay()).await
+    }
+
+    pub async fn may_be_under_an_overlay(&self) -> bool {
+        self.mount.sealed.may_be_a_layer.load(Relaxed)
+            && Box::pin(process::stack(self.pid)).await.is_none_or(|stack| stack.is_under_an_overlay())
+    }
+
+    /// An overlay finds a name as its mounter, but asks whether that is still good as whoever uses it.
+    pub async fn revalidates_for_an_overlay(&self) -> bool {
+        self.mount.sealed.may_be_a_layer.load(Relaxed)
+            && Box::pin(process::stack(self.pid)).await.is_some_and(|stack| {
+                stack.revalidates() && stack.is_in_any(&[" ovl_dentry_revalidate", " ovl_revalidate_real"])
+            })
+    }
+
+    /// The file that an overlay's entry at this name would be of, if its look-up has only just come.
+    pub fn overlays_file_at(&self, dir: INodeNo, name: &Name) -> Option<Ino> {
+        let kernel = self.mount.has_made_a_whiteout.load(Relaxed).then_some(&self.mount.kernel)?;
+        match kernel.file_at(&(dir, name.clone())) {
+            Some((id, _)) => Some(kernel.handle(id).ok()?.ino),
+            None if kernel.directory_at(dir, name).is_some() => None,
+            None => Some(kernel.departed_from(dir, name)?.handle.ino),
+        }
+    }
+
+    /// For such a look-up that has overlapped this mount's rename of the file. It must hear that the entry is good.
+    pub async fn renamed_under_an_overlay(&self, dir: INodeNo, name: &Name, file: Ino) -> Option<Found> {
+        let Shared { client, files, kernel, .. } = &*self.mount;
+        let found = kernel.departed_from(dir, name).filter(|found| found.handle.ino == file)?;
+        if found.core.kind == Kind::Directory || !self.revalidates_for_an_overlay().await {
+            return None;
+        }
+        let core = files.core_with_own_writes(file, client.core(&self.caller, found.handle).await.ok()?);
+        Some(Found { core, counts: None, ..found })
     }
 
     async fn is_under_an_overlay(&self) -> bool {

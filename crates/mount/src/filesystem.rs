@@ -89,7 +89,7 @@ impl Filesystem {
     fn make(&self, req: &Request, dir: INodeNo, name: &OsStr, node: NewNode, umask: Mode, reply: ReplyEntry) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, node.mode));
         self.0.serve_checked(req, reply, groups, move |call| {
-            call.make(dir, name.clone(), node.clone(), umask.bits())
+            call.clone().under_the_kernels_locks(call.make(dir, name.clone(), node.clone(), umask.bits()))
         });
     }
 }
@@ -184,24 +184,30 @@ impl fuser::Filesystem for Filesystem {
 
     fn link(&self, req: &Request, id: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name_of(name);
-        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.link(id, dir, name.clone()));
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| {
+            call.clone().under_the_kernels_locks(call.link(id, dir, name.clone()))
+        });
     }
 
     fn unlink(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name_of(name);
-        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.unlink(dir, name.clone()));
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| {
+            call.clone().under_the_kernels_locks(call.unlink(dir, name.clone()))
+        });
     }
 
     fn rmdir(&self, req: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name_of(name);
-        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| call.rmdir(dir, name.clone()));
+        self.0.serve_checked(req, reply, IfNeededIn(dir), move |call| {
+            call.clone().under_the_kernels_locks(call.rmdir(dir, name.clone()))
+        });
     }
 
     fn rename(&self, req: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr,
               flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
         let (from, to) = ((dir, name_of(name)), (to_dir, name_of(to_name)));
         self.0.serve_checked(req, reply, IfNeededIn(to_dir), move |call| {
-            call.clone().under_the_rename_lock(call.rename(from.clone(), to.clone(), flags))
+            call.clone().under_the_kernels_locks(call.rename(from.clone(), to.clone(), flags))
         });
     }
 
@@ -292,7 +298,9 @@ impl fuser::Filesystem for Filesystem {
     fn create(&self, req: &Request, dir: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags, _: bool,
               _: Owner, _: &[SecurityContext], reply: ReplyCreate) {
         let (name, groups) = (name_of(name), Groups::to_make(dir, mode.bits()));
-        self.0.serve_checked(req, reply, groups, move |call| call.create_or_follow(dir, name.clone(), mode.bits(), umask.bits(), flags.0));
+        self.0.serve_checked(req, reply, groups, move |call| {
+            call.clone().under_the_kernels_locks(call.create_or_follow(dir, name.clone(), mode.bits(), umask.bits(), flags.0))
+        });
     }
 
     fn tmpfile(&self, req: &Request, dir: INodeNo, mode: Mode, umask: Mode, flags: OpenFlags, _: bool, _: Owner,

@@ -1,7 +1,8 @@
 //! Where other things are mounted inside this mount, and what is bound from it, in any namespace that has a process which the mount can see.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, BufRead},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -60,7 +61,7 @@ pub enum Allowed {
 }
 
 pub struct Namespace {
-    /// As the link `ns/mnt` gives it.
+    /// As [`namespace_of`] gives it.
     pub name: PathBuf,
     /// The directories in `/proc` of those that it had at the search.
     processes: Vec<PathBuf>,
@@ -153,7 +154,13 @@ pub fn processes() -> io::Result<Vec<PathBuf>> {
 
 /// Of the process that has this directory in `/proc`.
 pub fn namespace_of(process: &Path) -> io::Result<Option<PathBuf>> {
-    unless_gone(fs::read_link(process.join("ns/mnt")))
+    if crate::process::can_see_stacks() || !rustix::process::geteuid().is_root() {
+        return unless_gone(fs::read_link(process.join("ns/mnt")));
+    }
+    // That link needs the right to trace. But anybody may read the table, and no mount is in two namespaces.
+    let first_word = |table| io::BufReader::new(table).split(b' ').next().transpose();
+    let first_id = unless_gone(fs::File::open(process.join("mountinfo")).and_then(first_word))?.flatten();
+    Ok(first_id.map(|id| unescape(&id)))
 }
 
 /// None for a process that has gone, or that this mount may never look at.

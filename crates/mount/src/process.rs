@@ -22,13 +22,16 @@ use tokio::{sync::Semaphore, time::sleep};
 use self::files::{field, numbers_in, read_aside};
 pub use self::{
     calls::{SystemCall, waiting_call},
-    directories::{held_by_path, unopened_directories},
+    directories::{held_by_path, number_on, unopened_directories},
     family::{
         Descriptor, Look, all_shared_mappings, children, files_in_use, flock_in, has_a_file_on, has_no_code,
         living_thread, mappings_of_program, open_files, threads, uses_of,
     },
     files::{Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read},
-    paths::{Target, is_making, may_be_renaming, names_a_directory, target_of_setxattr, unmounts},
+    paths::{
+        Named, Target, climbs, is_making, may_be_renaming, names_a_directory, paths_of_rename,
+        target_of_setxattr, unmounts,
+    },
     purposes::{Purpose, has_left},
     transfers::{Mapping, Transfer, read_shared_mappings},
 };
@@ -457,6 +460,11 @@ impl Stack {
     /// Its look-up is of the directory that it means to remove.
     pub fn removes_the_directory(&self) -> bool {
         self.holds_the_directory() && self.0.contains("rmdir")
+    }
+
+    /// Its call makes, removes or renames a name, unless that is an `open`.
+    pub fn changes_names(&self) -> bool {
+        self.is_in_any(&["rename", "_linkat", "symlinkat", "unlink", "mkdir", "mknod", "rmdir"])
     }
 
     pub fn is_locked_for_rename(&self) -> bool {

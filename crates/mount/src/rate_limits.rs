@@ -1,8 +1,8 @@
-//! Making a limited job's rename wait before it takes the kernel's locks, and not under them.
+//! Making a limited job's change of names wait before it takes the kernel's locks, and not under them.
 //!
-//! The kernel has one lock for all renames between directories on a mount, and holds it over both look-ups and the rename
-//! itself. Other jobs would queue behind a call that waited there. So a thread that is over its limit takes its turn while it
-//! still walks to the two directories, and is not put off once it has the locks.
+//! The kernel holds a directory's lock over the look-up and the change, and has one more for all renames between directories on
+//! a mount. Other jobs would queue behind a call that waited there. So a thread that is over its limit takes its turn while it
+//! still walks, and is not put off once it has the locks.
 
 use parking_lot::Mutex;
 use rankfs_client::Client;
@@ -10,12 +10,12 @@ use rustc_hash::FxHashSet;
 
 use crate::{process, serve::Call};
 
-/// A rename that fails in its walk leaves its thread noted. To forget a live one only costs that another turn.
+/// A call that fails in its walk leaves its thread noted. To forget a live one only costs that another turn.
 const MAX_NOTED: usize = 4096;
 
 /// The threads that have had their turn, and have yet to take the locks.
 #[derive(Default)]
-pub struct Renamers(Mutex<FxHashSet<u32>>);
+pub struct Turns(Mutex<FxHashSet<u32>>);
 
 impl Call {
     /// Only a kernel that checks permissions is sure to make a request in each walk.
@@ -32,11 +32,14 @@ impl Call {
 
     /// Runs a request of a thread that [is over its limit](Self::is_over_its_limit).
     pub async fn limited<T>(&self, work: impl Future<Output = T>) -> T {
-        let Some(stack) = process::stack(self.pid).await.filter(|stack| stack.is_in_any(&["rename"])) else {
+        let Some(stack) = process::stack(self.pid).await else { return work.await };
+        let creates =
+            async || process::open_flags(self.pid).await.is_some_and(|flags| flags & libc::O_CREAT != 0);
+        if !stack.changes_names() && !creates().await {
             return work.await;
-        };
-        let noted = &self.mount.renamers.0;
-        if stack.is_locked_for_rename() {
+        }
+        let noted = &self.mount.turns.0;
+        if !stack.is_in_any(&["link_path_walk", "path_parentat"]) {
             noted.lock().remove(&self.pid);
             return Client::unpaced(work).await;
         }
@@ -52,12 +55,12 @@ impl Call {
         work.await
     }
 
-    /// Runs the rename itself, during which the job's other threads may take it over its limit.
-    pub async fn under_the_rename_lock<T>(self, rename: impl Future<Output = T>) -> T {
+    /// Runs the change itself, during which the job's other threads may take it over its limit.
+    pub async fn under_the_kernels_locks<T>(self, change: impl Future<Output = T>) -> T {
         if !self.paces_walks() {
-            return rename.await;
+            return change.await;
         }
-        self.mount.renamers.0.lock().remove(&self.pid);
-        Box::pin(Client::unpaced(rename)).await
+        self.mount.turns.0.lock().remove(&self.pid);
+        Box::pin(Client::unpaced(change)).await
     }
 }

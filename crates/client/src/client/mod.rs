@@ -374,6 +374,11 @@ impl Client {
         async move { *stopped.wait().await }
     }
 
+    /// See [`ClientMachine::knows_of_an_outage`].
+    pub fn knows_of_an_outage(&self) -> bool {
+        self.machine(ClientMachine::knows_of_an_outage)
+    }
+
     /// False while the inode's rank is known to be down, or out of reach.
     pub fn is_connected_for(&self, node: rankfs_proto::Handle) -> bool {
         self.machine(|machine| machine.is_connected_for(node))

@@ -116,6 +116,17 @@ impl OpenRead {
 }
 
 impl ClientMachine {
+    /// Whether any rank is known to have no holder, or one that does not answer.
+    pub fn knows_of_an_outage(&self) -> bool {
+        let is_silent = |owner: &Session| {
+            owner.patience.outrun_at > owner.served_at
+                || (owner.link.is_failing() && !owner.link.is_welcomed())
+        };
+        let map = &self.routes.map;
+        self.sessions.values().any(|owner| is_silent(owner))
+            || map.living().any(|rank| map.ranks[usize::from(rank)].holder.is_none())
+    }
+
     /// Starts the clock on a read whose query has just been made. If shadows are due at once, it asks for them here:
     /// a timer would go through every waiting read for each new one.
     pub(super) fn watch(&mut self, ticket: Ticket, mut open: OpenRead) {

@@ -229,6 +229,7 @@ impl Directories {
     }
 
     pub(super) fn put(&mut self, id: INodeNo, position: Position) {
+        let was_latest = self.latest(position.ino) == Some(id);
         if self.positions.get(&id) != Some(&position) {
             if self.positions.contains_key(&id) {
                 self.last_move = Some(Instant::now());
@@ -237,8 +238,12 @@ impl Directories {
         } else if let Some(moves) = self.moves.get_mut(&id) {
             moves.is_dropped = false;
         }
-        if aliased(&position.name) != Some(id) {
+        let is_an_alias = aliased(&position.name) == Some(id);
+        // One that is only parked must be moved to wherever the directory is next found.
+        if !is_an_alias || was_latest {
             self.latest.insert(position.ino, id);
+        }
+        if !is_an_alias {
             self.by_inode.insert((position.parent, position.ino), id);
         }
         self.by_name.insert((position.parent, position.name.clone()), id);

@@ -15,10 +15,13 @@
 //!
 //! It also *walks* to a path, following no link, for the sake of the look-ups that the kernel makes on the way.
 //!
+//! It *renames* an entry that has mounts on it, as another node has [renamed its file](crate::ops::BoundEntries).
+//!
 //! It is a process and not a thread, because a mount that is killed while it waits for itself can never end. The mount
 //! still does that when it drops a page or a name, so the helper also [watches](super::watchdog) for its death.
 
 mod eviction;
+mod renames;
 
 use std::{
     ffi::OsString,
@@ -78,6 +81,10 @@ const FSYNC: &str = "fsync";
 const WALK: &str = "walk";
 /// Its outcome is the mode that the kernel has at a path, from the mount's top or from `/`.
 const MODE: &str = "mode";
+/// Its outcome is the inode number at a path from `/`, if that leads into the mount.
+const NUMBER: &str = "number";
+/// It has two paths, with a zero byte between them.
+const RENAME: &str = "rename";
 /// Also the name of the thread that does it.
 const OPEN_AGAIN: &str = "open-again";
 const DIRTY: &str = "dirty";
@@ -226,6 +233,19 @@ impl Kernel {
     /// The same by a path, which may also lead from `/` through an overlay.
     pub async fn renew_mode_at(&self, path: &Path) -> io::Result<u16> {
         self.helper.send(MODE, &hexadecimal(path)).await.map(|mode| mode as u16 & 0o7777)
+    }
+
+    pub async fn number_at(&self, path: &Path) -> io::Result<u64> {
+        self.helper.send(NUMBER, &hexadecimal(path)).await
+    }
+
+    /// Has the helper make a rename that the mount must answer by itself. The paths are from the mount's top.
+    pub async fn rename_entry(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.helper.send(RENAME, &format!("{}00{}", hexadecimal(from), hexadecimal(to))).await.map(drop)
+    }
+
+    pub fn is_renaming_an_entry(&self, thread: u32) -> bool {
+        self.is_on_errand(thread, RENAME)
     }
 
     /// The attributes with which to answer a touch.
@@ -555,8 +575,17 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 kernels_size(path.as_ref(), AtFlags::empty())
             })
         };
+        let entrys_device = device.clone();
         let again = (errand == OPEN_AGAIN).then(|| path_from_hexadecimal(id));
+        let number_at = (errand == NUMBER).then(|| (path_from_hexadecimal(id), device.clone()));
+        let rename = (errand == RENAME).then(|| path_from_hexadecimal(id));
         let run_at = move |top: &Path| {
+            if let Some((path, device)) = &number_at {
+                return process::number_on(device, path).map(|it| it as i64).ok_or(rustix::io::Errno::NOENT);
+            }
+            if let Some(paths) = &rename {
+                return renames::rename(top, &entrys_device, paths).map(|()| 0);
+            }
             if let Some(path) = &again {
                 return open_again(top, path).map(|()| 0);
             }

@@ -86,9 +86,8 @@ impl Kernel {
             known.permissions.offer(core);
             known.permissions.told_others_at
         });
-        if doubt.is_some() {
-            // If the file's lock is held for that long, no write gets through either.
-            _ = tokio::time::timeout(TOUCH_PATIENCE, self.helper.touch(id)).await;
+        // If the file's lock is held for that long, no write gets through to spoil this answer. But the doubt stays.
+        if doubt.is_some() && tokio::time::timeout(TOUCH_PATIENCE, self.helper.touch(id)).await.is_ok() {
             self.inodes
                 .with(id, |known| _ = known.permissions.told_others_at.take_if(|at| Some(*at) == doubt));
         }

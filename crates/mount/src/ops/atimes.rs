@@ -17,8 +17,13 @@ use super::OpenFile;
 use crate::serve::{Call, Shared};
 
 impl Call {
-    pub(super) fn moves_atime(&self, flags: i32) -> bool {
-        Access::from_flags(flags).read && flags & libc::O_NOATIME == 0 && self.mount.atimes.files
+    pub(super) async fn moves_atime(&self, flags: i32) -> bool {
+        Access::from_flags(flags).read && self.mount.atimes.files && !self.has_asked_for_noatime(flags).await
+    }
+
+    /// An overlay adds that flag to all its openings.
+    pub(super) async fn has_asked_for_noatime(&self, flags: i32) -> bool {
+        flags & libc::O_NOATIME != 0 && !self.may_be_under_an_overlay().await
     }
 
     /// For an opening whose reads are to count. Says whether the file's pages must be dropped.

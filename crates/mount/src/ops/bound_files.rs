@@ -1,8 +1,8 @@
 //! Files that have something mounted on them, as a container's read-only input has.
 //!
-//! On a disk the mount follows its file through a rename. But nothing moves the kernel's entry of a file that another client
-//! has renamed: its new name has no mount, and the truth about its old name detaches it. So the container is refused
-//! what the mount kept it from, for as long as it lives. See journal 381.
+//! When another client renames such a file, its entry is [made to follow](super::bound_entries). But that can fail, and then the
+//! truth about the old name detaches the mount. So the container is also refused what the mount kept it from, for as long
+//! as it lives. See journals 381 and 412.
 
 use std::{
     sync::Arc,
@@ -15,6 +15,7 @@ use rankfs_client::Step;
 use rankfs_proto::{Caller, Errno, Ino, Name};
 use tokio::time::timeout;
 
+use super::OldName;
 use crate::{
     mount_points::{Allowed, LostBind, Point, namespace_of},
     process,
@@ -24,24 +25,41 @@ use crate::{
 
 /// The inode's rank may be another than that of the name, and down.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// Of the names that the kernel has for a file which is found by a new one.
-const MAX_NAMES_CHECKED: usize = 8;
 
 impl Call {
     /// For a look-up that is about to be told that this file has the name, or that nothing has.
-    pub async fn mind_binds(&self, place: &(INodeNo, Name), found: Option<Ino>) {
+    pub async fn mind_binds(&self, place: &(INodeNo, Name), found: Option<Ino>) -> Result<OldName> {
         let kernel = &self.mount.kernel;
-        let found = found.map(|ino| kernel.id(ino));
-        if let Some((id, found_at)) = kernel.file_at(place).filter(|&(id, _)| Some(id) != found) {
-            Box::pin(self.mount.note_file_has_left(id, place, found_at)).await;
-            kernel.note_no_file_at(place);
-        }
-        if let Some(id) = found.filter(|_| kernel.file_at(place).is_none()) {
-            let others = kernel.other_names_of(id, place, MAX_NAMES_CHECKED);
-            if !others.is_empty() {
-                self.mount.check_names(others).await;
+        let (found, had) = (found.map(|ino| kernel.id(ino)), kernel.file_at(place));
+        if let Some((id, found_at)) = had {
+            if Some(id) == found {
+                self.mount.bound_entries.note_found(id, place);
+                return Ok(OldName::Truth);
+            } else if Box::pin(self.mount.note_file_has_left(id, place, found_at)).await.is_none() {
+                return Ok(OldName::Interrupt);
             }
         }
+        match Box::pin(self.spare_bound_entry(place)).await {
+            OldName::Truth => {}
+            sparing => return Ok(sparing),
+        }
+        had.inspect(|_| kernel.note_no_file_at(place));
+        let Some(id) = found else { return Ok(OldName::Truth) };
+        let (mut others, rest_found_by) = kernel.recent_names_of(id);
+        // It has too many to ask for each, so only those with mounts count.
+        if let Some(since) = rest_found_by {
+            let Some(points) = self.mount.mounts_as_of(since).await else { return Ok(OldName::Interrupt) };
+            others.extend(points.iter().filter_map(|point| kernel.place_at(&point.path)));
+            others.retain(|other| kernel.file_at(other).is_some_and(|(there, _)| there == id));
+        }
+        if !others.is_empty() && !self.mount.check_names(others).await {
+            return Ok(OldName::Interrupt);
+        }
+        // There the file gets another node id.
+        if kernel.sealed(place.0).is_some() {
+            return Ok(OldName::Truth);
+        }
+        self.fetch_bound_entry(id, place).await
     }
 
     /// For an opening of a file, or for any change of it or of its names.
@@ -112,23 +130,38 @@ impl Shared {
         }
     }
 
-    async fn note_file_has_left(&self, id: INodeNo, place: &(INodeNo, Name), found_at: Instant) {
-        // If it has fewer names than it had, this one was removed and not renamed.
-        let had = self.kernel.last_counts(id).links.max(1);
-        if self.links_now(id).await.is_none_or(|links| links >= had) {
+    /// None if it is unknown whether anything is mounted there.
+    async fn note_file_has_left(
+        &self,
+        id: INodeNo,
+        place: &(INodeNo, Name),
+        found_at: Instant,
+    ) -> Option<()> {
+        // It may have been renamed even if it has fewer names than it had.
+        let (had, links) = (self.kernel.last_counts(id).links.max(1), self.links_now(id).await);
+        if links != Some(0) {
             // A mount is made just after a look-up of its place, so a search that is later than the last will do.
-            let binds = self.binds_at(id, place, found_at).await;
+            let binds = self.binds_at(id, place, found_at).await?;
+            // Of several names, nothing says which is the new one.
+            if !binds.is_empty() && had.max(links.unwrap_or(1)) == 1 {
+                self.note_stranded(id, place, binds.iter().any(|bind| bind.allowed == Allowed::Nothing));
+            }
             self.note_lost(binds, place).await;
         }
+        Some(())
     }
 
     /// Finds out which of these names their files have left. If a rank is slow, that goes on in the background.
-    pub(super) async fn check_names(self: &Arc<Self>, places: Vec<(INodeNo, Name)>) {
-        join_all(places.into_iter().map(|place| self.clone().check_name(place))).await;
+    /// False if a search for mounts has failed.
+    pub(super) async fn check_names(self: &Arc<Self>, places: Vec<(INodeNo, Name)>) -> bool {
+        !join_all(places.into_iter().map(|place| self.clone().check_name(place))).await.contains(&false)
     }
 
-    async fn check_name(self: Arc<Self>, place: (INodeNo, Name)) -> Option<()> {
-        let (dir, (id, found_at)) = (self.kernel.handle(place.0).ok()?, self.kernel.file_at(&place)?);
+    async fn check_name(self: Arc<Self>, place: (INodeNo, Name)) -> bool {
+        let (Ok(dir), Some((id, found_at))) = (self.kernel.handle(place.0), self.kernel.file_at(&place))
+        else {
+            return true;
+        };
         let (client, name) = (self.client.clone(), place.1.clone());
         let mut asking = Box::pin(async move { client.own_step(dir, &name).await.map_err(Errno::from) });
         let prompt = timeout(PATIENCE, &mut asking).await;
@@ -137,33 +170,35 @@ impl Shared {
                 Ok(step) => self.kernel.id(step.entry.handle.ino) != id,
                 Err(errno) => matches!(errno, Errno::NotFound | Errno::Stale),
             };
-            if has_left {
-                self.note_file_has_left(id, &place, found_at).await;
-            }
+            !has_left || self.note_file_has_left(id, &place, found_at).await.is_some()
         };
         match prompt {
             Ok(step) => judge(step).await,
-            Err(_) => drop(tokio::spawn(async move { judge(asking.await).await })),
+            // A rename from there would have needed that rank, unless it came before the rank's trouble (bug H1415).
+            Err(_) => {
+                tokio::spawn(async move { judge(asking.await).await });
+                true
+            }
         }
-        Some(())
     }
 
-    async fn binds_at(&self, id: INodeNo, place: &(INodeNo, Name), since: Instant) -> Vec<LostBind> {
+    async fn binds_at(&self, id: INodeNo, place: &(INodeNo, Name), since: Instant) -> Option<Vec<LostBind>> {
         let (Ok(file), Some(path)) = (self.kernel.handle(id), self.kernel.path_of(place)) else {
-            return Vec::new();
+            return Some(Vec::new());
         };
-        let Some(points) = self.mounts_as_of(since).await else {
-            tracing::warn!(
-                "cannot tell whether anything was mounted on {path:?}, which another node has renamed"
-            );
-            return Vec::new();
-        };
+        let points = self.mounts_as_of(since).await?;
         let bind = |point: &Point| LostBind {
             file: file.ino,
             allowed: point.allowed,
             namespace: point.namespace.clone(),
         };
-        points.iter().filter(|point| point.path == path && point.allowed != Allowed::All).map(bind).collect()
+        Some(
+            points
+                .iter()
+                .filter(|point| point.path == path && point.allowed != Allowed::All)
+                .map(bind)
+                .collect(),
+        )
     }
 
     /// The mount's own namespace is spared. It never ends, so nothing could lift the refusal.
@@ -172,7 +207,7 @@ impl Shared {
             return;
         }
         let path = self.kernel.path_of(place).unwrap_or_default();
-        tracing::warn!("another node has renamed {path:?}, and what is mounted on it cannot follow");
+        tracing::warn!("another node has renamed {path:?}, on which something is mounted");
         let earlier: Vec<_> =
             self.mount_points.lost.read().iter().map(|bind| bind.namespace.clone()).collect();
         let look = move || {

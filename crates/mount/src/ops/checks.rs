@@ -101,6 +101,8 @@ impl Call {
         if id == HELPER_DIRECTORY {
             return Ok(Some(known));
         }
+        self.rehearse_if_renaming().await;
+        self.mount.bound_entries.await_move_for(pid).await;
         if !is_within_a_walk {
             self.follow_moves_above(id).await;
         }

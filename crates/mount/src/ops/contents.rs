@@ -147,7 +147,7 @@ impl Call {
                 if self.mount.kernel.has_readers(id) {
                     attr.core.anticipate_size(self.pages(id).size_to_set(self.pid, attr.core.size).await);
                 }
-                if self.moves_atime(flags) {
+                if self.moves_atime(flags).await {
                     file.await_first_read();
                 }
                 let open = OpenFile::new(&self, file, flags);
@@ -187,7 +187,7 @@ impl Call {
             return Err(Errno::Stale);
         }
         let (file, core) = self.mount.files.open(&self.caller, self.handle(id)?, access).await?;
-        let moves_atime = self.moves_atime(flags);
+        let moves_atime = self.moves_atime(flags).await;
         let pages_hide_reads = moves_atime && self.watch_for_reads(id, &file).await;
         let mut open = OpenFile::new(&self, file, flags);
         self.keep_region_to_one_node(&open, || self.mount.kernel.path(id).into_bytes()).await?;

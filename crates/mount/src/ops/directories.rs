@@ -35,11 +35,11 @@ impl ListingShares {
 
 impl Call {
     pub async fn opendir(self, id: INodeNo, flags: i32) -> Result<OpenDirectory> {
+        let moves_atime = self.mount.atimes.directories && !self.has_asked_for_noatime(flags).await;
         let directory = Directory::open(&self.mount.client, &self.caller, self.handle(id)?).await;
         let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
         self.mount.kernel.note_directory_opening(id);
         let directory = directory.sharing(self.mount.listing_shares.of(self.caller.uid)).into();
-        let moves_atime = self.mount.atimes.directories && flags & libc::O_NOATIME == 0;
         Ok(OpenDirectory {
             directory,
             moves_atime,

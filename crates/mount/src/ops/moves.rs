@@ -8,6 +8,7 @@
 //! - So does a look-up of the old name if anything is mounted inside, since the truth would detach that.
 //!
 //! If the kernel has a second entry for the directory at its new place by then, the first gets an *alias* beside it.
+//! One with mounts inside that cannot be followed is *parked* under its alias where it is, until it is found again.
 
 use std::{
     collections::BTreeSet,
@@ -19,6 +20,7 @@ use std::{
 };
 
 use fuser::INodeNo;
+use futures::FutureExt;
 use rankfs_proto::{Caller, Errno, Handle, Ino, Kind, Name, seal::Seal};
 use tokio::time::{sleep, timeout};
 
@@ -39,10 +41,10 @@ const REST_IF_OUT_OF_REACH: Duration = Duration::from_secs(60);
 const MAX_CHECKED_DEPTH: usize = 64;
 const MAX_DEPTH: usize = 4096;
 const TRIES_TO_MOVE: u32 = 5;
-/// Two directories with mounts inside that have changed places are each in the other's way for good.
+/// If the helper cannot even park a directory, as on a detached mount. Programs repeat a call that gives EINTR without end.
 const MOUNTS_KEPT_FOR: Duration = Duration::from_secs(30);
 
-/// What to say to a look-up of a directory's old name.
+/// What to say to a look-up of an old name.
 pub enum OldName {
     Truth,
     /// The name is good. The caller learns better from its next request.
@@ -112,8 +114,11 @@ impl Call {
         }
         if kernel.is_the_helper(self.pid) {
             // Whoever has seen an alias can give that name to a directory elsewhere, and have the helper walk there.
-            let parent = self.mount.client.parent(&Caller::root(), attr.handle).await;
-            if !parent.is_ok_and(|parent| self.handle(dir).is_ok_and(|dir| dir.ino == parent.handle.ino)) {
+            let is_its_parent = async || {
+                let parent = self.mount.client.parent(&Caller::root(), attr.handle).await;
+                parent.is_ok_and(|parent| self.handle(dir).is_ok_and(|dir| dir.ino == parent.handle.ino))
+            };
+            if kernel.position(id).is_none_or(|at| at.parent != dir) && !is_its_parent().await {
                 return Ok(None);
             }
         } else {
@@ -138,19 +143,26 @@ impl Call {
 
     /// For the check of a directory at which a walk may begin.
     pub(super) async fn follow_moves_above(&self, start: INodeNo) {
-        if self.pid == UNSEEN || !process::can_see_stacks() {
+        if self.pid == UNSEEN {
             return;
         }
         let call = self.clone();
         let mut following = Box::pin(async move {
             let (id, position) = call.first_that_has_left(start).await?;
-            // Any other check may be under a lock that the helper needs.
-            process::stack(call.pid)
-                .await
-                .filter(|stack| stack.walks() && !call.mount.kernel.is_the_helper(call.pid))?;
+            // Any other check may be under a lock that the helper needs. With no stack to tell, the limit below ends that wait.
+            let may_walk =
+                process::stack(call.pid).await.map_or(!process::can_see_stacks(), |stack| stack.walks());
+            if !may_walk || call.mount.kernel.is_the_helper(call.pid) {
+                return None;
+            }
             tokio::spawn(call.mount.clone().follow(id, position)).await.ok()
         });
         if timeout(PATIENCE, &mut following).await.is_err() {
+            // The old tree would lead it to another file. Any other path leads to the same by both.
+            if process::can_see_stacks() && process::climbs(self.pid).await {
+                following.await;
+                return;
+            }
             let kernel = self.mount.kernel.clone();
             kernel.rest_from(start, MAX_CHECKED_DEPTH, LONGEST_REST_IF_SLOW);
             tokio::spawn(async move {
@@ -162,11 +174,11 @@ impl Call {
 
     /// On the way up. The helper's walk to its new place passes all that is above.
     async fn first_that_has_left(&self, mut id: INodeNo) -> Option<(INodeNo, Position)> {
-        let kernel = &self.mount.kernel;
+        let (kernel, climbs) = (&self.mount.kernel, process::climbs(self.pid).shared());
         for _ in 0..MAX_CHECKED_DEPTH {
             let position = kernel.position(id).filter(|_| kernel.fixed(id).is_none())?;
             kernel.directory(id).filter(|attr| attr.core.seal != Seal::Permanent)?;
-            if !kernel.is_resting(id)
+            if (!kernel.is_resting(id) || climbs.clone().await)
                 && (self.mount.has_left(id, &position).await?
                     || kernel.is_in_doubt(id)
                     || kernel.has_dropped(id))
@@ -198,16 +210,27 @@ impl Call {
         }
         let stack = process::stack(self.pid).await;
         if (position.parent, &*position.name) == (dir, name) {
-            if self.mount.path_to(attr.handle).await.is_err_and(|errno| errno != Errno::Again)
-                || kernel.first_asked_by_old_name(id, Instant::now()).elapsed() > MOUNTS_KEPT_FOR
-            {
+            let is_out_of_reach =
+                self.mount.path_to(attr.handle).await.is_err_and(|errno| errno != Errno::Again);
+            if is_out_of_reach && name == alias_of(id).as_bytes() {
+                let found = Found { node: Node::Moved(id), ..Found::new(dir, Name::new(name), attr) };
+                let is_its_own = self.has_a_mount_under(&found.name).await;
+                return if is_its_own { OldName::Mislead(found.into()) } else { OldName::Interrupt };
+            }
+            if kernel.first_asked_by_old_name(id, Instant::now()).elapsed() > MOUNTS_KEPT_FOR {
                 let path = kernel.path(id);
                 tracing::warn!(
                     "another node has taken {path} away, and what is mounted inside cannot follow"
                 );
                 return OldName::Truth;
             }
-            let following = tokio::spawn(self.mount.clone().follow(id, position));
+            // The helper is bringing another directory here, and that one's entry may be at this one's new place.
+            let (mount, may_follow) =
+                (self.mount.clone(), !is_out_of_reach && !kernel.is_the_helper(self.pid));
+            let following = tokio::spawn(async move {
+                may_follow && mount.clone().follow(id, position.clone()).await
+                    || mount.park(id, position).await
+            });
             if stack.as_ref().is_some_and(Stack::holds_the_directory)
                 || !matches!(timeout(PATIENCE, following).await, Ok(Ok(true)))
             {
@@ -317,6 +340,19 @@ impl Shared {
         }
         kernel.rest_from(id, 1, rest);
         false
+    }
+
+    /// Frees its old name. Says whether the kernel's entry has left that.
+    async fn park(&self, id: INodeNo, old: Position) -> bool {
+        let kernel = &self.kernel;
+        let Some(path) = kernel.directory_path(id).filter(|_| kernel.position(id).as_ref() == Some(&old))
+        else {
+            return false;
+        };
+        let departure = kernel.begin_departure((old.parent, old.name), None);
+        let is_parked = self.is_found_at(id, path.with_file_name(alias_of(id))).await;
+        departure.filter(|_| is_parked).inspect(|departure| departure.note_end());
+        is_parked
     }
 
     /// `getcwd` names a directory until the kernel has looked its name up in vain, so the helper does that.

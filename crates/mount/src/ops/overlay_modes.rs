@@ -31,6 +31,8 @@ impl Call {
             return Ok(());
         }
         self.clear_set_gid_after_list(id).await?;
+        // Until then the kernel is made to discard every answer, and the mode with it.
+        self.pages(id).note_earlier_calls_have_ended();
         timeout(PATIENCE, Box::pin(self.show_mode(id))).await.ok().flatten().ok_or_else(|| {
             let path = self.mount.kernel.path(id);
             tracing::warn!("an overlay may still go by the old mode of {path}: set it with chmod");

@@ -46,6 +46,7 @@ impl Call {
             && let Some(id) = self.mount.kernel.movable_to(dir, found.entry.handle.ino)
         {
             let dropping = tokio::spawn(async move { self.mount.drop_entry_if_removed(id).await });
+            // The helper may need a lock that this call holds. Then only `getcwd` is old, until just after the answer.
             _ = timeout(PATIENCE_UNDER_A_LOCK, dropping).await;
         }
         Ok(unlinked)
@@ -57,6 +58,10 @@ impl Call {
         to: (INodeNo, Name),
         flags: RenameFlags,
     ) -> Result<Unlinked> {
+        if self.moves_a_bound_entry(&from, &to) {
+            return Ok(Unlinked::Yes);
+        }
+        self.mount.rehearsals.end(self.pid);
         let mode = match flags {
             RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
             RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
@@ -84,9 +89,8 @@ impl Call {
         }
         // The others leave neither name empty.
         let leaves = matches!(mode, RenameMode::Replace | RenameMode::NoReplace);
-        let departure = leaves
-            .then(|| self.mount.kernel.begin_departure(from.clone(), self.open_file_at(&from, source)))
-            .flatten();
+        let kept_file = self.file_whose_entry_matters(&from, source).await;
+        let departure = leaves.then(|| self.mount.kernel.begin_departure(from.clone(), kept_file)).flatten();
         let rename = |replaced| Change::Rename {
             from_dir: source.0,
             from_name: from_name.clone(),
@@ -120,14 +124,16 @@ impl Call {
         }
     }
 
-    /// The cache may have lost what the rename's own look-up found.
-    fn open_file_at(&self, asked: &(INodeNo, Name), place: (Handle, &[u8])) -> Option<INodeNo> {
+    /// One that is open, or that an overlay keeps.
+    async fn file_whose_entry_matters(
+        &self,
+        asked: &(INodeNo, Name),
+        place: (Handle, &[u8]),
+    ) -> Option<INodeNo> {
         let Shared { files, kernel, .. } = &*self.mount;
-        kernel
-            .file_given_at(self.pid, asked)
-            .or_else(|| self.file_at(place))
-            .filter(|&file| files.is_open(file))
-            .map(|file| kernel.id(file))
+        // The cache may have lost what the rename's own look-up found.
+        let file = kernel.file_given_at(self.pid, asked).or_else(|| self.file_at(place))?;
+        (files.is_open(file) || self.is_under_a_writable_overlay().await).then(|| kernel.id(file))
     }
 
     /// So that the file is whole when it appears under another name. It fails while a full store keeps it from that.
@@ -174,6 +180,8 @@ impl Call {
         let removing = async {
             self.change_names(change).await?;
             if let Some(victim) = removal.victim_with_one_link() {
+                // The removal is made, so it can neither fail nor wait for a lock that it holds. At worst a `link` by descriptor
+                // is refused, until the file is next looked up.
                 _ = timeout(PATIENCE_UNDER_A_LOCK, self.renew_links(victim)).await;
             }
             Ok(())

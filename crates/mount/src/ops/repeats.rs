@@ -30,7 +30,9 @@ impl Call {
 
     fn repeat_for_directory(&self, id: INodeNo, last: &Attr, is_within_a_walk: bool) -> Option<Attr> {
         let (kernel, loans) = (&self.mount.kernel, self.mount.loans.as_ref()?);
-        if !self.caller.is_root() && process::may_override_modes(self.pid) {
+        if !self.caller.is_root() && process::may_override_modes(self.pid)
+            || self.mount.bound_entries.is_awaited_by(self.pid)
+        {
             return None;
         }
         let attr = self.cached_with_core_of(last)?;

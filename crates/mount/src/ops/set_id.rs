@@ -24,7 +24,7 @@ use crate::{
 const GROUP_MAY_RUN: u16 = 0o010;
 
 impl Call {
-    pub(super) async fn clear_set_id_before_setattr(&self, id: INodeNo, set: &SetAttr) -> Result<()> {
+    pub(super) async fn clear_set_id_before_setattr(&mut self, id: INodeNo, set: &SetAttr) -> Result<()> {
         let sets_nothing = SetAttr { opened: false, ..*set } == SetAttr::default();
         if sets_nothing && self.seems_set_id(id) && self.is_under_a_writable_overlay().await {
             Box::pin(self.clear_set_id(id)).await
@@ -35,9 +35,21 @@ impl Call {
         }
     }
 
-    pub(super) async fn clear_set_id_before_write(&self, id: INodeNo) -> Result<()> {
+    pub(super) async fn clear_set_id_before_write(&mut self, id: INodeNo) -> Result<()> {
+        if !self.caller.is_root() && self.seems_set_id(id) && self.is_under_a_writable_overlay().await {
+            self.adopt_threads_membership(id);
+        }
         let is_spared = self.caller.is_root() && !self.mount.is_root_squashed && self.seems_set_id(id);
         if is_spared { Box::pin(self.clear_set_id(id)).await } else { Ok(()) }
+    }
+
+    /// The rank spares a member's set-gid bit, and would judge by an overlay's mounter.
+    fn adopt_threads_membership(&mut self, id: INodeNo) {
+        if let (Some(core), Some(thread)) = (self.mount.kernel.last_core(id), self.thread())
+            && thread.user.in_group(core.gid)
+        {
+            self.caller.gid = core.gid;
+        }
     }
 
     fn seems_set_id(&self, id: INodeNo) -> bool {
@@ -48,6 +60,12 @@ impl Call {
     async fn clear_set_id(&self, id: INodeNo) -> Result<()> {
         let thread = self.thread();
         if thread.as_ref().is_some_and(|thread| thread.has_fsetid && !thread.is_in_a_container) {
+            return Ok(());
+        }
+        // With `metacopy`, a copy has its mode before it gets its bytes.
+        if self.mount.has_made_a_whiteout.load(Relaxed)
+            && process::stack(self.pid).await.is_some_and(|it| it.copies_up())
+        {
             return Ok(());
         }
         let node = self.handle(id)?;

@@ -41,7 +41,8 @@ pub fn held_by_path(device: &str) -> io::Result<FxHashSet<u64>> {
     Ok(found)
 }
 
-fn number_on(device: &str, link: &Path) -> Option<u64> {
+/// The inode number at a path, if it is on that device. The inode's file system is asked nothing.
+pub fn number_on(device: &str, link: &Path) -> Option<u64> {
     let found = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
     (format!("{}:{}", found.stx_dev_major, found.stx_dev_minor) == device).then_some(found.stx_ino)
 }

@@ -9,6 +9,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use futures::future::join_all;
+
 use super::{SystemCall, files};
 use crate::readers::spawn_blocking;
 
@@ -20,7 +22,9 @@ pub async fn unmounts(pid: u32, path: &Path) -> bool {
         let is_here =
             fs::read_link(files::path(pid, "ns/mnt")).ok()? == fs::read_link("/proc/self/ns/mnt").ok()?;
         let from = fs::read_link(files::path(pid, "cwd")).ok()?;
-        Some(is_here && from.join(OsStr::from_bytes(&named)) == wanted)
+        let named = from.join(OsStr::from_bytes(&named));
+        // The mount has left its path by now, so this sends it no request.
+        Some(is_here && (named == wanted || named.canonicalize().ok()? == wanted))
     };
     matches!(spawn_blocking(look).await, Ok(Some(true)))
 }
@@ -38,6 +42,43 @@ pub async fn may_be_renaming(pid: u32, old: &[u8], new: &[u8]) -> bool {
         && path_at(pid, target).await.is_none_or(|path| ends_with(&path, new))
 }
 
+/// The last name of a path, and how another process can reach the directory before it.
+pub struct Named {
+    pub dir: PathBuf,
+    pub name: Vec<u8>,
+}
+
+/// None unless it is seen to wait in a rename.
+pub async fn paths_of_rename(pid: u32) -> Option<[Named; 2]> {
+    let [old_start, old, new_start, new, ..] = match call_of(pid).await? {
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_rename, [old, new, ..]) => [libc::AT_FDCWD as u64, old, libc::AT_FDCWD as u64, new, 0, 0],
+        (libc::SYS_renameat | libc::SYS_renameat2, arguments) => arguments,
+        _ => return None,
+    };
+    let named = async |start: u64, address| {
+        let path = through_proc(pid, start as i32, &path_at(pid, address).await?);
+        Some(Named { dir: path.parent()?.to_owned(), name: path.file_name()?.as_bytes().to_owned() })
+    };
+    Some([named(old_start, old).await?, named(new_start, new).await?])
+}
+
+fn through_proc(pid: u32, start: i32, path: &[u8]) -> PathBuf {
+    let path = Path::new(OsStr::from_bytes(path));
+    match path.strip_prefix("/") {
+        Ok(from_root) => files::path(pid, "root").join(from_root),
+        Err(_) if start == libc::AT_FDCWD => files::path(pid, "cwd").join(path),
+        Err(_) => files::path(pid, &format!("fd/{start}")).join(path),
+    }
+}
+
+/// Whether any argument of its call is seen to be a path with `..` in it.
+pub async fn climbs(pid: u32) -> bool {
+    let Some((_, arguments)) = call_of(pid).await else { return false };
+    let paths = join_all(arguments[..4].iter().map(|&address| path_at(pid, address))).await;
+    paths.iter().flatten().any(|path| path.split(|&byte| byte == b'/').any(|name| name == b".."))
+}
+
 /// How another process can reach, through `/proc`, what a thread has named.
 pub enum Target {
     Descriptor(PathBuf),
@@ -50,12 +91,7 @@ pub async fn target_of_setxattr(pid: u32) -> Option<Target> {
             Some(Target::Descriptor(files::path(pid, &format!("fd/{}", arguments[0] as i32))))
         }
         (libc::SYS_setxattr | libc::SYS_lsetxattr, arguments) => {
-            let named = path_at(pid, arguments[0]).await?;
-            let named = Path::new(OsStr::from_bytes(&named));
-            Some(Target::Path(match named.strip_prefix("/") {
-                Ok(from_root) => files::path(pid, "root").join(from_root),
-                Err(_) => files::path(pid, "cwd").join(named),
-            }))
+            Some(Target::Path(through_proc(pid, libc::AT_FDCWD, &path_at(pid, arguments[0]).await?)))
         }
         _ => None,
     }

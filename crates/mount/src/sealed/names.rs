@@ -39,14 +39,17 @@ impl Call {
     pub async fn find(self, dir: INodeNo, name: Name) -> Result<Lookup> {
         let is_squashed = self.mount.is_root_squashed && self.caller.is_root();
         match self.clone().find_as_caller(dir, name.clone()).await {
-            Err(Errno::Denied) if is_squashed && self.mount.kernel.is_the_helper(self.pid) => {
+            Err(Errno::Denied)
+                if is_squashed && self.mount.kernel.is_the_helper(self.pid)
+                    || self.revalidates_for_an_overlay().await =>
+            {
                 Box::pin(self.find_for_the_mount(dir, name)).await
             }
             found => found,
         }
     }
 
-    /// The helper's walks are the mount's own.
+    /// The helper's walks are the mount's own, and an overlay has judged its user by itself.
     async fn find_for_the_mount(&self, dir: INodeNo, name: Name) -> Result<Lookup> {
         let find = |caller| Call { caller, ..self.clone() }.find_as_caller(dir, name.clone()).err_into();
         Ok(self.mount.client.for_itself(self.handle(dir)?, EXECUTE, find).await?)
@@ -59,6 +62,9 @@ impl Call {
                 .await
                 .map_or(Lookup::Interrupted, Lookup::Ordinary));
         }
+        if let Some(answer) = self.find_bound_entry(dir, &name).await.transpose()?.and_then(instead) {
+            return Ok(answer);
+        }
         self.restore_what_it_dropped((dir, &name));
         if let Some(found) = self.find_by_alias(dir, &name).await? {
             return Ok(Lookup::Ordinary(found));
@@ -70,26 +76,35 @@ impl Call {
             tree.note_loose_name(dir, &name);
         }
         let had = self.mount.kernel.directory_at(dir, &name);
+        let overlays_file = self.overlays_file_at(dir, &name);
         let found = self.clone().lookup(dir, name.clone()).await;
+        if let Some(file) =
+            overlays_file.filter(|&file| !found.as_ref().is_ok_and(|it| it.handle.ino == file))
+            && let Some(found) = Box::pin(self.renamed_under_an_overlay(dir, &name, file)).await
+        {
+            return Ok(Lookup::Ordinary(found));
+        }
         if matches!(found, Err(Errno::NotFound)) && self.would_detach_mounts(dir, &name).await {
             return Ok(Lookup::Interrupted);
         }
         if let Some((id, ino)) = had
             && found.as_ref().map_or_else(|errno| *errno == Errno::NotFound, |found| found.handle.ino != ino)
         {
-            match self.answer_old_name(id, (dir, &name), found.is_err()).await {
-                OldName::Truth => self.mount.kernel.note_dropped(id, (dir, &name)),
-                OldName::Mislead(found) => return Ok(Lookup::Ordinary(*found)),
-                OldName::Interrupt => return Ok(Lookup::Interrupted),
+            match instead(self.answer_old_name(id, (dir, &name), found.is_err()).await) {
+                None => self.mount.kernel.note_dropped(id, (dir, &name)),
+                Some(answer) => return Ok(answer),
             }
         }
-        match &found {
-            Ok(Found { node: Node::Departed(_), .. }) => {}
+        let for_binds = match &found {
+            Ok(Found { node: Node::Departed(_), .. }) => OldName::Truth,
             Ok(found) if dir != HELPER_DIRECTORY => {
-                self.mind_binds(&(dir, name), Some(found.handle.ino)).await
+                self.mind_binds(&(dir, name), Some(found.handle.ino)).await?
             }
-            Err(Errno::NotFound) => self.mind_binds(&(dir, name), None).await,
-            _ => {}
+            Err(Errno::NotFound) => self.mind_binds(&(dir, name), None).await?,
+            _ => OldName::Truth,
+        };
+        if let Some(answer) = instead(for_binds) {
+            return Ok(answer);
         }
         let found = found?;
         Ok(match found.core.seal {
@@ -106,8 +121,11 @@ impl Call {
         let is_name_kept = self.mount.sealed.kernel_decides || is_searchable_by_all(core);
         let found = self.mount.client.sealed_lookup(&self.caller, handle, &name).await.map_err(Errno::from);
         let place = (dir, name.clone());
-        if matches!(found, Ok(_) | Err(Errno::NotFound)) {
-            self.mind_binds(&place, found.as_ref().ok().map(|attr| attr.handle.ino)).await;
+        if matches!(found, Ok(_) | Err(Errno::NotFound))
+            && let Some(answer) =
+                instead(self.mind_binds(&place, found.as_ref().ok().map(|attr| attr.handle.ino)).await?)
+        {
+            return Ok(answer);
         }
         match found {
             Ok(attr)
@@ -180,6 +198,15 @@ impl Call {
             && may_be_allowed
             && process::may_ask_about_rights(self.pid)
             && process::rights_asked_about(self.pid).await.is_some_and(|wanted| wanted & WRITE != 0)
+    }
+}
+
+/// What a look-up is told in place of the truth.
+fn instead(answer: OldName) -> Option<Lookup> {
+    match answer {
+        OldName::Truth => None,
+        OldName::Mislead(found) => Some(Lookup::Ordinary(*found)),
+        OldName::Interrupt => Some(Lookup::Interrupted),
     }
 }
 

@@ -142,7 +142,12 @@ impl Pages {
         self.with(|state| state.readers == 0 || state.size.is_for(thread, size))
     }
 
-    /// The same for bytes that a read round the cache has found.
+    /// For a request that has the file's lock, and is neither a write nor a truncation.
+    pub fn note_earlier_calls_have_ended(&self) {
+        self.change(|state| state.size.finish());
+    }
+
+    /// Like [`show`](Self::show), for bytes that a read round the cache has found.
     pub async fn show_bytes_before(&self, thread: u32, end: u64) {
         if self.with(|state| state.size.least < end) {
             self.show(thread, end).await;

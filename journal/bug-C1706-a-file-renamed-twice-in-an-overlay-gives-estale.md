@@ -1,0 +1,15 @@
+# C1706. A file that is renamed twice in an overlay gives ESTALE for good
+
+State: mended
+
+**Found by.** A tester (a model), on real processes.
+
+**How it showed.** A job moved each output twice while others polled its first name. 140 of 200 could then be neither read nor removed.
+
+**Cause.** As in [C63](bug-C63-an-open-file-seems-deleted.md), a look-up that overlapped the rename had the kernel drop its entry. The overlay kept that entry, and the second rename moved another.
+
+**Mend.** An overlay that asks about a file which this mount is renaming, or has just renamed, is told that its entry is good (`mount/src/containers.rs`).
+
+**Cost.** A look at the stack for each rename of a file, once there has been a writable overlay.
+
+**Test.** The case `a_file_that_is_renamed_twice_in_an_overlay_stays_readable`, which fails without the mend.
