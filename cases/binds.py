@@ -310,5 +310,6 @@ def a_bind_survives_a_rename_on_a_mount_that_may_not_trace(cluster, _, b):
 @expected_to_fail
 def a_bind_survives_a_rename_on_a_mount_that_cannot_see_the_container(cluster, _, b):
     subprocess.run(["mount", "--make-rshared", "/"], check=True)
-    cluster.adapt_mount = lambda words: ["unshare", "-p", "--kill-child", "--mount-proc", "--propagation=unchanged", *words]
+    blinded = ["unshare", "-p", "--kill-child", "--mount-proc", "--propagation=unchanged"]
+    cluster.adapt_mount = lambda words: [*blinded, *words]
     return write_after_a_directorys_rename(cluster.mount("blind"), b)

@@ -8,7 +8,7 @@ import time
 
 from repairs import run
 from retention import wait_until
-from rig import case, expected_to_fail
+from rig import case
 from slurm import until
 from snap_answers import nft
 

@@ -11,7 +11,7 @@ import urllib.request
 from access import mount_with
 from cluster import seconds_until
 from containers import outcome
-from rig import await_inodes, case, expected_to_fail
+from rig import await_inodes, case
 from snap_directories import ALICE, shell
 
 DAY = 86_400

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from access import mount_with, result_of
 from containers import LIBC, OWNER, apart, checked, like_a_disk, outcome
-from rig import case, expected_to_fail
+from rig import case
 from snap_directories import ALICE, shell
 
 ACCESS, NO_ID = "system.posix_acl_access", 0xFFFFFFFF

@@ -8,8 +8,10 @@ import sys
 import threading
 import time
 
+from purges_in_use import hold_unseen
 from repairs import run
 from rig import by_hand, case
+from slurm import until
 
 LONG_AGO = (1e9, 1e9)
 RENAMERS = """
@@ -33,14 +35,14 @@ print(count / 5)
 
 
 @case("A650")
-def a_file_that_a_purge_has_removed_cannot_be_opened(cluster, a, b):
+def a_file_that_a_purge_has_removed_cannot_be_opened(cluster, a, _):
     """O_PATH stops the kernel between its look-up and its open, for as long as the purge takes."""
     (a / "old").write_text("old")
     os.utime(a / "old", LONG_AGO)
-    found = os.open(b / "old", os.O_PATH)
-    removed = run(cluster, "find", "/", "--older-than", "30d", "--delete")
+    reveal = hold_unseen(cluster, "old")
+    removed = until(lambda: run(cluster, "find", "/", "--older-than", "30d", "--delete"), 60)
     try:
-        os.open(f"/proc/self/fd/{found}", os.O_WRONLY)
+        os.open(reveal(), os.O_WRONLY)
     except OSError as error:
         return removed == "/old\n", error.strerror
     return False, f"it was opened for writing after the removal of {removed!r}"

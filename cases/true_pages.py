@@ -15,7 +15,7 @@ from full import error_of, soon
 from handovers import holding
 from locks import end, outcome, start, within
 from odd_callers import FullRing
-from rig import MIB, by_hand, case, create, expected_to_fail, sync
+from rig import MIB, by_hand, case, create, sync
 from stores import read_into_a_mapping_while
 
 
