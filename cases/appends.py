@@ -76,7 +76,6 @@ def a_program_with_a_ring_reads_a_short_append_in_the_wrong_place(cluster, a, b)
 
 
 @case("B89")
-@by_hand
 def a_cached_append_is_also_written_over_anothers(cluster, a, b):
     """Two nodes append short records, one by a program with a ring, after fcntl. Its neighbour stores to the log's first byte, syncs, and looks at the size."""
 

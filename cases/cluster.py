@@ -237,7 +237,6 @@ def credential_inside_a_sealed_tree(cluster, a, b):
 
 
 @case("D5")
-@by_hand
 def removed_tree_goes_from_under_a_mount(cluster, a, b):
     """A directory of a tree is mounted, and the tree is then sealed and removed. It should last while it is mounted: by a credential
     that is confined one level below the top, by one that is three levels below, and if the directory was moved into the tree after it was mounted."""

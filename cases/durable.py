@@ -132,7 +132,6 @@ def read(path):
 
 
 @case("A2")
-@by_hand
 def fsync_by_a_later_descriptor_hides_lost_writes(cluster, a, b):
     """A job has written 8 MiB to a file that it keeps open, and its mount is evicted, which loses them. Then `sync FILE` is run, as the documents advise
     and as a database's checkpointer does. Nobody has heard of the loss yet, so that must fail, as it does on Linux's own file systems."""
@@ -647,7 +646,6 @@ def new_name_waits_for_no_other_rank(cluster, a, b):
 
 
 @case("A61")
-@by_hand
 def progress_file_takes_the_news_of_a_lost_copy(cluster, a, b):
     """An eviction loses a script's copy. Its logger is refused a file and tries again later. The script must not then be able to remove the original."""
     (a / "data").write_text("safe\n"), sync(a / "data"), (a / "kept").mkdir(), earn_early_replies(a / "kept")
@@ -668,7 +666,6 @@ def progress_file_takes_the_news_of_a_lost_copy(cluster, a, b):
 
 
 @case("A105")
-@by_hand
 def scratch_file_takes_the_news_of_a_lost_copy(cluster, a, b):
     """An eviction loses a script's copy. It goes on with programs that make scratch files, and ignore it if they cannot remove them. It must not then be able to remove the original."""
     (a / "data").write_text("safe\n"), sync(a / "data"), (a / "kept").mkdir(), earn_early_replies(a / "kept")
@@ -755,7 +752,6 @@ def sync_mount_changes_names_early(cluster, a, b):
 
 
 @case("A5")
-@by_hand
 def killed_fsync_takes_the_news_of_a_loss(cluster, a, b):
     """A job makes a file, and is killed while its `fsync` of the directory waits for a stalled journal. The file is then lost with an eviction. Nobody has
     been told, so the next `fsync` of that directory must fail "however much later that comes", as it does where no job was killed."""
@@ -855,7 +851,6 @@ def job_never_hears_that_its_lock_was_lost(cluster, a, b):
 
 
 @case("A20")
-@by_hand
 def disconnect_gives_up_on_a_stalled_store(cluster, a, b):
     """A program writes a file through the library while the journal stalls for 40 s, which is less than a takeover may take. The header says that
     rankfs_disconnect waits until nothing can be lost, and gives -EIO only if something has been."""
@@ -1016,7 +1011,6 @@ def fallocate_under_o_sync_waits(cluster, a, b):
 
 
 @case("A33")
-@by_hand
 def unmount_keeps_a_killed_jobs_writes_through_a_long_outage(cluster, a, b):
     """A job's writes wait for the data pool when it is killed, and its node is unmounted. The outage lasts for over a minute. The bytes must still arrive."""
     (a / "log").write_bytes(bytes(MIB)), sync(a / "log")
@@ -1178,20 +1172,17 @@ def down_tells_of_a_loss(cluster, b, before_down=lambda node: None):
 
 
 @case("A35")
-@by_hand
 def down_is_silent_about_a_loss(cluster, a, b):
     return down_tells_of_a_loss(cluster, b)
 
 
 @case("A54")
-@by_hand
 def down_is_silent_about_a_mount_that_has_ended(cluster, a, b):
     """The same, if the mount has ended before, as it does when an earlier `down` has stopped waiting for it."""
     return down_tells_of_a_loss(cluster, b, lambda node: (subprocess.run(["umount", node], check=True), time.sleep(3)))
 
 
 @case("A120")
-@by_hand
 def down_is_silent_about_a_mount_that_was_started_again(cluster, a, b):
     """The same, if an `up` has mounted it again since."""
     return down_tells_of_a_loss(

@@ -209,7 +209,6 @@ def sweep(cluster, a, age):
 
 
 @case("E17")
-@by_hand
 @on(stoppable)
 def sweep_of_drafts_empties_a_live_segment(cluster, a, b):
     """On the local store, a lone holder is stopped just before it renames a new segment's draft into place, and an hour passes, or the clock jumps. A tool

@@ -363,7 +363,6 @@ def evicted_job_reads_old_bytes_under_its_lock(cluster, a, b):
 
 
 @case("A4")
-@by_hand
 def second_jobs_fsync_hides_a_lost_file(cluster, a, b):
     """Two jobs on a node each make a directory in a shared one, and an eviction loses both. One syncs the parent at once, and is told.
     The other syncs it a minute later, and should be told too. (journal 122)"""

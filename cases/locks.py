@@ -223,7 +223,6 @@ def lock_file_does_not_pass_on_the_file_beside_it(cluster, a, b):
 
 
 @case("A24")
-@by_hand
 @on(own_network)
 def changes_under_a_lost_lock_land_later(cluster, a, b):
     """Jobs lock three files. One appends the next number to a ledger, one takes a seat if both are free, and one truncates. Their node's connections are
@@ -1009,7 +1008,6 @@ def killed_jobs_long_write_is_dropped_between_anothers_records(cluster, a, b):
 
 
 @case("A141")
-@by_hand
 @on(lambda _: ["--standbys", 0])
 def stranger_loses_nothing_while_anothers_lock_is_in_doubt(cluster, a, b):
     """A stranger keeps writing to a file on rank 0. A job with a lock on rank 1 writes to it once. 10 s later the node is cut off from rank 1.

@@ -269,7 +269,6 @@ def direct_follower_of_a_log_reads_zeros(cluster, a, b):
 
 
 @case("C3")
-@by_hand
 def seekdir_skips_names(cluster, a, b):
     """A program notes its place after 100 of 20,000 names, reads to the end, removes those 100, and goes back with seekdir. It must get all the others."""
     (a / "d").mkdir()
@@ -405,7 +404,6 @@ int main(int count, char **words) {
 
 
 @case("C10")
-@by_hand
 def library_stat_misses_its_own_write(cluster, a, b):
     """One thread adds a byte to a file and closes it. Another calls rankfs_stat, and is held up for 3 ms now and then, as on a busy node.
     The size must include each write that had returned before the call. Needs cc."""

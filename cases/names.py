@@ -135,7 +135,6 @@ def published_directory_kills_the_old_one(cluster, a, b):
 
 
 @case("C2")
-@by_hand
 def living_directory_is_dead_on_one_mount(cluster, a, b):
     """A job works in the directory `out`. Another node moves that aside, makes an empty `out`, removes it and moves the first back, while this node
     tries `rmdir out`, which may remove only the empty one. Afterwards the job's directory must work, on both nodes."""
@@ -234,7 +233,6 @@ def library_open_with_o_creat_finds_nothing(cluster, a, b):
 
 
 @case("C8")
-@by_hand
 def making_a_name_in_a_removed_directory_gives_estale(cluster, a, b):
     """Another node removed the working directory a while ago. Making a name in it must give ENOENT."""
     (a / "d").mkdir(), (a / "f").touch(), os.chdir(a / "d"), (b / "d").rmdir()
@@ -592,7 +590,6 @@ def list_moved_directories_slowly(cluster, a, b, path):
 
 
 @case("C83")
-@by_hand
 def a_slow_second_walk_gives_estale(cluster, a, b):
     return list_moved_directories_slowly(cluster, a, b, ["moved"])
 
@@ -851,7 +848,6 @@ def a_name_like_an_alias_moves_a_strangers_directory(cluster, a, b):
 
 
 @case("C41")
-@by_hand
 def unseen_callers_both_win_where_the_helper_cannot_go(cluster, a, b):
     """As C35, but root is squashed and the queue is closed to it."""
     issue(cluster, "squashed", "--root-squash"), (a / "home").mkdir(0o700), os.chown(a / "home", 1234, 1234)
@@ -1035,7 +1031,6 @@ def a_dead_alias_changes_what_has_its_old_name(cluster, a, b):
 
 
 @case("C92")
-@by_hand
 def an_unseen_callers_link_is_refused(cluster, a, b):
     """A file that is being written gains a name on another node, and loses its first here. It must be possible to link to it."""
     here = mount_apart(cluster, "c")

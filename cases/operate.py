@@ -540,7 +540,6 @@ def library_hangs_in_an_exit_handler(cluster, a, b):
 
 
 @case("A56")
-@by_hand
 @on(ceph_of_its_own)
 def library_cannot_write_from_an_exit_handler(cluster, a, b):
     said, size = save_at_exit(cluster), (b / "last").stat().st_size
@@ -548,7 +547,6 @@ def library_cannot_write_from_an_exit_handler(cluster, a, b):
 
 
 @case("A109")
-@by_hand
 @on(ceph_of_its_own)
 def exit_handler_runs_a_strangers_program(cluster, a, b):
     """The library is in a folder of its own in one that all may write, as in /tmp. Another user makes `bin/rankfs` there."""
@@ -567,7 +565,6 @@ def exit_handler_runs_a_strangers_program(cluster, a, b):
 
 
 @case("A110")
-@by_hand
 @on(ceph_of_its_own)
 def exit_handler_cannot_write_after_relative_paths(cluster, a, b):
     """The same program is given the library's folder, or the cluster's, by a relative path. It changes directory before it ends, or before it writes."""
@@ -594,7 +591,6 @@ def exit_handler_cannot_write_after_relative_paths(cluster, a, b):
 
 
 @case("A113")
-@by_hand
 @on(ceph_of_its_own)
 def exit_handler_cannot_write_once_the_first_thread_has_ended(cluster, a, b):
     """The program's `main` leaves by `pthread_exit`, and another thread calls `exit`."""
@@ -955,7 +951,6 @@ def holder_whose_renames_fail_at_once(cluster, a, b):
 
 
 @case("G42")
-@by_hand
 def drain_is_told_that_its_rank_does_not_exist(cluster, a, b):
     """The monitors restart during a drain, and are slow to read the map. The command should go on waiting. Needs strace."""
     status = cluster.status()

@@ -229,7 +229,6 @@ def an_unreachable_holder_evicts_living_clients(cluster, a, b):
 
 
 @case("A30")
-@by_hand
 @on(small_data_pool)
 def later_appends_land_after_a_lost_one(cluster, a, b):
     """A job adds a large record to its log, which the full store refuses, and then small ones, while those are being committed. What is kept must be a prefix

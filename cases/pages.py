@@ -800,7 +800,6 @@ def an_asynchronous_read_beside_a_truncation_shows_zeros(cluster, a, b):
 
 
 @case("B26")
-@by_hand
 def a_seek_to_the_end_finds_an_old_size(cluster, a, b):
     """One node resizes a file, again and again. After each change a program on another seeks to its end, while others there look at it."""
     theirs, ours = create(a / "f"), create(b / "f")
@@ -1627,7 +1626,6 @@ def an_append_by_flag_after_a_plain_write_overwrites(cluster, a, b):
 
 
 @case("B64")
-@by_hand
 def zeros_are_lost_if_the_truncating_job_goes_on_computing(cluster, a, b):
     """A job lengthens a header and computes on, and another node writes after the header. The job's second process clears those bytes in a mapping, while the helper is held up."""
 

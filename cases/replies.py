@@ -267,7 +267,6 @@ def punch_and_lose_the_tail(cluster, a, b, name, holes, chunks=120):
 
 
 @case("A13")
-@by_hand
 def replayed_holes_are_refused_by_a_cold_successor(cluster, a, b):
     """While the journal stalls, a job punches holes in a large sparse file, from its end, and each call succeeds. The holder and its witness die, and a
     new server takes over at once. The mount is alive throughout, so it replays them: every hole must be there, however many there were."""

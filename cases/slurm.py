@@ -93,7 +93,6 @@ def slurm_runs_a_job_again_whose_mount_has_died(cluster, a, b):
 
 
 @case("A321")
-@by_hand
 def slurm_finds_a_mount_that_fstab_lists_through_a_link(cluster, a, b):
     (cluster.folder / "link").symlink_to("node 1")
     return job_is_run_again(cluster, b, evict(cluster), 600, listed_as="link/")

@@ -25,7 +25,7 @@ from durable import (
     servers,
     shell,
 )
-from rig import MIB, become, by_hand, case, create, sync
+from rig import MIB, become, case, create, sync
 
 EIO = os.strerror(errno.EIO)
 STOPPED = 3
@@ -155,7 +155,6 @@ def mount_that_has_lost_a_strangers_shared_lock_fails_every_call(cluster, a, b):
 
 
 @case("A70")
-@by_hand
 def no_error_of_a_stopped_mount_ends_by_a_timer(cluster, a, b):
     return stays_stopped_until_mounted_again(cluster, a, b, lose_a_change, 130)
 

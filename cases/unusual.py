@@ -464,7 +464,6 @@ def an_open_file_seems_deleted_if_its_old_name_is_only_looked_up(cluster, a, b):
 
 
 @case("C64")
-@by_hand
 def an_exchange_of_busy_directories_gives_estale(cluster, a, b):
     """Two nodes exchange directories within and across parents, while one of them uses the files inside."""
 
