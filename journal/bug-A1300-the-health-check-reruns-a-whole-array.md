@@ -11,3 +11,5 @@ State: mended
 **Mend.** Tasks go by names like `123_7`. A job is cancelled only if Slurm says that it cannot be requeued, and no longer because one `scontrol` has failed.
 
 **Test.** `only_the_broken_nodes_task_of_an_array_is_run_again`, under Debian's Slurm 22.05, which CI now installs.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The ctime is the time of the import, for `--generate` too. So is a listed file's time of access, since a listing does not say when it was read. Another tester found that.
 
 **Test.** `what_a_listing_has_just_brought_is_not_unchanged_for_a_month`.
+
+**Cost.** Imported files that were old at the source stay for a purge's whole age.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** `find --delete` takes only a path that begins with `/`. `du`, `find`, `import`, `pin` and `spread` refuse one that begins with `.` or `..`.
 
 **Test.** `a_purge_of_a_relative_path_is_refused`.
+
+**Cost.** Scripts that gave a relative path must give it from the top.

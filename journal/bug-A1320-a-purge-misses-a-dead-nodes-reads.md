@@ -13,3 +13,5 @@ State: mended
 **Review.** Beside a snapshot, a full store comes to have no room even for a removal. The first version then left notes with their clients, and another tester lost a file by an unmount. A rank now takes 16,384 more from the reserve. Beyond those it journals that it has missed reads, and spares every file from a purge whose age reaches back to then.
 
 **Test.** The cases of A1320, and `a_read_whose_note_was_answered_outlives_the_holder_and_the_reader` with the breach `UndurableReadNote`.
+
+**Cost.** The day's first read of an old file waits for the store. Journal 370 has the rest.

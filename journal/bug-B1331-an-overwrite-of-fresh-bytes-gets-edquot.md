@@ -11,3 +11,5 @@ State: mended
 **Mend.** Bytes that the client has accepted count too.
 
 **Test.** `bytes_that_are_not_yet_committed_can_be_overwritten_in_a_full_quota`.
+
+**Cost.** None: it adds no request, wait or stored byte.

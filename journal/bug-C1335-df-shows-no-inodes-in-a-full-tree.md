@@ -11,3 +11,5 @@ State: mended
 **Mend.** They are derived from the store's.
 
 **Test.** `a_tree_with_no_bytes_left_still_has_inodes`.
+
+**Cost.** None: it adds no request, wait or stored byte.

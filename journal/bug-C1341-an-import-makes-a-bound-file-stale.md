@@ -11,3 +11,5 @@ State: mended
 **Mend.** The old file can still be read. Only an opening for writing is refused, since what it wrote would be lost.
 
 **Test.** `a_bound_file_that_an_import_has_replaced_can_be_read_and_not_written`.
+
+**Cost.** None that was measured. A replaced file takes no writes.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The note keeps the time that the kernel last saw.
 
 **Test.** `tar_restores_the_time_of_an_old_file_that_has_two_names`.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The task leaves whatever needs a rank that is down for a later round.
 
 **Test.** `a_file_whose_former_rank_is_down_holds_up_no_other_files_purge`.
+
+**Cost.** None: it adds no request, wait or stored byte.

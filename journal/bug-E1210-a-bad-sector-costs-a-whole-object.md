@@ -11,3 +11,5 @@ State: mended
 **Mend.** An object that fails is read in pieces, down to the byte, and that is what is salvaged and set aside ([360](360-reading-round-damage.md)). The scripts now lose 0 readable files, and 6 of 300. On the local store a bad first sector no longer costs the rest of its file either.
 
 **Test.** `all_is_kept_or_told_of_a_table_stopped`, `all_is_kept_or_told_of_a_journal_stopped`, and `only_the_bytes_that_fail_are_lost`.
+
+**Cost.** A damaged object takes many small reads in place of one. Sound ones cost nothing more. Not timed.

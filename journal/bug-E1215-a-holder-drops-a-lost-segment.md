@@ -11,3 +11,5 @@ State: mended
 **Mend.** A holder that cannot append writes a checkpoint which begins a new segment, by itself ([361](361-restarting-a-journal.md)). For a repair it first rolls over to a segment that it makes afresh. If its manifest is lost too, it leaves that checkpoint under a spare before it stops. [E1229](bug-E1229-a-manifest-and-a-segment-lost-at-once.md) is what remains.
 
 **Test.** `lost_segments.rs` among the database's tests, `a_segment_that_goes_back_under_its_holder_loses_nothing` in the simulator, and `all_is_kept_or_told_of_a_journal_serving`.
+
+**Cost.** One checkpoint for each lost segment. Not timed.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** All are reported. A file without its inode has lost its size, so it is always reported under `contents` too.
 
 **Test.** `a_file_without_its_inode_is_reported_for_all_that_it_has_lost`.
+
+**Cost.** None: it adds no request, wait or stored byte.

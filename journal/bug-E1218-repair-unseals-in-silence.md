@@ -11,3 +11,5 @@ State: mended
 **Mend.** A lost directory that marks name as their top is reported under `seal`. It is not sealed anew: the seal may never have been finished, and a sealed top could not be given back to its owner. Until it is, only root can enter it.
 
 **Test.** `a_lost_seal_is_reported_and_can_be_made_again`.
+
+**Cost.** Only root can enter such a tree until an administrator has acted.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** It passes over hidden names there, as the audit does.
 
 **Test.** `a_removed_tree_under_a_quota_needs_no_repair`.
+
+**Cost.** None: it adds no request, wait or stored byte.

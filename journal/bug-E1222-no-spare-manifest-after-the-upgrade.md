@@ -11,3 +11,5 @@ State: mended
 **Mend.** A holder that finds a manifest in that release's format stores a new one, and so a spare, at once. Other takeovers write nothing more. Before the first start there is still only what that release stored.
 
 **Test.** `an_upgraded_rank_has_a_spare_manifest_before_it_can_be_stopped`.
+
+**Cost.** One more manifest for each rank, at its first start after the upgrade.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** Emptied deposits are a gap in the report.
 
 **Test.** `emptied_deposits_are_reported`.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** It gives the file those that lost+found inherits from the root. A file that an older build has put there stays charged until it is moved or removed.
 
 **Test.** `a_file_in_lost_and_found_leaves_its_trees_quota`.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The audit, and so `check` and every simulated run, demands that an inode knows of its marks. A repair deletes those of which it does not, also on a sound rank.
 
 **Test.** `marks_that_their_inode_does_not_know_of_go`. By hand, on stores that 938540b6 had repaired, the drain hung in 2 of 2 runs before the mend, and ended in 3 of 3 after it.
+
+**Cost.** The audit makes one more check for each mark. Not timed.

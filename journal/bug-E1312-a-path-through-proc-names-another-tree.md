@@ -11,3 +11,5 @@ State: mended
 **Mend.** The kernel follows the links of `/proc`, if they are root's.
 
 **Test.** `an_import_through_proc_copies_that_processs_tree`.
+
+**Cost.** None: it adds no request, wait or stored byte.

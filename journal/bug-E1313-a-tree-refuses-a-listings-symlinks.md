@@ -11,3 +11,5 @@ State: mended
 **Mend.** It stamps those, as `--tree` does its copies.
 
 **Test.** `a_tree_replaces_the_symlinks_and_empty_files_of_a_listing`.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** `--unused-for` spares every name of a sealed file. When the tree is removed, its files count as just read.
 
 **Test.** `a_link_to_a_sealed_file_is_not_taken_for_unused`.
+
+**Cost.** A purge by use frees no name of a sealed file.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The command withdraws the batch, and waits for each name's fate. A batch that is given up still says what it has removed, and what an earlier holder has.
 
 **Test.** The case of E1324, and `an_interrupted_batch_has_removed_just_what_it_reports` with the breach `UnwithdrawnExpiry`.
+
+**Cost.** An interrupted purge ends only once its ranks have answered.

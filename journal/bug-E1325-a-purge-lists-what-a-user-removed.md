@@ -11,3 +11,5 @@ State: mended
 **Mend.** It is so only if the batch may have run before, as when its rank has changed holders meanwhile. Then nothing tells the two apart, and a complete list matters more.
 
 **Test.** `a_purge_does_not_list_what_a_user_has_removed`.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The command spaces the batches.
 
 **Test.** `a_purge_keeps_to_a_low_rate`.
+
+**Cost.** A purge with a low rate takes as long as it was told to.

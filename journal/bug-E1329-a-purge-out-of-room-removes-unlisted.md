@@ -11,3 +11,5 @@ State: mended
 **Mend.** The rank gives the batch up instead, and answers with its fates. The command prints those, and stops.
 
 **Test.** `a_purge_that_runs_out_of_room_lists_what_it_has_removed`.
+
+**Cost.** Such a purge stops early, and must be run again.

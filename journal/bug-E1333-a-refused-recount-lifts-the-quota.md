@@ -11,3 +11,5 @@ State: mended
 **Mend.** Both ids have the limits until the top is known to have the new one. Setting or removing a quota acts on both.
 
 **Test.** `a_limit_binds_after_a_recount_that_was_cut_short`, with the breach `HastyRecount`, which is the old behaviour.
+
+**Cost.** A second entry of limits while a recount lasts.

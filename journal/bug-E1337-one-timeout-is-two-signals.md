@@ -11,3 +11,5 @@ State: mended
 **Mend.** Signals within a second are one request, in every command.
 
 **Test.** `two_signals_at_once_are_one_request_to_stop`.
+
+**Cost.** A second Ctrl-C within a second does not force an exit.

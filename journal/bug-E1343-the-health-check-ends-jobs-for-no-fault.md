@@ -11,3 +11,5 @@ State: mended
 **Mend.** A mount is missing only if its path could be resolved, and nobody else has drained the node.
 
 **Test.** The cases of E1343.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The collector has one rule for `restored`: it keeps every block of an earlier generation, whatever a cut, a drain or a list of unused ids says.
 
 **Test.** `a_restore_after_a_drain_keeps_what_older_backups_need`. And `every_backup_outlasts_random_history_N`, which upgrades a release's store, takes random writes, removals, moves, backups, drains, schedules and restores, and looks after each step for all that any backup needs.
+
+**Cost.** Blocks of earlier generations stay until `restored` is removed.

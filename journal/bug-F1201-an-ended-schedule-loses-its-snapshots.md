@@ -11,3 +11,5 @@ State: mended
 **Mend.** A nonce of 0 belongs only to the interval that the catalog still has from that release. If that release had no schedule left, such snapshots stay until they are removed.
 
 **Test.** `a_snapshot_goes_only_for_a_later_one_of_the_schedule_that_took_it`, over every history of five requests.
+
+**Cost.** Snapshots of an ended schedule of that release must be removed by hand.

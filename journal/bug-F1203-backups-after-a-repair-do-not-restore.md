@@ -11,3 +11,5 @@ State: mended
 **Mend.** It demands a pack only for the newest rows, and only as far as their last byte, so a pack that was cut short and repaired passes too. The others are sealed if they exist.
 
 **Test.** `a_backup_restores_after_the_repair_of_a_pack`.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The collector reads that from the ledger in the retired rank's part of the snapshot. Handing the sets to the heir would have needed a new kind of record, and would not have helped ranks that have retired already. If that ledger is damaged, the blocks stay until the snapshot goes.
 
 **Test.** `a_drain_makes_no_snapshot_keep_later_blocks`.
+
+**Cost.** The collector reads one more ledger for each retired rank's part. Not timed.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** Everything under a published top gets that seal's complete mark. A file keeps those of other trees. That holds on a sound rank too, so `repair` finds and mends a tree that an older build's repair has left so (`a_sealed_tree_gets_its_missing_marks_though_no_rank_is_damaged_now`). `check` does not see one, since it judges each inode without its ancestors.
 
 **Test.** `a_sealed_tree_can_be_read_after_a_gap_among_its_marks`.
+
+**Cost.** A repair checks the marks of every sealed tree. Not timed.

@@ -13,3 +13,5 @@ State: mended
 **Review.** The first version evicted any command whose connection had closed. Another tester showed that this failed a living import which was cut off for 65 s, though nobody waited.
 
 **Test.** The cases of G1327.
+
+**Cost.** One more record for each session of a command. A living command that is cut off for 45 s can be evicted, if something waits for it.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The owner, the group and the rest of the mode must be as listed too. So such a note can only give the group its rights back.
 
 **Test.** `a_listed_directory_is_not_given_to_another_owner_of_its_number`.
+
+**Cost.** None: it adds no request, wait or stored byte.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** The writers now hold a lock, and are paused while they are evicted, so that they cannot commit first. Each case asserts that the bytes are missing on the other node, or that the pool was full. The other four now break if they cannot be staged.
 
 **Test.** Those cases.
+
+**Cost.** None for the product.

@@ -11,3 +11,5 @@ State: mended
 **Mend.** After those 105 s the history decides. A client is stuck if any of its calls has been open for a minute, and the report names that call. It is also stuck if it has recorded nothing for a minute, which covers the calls that are not recorded, or has not ended after ten minutes.
 
 **Test.** `a_long_job_is_no_hang_and_hides_none`.
+
+**Cost.** A run with a stuck client can take ten minutes to fail.
