@@ -4,11 +4,10 @@ import subprocess
 
 from access import issue, mount_with
 from durable import outcome, stall_rank_one
-from rig import case, expected_to_fail
+from rig import case
 
 
 @case("D450")
-@expected_to_fail
 def small_files_at_a_stalled_rank_hold_up_no_other_job(cluster, a, b):
     issue(cluster, "squashed", "--root-squash")
     node = mount_with(cluster, "node", "credential=squashed")

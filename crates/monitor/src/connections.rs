@@ -67,6 +67,18 @@ impl Monitor {
                     self.appeals.hear(now, conn, &seats, secret, &settled);
                 }
             }
+            (Role::Server, Control::ReplaysWanted(question)) => {
+                if let Some(client) = self.appeals.pass_to_client(&question) {
+                    send(out, client, Control::ReplaysWanted(question));
+                }
+            }
+            (Role::Client | Role::Admin, Control::Replays(replays)) => {
+                if let Some(record) = self.map_store.record()
+                    && let Some((holder, answer)) = self.appeals.pass_to_holder(conn, replays, &record.map)
+                {
+                    self.watch.tell(now, holder, &answer, out);
+                }
+            }
             (Role::Client | Role::Admin, Control::Goodbye { rank, session }) => {
                 self.accepted
                     .get(&conn)

@@ -161,6 +161,8 @@ pub enum Breach {
     UnreadDeposits,
     /// A deposit is taken although an eviction has closed its document.
     UnclosedDeposits,
+    /// The locks of a client that appeals are lifted after the first part of its replays.
+    OnlyTheFirstRelayedPart,
     /// A session that owes replays is evicted without the steps that other ranks have carried.
     UncollectedSteps,
     /// A rank carries a step although its source's successor has collected.

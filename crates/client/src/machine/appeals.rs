@@ -1,7 +1,7 @@
 //! Saying that a holder cannot be reached. The monitors hear its beacons, and could not know otherwise.
 //!
 //! The appeal goes to the standbys, and so also shows which of them would do better. It goes to the monitors too, so that
-//! they can tell the holder that this client lives, and is not to be evicted.
+//! they can tell the holder that this client lives, and is not to be evicted. If the holder lacks our early replies, it asks for them by the same way.
 //!
 //! A server that clients have turned out gets a rank again, for its peers' sake, only once they have called on it.
 
@@ -12,7 +12,10 @@ use std::{
 
 use rankfs_proto::{
     Instant,
-    control::{APPEAL_EVERY, Control, MAX_APPEALED, RankMap, Seat, Settled},
+    control::{
+        APPEAL_EVERY, Control, MAX_APPEALED, RELAYED_BYTES, RankMap, RelayedReplay, Replays, ReplaysWanted,
+        Seat,
+    },
     machine::Conn,
     mark,
 };
@@ -121,6 +124,31 @@ impl Appeals {
     }
 }
 
+impl Session {
+    /// None unless the question is for this session, and from the only holder that it listens to.
+    pub fn replays_for(&self, question: ReplaysWanted) -> Option<Replays> {
+        if (self.token, (self.host, self.link.epoch())) != (question.session, question.seat) {
+            return None;
+        }
+        let sent_before = question.after.map_or(0, |id| self.window.early_through(id));
+        let mut rest = self.window.early().skip(sent_before);
+        let (mut replays, mut bytes) = (Vec::new(), 0);
+        while bytes < RELAYED_BYTES
+            && let Some((id, sent, early)) = rest.next()
+        {
+            let replay = RelayedReplay {
+                request: sent.request(id, self.window.acked()),
+                outcome: early.outcome.clone(),
+                receipt: early.receipt,
+                carried: sent.order.carried.clone(),
+            };
+            bytes += replay.bytes()?;
+            replays.push(replay);
+        }
+        Some(Replays { question, replays, are_the_last: rest.next().is_none() })
+    }
+}
+
 fn appeal<'a, 'b>(
     seats: impl Iterator<Item = &'a Seat>,
     sessions: impl Iterator<Item = &'b Session> + Clone,
@@ -128,13 +156,10 @@ fn appeal<'a, 'b>(
 ) -> Control {
     let seats: Vec<_> = seats.take(MAX_APPEALED).copied().collect();
     // A link that knows of an epoch has left every earlier holder, so no early reply of theirs can still arrive.
-    let settlement = |&(rank, epoch): &Seat| {
-        let there = || sessions.clone().filter(|session| session.host == rank);
-        let early = || there().flat_map(|session| session.window.early());
-        let is_settled =
-            there().all(|session| session.link.epoch() == epoch) && early().all(|(.., it)| it.is_deposited);
-        is_settled.then(|| Settled { seat: (rank, epoch), by_deposits: early().next().is_some() })
+    let is_settled = |&(rank, epoch): &Seat| {
+        let mut there = sessions.clone().filter(|session| session.host == rank);
+        there.all(|session| session.link.epoch() == epoch && session.window.early().next().is_none())
     };
-    let settled = seats.iter().filter_map(settlement).collect();
+    let settled = seats.iter().copied().filter(is_settled).collect();
     Control::Appeal { seats, secret: env.secret, settled }
 }

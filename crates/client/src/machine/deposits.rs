@@ -68,7 +68,7 @@ impl ClientMachine {
         self.sessions[&through].link.send(ToRank::Deposit(deposit), &mut self.env);
     }
 
-    /// Others may be waiting for this client's replays, which such a holder can then take from the deposits.
+    /// If no appeal gets through either, such a holder evicts us. It then finds our early replies among the deposits.
     pub(super) fn deposit_for_unreachable_holders(&mut self) {
         let cut_off = self.sessions.iter().filter(|(_, it)| it.link.is_unreachable(&mut self.env));
         for late in cut_off.map(|(&rank, _)| rank).collect::<Vec<_>>() {

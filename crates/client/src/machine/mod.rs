@@ -395,6 +395,11 @@ impl ClientMachine {
                     let there = self.sessions.values_mut().filter(|session| session.host == lull.rank);
                     there.for_each(|session| session.silence.on_lull(lull, self.env.now));
                 }
+                Control::ReplaysWanted(question) => {
+                    if let Some(replays) = self.sessions.values().find_map(|it| it.replays_for(question)) {
+                        self.env.send(conn, Control::Replays(replays));
+                    }
+                }
                 Control::Revoked => self.shut_out(Error::Refused(REVOKED.to_owned())),
                 _ => {}
             },

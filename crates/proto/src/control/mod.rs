@@ -9,6 +9,7 @@ mod paths;
 mod public_status;
 mod rack;
 mod rank;
+mod replays;
 mod status;
 
 use std::{sync::Arc, time::Duration};
@@ -18,9 +19,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     admin::*, beacon::*, map::*, map_update::*, monitor_list::*, paths::*, public_status::*, rack::*,
-    rank::*, status::*,
+    rank::*, replays::*, status::*,
 };
-use crate::{Epoch, Instant, RankId, session::SessionToken};
+use crate::{Epoch, Identity, Instant, RankId, session::SessionToken};
 
 pub const REPEAT_MAP_EVERY: Duration = Duration::from_secs(2);
 
@@ -72,11 +73,11 @@ pub enum Control {
         address: String,
     },
     /// From a client to the standbys and the monitors, every [`APPEAL_EVERY`] while it cannot connect to these holders.
-    /// The secret is that of its hellos.
+    /// The secret is that of its hellos. The `settled` holders need no replay from it, and it hears no earlier ones.
     Appeal {
         seats: Vec<Seat>,
         secret: u64,
-        settled: Vec<Settled>,
+        settled: Vec<Seat>,
     },
     /// From a monitor or a standby to a holder, every [`VOUCH_EVERY`]: these clients live, and cannot connect to it.
     Vouch(Vec<Vouched>),
@@ -101,6 +102,12 @@ pub enum Control {
     GuidedBy(String),
     /// The answer, only if that has been revoked.
     Distrust(String),
+    /// From a holder to whoever has vouched for the client, and from there to the client.
+    ReplaysWanted(ReplaysWanted),
+    /// The client's answer.
+    Replays(Replays),
+    /// The same, as it is passed on to the holder, with the credential that it came under.
+    RelayedReplays(Identity, Replays),
 }
 
 /// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.

@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::RankMap;
+use super::{Control, RankMap, Replays, ReplaysWanted, ServerId};
 use crate::{Epoch, Identity, Instant, RankId, access::Node, machine::Conn, token::ClusterKey};
 
 /// A client repeats its appeal this often, for as long as it cannot connect.
@@ -82,18 +82,10 @@ pub struct AppealCount {
 /// Clients that have lately appealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouched {
-    /// No client can appeal under another's id.
-    pub clients: Vec<(u64, Option<Settled>)>,
+    /// No client can appeal under another's id. Each comes with the holder that it has no replays for.
+    pub clients: Vec<(u64, Option<Seat>)>,
     /// Their credential, if it has limits. A holder that they have never reached could not know those otherwise.
     pub limits: Option<Identity>,
-}
-
-/// A client's word that this holder needs no replay from it, and that it hears no earlier one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settled {
-    pub seat: Seat,
-    /// It does have early replies, but has deposited them all.
-    pub by_deposits: bool,
 }
 
 /// The appeals that one standby or monitor has had.
@@ -102,6 +94,8 @@ pub struct Appeals {
     appellants: BTreeMap<Conn, Appellant>,
     /// How many of those each credential has.
     by_credential: BTreeMap<String, usize>,
+    /// Those that were last vouched for, by their ids.
+    vouched: BTreeMap<u64, Conn>,
     counts: Vec<AppealCount>,
     next_count: Instant,
     next_vouching: Instant,
@@ -111,7 +105,9 @@ struct Appellant {
     node: Node,
     peer: Identity,
     secret: u64,
-    settled: Vec<Settled>,
+    settled: Vec<Seat>,
+    /// The ranks that have asked it for replays, and have had no answer.
+    asked_by: BTreeSet<RankId>,
     heard: Instant,
     /// With when each was first named.
     seats: Vec<(Seat, Instant)>,
@@ -137,6 +133,7 @@ impl Appeals {
                     peer: peer.clone(),
                     secret: 0,
                     settled: Vec::new(),
+                    asked_by: BTreeSet::new(),
                     heard: now,
                     seats: Vec::new(),
                 },
@@ -145,7 +142,7 @@ impl Appeals {
         self.has(conn)
     }
 
-    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64, settled: &[Settled]) {
+    pub fn hear(&mut self, now: Instant, conn: Conn, seats: &[Seat], secret: u64, settled: &[Seat]) {
         let Some(appellant) = self.appellants.get_mut(&conn) else { return };
         appellant.secret = secret;
         appellant.settled = settled.iter().take(MAX_APPEALED).copied().collect();
@@ -207,17 +204,39 @@ impl Appeals {
         }
         self.next_vouching = now + VOUCH_EVERY;
         let mut by_rank = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for Appellant { peer, secret, settled, seats, .. } in self.appellants.values() {
+        self.vouched.clear();
+        for (&conn, Appellant { peer, secret, settled, seats, .. }) in &self.appellants {
             let (client, limits) = (key.client_id(&peer.name, *secret), peer.is_limited().then_some(peer));
+            self.vouched.insert(client, conn);
             let nobody = || Vouched { clients: Vec::new(), limits: limits.cloned() };
             let is_meant = |rank| seats.len() == MAX_APPEALED || seats.iter().any(|(seat, _)| seat.0 == rank);
             for rank in map.living().filter(|rank| is_meant(*rank)) {
                 let group = by_rank.entry(rank).or_default().entry(limits.map(|it| &it.name));
-                let settled = settled.iter().find(|it| it.seat.0 == rank).copied();
+                let settled = settled.iter().find(|it| it.0 == rank).copied();
                 group.or_insert_with(nobody).clients.push((client, settled));
             }
         }
         by_rank.into_iter().map(|(rank, groups)| (rank, groups.into_values().collect())).collect()
+    }
+
+    /// Where a holder's question goes.
+    pub fn pass_to_client(&mut self, question: &ReplaysWanted) -> Option<Conn> {
+        let conn = *self.vouched.get(&question.client)?;
+        self.appellants.get_mut(&conn)?.asked_by.insert(question.seat.0);
+        Some(conn)
+    }
+
+    /// Only one answer is passed on for each question, so no client can fill the path to a holder.
+    pub fn pass_to_holder<'a>(
+        &mut self,
+        conn: Conn,
+        replays: Replays,
+        map: &'a RankMap,
+    ) -> Option<(&'a ServerId, Control)> {
+        let (appellant, (rank, _)) = (self.appellants.get_mut(&conn)?, replays.question.seat);
+        let holder = map.ranks.get(usize::from(rank))?.holder.as_ref()?;
+        (appellant.asked_by.remove(&rank) && replays.is_within_bounds())
+            .then(|| (holder, Control::RelayedReplays(appellant.peer.clone(), replays)))
     }
 
     /// As of the last review.

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{accounts::Tenant, ledger::CarriedStep};
 
 const FORMAT: u8 = 1;
-/// Limited credentials are not trusted to leave room for others. Together they get half, and each an eighth.
+/// Limited credentials are not trusted to leave room for others. Beside the others' room they get half as much together, and each an eighth.
 const LIMITED_SHARE: usize = 2;
 const SHARE_OF_EACH_LIMITED: usize = 8;
 
@@ -66,6 +66,12 @@ impl Entry {
         rows::decode(&self.contents)
     }
 
+    /// The [`bytes`](Self::bytes) that this request's entry would have.
+    pub fn bytes_for(identity: &Identity, request: &Request, time: Timestamp) -> usize {
+        let contents = postcard::experimental::serialized_size(&(identity, request, time));
+        contents.expect("a message always encodes") + size_of::<Entry>()
+    }
+
     /// With the most that its other fields take.
     pub fn bytes(&self) -> usize {
         self.contents.len() + size_of::<Entry>()
@@ -95,11 +101,12 @@ impl Document {
             let Some(&Entry { epoch, tenant, .. }) = deposit.first() else { return true };
             let new: Vec<_> = deposit.iter().filter(|entry| !present.contains(&entry.key())).collect();
             let bytes: usize = new.iter().map(|entry| entry.bytes()).sum();
-            let (all, own) = (bytes + used.values().sum::<usize>(), bytes + used.get(&tenant).unwrap_or(&0));
+            let own = bytes + used.get(&tenant).unwrap_or(&0);
+            let limited = used.iter().filter(|(tenant, _)| tenant.is_limited()).map(|(_, bytes)| bytes);
             let fits = if tenant.is_limited() {
-                all <= limit / LIMITED_SHARE && own <= limit / SHARE_OF_EACH_LIMITED
+                fits_limited_shares(own, bytes + limited.sum::<usize>(), limit)
             } else {
-                all <= limit
+                own <= limit
             };
             let is_open = epoch >= self.closed_below || Breach::UnclosedDeposits.planted();
             if fits && is_open {
@@ -125,6 +132,10 @@ impl Document {
         let (checksum, body) = stored.strip_prefix(&[FORMAT])?.split_first_chunk()?;
         rows::decode(body).filter(|_| u64::from_le_bytes(*checksum) == xxh3_64(body))
     }
+}
+
+pub(super) fn fits_limited_shares(own: usize, of_all_limited: usize, limit: usize) -> bool {
+    own <= limit / SHARE_OF_EACH_LIMITED && of_all_limited <= limit / LIMITED_SHARE
 }
 
 pub fn object_of(rank: RankId) -> String {
@@ -266,7 +277,7 @@ mod tests {
             (0..).take_while(|&id| add(&mut document, entries(credential, session, 1, id..id + 1))).count()
         };
         assert_eq!([1, 2, 3, 4, 5].map(|n| fill(&format!("limited{n}"), n)), [2, 2, 2, 2, 0]);
-        assert_eq!(fill("site", 6), 8);
+        assert_eq!(fill("site", 6), 16);
     }
 
     #[test]

@@ -13,6 +13,7 @@
 
 pub mod carrying;
 pub mod document;
+mod exposure;
 mod intake;
 
 use std::{
@@ -22,10 +23,10 @@ use std::{
 
 use rankfs_database::{Database, Seq};
 use rankfs_proto::{
-    Epoch, Instant, RankId,
+    Epoch, Identity, Instant, RankId, Timestamp,
     machine::{Conn, Job},
     mark,
-    session::{RequestId, SessionToken, ToClient},
+    session::{Request, RequestId, SessionToken, ToClient},
 };
 use rankfs_store::{SharedStore, StoreError};
 
@@ -33,11 +34,16 @@ pub use self::intake::{Handed, genuine_entries};
 use self::{
     carrying::{Collections, Sources},
     document::{Document, Entry, object_of, update},
+    exposure::Exposure,
     intake::Intake,
 };
-use crate::ledger::{CarriedStep, Ledger};
+use crate::{
+    accounts::Tenant,
+    ledger::{CarriedStep, Ledger},
+};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
+const SWEEP_AFTER_A_STALL: Duration = Duration::from_millis(100);
 const CLOSE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub enum Done {
@@ -54,6 +60,9 @@ pub struct Deposits {
     epoch: Epoch,
     /// For one document, in bytes.
     limit: usize,
+    exposure: Exposure,
+    /// The last record whose reply was not early for want of room in the document.
+    crowded_through: Option<Seq>,
     intake: Intake,
     closing: Closing,
     sweep: Sweep,
@@ -88,6 +97,8 @@ impl Deposits {
             rank,
             epoch,
             limit,
+            exposure: Exposure::default(),
+            crowded_through: None,
             intake,
             closing,
             sweep,
@@ -95,6 +106,27 @@ impl Deposits {
             sources: Sources::default(),
             collections: Collections::default(),
         }
+    }
+
+    /// Whether this request, whose record will be `seq`, could be deposited if it were answered early. If so it is counted.
+    pub fn admit_early_reply(
+        &mut self,
+        seq: Seq,
+        identity: &Identity,
+        request: &Request,
+        time: Timestamp,
+    ) -> bool {
+        let fits = !identity.is_limited()
+            || self.exposure.admit(
+                seq,
+                Tenant::of(identity),
+                Entry::bytes_for(identity, request, time),
+                self.limit,
+            );
+        if !fits {
+            self.crowded_through = Some(seq);
+        }
+        fits
     }
 
     pub fn store(&mut self, handed: Handed) {
@@ -139,6 +171,13 @@ impl Deposits {
     /// It is called at least at each of the rank's ticks.
     pub fn poll(&mut self, now: Instant, durable: Seq, mut run: impl FnMut(Job<Done>)) {
         self.intake.poll(&self.store, self.limit, &mut run);
+        self.exposure.advance(durable);
+        // The next stall must not find the document full of this one's deposits.
+        if let Sweep::Due(time) = &mut self.sweep
+            && self.crowded_through.take_if(|seq| *seq <= durable).is_some()
+        {
+            *time = (now + SWEEP_AFTER_A_STALL).min(*time);
+        }
         let (rank, epoch) = (self.rank, self.epoch);
         if matches!(self.closing, Closing::Due(time) if time <= now) {
             self.closing = Closing::Begun;

@@ -130,7 +130,11 @@ impl Rank {
         let late = self.coherence.why_late(&self.cx, self.txns.locks(), no, &plan, &uncovered);
         let late = late.or((!has_its_range).then_some(Late::NoIntent));
         let late = late.or(terms.is_before_sync.then_some(Late::ByKind));
-        let early = conn.is_some() && late.is_none();
+        let (next, time) = (self.cx.db.submitted() + 1, self.cx.now.wall);
+        let early = conn.is_some()
+            && late.is_none()
+            && self.cx.deposits.admit_early_reply(next, &identity, &request, time);
+        let late = late.or((conn.is_some() && !early).then_some(Late::ByKind));
         if let Some(late) = late {
             self.count_late(late);
             self.sessions.waiters.note(no, self.cx.now.instant);

@@ -3,8 +3,7 @@
 use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{
     Identity, Instant, Message, Now,
-    control::Control,
-    control::Vouched,
+    control::{Control, Replays, ReplaysWanted, Vouched},
     hash::HashMap,
     machine::Conn,
     session::{Deferred, Hello, SessionToken, ToClient, ToRank},
@@ -96,10 +95,16 @@ impl Rank {
     }
 
     /// These clients live, and cannot connect. A limited one may be lying to hold up a seal, so that counts it as in
-    /// touch, unless this holder `is_out_of_reach` of most nodes.
-    pub fn hear_vouching(&mut self, now: Now, groups: &[Vouched], is_out_of_reach: bool) {
+    /// touch, unless this holder `is_out_of_reach` of most nodes. Returns the questions to pass back to them.
+    pub fn hear_vouching(
+        &mut self,
+        now: Now,
+        groups: &[Vouched],
+        is_out_of_reach: bool,
+    ) -> Vec<ReplaysWanted> {
+        let mut questions = Vec::new();
         if self.has_stopped() {
-            return;
+            return questions;
         }
         self.cx.now = now;
         let mut by_client = HashMap::default();
@@ -111,13 +116,31 @@ impl Rank {
         for (no, (settled, limits)) in vouched.collect::<Vec<_>>() {
             self.sessions.vouch_for(&mut self.cx, no, limits);
             // Others would wait for its replays for as long as it appeals.
-            if let Some(settled) = settled.filter(|it| it.seat == (self.cx.id, self.cx.epoch)) {
-                self.sessions.settle_appellant(&mut self.cx, no, settled.by_deposits);
+            if settled == Some((self.cx.id, self.cx.epoch)) {
+                self.sessions.settle_appellant(&mut self.cx, no);
             }
+            questions.extend(self.sessions.replays_wanted(&self.cx, no));
             if limits.is_some() && !is_out_of_reach {
                 self.expect_answers(no, Heard::Other);
             }
         }
+        questions
+    }
+
+    /// Returns the question for the next part.
+    pub fn hear_relayed_replays(
+        &mut self,
+        now: Now,
+        identity: Identity,
+        replays: Replays,
+    ) -> Option<ReplaysWanted> {
+        if self.has_stopped() {
+            return None;
+        }
+        self.cx.now = now;
+        let no = *self.cx.db.ledger().tokens.get(&replays.question.session)?;
+        self.sessions.queue_relayed(&mut self.cx, no, identity, replays)?;
+        self.sessions.replays_wanted(&self.cx, no)
     }
 
     /// These sessions' clients have said goodbye to a monitor, each under the credential with this name.

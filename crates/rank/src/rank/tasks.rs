@@ -88,7 +88,7 @@ impl Rank {
                     self.welcome(no, conn, self.cx.now.instant);
                 }
             }
-            Goal::ReplayDeposits(no) => sessions.replay_appellants_deposits(cx, no)?,
+            Goal::RunRelayed(no) => sessions.run_relayed(cx, no)?,
             Goal::Evict(no) => {
                 if sessions.evict_if_overdue(cx, coherence, no)? {
                     background.session_ended(no);

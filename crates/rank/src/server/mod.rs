@@ -23,10 +23,10 @@ use std::{
 use bytes::Bytes;
 use rankfs_database::Tuning;
 use rankfs_proto::{
-    Epoch, Instant, Message, Now, RankId, Role,
+    Epoch, Identity, Instant, Message, Now, RankId, Role,
     control::{
         Appeals, BEACON_EVERY, Beacon, ClientWait, Control, Duty, Orders, Paths, Phase, Pool, Probed, Rack,
-        RankMap, Seat, ServerId, Standing, Vouched,
+        RankMap, Replays, ReplaysWanted, Seat, ServerId, Standing, Vouched,
     },
     machine::{Conn, Effect, Event, Machine},
 };
@@ -244,7 +244,10 @@ impl Server {
             Control::Goodbyes(sessions) => {
                 return self.post.rank_mut().into_iter().for_each(|rank| rank.hear_goodbyes(now, &sessions));
             }
-            Control::Vouch(clients) => return self.hear_vouching(now, &clients),
+            Control::Vouch(clients) => return self.hear_vouching(now, conn, &clients, out),
+            Control::RelayedReplays(identity, replays) => {
+                return self.hear_replays(now, conn, identity, replays, out);
+            }
             _ => return,
         };
         self.monitors.heard(self.now.awake, conn, out);
@@ -286,7 +289,22 @@ impl Server {
             Control::Here { address } if Calls::owns(conn) => {
                 self.calls.hear_answer(self.now, conn, &address, out)
             }
-            Control::Vouch(clients) if self.calls.is_caller(conn) => self.hear_vouching(now, &clients),
+            Control::Vouch(clients) if self.calls.is_caller(conn) => {
+                self.hear_vouching(now, conn, &clients, out)
+            }
+            Control::RelayedReplays(identity, replays) if self.calls.is_caller(conn) => {
+                self.hear_replays(now, conn, identity, replays, out)
+            }
+            Control::ReplaysWanted(question) if Calls::owns(conn) => {
+                out.extend(self.appeals.pass_to_client(&question).map(|client| ask(client, question)))
+            }
+            Control::Replays(replays) if self.appeals.has(conn) => {
+                if let Some(Orders { map, .. }) = &self.orders
+                    && let Some((holder, answer)) = self.appeals.pass_to_holder(conn, replays, map)
+                {
+                    self.calls.tell(&holder.address, answer, out);
+                }
+            }
             Control::Appeal { seats, secret, settled }
                 if self.appeals.has(conn) || self.backlog.has(conn) =>
             {
@@ -314,11 +332,17 @@ impl Server {
         }
     }
 
-    fn hear_vouching(&mut self, now: Now, clients: &[Vouched]) {
+    fn hear_vouching(&mut self, now: Now, conn: Conn, clients: &[Vouched], out: &mut Out) {
         let is_out_of_reach = self.audience.is_out_of_reach(self.now.awake);
         if let Some(rank) = self.post.rank_mut() {
-            rank.hear_vouching(now, clients, is_out_of_reach);
+            let questions = rank.hear_vouching(now, clients, is_out_of_reach);
+            out.extend(questions.into_iter().map(|question| ask(conn, question)));
         }
+    }
+
+    fn hear_replays(&mut self, now: Now, conn: Conn, identity: Identity, replays: Replays, out: &mut Out) {
+        let next = self.post.rank_mut().and_then(|rank| rank.hear_relayed_replays(now, identity, replays));
+        out.extend(next.map(|question| ask(conn, question)));
     }
 
     fn watch_paths(&mut self, out: &mut Out) {
@@ -400,6 +424,10 @@ impl Server {
         self.watch_stores(out);
         self.backlog.expire(now, out);
     }
+}
+
+fn ask(conn: Conn, question: ReplaysWanted) -> Effect<ServerDone> {
+    Effect::Send { conn, message: Control::ReplaysWanted(question).into() }
 }
 
 /// No revocation is ever undone. Says whether any was new.

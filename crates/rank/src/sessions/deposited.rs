@@ -1,10 +1,10 @@
 //! A session's part in [deposits](crate::deposits): handing them in for another rank, and having its own replayed
-//! before it is evicted, or when its client cannot reach this holder.
+//! before it is evicted.
 
 use std::{sync::Arc, time::Duration};
 
 use rankfs_namespace::rows::SessionNo;
-use rankfs_proto::{machine::Conn, mark, probe::Breach, session::Deposit, time::EVICT_AFTER};
+use rankfs_proto::{machine::Conn, mark, probe::Breach, session::Deposit};
 
 use super::Sessions;
 use crate::{
@@ -14,14 +14,13 @@ use crate::{
         Handed,
         document::{Deposited, Entry},
     },
-    ledger::Edit,
-    tasks::{Goal, Progress, Wait},
+    tasks::{Progress, Wait},
 };
 
 /// Where the result of a deposited request is sent. No connection has this number.
-const NOWHERE: Conn = Conn::Accepted(u64::MAX);
+pub(super) const NOWHERE: Conn = Conn::Accepted(u64::MAX);
 /// A replay that commits wakes its eviction. One that fails, or finds no room, is noticed after this long.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+pub(super) const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl Sessions {
     /// The deposit holds `bytes` of memory. One that cannot be taken just now gets no answer, and comes again.
@@ -47,32 +46,6 @@ impl Sessions {
                 _charge: charge,
             });
         }
-    }
-
-    /// For a client that cannot reach this holder, and has no early reply that is neither safe nor deposited.
-    pub fn settle_appellant(&mut self, cx: &mut Context, no: SessionNo, by_deposits: bool) {
-        let owes_replays = cx.db.ledger().owe_replays.contains(&no);
-        let Some(session) = self.sessions.get_mut(&no).filter(|_| owes_replays) else { return };
-        // To read the deposits is to refuse any more, whoever's. So that is done no sooner than for an eviction.
-        let is_due = session.silence(cx.now.instant) >= EVICT_AFTER;
-        if !by_deposits {
-            lift_locks(cx, no);
-        } else if is_due && !std::mem::replace(&mut session.is_settled_by_deposits, true) {
-            cx.spawn(Goal::ReplayDeposits(no));
-        }
-    }
-
-    pub fn replay_appellants_deposits(&mut self, cx: &mut Context, no: SessionNo) -> Progress<()> {
-        self.run_deposits(cx, no)?;
-        let ledger = cx.db.ledger();
-        let owing = ledger.sessions.get(&no).filter(|it| ledger.owe_replays.contains(&no) && !it.expelled);
-        // One that is left could not be replayed, and only an eviction can tell the client that.
-        let left = owing.and_then(|record| cx.deposits.inherited(cx.now.instant, record.token));
-        if left.is_some_and(|left| left.is_empty()) {
-            mark!("deposit: settles the replays of a client that appeals");
-            lift_locks(cx, no);
-        }
-        Ok(())
     }
 
     /// Waits until all that was deposited for the session has been replayed, one request at a time. Its client may come
@@ -140,11 +113,6 @@ impl Sessions {
         let accepted = self.accept_change(cx, (no, NOWHERE), (request, <_>::default()), Some(time), charge);
         Some(if accepted.is_ok() { Replayed::Some } else { Replayed::All })
     }
-}
-
-fn lift_locks(cx: &mut Context, no: SessionNo) {
-    cx.edit_ledger(Edit::Replayed { session: no });
-    cx.tasks.wake(Wait::Session(no));
 }
 
 #[derive(PartialEq)]

@@ -6,6 +6,7 @@ mod deposited;
 mod expulsion;
 mod join;
 mod leave;
+mod relayed;
 mod requests;
 mod rests;
 mod silence;
@@ -89,8 +90,9 @@ struct Session {
     /// Its client may not come back to it, and only its eviction is left.
     is_cut_off: bool,
     eviction_queued: bool,
-    /// A task has been started that replays its deposits while its client appeals.
-    is_settled_by_deposits: bool,
+    relayed: relayed::Relayed,
+    /// For how long it has been in touch, and has neither brought the replays that it owes nor said that it has none.
+    withheld_for: Duration,
     /// The deposited request that was last begun for it.
     last_deposited: Option<RequestId>,
 }
@@ -136,7 +138,8 @@ impl Session {
             last_early: 0,
             is_cut_off: false,
             eviction_queued: false,
-            is_settled_by_deposits: false,
+            relayed: <_>::default(),
+            withheld_for: Duration::ZERO,
             last_deposited: None,
         }
     }

@@ -23,7 +23,7 @@ pub enum Goal {
     Change(ChangeTask),
     Welcome(SessionNo, Conn),
     Evict(SessionNo),
-    ReplayDeposits(SessionNo),
+    RunRelayed(SessionNo),
     Background(BackgroundTask),
     PeerRead(PeerRead),
     Prepare(TxnId),

@@ -145,7 +145,7 @@ impl Tasks {
             }
             Goal::Welcome(session, _) => Class::Sessions(task.tenant, Some((*session, 0))),
             Goal::Background(background) if background.work.sheds_load() => Class::Migration,
-            Goal::Evict(_) | Goal::ReplayDeposits(_) => Class::Migration,
+            Goal::Evict(_) | Goal::RunRelayed(_) => Class::Migration,
             Goal::Background(_) => Class::Sessions(task.tenant, None),
             Goal::PeerRead(_) | Goal::Prepare(_) | Goal::Acknowledge(_) => Class::Peers(task.tenant),
         };

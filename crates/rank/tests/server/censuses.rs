@@ -427,7 +427,6 @@ fn after_a_lost_tail() -> (Rig, Conn, Handle) {
 }
 
 #[test]
-#[should_panic(expected = "H22 is open")]
 fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
     let (mut rig, maker, dir) = after_a_lost_tail();
     let (lingering, reader) = (rig.greet(0, 2), rig.join(0, 2));
@@ -435,13 +434,15 @@ fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
     assert!(lingering == maker && rig.is_welcome(reader));
     let query = Query::Lookup { dir: dir.ino, name: Name::new("f"), counts: false };
     rig.say(reader, ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
-    for _ in 0..300 {
+    let is_answered =
+        |rig: &Rig| rig.told[&reader].iter().any(|told| matches!(told, ToClient::Answer { .. }));
+    for second in (0..900).step_by(3) {
+        assert!(second > 590 || !is_answered(&rig), "its intents went after {second} s");
         rig.order("new", 2, |_| {});
         [lingering, reader].into_iter().for_each(|conn| renew(&mut rig, conn));
         rig.run(3000);
     }
-    let is_answered = rig.told[&reader].iter().any(|told| matches!(told, ToClient::Answer { .. }));
-    assert!(is_answered, "H22 is open: a look-up has waited for a quarter of an hour");
+    assert!(is_answered(&rig), "a look-up has waited for a quarter of an hour");
 }
 
 /// Its path passes a hello, and drops the larger packets that follow. Only it knows of its last changes.

@@ -12,7 +12,7 @@ use rankfs_sim::{
 use crate::{
     absent_clients, bounds, cache_leases, censuses, cross_rank, crowds, evictions, exactly_once, fencing,
     garbage, kept_locks, loans, order, page_leases, readers, shared_directories, snapshots, stops,
-    store_limits, witnesses,
+    store_limits, unreachable, witnesses,
 };
 
 const MOST_SEEDS: u64 = 2000;
@@ -44,6 +44,11 @@ fn is_noticed_by_chance(breach: Breach, jobs: Jobs, verdict: &str) {
 #[test]
 fn no_fence() {
     is_noticed(Breach::NoFence, fencing::write_through_a_deposed_holder);
+}
+
+#[test]
+fn only_the_first_relayed_part() {
+    is_noticed_by_script(Breach::OnlyTheFirstRelayedPart, unreachable::replay_round_a_broken_path);
 }
 
 #[test]

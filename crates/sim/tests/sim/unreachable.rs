@@ -1,14 +1,16 @@
 //! A server whose beacons arrive, and that others cannot connect to.
 
 use rankfs_client::machine::Read;
+use rankfs_database::Tuning;
 use rankfs_proto::{
     Handle, Identity, Role,
     control::{Action, Cause, Phase},
 };
 use rankfs_sim::{
     check::history::ClientId,
-    cluster::{Fault, FaultId, Ways},
+    cluster::{Fault, FaultId, Shape, Ways},
     dice::seconds,
+    promise,
     world::{Barrier, NodeId},
 };
 
@@ -385,15 +387,16 @@ fn nobody_waits_for_the_replays_of_a_client_that_appeals_and_has_none() {
 fn the_early_replies_of_a_client_that_appeals_are_hidden_from_nobody() {
     let (mut scene, own, cut) = lose_a_tail_that_is_out_of_reach(false);
     let look = scene.begin_lookup(C, own, "f");
-    scene.stays_blocked(look, seconds(100));
-    scene.lift(cut);
+    scene.expect("an answer", seconds(15), |cluster| cluster.history.records[look].is_finished());
     scene.answer(look).unwrap();
-    assert!(scene.exists(C, own, "f"));
+    scene.run_for(seconds(100));
+    scene.lift(cut);
+    assert!(scene.exists(C, own, "f") && evictions(&scene) == 0);
     scene.end();
 }
 
 #[test]
-fn a_client_that_appeals_is_waited_for_only_where_it_has_replays_and_returns_to_no_stale_cache() {
+fn a_client_that_appeals_against_two_holders_loses_nothing_and_returns_to_no_stale_cache() {
     for dies_again in [0, 1] {
         let mut scene = settled(2, 3);
         let [settled, owing] = [0, 1].map(|rank| scene.own_dir(A, rank));
@@ -411,11 +414,10 @@ fn a_client_that_appeals_is_waited_for_only_where_it_has_replays_and_returns_to_
         }
         scene.promptly(B, rename((settled, "f"), (settled, "g")), seconds(15));
         let look = scene.begin_lookup(C, owing, "e");
-        scene.stays_blocked(look, seconds(60));
         scene.fail_over(dies_again);
-        scene.stays_blocked(look, seconds(60));
-        scene.lift(cut);
+        scene.run_for(seconds(60));
         scene.answer(look).unwrap();
+        scene.lift(cut);
         assert!(!scene.exists(A, settled, "f") && scene.exists(A, settled, "g"));
         scene.end();
     }
@@ -450,13 +452,51 @@ fn nobody_waits_over_a_minute_for_a_client_that_appeals_and_reaches_another_rank
     }
 }
 
+/// G29. `A` reaches only the monitors, or only a standby. Its replays take several parts, and each builds on the last.
+pub fn replay_round_a_broken_path() {
+    const CHANGES: usize = 300;
+    for (through_monitors, dies_after) in
+        [None, Some(1), Some(200)].into_iter().flat_map(|it| [(true, it), (false, it)])
+    {
+        let mut scene = Scene::with(Shape { tuning: Tuning::default(), ..Shape::new(1, 3) }, 0);
+        scene.world.weather.paths_time_out = true;
+        scene.run_for(seconds(15));
+        let (own, holder) = (scene.own_dir(A, 0), scene.server(0));
+        scene.by(A).change(create(own, "0"));
+        scene.stall_journal(0);
+        for n in 0..CHANGES {
+            scene.early(A, rename((own, &n.to_string()), (own, &(n + 1).to_string())));
+        }
+        let everything = scene.cut_off(A);
+        scene.inflict(Fault::PowerCut(holder));
+        scene.await_successor(0, holder);
+        let (node, standby) = (scene.clients[A], *standbys(&scene).last().unwrap());
+        let mut from = scene.others(node, false);
+        from.retain(|it| if through_monitors { scene.servers.contains(it) } else { *it != standby });
+        let cut = scene.inflict(Fault::Isolate { node, from, ways: Ways::Both });
+        scene.lift(everything);
+        let look = scene.begin_lookup(C, own, &CHANGES.to_string());
+        if let Some(replays) = dies_after {
+            for _ in 0..300_000 {
+                if crate::bounds::status(&scene, 0).counters.changes_total >= replays {
+                    break;
+                }
+                scene.run_for(seconds(1) / 10_000);
+            }
+            scene.fail_over(0);
+        }
+        scene.run_for(seconds(30));
+        promise!(scene.is_answered(look) && scene.answer(look).is_ok(), "an early reply is hidden");
+        scene.lift(cut);
+        scene.run_for(seconds(10));
+        assert_eq!(evictions(&scene), 0);
+        scene.end();
+    }
+}
+
 #[test]
-#[should_panic(expected = "G29 is open")]
-fn nobody_waits_over_a_minute_for_the_replays_of_a_client_that_appeals() {
-    let (mut scene, own, _) = lose_a_tail_that_is_out_of_reach(false);
-    let look = scene.begin_lookup(C, own, "f");
-    scene.run_for(seconds(60));
-    assert!(scene.is_answered(look), "G29 is open");
+fn nobody_waits_long_for_the_replays_of_a_client_that_appeals() {
+    replay_round_a_broken_path();
 }
 
 /// So many nodes of a confined credential are shut out, beside three that are not, and a file outside its path is deleted.
