@@ -235,6 +235,8 @@ pub enum Breach {
     CensusAfterClosing,
     /// A new holder knows of no quota until rank 0 tells it.
     ForgottenQuotas,
+    /// While rank 0 is down, no rank tells the others what it uses.
+    UnsharedRoom,
     /// A recount ends a tree's old id before its top has the new one.
     HastyRecount,
     /// A client says that it knows no part of a census's outline.

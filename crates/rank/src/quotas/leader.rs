@@ -28,7 +28,8 @@ use crate::ledger::{Edit, Ledger, QuotaEdit, QuotaLedger};
 const POLL_EVERY: Duration = Duration::from_millis(200);
 /// A poll that has had no answer may be waiting for a slow store, and more would only pile up behind it.
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// A new leader's sums are too low until it has heard from every rank. It keeps them to itself for this long at most.
+/// A new leader's sums are too low until it has heard from every rank. It keeps them to itself for this long, and then
+/// takes the silent ranks to use what its predecessor's sums had beyond the others' reports.
 const PATIENCE: Duration = Duration::from_secs(3);
 const QUOTAS_PER_PAGE: usize = 256;
 const QUOTAS_IN_STATUS: usize = 10;
@@ -37,6 +38,8 @@ pub struct Leader {
     epoch: Epoch,
     began: Instant,
     ranks: BTreeMap<RankId, Follower>,
+    /// Of the ranks that have yet to report. None while it waits for them.
+    presumed: Option<BTreeMap<Account, Amount>>,
     standings: Feed<Standing>,
     /// With how full each is, in percent.
     nearly_full: BTreeMap<Account, u64>,
@@ -70,6 +73,7 @@ impl Leader {
             epoch,
             began: now,
             ranks: BTreeMap::new(),
+            presumed: None,
             standings: Feed::new(epoch),
             nearly_full: BTreeMap::new(),
             counting: counting.map(|(&id, _)| (id, now)).collect(),
@@ -84,7 +88,9 @@ impl Leader {
         let standing = ledger.trees.get(&account.tree).map_or_else(Standing::default, |tree| {
             let parts = self.ranks.values().filter_map(|rank| rank.usage.values.get(&account).copied());
             Standing {
-                used: parts.fold(Amount::default(), Amount::plus),
+                used: parts
+                    .chain(self.presumed.iter().filter_map(|it| it.get(&account).copied()))
+                    .fold(Amount::default(), Amount::plus),
                 limits: ledger.limits.get(&account).copied(),
                 tree: (account == Account::whole(account.tree)).then(|| tree.clone()),
             }
@@ -108,8 +114,8 @@ impl Leader {
         for account in retired.into_iter().flat_map(|rank| rank.usage.values.into_keys()) {
             self.add_up(account, ledger);
         }
-        let is_sure = self.changed_in <= db.durable()
-            && (now - self.began >= PATIENCE || self.ranks.values().all(|rank| rank.has_reported));
+        self.review_presumed(now, db.ledger());
+        let is_sure = self.changed_in <= db.durable() && self.presumed.is_some();
         let mut polls = Vec::new();
         for (&id, rank) in &mut self.ranks {
             // A new holder knows of no limits.
@@ -129,6 +135,22 @@ impl Leader {
         polls
     }
 
+    fn review_presumed(&mut self, now: Instant, ledger: &Ledger) {
+        let changed = if self.ranks.values().all(|rank| rank.has_reported) {
+            self.presumed.replace(BTreeMap::new()).unwrap_or_default()
+        } else if self.presumed.is_none() && now - self.began >= PATIENCE {
+            // What this rank has journaled leaves its own part out.
+            let rests = ledger.standings.iter().map(|(account, standing)| {
+                let reported = self.ranks.range(1..).filter_map(|(_, rank)| rank.usage.values.get(account));
+                (*account, reported.copied().fold(standing.used, Amount::minus))
+            });
+            self.presumed.insert(rests.collect()).clone()
+        } else {
+            return;
+        };
+        changed.into_keys().for_each(|account| self.add_up(account, ledger.quotas()));
+    }
+
     pub fn hear(
         &mut self,
         now: Instant,
@@ -139,9 +161,14 @@ impl Leader {
     ) {
         let Return { polled, has, is_up_to_date, usage, idle_for } = answer;
         let (Some(rank), is_last) = (self.ranks.get_mut(&from), usage.is_last) else { return };
-        let Some(changed) = rank.usage.take(usage) else { return };
+        let Some(mut changed) = rank.usage.take(usage) else { return };
         rank.has = has;
-        rank.has_reported |= is_last;
+        if is_last && !std::mem::replace(&mut rank.has_reported, true) {
+            for (account, presumed) in self.presumed.iter_mut().flatten() {
+                *presumed = presumed.minus(rank.usage.values.get(account).copied().unwrap_or_default());
+                changed.push(*account);
+            }
+        }
         rank.next_poll = if is_last && !rank.lacks_more { polled + POLL_EVERY } else { now };
         rank.in_step_at = rank.in_step_at.max((is_last && is_up_to_date).then_some(polled));
         // It answered at some time between the poll and now, and its clock may be a little fast.

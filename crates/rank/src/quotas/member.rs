@@ -11,7 +11,7 @@ use rankfs_namespace::{
     rows::{Key, core_in},
 };
 use rankfs_proto::{
-    Caller, Core, Epoch, Errno, Instant, mark,
+    Caller, Core, Epoch, Errno, Instant, RankId, mark,
     ops::Change,
     probe::Breach,
     quota::{Account, Amount, CountStage, MAX_ACCOUNTS, Owner, Quota, TreeId, Trees},
@@ -22,6 +22,7 @@ use super::{
     Meter, Poll, Return, Standing,
     feed::{Feed, Mirror},
     meter::{Additions, Charges, compare},
+    unreported::{Changes, Unreported},
 };
 use crate::ledger::{Edit, Ledger, QuotaEdit, QuotaLedger};
 
@@ -36,6 +37,7 @@ const MAX_SHOWN: usize = 64;
 pub struct Member {
     usage: Feed<Amount>,
     standings: Mirror<Standing>,
+    unreported: Unreported,
     /// The trees of which the standings may say more than the ledger does.
     news: BTreeSet<TreeId>,
     /// The accounts that have no room for more bytes.
@@ -49,7 +51,7 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(epoch: Epoch, ledger: &Ledger) -> Member {
+    pub fn new(now: Instant, epoch: Epoch, ledger: &Ledger) -> Member {
         let stored =
             if Breach::ForgottenQuotas.planted() { BTreeMap::new() } else { ledger.standings.clone() };
         let (ledger, mut usage) = (ledger.quotas(), Feed::new(epoch));
@@ -58,6 +60,7 @@ impl Member {
         let mut member = Member {
             usage,
             standings: Mirror::starting_from(stored),
+            unreported: Unreported::new(now, epoch),
             news: ledger.heard.keys().copied().collect(),
             full,
             untold,
@@ -81,6 +84,10 @@ impl Member {
     /// Takes in what has been charged since the last call.
     pub fn read(&mut self, meter: &mut Meter, ledger: &QuotaLedger) {
         for account in meter.take_changed() {
+            if self.standings.values.get(&account).is_some_and(|it| it.limits.is_some()) {
+                let before = self.usage.get(account).copied().unwrap_or_default();
+                self.unreported.note_own(account, before, ledger.usage.of(account));
+            }
             self.usage.set(account, ledger.usage.of(account));
             self.review(account, meter, ledger);
         }
@@ -97,7 +104,27 @@ impl Member {
 
     /// None if it has no quota.
     fn room_in(&self, account: Account, ledger: &QuotaLedger) -> Option<Amount> {
-        room_by(self.standings.values.get(&account)?, ledger.usage.of(account))
+        let &Standing { used, limits, .. } = self.standings.values.get(&account)?;
+        room_by(
+            &Standing { used: self.unreported.added_to(used, account), limits, tree: None },
+            ledger.usage.of(account),
+        )
+    }
+
+    pub fn news_for_peers(&mut self, now: Instant) -> Option<Changes> {
+        self.unreported.news(now).filter(|_| !Breach::UnsharedRoom.planted())
+    }
+
+    pub fn hear_peer(
+        &mut self,
+        now: Instant,
+        (from, changes): (RankId, Changes),
+        meter: &mut Meter,
+        ledger: &QuotaLedger,
+    ) {
+        for account in self.unreported.hear(now, from, changes) {
+            self.review(account, meter, ledger);
+        }
     }
 
     /// None while the ledger's copy is good enough for a successor.
@@ -125,6 +152,9 @@ impl Member {
         poll: Poll,
     ) -> Return {
         self.read(meter, db.ledger().quotas());
+        for account in self.unreported.on_poll(now) {
+            self.review(account, meter, db.ledger().quotas());
+        }
         let is_last = poll.standings.as_ref().is_some_and(|page| page.is_last);
         let changed = poll.standings.and_then(|page| self.standings.take(page));
         let is_up_to_date = is_last && changed.is_some();

@@ -6,7 +6,7 @@
 //!
 //! **Adding up.** Rank 0 keeps the limits. Several times a second its [`Leader`] tells each rank's [`Member`] what has
 //! changed in them and in what the other ranks use, and gets that rank's changes in return. A rank journals roughly
-//! what it has heard, so that its successor enforces that even if rank 0 is down.
+//! what it has heard, so that its successor enforces that even if rank 0 is down. Meanwhile the ranks [tell each other](unreported).
 //!
 //! **Refusing.** A rank adds its own usage, which is exact, to what it last heard of the others, so no request waits for
 //! rank 0. It refuses new inodes itself. It never refuses a commit of bytes, which a `write` has accepted already:
@@ -16,6 +16,7 @@ mod feed;
 mod leader;
 mod member;
 mod meter;
+mod unreported;
 
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use rankfs_proto::{Instant, quota::Amount};
 use serde::{Deserialize, Serialize};
 
 use self::feed::{Page, Position};
-pub use self::{leader::Leader, member::Member, meter::Meter};
+pub use self::{leader::Leader, member::Member, meter::Meter, unreported::Changes};
 use crate::ledger::Standing;
 
 /// From rank 0.

@@ -55,6 +55,7 @@ impl Rank {
                         self.hear_quota_return(rank, answer.clone());
                         self.poll_for_quotas();
                     }
+                    PeerMessage::QuotaChanges(changes) => self.hear_peers_usage(rank, changes.clone()),
                     PeerMessage::RateLimits(limits) => self.adopt_limits(limits.clone()),
                     PeerMessage::Carrying(it) => self.carrying_message(rank, conn, it.clone()),
                     PeerMessage::Snapshot(it) => self.snapshots.message(&mut self.cx, rank, conn, it.clone()),

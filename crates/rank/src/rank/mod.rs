@@ -195,7 +195,7 @@ impl Rank {
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),
             programs: Programs::default(),
-            quotas: Member::new(epoch, cx.db.ledger()),
+            quotas: Member::new(now.instant, epoch, cx.db.ledger()),
             quota_leader: (cx.id == 0).then(|| Leader::new(now.instant, epoch, &cx.db)),
             loads: Loads::new(now.instant),
             lock_waiters: LockWaiters::default(),

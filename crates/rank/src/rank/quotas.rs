@@ -6,7 +6,7 @@ use rankfs_proto::{Errno, RankId, ops::Answer, quota::QuotaRequest};
 use super::Rank;
 use crate::{
     context::Context,
-    quotas::{Poll, Return},
+    quotas::{Changes, Poll, Return},
     txn::PeerMessage,
 };
 
@@ -20,6 +20,21 @@ impl Rank {
         self.quotas.tick(self.cx.now.instant, &mut self.cx.meter, self.cx.db.ledger().quotas());
         self.tell_of_full_quotas();
         self.poll_for_quotas();
+        self.tell_peers_of_usage();
+    }
+
+    fn tell_peers_of_usage(&mut self) {
+        let Some(changes) = self.quotas.news_for_peers(self.cx.now.instant) else { return };
+        let peers = self.cx.map.living().filter(|&rank| rank != self.cx.id);
+        for rank in peers.collect::<Vec<_>>() {
+            self.txns.send_to_peer(&mut self.cx, rank, PeerMessage::QuotaChanges(changes.clone()));
+        }
+    }
+
+    pub(super) fn hear_peers_usage(&mut self, from: RankId, changes: Changes) {
+        let Context { now, db, meter, .. } = &mut self.cx;
+        self.quotas.hear_peer(now.instant, (from, changes), meter, db.ledger().quotas());
+        self.tell_of_full_quotas();
     }
 
     pub(super) fn poll_for_quotas(&mut self) {
@@ -38,6 +53,7 @@ impl Rank {
         let Context { now, db, meter, .. } = &mut self.cx;
         let answer = self.quotas.answer(now.instant, db, meter, poll);
         self.tell_of_full_quotas();
+        self.tell_peers_of_usage();
         answer
     }
 

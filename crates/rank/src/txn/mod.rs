@@ -108,6 +108,7 @@ pub enum PeerMessage {
     Turn(Timestamp),
     /// From rank 0.
     RateLimits(std::sync::Arc<rankfs_proto::load::RateLimits>),
+    QuotaChanges(quotas::Changes),
 }
 
 /// Of one rank, in its last period.
@@ -257,6 +258,7 @@ impl Transactions {
             | PeerMessage::Load(_)
             | PeerMessage::QuotaPoll(_)
             | PeerMessage::QuotaReturn(_)
+            | PeerMessage::QuotaChanges(_)
             | PeerMessage::RateLimits(_)
             | PeerMessage::Snapshot(_)
             | PeerMessage::Carrying(_) => {}

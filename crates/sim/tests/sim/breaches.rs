@@ -52,6 +52,14 @@ fn only_the_first_relayed_part() {
 }
 
 #[test]
+fn unshared_room() {
+    is_noticed_by_script(
+        Breach::UnsharedRoom,
+        crate::quotas::ranks_share_the_room_that_is_left_while_rank_0_is_down,
+    );
+}
+
+#[test]
 fn no_stand_in() {
     is_noticed_by_script(Breach::NoStandIn, evictions::change_a_new_rank_after_an_eviction);
 }

@@ -84,8 +84,7 @@ pub fn a_limit_binds_a_successor_while_rank_0_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "E1334 is open")]
-fn ranks_share_the_room_that_is_left_while_rank_0_is_down() {
+pub fn ranks_share_the_room_that_is_left_while_rank_0_is_down() {
     let mut scene = Scene::new(3, 0);
     let top = scene.dirs[1];
     let far = scene.by(A).mkdir_on(top, "far", 2);
@@ -93,7 +92,44 @@ fn ranks_share_the_room_that_is_left_while_rank_0_is_down() {
     scene.kill(0);
     assert_eq!(fill(&mut scene, top, "f"), 8);
     scene.run_for(seconds(10));
-    assert_eq!(fill(&mut scene, far, "f"), 0, "E1334 is open");
+    promise!(fill(&mut scene, far, "f") == 0, "two ranks have each used the room that was left");
+    audit::conclude(&mut scene, true);
+}
+
+#[test]
+fn nothing_counts_twice_as_rank_0_comes_back() {
+    for delay in (0..1500).step_by(100) {
+        let mut scene = Scene::new(3, 0);
+        let top = scene.dirs[1];
+        let far = scene.by(A).mkdir_on(top, "far", 2);
+        limit_files(&mut scene, top, Owner::Anyone, 10);
+        let killed = scene.kill(0);
+        (0..5).for_each(|n| _ = scene.by(A).make(top, &format!("f{n}"), Kind::File));
+        scene.run_for(seconds(5));
+        scene.lift(killed);
+        scene.expect("rank 0 is back", seconds(20), |cluster| cluster.phase(0).is_some());
+        scene.run_for(millis(delay));
+        assert!(fill(&mut scene, far, "f") >= 3, "after {delay} ms");
+    }
+}
+
+/// E1750.
+#[test]
+fn a_new_leader_does_not_forget_what_a_dead_rank_uses() {
+    let mut scene = Scene::new(3, 0);
+    let top = scene.dirs[1];
+    let far = scene.by(A).mkdir_on(top, "far", 2);
+    limit_files(&mut scene, top, Owner::Anyone, 10);
+    (0..5).for_each(|n| _ = scene.by(A).make(far, &format!("f{n}"), Kind::File));
+    scene.add_server();
+    scene.run_for(seconds(5));
+    let (silent, servers) = (scene.server(2), scene.servers.clone());
+    let cut = scene.block(silent, &servers);
+    scene.fail_over(0);
+    scene.run_for(seconds(5));
+    assert_eq!(fill(&mut scene, top, "f"), 3);
+    scene.lift(cut);
+    audit::conclude(&mut scene, true);
 }
 
 #[test]
