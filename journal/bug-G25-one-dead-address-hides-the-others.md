@@ -12,4 +12,7 @@ State: mended
 
 **Cost.** A slow first address may cost a connection to the second that is never used.
 
-**Review.** The test fails if each address is given its whole time before the next. By reading, a server gives up its dial to a monitor after 2 s, so a name with eight dead addresses before a live one still fails. So does one whose first address takes the connection and then says nothing.
+**Review.** The test fails if each address is given its whole time before the next. By reading, a server gives up its dial to a monitor after 2 s, so a name with eight dead addresses before a live one still failed. So did one whose first address takes the connection and then says nothing.
+
+**That rest.** A process now remembers which of a name's addresses have not completed a handshake since it last tried them, and tries those last. So one dial after another gets to them all.
+Racing whole handshakes was weighed, but would multiply them in a reconnect storm. The test is `dials_go_past_addresses_that_say_nothing_and_stay_with_one_that_answers`.

@@ -56,7 +56,10 @@ pub async fn dial(address: &str, credential: &Credential, wanted: Role) -> io::R
     };
     let secured = timeout(patience, handshake).await??;
     match secured.peer.role {
-        found if found == wanted => Ok(secured),
+        found if found == wanted => {
+            socket::note_success(&secured.socket);
+            Ok(secured)
+        }
         found => Err(Refusal::Role { wanted, found }.into()),
     }
 }

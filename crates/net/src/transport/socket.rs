@@ -1,6 +1,7 @@
 //! Sockets, and the options that they need.
 
 use std::{
+    collections::BTreeMap,
     io,
     net::{SocketAddr, TcpListener, ToSocketAddrs},
     os::fd::{AsFd, AsRawFd},
@@ -9,10 +10,17 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl, sys::socket::setsockopt};
+use parking_lot::Mutex;
 use rankfs_proto::time::PATH_TIMEOUT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout},
+};
+
+/// Of the names that have several addresses, those that have not answered since they were last dialed, and when that was.
+static UNANSWERED: Mutex<BTreeMap<SocketAddr, Instant>> = Mutex::new(BTreeMap::new());
 
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
@@ -61,16 +69,26 @@ pub async fn accept(listener: &tokio::net::TcpListener) -> io::Result<(TcpStream
     listener.accept().await
 }
 
+/// Call [`note_success`] once the other end has answered.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
     connect_to_any(super::names::resolve(address).await?).await
 }
 
-/// Each address gets only a head start on the next, since most machines give a dial up before it times out.
-async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+pub fn note_success(socket: &TcpStream) {
+    socket.peer_addr().into_iter().for_each(|address| _ = UNANSWERED.lock().remove(&address));
+}
+
+/// Each address gets only a head start on the next, since most machines give a dial up before it times out. Those that have
+/// lately been tried in vain go last, so one dial after another gets to them all, even past one that connects and says nothing.
+async fn connect_to_any(mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    addresses.sort_by_cached_key(|address| UNANSWERED.lock().get(address).copied());
+    let has_a_choice = addresses.len() > 1;
+    let note_try =
+        |address: &SocketAddr| UNANSWERED.lock().extend(has_a_choice.then(|| (*address, Instant::now())));
     let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
     let mut last_error = io::ErrorKind::AddrNotAvailable.into();
     loop {
-        attempts.extend(untried.next().map(connect_to));
+        attempts.extend(untried.next().inspect(note_try).map(connect_to));
         match timeout(HEAD_START, attempts.next()).await {
             Ok(Some(Ok(socket))) => return Ok(socket),
             Ok(Some(Err(error))) => last_error = error,
@@ -180,6 +198,21 @@ mod tests {
         // On a busy machine the dial may be late, but it gets its turn before the limit does.
         let dialed = timeout(CONNECT_TIMEOUT * 2 / 3, connect_to_any(addresses.into())).await;
         assert!(dialed.is_ok_and(|socket| socket.is_ok()) || sound.accept().is_ok());
+    }
+
+    #[tokio::test]
+    async fn dials_go_past_addresses_that_say_nothing_and_stay_with_one_that_answers() {
+        let listeners = [(); 10].map(|()| listen("127.0.0.1:0").unwrap());
+        let addresses = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        let mut successes = 0;
+        for _ in 0..30 {
+            let socket = connect_to_any(addresses.into()).await.unwrap();
+            if socket.peer_addr().unwrap() == addresses[9] {
+                note_success(&socket);
+                successes += 1;
+            }
+        }
+        assert!(successes > 10, "{successes}");
     }
 
     #[tokio::test]
