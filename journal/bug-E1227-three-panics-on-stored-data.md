@@ -13,3 +13,5 @@ State: mended
 **Test.** `a_wrong_count_keeps_its_pack_and_stops_nothing`, and `a_record_that_no_append_could_take_stops_only_its_holder`. The key has none, since nothing can store one.
 
 **Cost.** Such a pack is never freed.
+
+`a_scan_that_stops_at_anything_but_a_chunk_reports_damage` calls the function that reads such a key. Writing it showed an overflow after the highest index, which now gives EIO too.

@@ -114,17 +114,7 @@ impl View<'_> {
             let Key::Chunk(_, index) = key else { return Err(Errno::Io.into()) };
             chunks.push((index, decode(&value)?));
         }
-        // A scan may go on from just after a key, or from the beginning of one.
-        let next = scanned.resume.map(|mut resume| {
-            let is_after = resume.len() > from.len();
-            resume.resize(from.len(), 0);
-            match Key::decode(&resume) {
-                Some(Key::Chunk(_, index)) => Ok(index + u64::from(is_after)),
-                // Only a damaged row can lie between two chunks of a file.
-                _ => Err(Errno::Io),
-            }
-        });
-        let next = next.transpose()?;
+        let next = scanned.resume.map(|resume| next_chunk(resume, from.len())).transpose()?;
         Ok((chunks, next.filter(|&next| next < range.end)))
     }
 
@@ -262,4 +252,25 @@ pub fn blocks_in(extents: &[Extent]) -> BTreeSet<Block> {
         Data::Inline(_) | Data::Hole { .. } => None,
     };
     extents.iter().filter_map(block).collect()
+}
+
+/// A scan may go on from just after a key, or from the beginning of one.
+fn next_chunk(mut resume: rankfs_database::Key, key_length: usize) -> Result<u64, Errno> {
+    let is_after = resume.len() > key_length;
+    resume.resize(key_length, 0);
+    match Key::decode(&resume) {
+        Some(Key::Chunk(_, index)) => index.checked_add(is_after.into()).ok_or(Errno::Io),
+        // Only a damaged row can lie between two chunks of a file.
+        _ => Err(Errno::Io),
+    }
+}
+
+#[test]
+fn a_scan_that_stops_at_anything_but_a_chunk_reports_damage() {
+    let file = rankfs_proto::Ino(7);
+    let next = |key: Key, tail: &[u8]| {
+        next_chunk([&key.encode(), tail].concat().into(), Key::Chunk(file, 0).encode().len())
+    };
+    assert_eq!([next(Key::Chunk(file, 3), &[]), next(Key::Chunk(file, 3), &[0])], [Ok(3), Ok(4)]);
+    assert_eq!([next(Key::Locks(file), &[]), next(Key::Chunk(file, u64::MAX), &[0])], [Err(Errno::Io); 2]);
 }
