@@ -155,6 +155,15 @@ fn check_permissions(
     Ok(())
 }
 
+/// A popular file stays at home when one of its other names moves, as it would for a link and an unlink. Otherwise every job that
+/// stages it would write its inode, and they would have to take turns.
+fn changes_home(view: &mut View, file: &Node, from: &Node, to: &Node) -> Step<bool> {
+    if [from.ino, to.ino].contains(&file.inode.parent) {
+        return Ok(file.inode.parent != to.ino);
+    }
+    Ok(view.rough_counts(file)?.links == 1 || !view.stored_counts(file.handle())?.is_of_a_popular_file(false))
+}
+
 /// Gives `node` its new name. A directory stays on its rank, and a file follows its name if it can.
 fn arrive(view: &mut View, mut node: Node, from: &Node, dir: &Node, name: &Name) -> Step<()> {
     if node.is_directory() {
@@ -164,7 +173,7 @@ fn arrive(view: &mut View, mut node: Node, from: &Node, dir: &Node, name: &Name)
         view.carry_trees(&mut node, from, dir)?;
         shadows::settle(view, &mut node, dir.handle())?;
     } else {
-        if view.carry_trees(&mut node, from, dir)? || node.inode.parent != dir.ino {
+        if view.carry_trees(&mut node, from, dir)? || changes_home(view, &node, from, dir)? {
             node.set_parent(dir.handle());
             view.save(&node)?;
         }

@@ -68,9 +68,10 @@ fn with_a_reference(ranks: u16) -> (Scene, Handle) {
     (scene, reference)
 }
 
-#[test]
-fn renames_of_one_files_links_take_turns_on_all_ranks() {
-    const JOBS: usize = 90;
+const JOBS: usize = 90;
+
+/// Jobs on three ranks link one file, rename that link and remove it.
+fn stage_one_file(beside: impl Fn(Handle) -> Vec<Vec<Change>>, duration: Duration) -> Jobs {
     let (mut scene, reference) = with_a_reference(3);
     let stage = |job: usize| {
         let top = scene.dirs[job % 3];
@@ -78,11 +79,22 @@ fn renames_of_one_files_links_take_turns_on_all_ranks() {
         let inputs = scene.by(A).make(home, "in", Kind::Directory);
         vec![link(reference, home, "staged"), rename((home, "staged"), (inputs, "it")), unlink(inputs, "it")]
     };
-    let mut jobs = Jobs::new((0..JOBS).map(stage), millis(20));
+    let mut jobs = Jobs::new((0..JOBS).map(stage).chain(beside(reference)), millis(20));
     scene.inflict(Fault::StoreSlow(millis(5)));
-    jobs.run_for(&mut scene, seconds(30));
+    jobs.run_for(&mut scene, duration);
     println!("{} calls finished, and one was passed by {}", jobs.finished, jobs.most_passed);
+    jobs
+}
+
+#[test]
+fn renames_of_one_files_links_take_turns_on_all_ranks() {
+    let jobs = stage_one_file(|file| vec![vec![chmod(file, 0o444), chmod(file, 0o644)]; 10], seconds(30));
     assert!(jobs.most_passed <= 30 * JOBS && jobs.finished > 10 * JOBS);
+}
+
+#[test]
+fn renames_of_a_resting_files_links_need_no_turns() {
+    assert!(stage_one_file(|_| Vec::new(), seconds(2)).most_passed <= 3 * JOBS);
 }
 
 #[test]
