@@ -172,7 +172,7 @@ impl Record {
         let record = match u16::from_le_bytes(*format) {
             4 => postcard::from_bytes(fields).ok().and_then(Record::<RankMap4, ()>::upgraded),
             5 => postcard::from_bytes(fields).ok().and_then(Record::<RankMap, ()>::upgraded),
-            MAP_FORMAT => postcard::from_bytes(fields).ok(),
+            6..=MAP_FORMAT => postcard::from_bytes(fields).ok(),
             format => {
                 return Err(format!(
                     "the rank map has format {format}, and this monitor reads only 4 to {MAP_FORMAT}: run the rankfs that wrote it"
@@ -268,8 +268,8 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_by_name() {
-        let mut bytes = [MAP_MAGIC.as_slice(), &7u16.to_le_bytes()].concat();
+        let mut bytes = [MAP_MAGIC.as_slice(), &8u16.to_le_bytes()].concat();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-        assert!(Record::decode(&bytes).unwrap_err().contains("format 7"));
+        assert!(Record::decode(&bytes).unwrap_err().contains("format 8"));
     }
 }

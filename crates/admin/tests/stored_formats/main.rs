@@ -135,3 +135,11 @@ fn no_stored_type_of_a_release_has_been_altered() {
         );
     }
 }
+
+/// An older build must stop at the map, before its servers take a journal for damaged.
+#[test]
+fn the_maps_format_rises_with_the_stores() {
+    let (store, map) = (rankfs_database::FORMAT_VERSION, rankfs_proto::control::MAP_FORMAT);
+    let (released_store, released_map) = (13, 6);
+    assert!(store == released_store || map > released_map);
+}
