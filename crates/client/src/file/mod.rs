@@ -197,6 +197,21 @@ impl Files {
         node: NewNode,
         access: Access,
     ) -> Result<(File, Attr)> {
+        loop {
+            if let Some(made) = self.try_to_make(caller, (dir, name), node.clone(), access).await? {
+                return Ok(made);
+            }
+        }
+    }
+
+    /// None if it had no name, and was purged before we heard of it. Nobody can have seen that one.
+    async fn try_to_make(
+        &self,
+        caller: &Caller,
+        (dir, name): (Handle, &[u8]),
+        node: NewNode,
+        access: Access,
+    ) -> Result<Option<(File, Attr)>> {
         let missed_holds = self.0.client.missed_holds();
         let made = self.0.client.make(caller, dir, name, node).await?.outcome;
         let mut file = self.share(caller, made.handle, access).made(made.clone());
@@ -205,13 +220,16 @@ impl Files {
         }
         // Somebody may have removed or marked the file since, and a census have found it closed.
         if self.0.client.missed_holds() != missed_holds {
-            let core = self.0.client.core(caller, file.handle()).await?;
+            let core = match self.0.client.core(caller, file.handle()).await.map_err(Errno::from) {
+                Err(Errno::Stale | Errno::NotFound) if name.is_empty() => return Ok(None),
+                core => core?,
+            };
             if access.write && core.seal.has_marks() {
                 self.0.client.seal_step(caller, file.handle(), SealStep::OpenForWriting).await?;
             }
         }
         file.confirm();
-        Ok((file, made))
+        Ok(Some((file, made)))
     }
 
     /// See [`Contents::awaits_upload`].
