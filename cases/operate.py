@@ -972,7 +972,6 @@ def drain_is_told_that_its_rank_does_not_exist(cluster, a, b):
 
 
 @case("G23")
-@expected_to_fail
 def request_that_gets_each_holder_killed(cluster, a, b):
     """One request ends each holder without a word, as the kernel does for lack of memory."""
     return beside_a_fatal_request(cluster, a, b, "RANKFS_DIE_AT")

@@ -230,6 +230,34 @@ def a_running_program_stays_busy_on_a_rank_that_its_node_never_used(cluster, a, 
     return seen == "ETXTBSY" and is_unharmed(job), seen
 
 
+@case("B252")
+def a_writer_that_the_start_did_not_know_of_is_refused_through_a_takeover(cluster, a, b):
+    shutil.copyfile("/bin/cat", a / "cat")
+    file = os.open(a / "cat", os.O_WRONLY)
+    (a / "cat").chmod(0o755), sync(a / "cat")
+    job = start(b / "cat")
+    cluster.mounts[b].send_signal(signal.SIGSTOP)
+    os.kill(cluster.status()["ranks"][0]["pid"], signal.SIGKILL)
+    (waking := threading.Timer(8, cluster.mounts[b].send_signal, [signal.SIGCONT])).start()
+    seen = outcome(os.ftruncate, file, 0)
+    waking.join()
+    return seen == "ETXTBSY" and is_unharmed(job), seen
+
+
+@case("B252")
+def a_running_program_stays_busy_while_its_node_misses_a_move(cluster, a, b):
+    (a / "far").mkdir()
+    cluster.run("pin", "/far", 1).check_returncode()
+    install(a / "cat"), sync(a / "cat")
+    job = start(b / "cat")
+    cluster.mounts[b].send_signal(signal.SIGSTOP)
+    (a / "cat").rename(a / "far/cat")
+    (waking := threading.Timer(3, cluster.mounts[b].send_signal, [signal.SIGCONT])).start()
+    seen = open_to_write(a / "far/cat")
+    waking.join()
+    return seen == "ETXTBSY" and is_unharmed(job), seen
+
+
 @case("C420")
 def a_snapshots_program_and_the_present_file_do_not_block_each_other(cluster, a, b):
     install(a / "cat"), sync(a / "cat")

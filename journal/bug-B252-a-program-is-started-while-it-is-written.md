@@ -1,6 +1,6 @@
 # B252. A program can be started while another node has it open for writing
 
-State: mended, but for a limit
+State: open for a silent node, with a proof. The rest is mended
 
 **How it showed.** By reading the mend of [B251](bug-B251-a-running-program-is-overwritten.md). A local disk refuses such a start with ETXTBSY. Here it succeeds, and the writer's later bytes reach the job.
 
@@ -9,7 +9,7 @@ State: mended, but for a limit
 - of a file that has moved to a rank which the job's node does not use,
 - of a file that has lost its execute bits since, or beyond a node's first 1,024 programs.
 
-**Mend.** The guard now works both ways, and the rank stands behind it (`rank/src/programs.rs`).
+**Mend.** The guard now works both ways, and the rank stands behind it (`rank/src/programs/`).
 
 | Gap | Now |
 |---|---|
@@ -22,16 +22,15 @@ State: mended, but for a limit
 Scripts are no longer announced, or the rank would refuse their writers. So a first start reads four bytes, which the kernel is about to read anyway.
 At first an empty file counted as a script, and beside a loop of `cp` one start in ten got ENOEXEC, which a shell turns into success.
 
-**What cannot be mended.** A job can still crash if its node has been silent for 45 s, or if the writer comes in the moment between a move and the node's arrival at the new rank, or was itself unannounced during a takeover.
+That left the moment between a move and the node's arrival at the new rank, and an unannounced writer during a takeover. Now [the ledger lists the files that run](416-a-list-of-running-files.md), and a listed file moves only once its new rank has listed it.
+
+**What cannot be mended.** A job can still crash if its node has been silent for 45 s.
 A silent node cannot be told from a dead one, and a dead node must not block a file for good. Keeping the old blocks for it has the same bound. Ending the job on its own node after 45 s is the crash itself.
-The other two would need every write to any file to wait for all absent sessions, against the promise that an absent client blocks only what it may have touched, or a journaled record of each run.
+`programs::a_silent_runner_keeps_its_program_busy` is expected to fail.
 
-**Test.** The cases of B252. Five failed before; the other two guard against the mend's own dangers. H12's case now meets ETXTBSY, as on a local disk.
+**Test.** The cases of B252. Seven failed before their mends; the other two guard against the mend's own dangers. H12's case now meets ETXTBSY, as on a local disk.
 
-**Cost.** One query for a program's first start on a node in 30 s. Two messages to each rank in use for each executable file that is written. After a takeover with a dead client, overwriting an ELF file in place waits up to 45 s, unless it was made since the takeover.
-
-**Shortening that wait.** A node's first start asks the file's rank, so no absent session can be running a file that the new holder has made. The holder now remembers those, and a build that links and then strips waits for nobody (`a_program_made_since_a_takeover_waits_for_no_absent_node`).
-For older files, an absent session's read grants prove nothing: they go when its cache is emptied, while its programs run on. A journaled filter of each session's programs would do, but a first start would then wait for the store, and hang while that is down. Neither was built.
+**Cost.** One query for a program's first start on a node in 30 s. Two messages to each rank in use for each executable file that is written. After a takeover with a dead client, overwriting a program that had lately run waits up to 45 s, as it does after a move with a dead runner. A program's first start in the cluster waits for one append, and its move for one more.
 
 **Review.** A reader who wrote none of it attacked this mend with those of B5, A140, B24 and B44, on real processes and the local store, for about 20 minutes. Ceph and older kernels were not tried.
 That found [B423](bug-B423-a-waking-thread-hides-io-uring.md), [H420](bug-H420-io-uring-keeps-set-uid.md), [B422](bug-B422-io-uring-is-refused-for-ever.md), [A423](bug-A423-io-uring-waits-for-room.md) and [C420](bug-C420-a-snapshots-program-is-busy.md).

@@ -1,6 +1,6 @@
 # E1334. A rank that is taken over while rank 0 is down enforces no quota
 
-State: open
+State: mended
 
 **Found by.** It was known, and only documented.
 
@@ -12,6 +12,8 @@ State: open
 
 **Cost.** Every rank's ledger, and so each checkpoint, has an entry for each quota.
 
-**What is left.** Only rank 0 adds usage up. While it is down, each rank of a tree can use the room that was left. Ranks would have to report to each other, or to share the room out beforehand, which refuses writes in a tree that is not full. `ranks_share_the_room_that_is_left_while_rank_0_is_down` shows that, and is expected to fail.
+**The rest.** Only rank 0 added usage up, so while it was down each rank of a tree could use the room that was left. A rank that has not been polled for half a second now tells the others how its usage has changed since (`rank/src/quotas/unreported.rs`).
+That costs five messages a second to each rank, only then. To share the room out beforehand was weighed, but that refuses writes in a tree that is not full.
+What the ranks tell each other is not journaled. So a holder that starts during the outage does not learn what another's dead predecessor had added in it.
 
-**Test.** `a_limit_binds_a_successor_while_rank_0_is_down`, with the breach `ForgottenQuotas`, which is the old behaviour.
+**Test.** `a_limit_binds_a_successor_while_rank_0_is_down`, with the breach `ForgottenQuotas`. `ranks_share_the_room_that_is_left_while_rank_0_is_down`, with `UnsharedRoom`, and `nothing_counts_twice_as_rank_0_comes_back`.

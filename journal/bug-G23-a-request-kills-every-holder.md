@@ -1,6 +1,6 @@
 # G23. A request that crashes its holder uses up every standby
 
-State: partly mended
+State: mended
 
 **How it showed.** [Journal 85](85-a-successor-must-not-die-the-same-way.md) admitted it. With an overflow of the stack planted in one rename, its client sent that to each successor in turn.
 
@@ -11,12 +11,15 @@ The wait for the watchdog has moved from the panic's hook to a handler of SIGABR
 
 The watchdog speaks at its second look, and not its tenth, if the process has grown by 64 MiB in the task. So a task that uses up the memory is named before the kernel kills its holder.
 
-An observer in another process could name the task of any death. It was not built, since two kills from outside could then set an innocent request aside.
+That left a holder which is killed at once, and a peer's transaction. Each server now has a *coroner*, a small process that shares a page of memory with it and reports the request that it has died in (`rank/src/quarantine/black_box.rs`).
+That had been refused, since two kills from outside could set a busy job's requests aside. So the coroner names one single request, by its number. Both kills would have to land in that one's microseconds.
+It never names a replay, and one such death delays nothing. A transaction's share is named in the same way, and its operation fails with EIO.
 
-What is left: a holder that is killed within 0.2 s, or within a second without having grown, says nothing. Nor is the decoding of a message or a peer's transaction ever set aside. Journal 85 has the ways that would catch those, and their price. Restart servers automatically, and evict the client.
+It still names only tasks. A bug that crashed a holder as it decoded a message, or applied a share that has committed, could not be set aside. None is known.
+The coroner does not outlive a server that is a container's first process, or whose whole control group is killed.
 
-**Test.** `quarantine::a_request_that_panics_in_each_holder_fails_and_the_rank_serves` and the cases `request_that_overflows_each_holders_stack` and `request_that_uses_up_each_holders_memory` on real processes, and `bounds::requests_in_which_two_holders_stuck_fail_and_no_others_do` in the simulator. The case `request_that_gets_each_holder_killed` is expected to fail.
+**Test.** `quarantine::a_request_that_panics_in_each_holder_fails_and_the_rank_serves` and the cases `request_that_overflows_each_holders_stack` and `request_that_uses_up_each_holders_memory` on real processes, and `bounds::requests_in_which_two_holders_stuck_fail_and_no_others_do` in the simulator. The case `request_that_gets_each_holder_killed` was expected to fail.
 
-**Cost.** A new holder serves only when it has read the reports, or has waited 2 s for them. That read runs beside its other phases. Each request takes an idle lock twice. A holder that crashes in a request is replaced after about a second, and not at once. Not measured.
+**Cost.** A new holder serves only when it has read the reports, or has waited 2 s for them. That read runs beside its other phases. Each request takes an idle lock twice, and seven stores to memory. Each server has one more process, which sleeps. A holder that crashes in a request is replaced after about a second, and not at once. Not measured.
 
 **Review.** It found [G31](bug-G31-innocent-requests-are-set-aside.md) and [G32](bug-G32-a-server-ignores-sigabrt.md). By reading, a change that has taken effect cannot get EIO, since its result is found before any task is made. Two holders that each stand still for a second in the same user's requests about one inode, as when swapping, would set those aside although they are harmless. That was not staged. A planted panic in one rename cost three of four servers, and hung a bystander, with the program from before the mend.

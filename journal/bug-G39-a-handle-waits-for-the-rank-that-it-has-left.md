@@ -1,6 +1,6 @@
 # G39. A job waits for the dead rank that its directory has left
 
-State: open
+State: open for a change that has been sent, with a proof. Reads and other changes are mended
 
 **How it showed.** A job had its directory and its log open, and computed while they moved from rank 1 to 2. Rank 1 died. Its next `mkdirat` and append waited until that rank was back. By path both worked.
 
@@ -8,9 +8,14 @@ State: open
 
 **Cause.** A handle names the rank where its inode was, and only that rank's stub says where it went. Nobody tells a client of a move until it asks.
 
-**Mend.** None. The client could ask the other ranks for the inode, as it does for shadows. But a change that it has already sent may have taken effect, so that must still wait for the successor, and the client learns that a holder is dead mostly by sending one. The wait is one takeover if there is a standby.
+**Mend.** Once no dial has reached a rank for 4 s, the client asks the others for the inode of each read and unsent change that waits for it (`client/src/machine/searches.rs`). It opens one new session a second at most for that.
 
-**Tried and failed.** After 4 s without a holder, the client asked every other rank for the inode of each change that it had not sent, and took the change to the rank that had it.
+**Cost.** In a long outage with no standby, a waiting client comes to have a session with every rank.
+
+**What cannot be mended.** A change that has gone out to the old holder. It may have been made there before the inode left, and only that rank's journal has the result. To send it elsewhere could make it twice.
+Telling clients of moves would not end that, since the holder can die before it has told them. The wait is one takeover if there is a standby. The same goes for a commit of blocks that the old rank had reserved.
+
+**An earlier try.** After 4 s without a holder, the client asked every other rank for the inode of each change that it had not sent, and took the change to the rank that had it.
 In the simulator that freed a change which was made a second after a `kill -9`, and broke no other script. A change that was made at once, or a second after a power cut, still waited, since it had gone out on the old connection.
 It was taken out again. It left reads and commits waiting too, and in any longer outage every waiting client would have opened a session with every rank, which the search for shadows takes care to avoid.
 
@@ -23,4 +28,4 @@ It was not kept. A node with many jobs has far more than eight, and even those w
 - To tell clients as a directory leaves needs a list of who has it open. There is none, and read grants are cleared as the first directory of a tree goes. To tell all is a message to 12,000 nodes for each batch, which would push out their useful notes of moves.
 - To have each client look up its open files after a migration misses working directories, which only the kernel knows of, and loads the rank that is being relieved.
 
-**Test.** `handles::a_handle_does_without_the_dead_rank_that_its_directory_has_left` in the simulator, which is expected to fail.
+**Test.** `handles::reads_and_unsent_changes_find_what_has_left_a_dead_rank`. And `handles::a_handle_does_without_the_dead_rank_that_its_directory_has_left` in the simulator, which is expected to fail.

@@ -19,4 +19,4 @@ On real processes it does not fail at will: in nine more minutes of such starvat
 **Cost.** While most servers are late, and for 30 s afterwards, a holder that hangs is replaced up to 2.9 s later. One that exits is replaced as soon as before.
 
 **Review.** In the monitors' test world, with one, two or six standbys, a standby or a monitor was paused five times for up to 1.5 s, and then a holder hung. No takeover was slower for it.
-Short pauses of all the monitors do count as the servers' lateness, and then it took up to 1.9 s. What is left is by design, so it has no failing test.
+Short pauses of all the monitors do count as the servers' lateness, and then it took up to 1.9 s. What is left is by design, and [G533](bug-G533-overload-moves-ranks-of-healthy-holders.md) has its failing test.

@@ -90,6 +90,11 @@ impl Monitor {
                     (self.watch.lull(now, rank), self.config.index, self.quorum.majority());
                 send(out, conn, Control::Lull(Lull { rank, asked_at, length, monitor, majority }));
             }
+            (Role::Client | Role::Admin, Control::AskForStoredMap { asked_at }) => {
+                if let Some((version, at)) = self.map_store.last_seen() {
+                    send(out, conn, Control::StoredMap { asked_at, version, age: now - at });
+                }
+            }
             (Role::Monitor, Control::Gossip(bytes)) => {
                 let Ok(record) = self.quorum.hear(conn, &bytes) else { return false };
                 record.into_iter().for_each(|record| self.map_store.adopt(record));

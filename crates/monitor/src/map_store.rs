@@ -48,6 +48,8 @@ pub struct MapStore {
     /// A newer one than `record`, from a server's orders. As a rule this monitor merely lags.
     reported: Option<Arc<Record>>,
     reading_since: Option<Instant>,
+    /// When the last read began that succeeded.
+    read_at: Option<Instant>,
     writing_since: Option<Instant>,
     next_read: Instant,
     reads: Latency,
@@ -67,6 +69,7 @@ impl MapStore {
             record: None,
             reported: None,
             reading_since: None,
+            read_at: None,
             writing_since: None,
             next_read: Instant(0),
             reads: Latency::default(),
@@ -98,6 +101,11 @@ impl MapStore {
     /// Of two with one version, this monitor's own, which is whole.
     fn newest(&self) -> Option<&Arc<Record>> {
         self.reported.iter().chain(&self.record).max_by_key(|record| record.version)
+    }
+
+    /// A version, and a time after which the store was seen to have no newer one.
+    pub fn last_seen(&self) -> Option<(u64, Instant)> {
+        self.newest().map(|record| record.map.version).zip(self.read_at)
     }
 
     /// How long the store has been taking to answer.
@@ -160,6 +168,7 @@ impl MapStore {
     pub fn finish(&mut self, now: Instant, outcome: Outcome) -> Option<bool> {
         match outcome {
             Outcome::Read(result) => {
+                self.read_at = self.reading_since.filter(|_| result.is_ok()).or(self.read_at);
                 self.reading_since.take().into_iter().for_each(|sent| self.reads.record(now - sent));
                 self.unsure &= result.is_err();
                 self.just_answered = result.is_ok();

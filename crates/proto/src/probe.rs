@@ -233,6 +233,8 @@ pub enum Breach {
     UnwithdrawnExpiry,
     /// A rank that is being drained drops a stub by a census, although its clients may have left for the heir.
     CensusAfterClosing,
+    /// An heir purges as soon as a drained rank has released its stub.
+    NoCensusAfterRelease,
     /// A new holder knows of no quota until rank 0 tells it.
     ForgottenQuotas,
     /// While rank 0 is down, no rank tells the others what it uses.

@@ -328,7 +328,7 @@ pub enum ToRank {
     },
     /// Just before a `Goodbye`, or the answer to an expiry's census: it has had files open that no answer will name.
     HasUntoldUses,
-    /// It is one of our own commands, and runs no job. So an expiry need not ask it, and a purge is not patient with its silence.
+    /// It is one of our own commands, or reads only a snapshot. So an expiry need not ask it, and a purge is not patient with its silence.
     IsCommand,
     /// A `HoldPages` of a confined client.
     HoldPagesByTokens(Vec<OpenToken>),
@@ -479,6 +479,8 @@ pub enum ToClient {
         question: u32,
         clock: Instant,
     },
+    /// A program that the client runs is going to this rank. Join that, and so announce it there.
+    ProgramMoves(RankId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

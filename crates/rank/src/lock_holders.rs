@@ -46,6 +46,7 @@ pub type Holder = (SessionNo, Option<Conn>);
 
 impl LockHolders {
     /// Whether a request that first met this holder's lock at `since` may be refused now.
+    /// A holder that has not answered in time counts as keeping it. Its row does still stand, and a refusal grants nothing.
     pub fn confirms(
         &mut self,
         cx: &mut Context,

@@ -142,10 +142,7 @@ impl ClientMachine {
         }
         let out_of_time = self.env.is_due(deadline);
         for rank in self.ranks() {
-            let session = &self.sessions[&rank];
-            // A first hello that is on its way may yet open a session.
-            let is_joining = session.new && !session.link.is_down();
-            if out_of_time || (!is_joining && !session.has_changes()) {
+            if out_of_time || !self.sessions[&rank].has_changes() {
                 self.end_session(rank, Ending::Closed, None);
             }
         }
@@ -191,7 +188,9 @@ impl ClientMachine {
         let done_with_it = match why {
             Ending::Evicted => true,
             Ending::Refused(_) => false,
-            Ending::Retired | Ending::Closed => !session.new && session.window.is_empty(),
+            Ending::Retired => !session.new && session.window.is_empty(),
+            // A hello that has had no welcome may still have opened a session.
+            Ending::Closed => session.has_said_hello && session.window.is_empty(),
         };
         if done_with_it {
             let heir_can_ask = *why == Ending::Retired && self.may_hold_any();

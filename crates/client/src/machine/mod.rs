@@ -13,6 +13,7 @@
 //! | `unmapped` | calls that name a rank which the map lacks |
 //! | `routes`, `tokens`, `recent` | where an inode is now, and the proof that a limited credential could open it |
 //! | `reads`, `shadows`, `usage` | reads, which may take several queries at several ranks |
+//! | `searches` | finds an inode that has left a rank which is down |
 //! | `scans` | fetches directories ahead of a program that goes through many |
 //! | `changes`, `syncs`, `sync_habit` | changes, from routing to safety |
 //! | `deadlines` | bounds how long after its caller's death a change can be made |
@@ -53,6 +54,7 @@ mod recent;
 mod routes;
 mod scans;
 mod sealed;
+mod searches;
 mod seen;
 mod sequences;
 mod session;
@@ -131,6 +133,7 @@ pub struct ClientMachine {
     lenders: Vec<RankId>,
     reads: FxHashMap<Ticket, OpenRead>,
     scan: Scan,
+    searches: searches::Searches,
     tallies: Tallies,
     /// Changes that rest until this time: they were sent on once too often, or wait for another rank's replies.
     resting: Vec<(Instant, Order)>,
@@ -169,6 +172,7 @@ impl ClientMachine {
             sessions: BTreeMap::new(),
             lenders: Vec::new(),
             scan: Scan::default(),
+            searches: <_>::default(),
             reads: FxHashMap::default(),
             tallies: Tallies::default(),
             resting: Vec::new(),
@@ -400,6 +404,13 @@ impl ClientMachine {
                         self.env.send(conn, Control::Replays(replays));
                     }
                 }
+                Control::StoredMap { asked_at, version, age } => {
+                    if let Some(map) =
+                        self.monitors.on_stored_map(conn, self.routes.map.version, version, (asked_at, age))
+                    {
+                        self.take_map(map);
+                    }
+                }
                 Control::Revoked => self.shut_out(Error::Refused(REVOKED.to_owned())),
                 _ => {}
             },
@@ -529,6 +540,7 @@ impl ClientMachine {
                 }
             }
             ToClient::ProgramWanted(file, how) => self.on_program_wanted(conn, (file, how)),
+            ToClient::ProgramMoves(to) => self.follow_program(to),
             ToClient::Leave => {
                 session.leaving = true;
                 env.wake_by(env.now);
@@ -587,6 +599,7 @@ impl ClientMachine {
             self.review_spares();
             self.deposit_for_unreachable_holders();
             self.ask_after_locks();
+            self.tick_searches();
             self.monitors.tick(worried, &self.routes.map, &mut self.env);
             let sessions = self.sessions.values().map(Box::as_ref);
             self.appeals.tick(sessions, &self.routes.map, &mut self.monitors, &mut self.env);

@@ -13,6 +13,7 @@ use rankfs_proto::{
     control::{ClientWait, Control, MapUpdate, MonitorList, Published, RankMap},
     machine::Conn,
     mark,
+    time::outwait,
 };
 
 use super::{
@@ -88,8 +89,9 @@ pub(super) struct Monitors {
     waiting: Option<ClientWait>,
     /// What each monitor is told as soon as it answers.
     introductions: Vec<Control>,
-    /// The client's serial number when it last took a map.
+    /// The client's serial number when it last took a map, and the time.
     map_taken: u64,
+    map_taken_at: Instant,
 }
 
 impl ClientMachine {
@@ -119,6 +121,7 @@ impl Monitors {
             waiting: None,
             introductions: Vec::new(),
             map_taken: 0,
+            map_taken_at: env.now,
         }
     }
 
@@ -162,10 +165,12 @@ impl Monitors {
     ///
     /// An older map from one monitor may only mean that it lags. But the known one came from some monitor, which either
     /// still has it or has read the store since. So it is gone if every monitor, asked afterwards, has an older one.
+    /// If only most have, they are asked what the store has.
     pub fn have_all_lost(&mut self, known: u64, env: &mut Env) -> bool {
-        let lacks_it =
-            |it: &&Subscription| it.serial > self.map_taken && it.version.is_some_and(|its| its < known);
-        let lacking = self.subscriptions.iter().filter(lacks_it).count();
+        let lacking = self.count_lacking(known);
+        if 2 * lacking > self.subscriptions.len() {
+            self.tell(&Control::AskForStoredMap { asked_at: env.now }, env);
+        }
         if (1..self.subscriptions.len()).contains(&lacking) {
             self.worry(env.now);
             env.wake_by(env.now);
@@ -173,9 +178,30 @@ impl Monitors {
         lacking == self.subscriptions.len()
     }
 
+    fn count_lacking(&self, known: u64) -> usize {
+        let lacks_it =
+            |it: &&Subscription| it.serial > self.map_taken && it.version.is_some_and(|its| its < known);
+        self.subscriptions.iter().filter(lacks_it).count()
+    }
+
+    /// This monitor's map, if it has seen that the store has gone back from the `known` version. That was stored before the client had it.
+    pub fn on_stored_map(
+        &self,
+        conn: Conn,
+        known: u64,
+        version: u64,
+        (asked_at, age): (Instant, Duration),
+    ) -> Option<Arc<RankMap>> {
+        let has_gone_back = version < known
+            && asked_at.minus(outwait(age)) > self.map_taken_at
+            && 2 * self.count_lacking(known) > self.subscriptions.len();
+        let subscription = &self.subscriptions[self.index_of(conn)?];
+        (has_gone_back && subscription.version == Some(version)).then(|| subscription.published.map.clone())
+    }
+
     /// A subscription that works is kept, wherever it leads. The list says where to dial next.
     pub fn follow(&mut self, map: &RankMap, env: &mut Env) {
-        self.map_taken = env.next_serial();
+        (self.map_taken, self.map_taken_at) = (env.next_serial(), env.now);
         if self.list.follow(map) {
             let count = self.list.addresses().len();
             self.subscriptions.iter_mut().skip(count).for_each(|subscription| subscription.end(env));

@@ -1,6 +1,6 @@
 //! Telling the ranks which programs run here, and which are open for writing, so that no other client does the opposite.
 //!
-//! Nothing of this is journaled. A use is announced when it begins, and again on each new connection. It is announced to
+//! A use is announced when it begins, and again on each new connection. It is announced to
 //! every rank that we use, since its file may move. After its last run a program lingers, so one that is started again
 //! and again costs two messages and one query in all. A rank that is asked about it says so, and then it goes as soon
 //! as it has ended.
@@ -8,14 +8,14 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rankfs_proto::{
-    Errno, Ino, Instant, Now,
+    Errno, Ino, Instant, Now, RankId,
     machine::Conn,
     ops::ProgramUse,
     session::{MAX_PROGRAMS, ToRank},
     token::OpenToken,
 };
 
-use super::{ClientMachine, Out};
+use super::{ClientMachine, Out, endings::Life};
 
 const LINGERS_FOR: Duration = Duration::from_secs(30);
 
@@ -98,6 +98,12 @@ impl ClientMachine {
                 let token = program.token;
                 self.env.send(conn, ToRank::Uses { file, how, token });
             }
+        }
+    }
+
+    pub(super) fn follow_program(&mut self, to: RankId) {
+        if matches!(self.life, Life::Open) && !self.has_stopped() {
+            self.session(self.routes.map.resolve(to));
         }
     }
 

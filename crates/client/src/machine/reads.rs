@@ -81,6 +81,11 @@ impl OpenRead {
         }
     }
 
+    /// The inode whose rank it waits for.
+    pub fn subject(&self) -> Ino {
+        self.query().0.ino
+    }
+
     /// The value of a read that wanted this inode's attributes.
     pub fn value(&self, handle: Handle, node: &Node) -> Result<Value> {
         let core = node.core.value.clone();
@@ -199,6 +204,7 @@ impl ClientMachine {
         self.continue_scan(rank, &asked, &answer);
         match asked.purpose {
             Purpose::Ahead => {}
+            Purpose::Search(ino) => self.on_search_answer(rank, ino, &answer),
             Purpose::Shadow => self.on_shadow(rank, asked.ticket, answer),
             Purpose::Tally => self.tallies.on_answer(rank, asked.ticket, &answer, &mut self.env),
             Purpose::Read { .. } => {

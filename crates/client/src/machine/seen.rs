@@ -56,7 +56,11 @@ impl Seen {
             | PagesRefused(_) => {}
             Outline { .. } | Candidates(_) | Census(_) | WriterCensus(_) | MoreWriters { .. } => {}
             Clock(_) | StillWanted { .. } => {}
-            LockWanted { .. } | LockAwaited { .. } | LockFree { .. } | ProgramWanted(..) => {}
+            LockWanted { .. }
+            | LockAwaited { .. }
+            | LockFree { .. }
+            | ProgramWanted(..)
+            | ProgramMoves(_) => {}
         }
     }
 

@@ -57,6 +57,7 @@ pub(super) enum Purpose {
     Ahead,
     Shadow,
     Tally,
+    Search(Ino),
 }
 
 pub(super) struct Session {
@@ -66,6 +67,7 @@ pub(super) struct Session {
     pub host: RankId,
     /// It has never been welcomed.
     pub new: bool,
+    pub has_said_hello: bool,
     /// The rank has asked us to go.
     pub leaving: bool,
     /// The rank says that the store has no room for new writes.
@@ -105,6 +107,7 @@ impl Session {
             token: SessionToken(env.rng.random()),
             host: rank,
             new: true,
+            has_said_hello: false,
             leaving: false,
             is_store_full: false,
             full_quotas: BTreeSet::new(),
@@ -146,7 +149,9 @@ impl Session {
 
     pub fn ask(&mut self, asked: Asked, env: &mut Env) {
         self.get_busy(env);
-        env.waits.sent(asked.ticket, self.id.rank);
+        if !matches!(asked.purpose, Purpose::Search(_)) {
+            env.waits.sent(asked.ticket, self.id.rank);
+        }
         env.seen.note(asked.query.subject());
         self.unasked.push(asked.caller.uid, asked);
         env.wake_by(env.now + OVERDUE);
@@ -226,6 +231,11 @@ impl Session {
             return;
         }
         self.link.say_hello(heir, self.token, self.new, env);
+        self.has_said_hello = true;
+        // A reader of a snapshot uses no file of the present either.
+        if env.config.is_command || env.config.snapshot.is_some() {
+            self.link.send(ToRank::IsCommand, env);
+        }
         env.programs.announcements().into_iter().for_each(|message| self.link.send(message, env));
         self.replay(env);
         // A snapshot never changes, so no rank keeps track of who has cached it.
@@ -242,9 +252,6 @@ impl Session {
 
     pub fn on_welcome(&mut self, env: &mut Env) {
         self.link.on_welcome();
-        if env.config.is_command {
-            self.link.send(ToRank::IsCommand, env);
-        }
         (self.new, self.welcomed_in) = (false, self.link.epoch());
         self.served_at = env.now;
         let acked = self.window.acked();
@@ -324,7 +331,7 @@ impl Session {
 
     /// Drops the unsent queries of calls that have been answered some other way.
     pub fn forget_queries(&mut self, is_wanted: impl Fn(Ticket) -> bool) {
-        self.unasked.retain(|asked| is_wanted(asked.ticket));
+        self.unasked.retain(|asked| matches!(asked.purpose, Purpose::Search(_)) || is_wanted(asked.ticket));
     }
 
     pub fn take_queries(&mut self) -> Vec<Asked> {

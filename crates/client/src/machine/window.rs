@@ -249,6 +249,10 @@ impl Window {
         self.unsent.waiting_mut().for_each(change);
     }
 
+    pub fn unsent(&mut self) -> impl Iterator<Item = &mut Order> {
+        self.unsent.waiting_mut()
+    }
+
     pub fn take_unsent(&mut self) -> Vec<Order> {
         self.unsent.take_waiting()
     }

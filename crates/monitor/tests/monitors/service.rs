@@ -262,3 +262,12 @@ fn holders_on_one_ill_host_do_not_excuse_each_other() {
     lag(&mut world, &late, 10);
     assert_eq!(world.epochs(), [2, 3]);
 }
+
+/// Any server would be as late with that rank. But these are also the beacons of a holder that is ill, which must be replaced.
+#[test]
+#[should_panic(expected = "G533 is open")]
+fn the_only_busy_rank_of_an_overloaded_cluster_stays() {
+    let mut world = World::on_hosts(3, &[""; 6], 1);
+    lag(&mut world, &[(0, 7)], 10);
+    assert_eq!(world.epochs(), [1, 1, 1], "G533 is open");
+}

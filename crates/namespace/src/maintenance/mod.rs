@@ -16,7 +16,7 @@ pub use self::{
     evacuate::{evacuate, pass_on_watched},
     expire::{Expiring, Sighting, doom},
     export::{export, gather, sweep},
-    purge::Purging,
+    purge::{Closure, Purging},
     recount::recount,
     survey::Survey,
     unshadow::unshadow,

@@ -1,4 +1,8 @@
 //! Deleting the rows of orphans and stubs, in an order that leaves no open handle without its trail.
+//!
+//! A drain that has closed sends its clients to its heir, so no one census hears them all. A stub of such a rank therefore stays,
+//! and is only *released* once the clients that are left have let go. The heir *notes* that in the stub, and any census that it
+//! begins afterwards hears all who had gone to it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,6 +22,9 @@ use crate::{
 /// A small file's purge costs about half of this. Reading gets half of a step, since deleting costs as much again.
 const WORK_PER_ITEM: usize = 32;
 
+/// No rank has this number. Once the heir has noted a release, the stamp has the heir's last record of that time, plus one.
+const RELEASED: RankId = RankId::MAX;
+
 /// Part of the queue, to be worked off in as many steps as that takes.
 pub struct Purging {
     items: Vec<Item>,
@@ -27,6 +34,15 @@ pub struct Purging {
     shunned: BTreeSet<RankId>,
     /// The ranks being drained that this step has had an order for. One that has closed refuses it, so each gets one try.
     tried: BTreeSet<RankId>,
+}
+
+/// Whether a drain may have sent the rank's clients away.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Closure {
+    Open,
+    Retiring,
+    /// Some client does not go, as it may not for days.
+    HeldUp,
 }
 
 struct Item {
@@ -74,16 +90,18 @@ impl Purging {
         !self.items.is_empty()
     }
 
-    /// What cannot go yet is queued again, for a later round. A rank `has_closed` if a drain may have sent its clients away.
-    pub fn run(&mut self, view: &mut View, has_closed: bool) -> Step<()> {
+    /// What cannot go yet is queued again, for a later round.
+    pub fn run(&mut self, view: &mut View, closure: Closure) -> Step<()> {
         self.shunned.append(&mut self.tried);
         let shunned = &self.shunned;
         let items = &self.items[..self.items.len().min(view.budget.limits().step.div_ceil(WORK_PER_ITEM))];
         let mut orphans = load_orphans(view, items, shunned)?;
         for (done, item @ Item { key, purge }) in items.iter().enumerate() {
             let rest = match *purge {
-                // Its census proves nothing, so it passes its stubs to its heir.
-                Purge::Stub(..) if has_closed => None,
+                // It is about to retire, and passes its stubs to its heir. Should it be held up after all, it is ordered again.
+                Purge::Stub(ino, stamp) if closure == Closure::Retiring => {
+                    purge_stub(view, ino, stamp, closure).map(|()| None)?
+                }
                 Purge::Orphan(ino) | Purge::Unnamed(ino) | Purge::Stub(ino, _) | Purge::Remains(ino, _)
                     if !view.host.begin(TaskName("the purge of", Some(ino))) =>
                 {
@@ -97,17 +115,17 @@ impl Purging {
                     view.plan.local.purges.push(purge.clone());
                     None
                 }
-                Purge::Stub(ino, _) if is_being_inherited(view, ino, shunned)? => {
+                Purge::Stub(ino, _) if is_being_inherited(view, (key, ino), shunned)? => {
                     view.plan.local.purges.push(purge.clone());
                     None
                 }
-                Purge::Stub(ino, stamp) => purge_stub(view, ino, stamp).map(|()| None)?,
+                Purge::Stub(ino, stamp) => purge_stub(view, ino, stamp, closure).map(|()| None)?,
                 // If it has had a name, the census for its making says nothing of who has opened it since.
                 Purge::Unnamed(ino) if orphans.get(&ino).is_some_and(|file| !file.core().is_unnamed()) => {
                     None
                 }
                 Purge::Orphan(ino) | Purge::Unnamed(ino) => {
-                    orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, &node, shunned))?
+                    orphans.remove(&ino).map_or(Ok(None), |node| purge_orphan(view, (key, &node), shunned))?
                 }
                 Purge::Remains(ino, ref from) => purge_rows(view, ino, from)?,
                 Purge::Cut(ino) => view.sweep_cuts(ino)?.then_some(Purge::Cut(ino)),
@@ -182,19 +200,36 @@ fn testators(view: &View) -> Vec<RankId> {
 }
 
 /// Whether a stub here must stand for one of a rank that is being drained, whose clients may not have come yet.
-fn is_being_inherited(view: &mut View, ino: Ino, shunned: &BTreeSet<RankId>) -> Step<bool> {
+fn is_being_inherited(view: &mut View, item: (&Key, Ino), shunned: &BTreeSet<RankId>) -> Step<bool> {
     for rank in testators(view) {
-        if shunned.contains(&rank) || view.peek_raw(rank, &Key::Inode(ino))?.is_some() {
+        if shunned.contains(&rank) || keeps_from_its_heir(view, rank, item)? {
             return Ok(true);
         }
     }
     Ok(false)
 }
 
-fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {
+/// Whether a testator may have a client with the inode open that the census for this item of the queue has not heard.
+fn keeps_from_its_heir(view: &mut View, testator: RankId, (queued, ino): (&Key, Ino)) -> Step<bool> {
+    let key = Key::Inode(ino);
+    match view.peek(testator, &key)? {
+        None => Ok(false),
+        Some(Place::Moved { to, expires: Some((RELEASED, 0)) }) => {
+            let expires = Some((RELEASED, view.host.last_record() + 1));
+            view.rely_on(testator, key.clone())?;
+            view.put(testator, key, &Place::Moved { to, expires })?;
+            Ok(!Breach::NoCensusAfterRelease.planted())
+        }
+        Some(Place::Moved { expires: Some((RELEASED, noted)), .. }) => Ok(*queued < Key::Purge(noted, 0)),
+        Some(_) => Ok(true),
+    }
+}
+
+fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp, closure: Closure) -> Step<()> {
     match view.get(view.rank, Key::Inode(ino))? {
-        Some(Place::Moved { expires, .. }) if expires == Some(stamp) => {
-            view.delete(view.rank, Key::Inode(ino))
+        Some(Place::Moved { to, expires }) if expires == Some(stamp) => {
+            let kept = Place::Moved { to, expires: (closure == Closure::HeldUp).then_some((RELEASED, 0)) };
+            view.write(view.rank, Key::Inode(ino), (closure != Closure::Open).then(|| rows::encode(&kept)))
         }
         _ => {
             mark!("rank: spares a stub that is newer than its purge");
@@ -205,12 +240,25 @@ fn purge_stub(view: &mut View, ino: Ino, stamp: Stamp) -> Step<()> {
 
 /// Has each former rank drop the orphan's stub once its own clients let go, and says whether any stub is left.
 /// They are all pointed straight here in the same step, so that no rank's going breaks another's trail.
-fn expire_stubs(view: &mut View, orphan: &Node) -> Step<bool> {
+fn expire_stubs(view: &mut View, (queued, orphan): (&Key, &Node), shunned: &BTreeSet<RankId>) -> Step<bool> {
     let (here, key) = (view.rank, Key::Inode(orphan.ino));
-    let mut stubs = Vec::new();
-    for rank in former_ranks(view, orphan) {
+    let (mut stubs, mut is_kept) = (BTreeSet::new(), false);
+    for mut rank in former_ranks(view, orphan) {
+        if let Some(Place::Moved { expires: Some((RELEASED, noted)), .. }) = view.peek(rank, &key)?
+            && let Some(Service::Draining { heir }) = view.map.service(rank)
+        {
+            if heir == here {
+                is_kept |= keeps_from_its_heir(view, rank, (queued, orphan.ino))?;
+                continue;
+            } else if shunned.contains(&heir) {
+                is_kept = true;
+                continue;
+            }
+            // The heir notes the release as it purges its own copy of the stub, which then stands for both.
+            (rank, is_kept) = (heir, is_kept || noted == 0);
+        }
         if let Some(Place::Moved { to, expires }) = view.peek(rank, &key)? {
-            stubs.push((rank, expires.is_some() && view.map.resolve(to) == here));
+            stubs.insert((rank, expires.is_some() && view.map.resolve(to) == here));
         }
     }
     let stamp = (here, view.host.last_record());
@@ -219,7 +267,7 @@ fn expire_stubs(view: &mut View, orphan: &Node) -> Step<bool> {
         view.put(rank, key.clone(), &Place::Moved { to: here, expires: Some(stamp) })?;
         view.part(rank).purges.push(Purge::Stub(orphan.ino, stamp));
     }
-    Ok(!stubs.is_empty())
+    Ok(is_kept || !stubs.is_empty())
 }
 
 /// With no token, a confined credential can use only what lies inside its path.
@@ -236,7 +284,11 @@ fn is_open_to_a_claimant(view: &mut View, orphan: &Node) -> Step<bool> {
 }
 
 /// The inode goes in the first step, so that no old handle ever reads a file that has lost some of its rows.
-fn purge_orphan(view: &mut View, orphan: &Node, shunned: &BTreeSet<RankId>) -> Step<Option<Purge>> {
+fn purge_orphan(
+    view: &mut View,
+    (queued, orphan): (&Key, &Node),
+    shunned: &BTreeSet<RankId>,
+) -> Step<Option<Purge>> {
     if view.exact_counts(orphan)?.links > 0 {
         return Ok(None);
     }
@@ -244,7 +296,7 @@ fn purge_orphan(view: &mut View, orphan: &Node, shunned: &BTreeSet<RankId>) -> S
     if orphan.inode.leaving_for.is_some()
         || is_open_to_a_claimant(view, orphan)?
         || !former_ranks(view, orphan).is_disjoint(shunned)
-        || expire_stubs(view, orphan)?
+        || expire_stubs(view, (queued, orphan), shunned)?
     {
         view.plan.local.purges.push(orphan.purge());
         return Ok(None);

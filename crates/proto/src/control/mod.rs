@@ -108,6 +108,16 @@ pub enum Control {
     Replays(Replays),
     /// The same, as it is passed on to the holder, with the credential that it came under.
     RelayedReplays(Identity, Replays),
+    /// From a client that knows a newer map than most monitors show it, to the monitors.
+    AskForStoredMap {
+        asked_at: Instant,
+    },
+    /// The store had no newer map than this version, at some moment within the last `age`.
+    StoredMap {
+        asked_at: Instant,
+        version: u64,
+        age: Duration,
+    },
 }
 
 /// One monitor's answer: for so long it has heard no holder of the rank that counts its clients' silence.

@@ -3,9 +3,13 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rankfs_database::{Key as RawKey, Seq};
-use rankfs_namespace::rows::{self, Key, Place, SessionNo};
+use rankfs_namespace::{
+    maintenance::Closure,
+    rows::{self, Key, Place, SessionNo},
+};
 use rankfs_proto::{
     Ino, Instant, mark,
+    probe::Breach,
     session::{SessionToken, ToClient},
 };
 
@@ -67,6 +71,8 @@ pub struct Drain {
     last_pass_ended: Instant,
     /// When its clients were first asked to leave.
     closed_at: Option<Instant>,
+    /// Those that were asked then have lower numbers.
+    first_newcomer: SessionNo,
     /// The record that tells a successor so.
     closing_in: Option<Seq>,
     /// The tombstones that the heir has been sent. A successor sends them all again.
@@ -87,6 +93,7 @@ impl Drain {
             furthest: None,
             last_pass_ended: now,
             closed_at: None,
+            first_newcomer: 0,
             closing_in: None,
             bequeathed: BTreeSet::new(),
         }
@@ -123,6 +130,21 @@ impl Background {
     /// It holds nothing that anyone needs, durably, and takes nothing on.
     pub fn is_drained(&self) -> bool {
         self.drain.stage == Stage::Drained
+    }
+
+    /// Only a rank that is held up anyway takes on the release of stubs. Deletions could otherwise keep it from ever retiring.
+    pub fn closure(&self, cx: &Context) -> Closure {
+        let (drain, ledger) = (&self.drain, cx.db.ledger());
+        if !ledger.has_closed || Breach::CensusAfterClosing.planted() {
+            Closure::Open
+        } else if drain.stage == Stage::Leftovers
+            && drain.closed_at.is_some_and(|at| cx.now.instant - at >= LINGERING)
+            && ledger.sessions.keys().any(|&no| no < drain.first_newcomer)
+        {
+            Closure::HeldUp
+        } else {
+            Closure::Retiring
+        }
     }
 
     /// Whether this session must wait for the heir. Each reader that comes leaves soon, but among many the rank would
@@ -249,6 +271,9 @@ impl Background {
         drain.written_before = rows_written(cx, sessions);
         drain.scan.restart(cx.now.instant + REST);
         self.shadows.hurry(cx.now.instant);
+        if drain.closed_at.is_none() {
+            drain.first_newcomer = cx.db.ledger().next_session();
+        }
         drain.closed_at = drain.is_closed().then(|| drain.closed_at.unwrap_or(cx.now.instant));
         if drain.is_closed() {
             sessions.tell_all_welcomed(cx, ToClient::Leave);

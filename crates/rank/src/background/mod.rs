@@ -143,7 +143,7 @@ impl Background {
 
     pub fn migration_waits_for(&self, cx: &Context) -> Option<String> {
         let waits = (cx.heir().is_some() && !cx.db.has_room_to_migrate())
-            || self.exporting.keys().filter_map(Work::for_migration).any(|work| lacks_room(cx, &work));
+            || self.exporting.keys().filter_map(Work::for_migration).any(|work| lacks_room(cx, &work, false));
         waits.then(|| {
             "more room in the store, or fewer snapshots, before a migration or a quota's count can go on"
                 .into()
@@ -382,7 +382,7 @@ impl Background {
         remote: &mut RemoteRows,
     ) -> Progress<Option<Proposal>> {
         cx.admit_change()?;
-        if lacks_room(cx, work) {
+        if lacks_room(cx, work, self.is_closed()) && !frees_a_file(cx, work)? {
             return Err(Wait::Until(cx.now.instant + WITHOUT_ROOM_REST).into());
         }
         let (heir, closed, published) = (cx.heir(), self.is_closed(), cx.db.is_published());
@@ -394,8 +394,7 @@ impl Background {
             Work::Expire(expiring) => self.expiry.begin_step(cx, &coherence.unclaimed, expiring)?,
             _ => Vec::new(),
         };
-        let has_closed =
-            cx.db.ledger().has_closed && !rankfs_proto::probe::Breach::CensusAfterClosing.planted();
+        let closure = self.closure(cx);
         let mut hottest = None;
         let (ran, plan) = operate((cx, coherence, locks), Actor::Rank, remote, |view| {
             match work {
@@ -420,7 +419,7 @@ impl Background {
                 Work::PassOnWatched(keys, cuts) => {
                     heir.map_or(Ok(()), |heir| maintenance::pass_on_watched(view, keys, heir, cuts))?
                 }
-                Work::Purge(purging) => purging.run(view, has_closed)?,
+                Work::Purge(purging) => purging.run(view, closure)?,
                 Work::Expire(expiring) => expiring.run(view, &idle)?,
             }
             // It may have shown each of its items under a name of its own.
@@ -443,8 +442,18 @@ impl Background {
     }
 }
 
-fn lacks_room(cx: &Context, work: &Work) -> bool {
+/// A deleted file that is half moved is purged only once it has arrived. The rest of its rows take far less than that frees.
+fn frees_a_file(cx: &mut Context, work: &Work) -> Progress<bool> {
+    let &Work::Export(file) = work else { return Ok(false) };
+    let counts = cx.db.get(&rows::Key::Counts(file).encode())?.and_then(rows::decode::<rows::StoredCounts>);
+    Ok(counts.is_some_and(|it| rankfs_proto::Counts::from(it).links == 0)
+        && cx.db.room_for_changes() != ChangesRoom::NoneBesideSnapshots)
+}
+
+fn lacks_room(cx: &Context, work: &Work, is_closed: bool) -> bool {
     match work {
+        // These are only stubs, and no file that they lead to is freed until they have been passed on. So they may go whenever an unlink may.
+        Work::Evacuate { .. } if is_closed => cx.db.room_for_changes() == ChangesRoom::NoneBesideSnapshots,
         Work::Export(_) | Work::Evacuate { .. } => !cx.db.has_room_to_migrate(),
         // A count rewrites every inode of its tree, and a snapshot keeps the old ones. Its quota binds only what has
         // been counted, so it goes on for as long as anything can be added.

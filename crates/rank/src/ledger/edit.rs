@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 
 use super::{
     Absence, CarriedStep, Catalog, Decision, EarlyVote, Ledger, PeerIntent, Prepared, QuotaEdit, RANGE_BITS,
-    Reach, SessionRecord, Spent, Standing, Tombstone, VoteNo,
+    Reach, Runners, SessionRecord, Spent, Standing, Tombstone, VoteNo,
 };
 
 /// Those of one record.
@@ -195,6 +195,7 @@ pub enum Edit {
     ReadsMissed {
         until: Timestamp,
     },
+    Program(Ino, Option<Runners>),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -290,6 +291,8 @@ impl rankfs_database::Ledger for Ledger {
             Edit::Tombstone(Tombstone(record)) => self.adopt(record),
             Edit::ReserveInodes { count } => self.last_range += count.div_ceil(1 << RANGE_BITS),
             Edit::Departure(time) => self.last_departure = self.last_departure.max(Some(time)),
+            Edit::Program(file, Some(runners)) => _ = self.programs.insert(file, runners),
+            Edit::Program(file, None) => _ = self.programs.remove(&file),
             Edit::Closing => self.has_closed = true,
             Edit::ReadsMissed { until } => self.reads_missed_until = Some(until),
             Edit::Command(session) => _ = self.commands.insert(session),

@@ -93,7 +93,7 @@ impl Rank {
             room = room_for(&request.change, self.cx.db.room_for_contents(others_wait))?;
             if self.programs.bars(
                 &mut self.cx,
-                &self.sessions,
+                (&self.sessions, self.coherence.absent()),
                 (no, &request.change),
                 &mut task.met_lock_at,
             )? {

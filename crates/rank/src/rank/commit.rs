@@ -1,7 +1,10 @@
 //! From a plan to a journal record, and to an early reply or a safe one.
 
 use rankfs_database::Seq;
-use rankfs_namespace::{Plan, Rows, rows::SessionNo};
+use rankfs_namespace::{
+    Plan, Rows,
+    rows::{self, Key, Place, SessionNo},
+};
 use rankfs_proto::{
     Ino, Kind, RankId, TxnId,
     machine::Conn,
@@ -16,6 +19,7 @@ use crate::{
     context::{Context, Proposal},
     ledger::{Edit, Edits},
     outbox::Held,
+    programs,
     tasks::{ChangeTask, Goal, Progress, Task, Wait, Work},
     txn::Seniority,
 };
@@ -26,6 +30,9 @@ impl Rank {
         if let Err(interrupt) = self.await_turn(&task, &proposal) {
             return self.suspend(task, interrupt);
         }
+        if crosses_ranks && !self.may_move_programs(&proposal.plan) {
+            return self.suspend(task, Wait::Until(self.cx.now.instant + programs::LOOK_AGAIN_AFTER).into());
+        }
         if crosses_ranks {
             return self.txns.begin_transaction(&mut self.cx, task, proposal);
         }
@@ -33,6 +40,22 @@ impl Rank {
             Ok(rows) => _ = self.conclude(task.goal, proposal, rows),
             Err(cold) => self.suspend(task, cold.into()),
         }
+    }
+
+    /// A transaction with a rank that is down waits for that anyway, and is then planned again.
+    fn may_move_programs(&mut self, plan: &Plan) -> bool {
+        let Rank { cx, txns, sessions, coherence, programs, .. } = self;
+        let mut may = true;
+        for (key, value) in &plan.local.writes {
+            if let &Key::Inode(file) = key
+                && cx.db.ledger().programs.contains_key(&file)
+                && let Some(Place::Moved { to, .. }) = value.as_deref().and_then(rows::decode)
+                && txns.is_up(to)
+            {
+                may &= programs.may_leave(cx, (sessions, coherence.absent()), txns, file, to);
+            }
+        }
+        may
     }
 
     fn await_turn(&mut self, task: &Task, Proposal { plan, outcome, .. }: &Proposal) -> Progress<()> {
@@ -155,9 +178,6 @@ impl Rank {
         self.overtaken.note(&mut self.cx, (no, &request), outcome.clone(), seq);
         if let (Change::Lock { file, lock }, Outcome::Done) = (&request.change, &outcome) {
             self.on_locks_changed(file.ino, no, lock);
-        }
-        if let (Change::Make { .. }, Outcome::Node(made), None) = (&request.change, &outcome, &replay) {
-            self.programs.note_made(self.coherence.absent(), made.handle.ino);
         }
         if early || (replay.is_some() && !Breach::ReplaysReadNothing.planted()) {
             self.coherence.read_early(&plan, seq, no);

@@ -56,6 +56,18 @@ impl Rank {
                         self.poll_for_quotas();
                     }
                     PeerMessage::QuotaChanges(changes) => self.hear_peers_usage(rank, changes.clone()),
+                    &PeerMessage::Runners { file, ref clients } => {
+                        let seq =
+                            self.programs.expect_runners(&mut self.cx, &self.sessions, file, clients.clone());
+                        self.cx.send_after(
+                            seq,
+                            conn,
+                            PeerMessage::RunnersKnown { file, clients: clients.clone() },
+                        );
+                    }
+                    PeerMessage::RunnersKnown { file, clients } => {
+                        self.programs.note_handed_over(self.cx.now.instant, *file, rank, clients.clone())
+                    }
                     PeerMessage::RateLimits(limits) => self.adopt_limits(limits.clone()),
                     PeerMessage::Carrying(it) => self.carrying_message(rank, conn, it.clone()),
                     PeerMessage::Snapshot(it) => self.snapshots.message(&mut self.cx, rank, conn, it.clone()),
@@ -89,7 +101,7 @@ impl Rank {
         self.sessions.hello(&mut self.cx, &mut self.coherence, conn, identity, hello);
         if let Some(&Link::Client(no)) = self.cx.outbox.link(conn) {
             self.takeover.reconnected(no);
-            self.programs.forget(no);
+            self.programs.forget(&self.cx, no);
             self.background.session_connected(&mut self.cx, no, conn);
             self.expect_answers(no, Heard::Other);
         }
@@ -305,7 +317,7 @@ impl Rank {
             ToRank::LockGivenUp { file, request } => self.lock_holders.note_given_up(file, no, request),
             ToRank::WaitsNoMore { file, lock } => self.leave_lock_queue(file, no, lock),
             ToRank::Uses { file, how, token } => self.programs.add(cx, sessions, no, (file, how), token),
-            ToRank::UsesNoMore(file, how) => self.programs.remove(no, (file, how)),
+            ToRank::UsesNoMore(file, how) => self.programs.remove(cx, no, (file, how)),
             ToRank::Withdraw(request) => {
                 sessions.withdraw(no, request);
                 cx.tasks.wake(Wait::Caller(no, request));
@@ -324,6 +336,7 @@ impl Rank {
         if self.sessions.welcome(&mut self.cx, no, conn, settled) {
             // It grants a lease that counts from before now. A hello must not, or one after another would hold changes up for ever.
             self.coherence.extend_lease(self.cx.now.instant, no, CACHE_LEASE);
+            self.programs.note_welcomed(self.cx.db.ledger().sessions[&no].client);
             if self.background.is_closed() {
                 self.cx.send_without_lease(conn, ToClient::Leave);
             }

@@ -194,7 +194,7 @@ impl Rank {
             txns: Transactions::new(first_dial),
             snapshots: Snapshots::default(),
             lock_holders: LockHolders::default(),
-            programs: Programs::default(),
+            programs: Programs::new(&cx),
             quotas: Member::new(now.instant, epoch, cx.db.ledger()),
             quota_leader: (cx.id == 0).then(|| Leader::new(now.instant, epoch, &cx.db)),
             loads: Loads::new(now.instant),
@@ -358,7 +358,7 @@ impl Rank {
             self.coherence.fit_leases_to_the_store(&mut self.cx);
             self.coherence.age_intents(self.cx.now.instant);
             self.begin_round();
-            self.programs.sweep(&self.cx, &self.sessions, self.coherence.absent());
+            self.programs.sweep(&mut self.cx, &self.sessions, self.coherence.absent());
             self.review_loads();
         }
     }

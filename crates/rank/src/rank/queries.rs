@@ -99,6 +99,9 @@ impl Rank {
                 | Manage::Rescue(_)
                 | Manage::Free(_),
             ) => cx.db.submitted(),
+            Query::IsRunning { how: ProgramUse::Write, .. } => {
+                plan.depends_on.max(self.programs.last_listed_in())
+            }
             _ => plan.depends_on,
         };
         self.background.count_request(plan.claims.first().and_then(|claim| claim.scope));

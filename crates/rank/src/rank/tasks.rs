@@ -1,12 +1,16 @@
 //! Running tasks, and putting aside those that must wait.
 
-use rankfs_namespace::{Plan, RemoteRows, Stop, View, maintenance::Cast};
+use rankfs_namespace::{
+    Plan, RemoteRows, Stop, View,
+    maintenance::{Cast, Closure},
+};
 use rankfs_proto::{Instant, mark, probe::Breach};
 
 use super::Rank;
 use crate::{
     context::Proposal,
     host::{Actor, operate},
+    quarantine::Suspect,
     tasks::{Goal, Interrupt, Progress, Task, Wait, Work},
 };
 
@@ -27,8 +31,15 @@ impl Rank {
             let (is_limited, spent_before) = (task.tenant.is_limited(), self.cx.budget.spent_in_turn());
             self.cx.budget.count_request(task.goal.request_bytes());
             self.cx.budget.begin_task();
-            match task.goal.suspect() {
+            let one = if let Goal::Prepare(txn) = task.goal {
+                self.txns.name_of_incoming(txn)
+            } else {
+                task.goal.one_request()
+            };
+            let by_itself = one.map(Suspect::One);
+            match by_itself.filter(|&it| self.cx.quarantine.holds(it)).or(task.goal.suspect()).or(by_itself) {
                 Some(suspect) if self.cx.quarantine.begin(suspect) => {
+                    one.into_iter().for_each(|request| self.cx.quarantine.record(request));
                     self.run(task);
                     self.cx.quarantine.end();
                 }
@@ -49,6 +60,7 @@ impl Rank {
             Goal::Background(_) => self.background.skip(&mut self.cx, task),
             _ if !is_set_aside => self.cx.tasks.park(Wait::Quarantine, task),
             Goal::Query(query) => self.refuse(query),
+            &Goal::Prepare(txn) => self.txns.refuse_for_good(&mut self.cx, txn),
             _ => self.cx.tasks.fail_for_damage(self.cx.now, task),
         }
     }
@@ -102,7 +114,9 @@ impl Rank {
                 if txns.brings_names(txn) && !cx.db.throttled() {
                     background.reopen_for_migration();
                 }
-                txns.prepare((cx, coherence, &mut self.callers), txn, background.is_closed())?;
+                let is_closed = background.is_closed()
+                    && !(txns.is_about_stubs(txn) && background.closure(cx) == Closure::HeldUp);
+                txns.prepare((cx, coherence, &mut self.callers), txn, is_closed)?;
             }
             Goal::Commit(txn) => self.decide(txn)?,
             Goal::Finish { txn, commit } => txns.finish(cx, coherence, txn, commit, serving)?,

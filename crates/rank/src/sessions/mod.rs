@@ -83,6 +83,7 @@ struct Session {
     /// Those of them that the client has taken back.
     withdrawn: HashSet<RequestId>,
     open_queries: u64,
+    queries_taken: u64,
     /// The latest records that gave it inode numbers, each with the first request that may rest on it.
     numbers_issued: Vec<(RequestId, Seq)>,
     /// The record of its latest early reply.
@@ -134,6 +135,7 @@ impl Session {
             running: HashMap::default(),
             withdrawn: HashSet::default(),
             open_queries: 0,
+            queries_taken: 0,
             numbers_issued: Vec::new(),
             last_early: 0,
             is_cut_off: false,

@@ -61,6 +61,8 @@ impl Sessions {
         if session.open_queries >= WINDOW {
             return Err(Violation("more open queries than the window allows"));
         }
+        let place = session.queries_taken;
+        session.queries_taken += 1;
         session.open_queries += 1;
         let identity = session.identity.clone();
         authority::vet(&identity, &cx.key.within(snapshot), &mut caller);
@@ -72,6 +74,7 @@ impl Sessions {
                 conn,
                 identity,
                 id,
+                place,
                 caller,
                 query,
                 snapshot,

@@ -7,7 +7,7 @@ use rankfs_namespace::{
     rows::{Key, SessionNo},
 };
 use rankfs_proto::{
-    Caller, Identity, Instant, Timestamp, TxnId,
+    Caller, Identity, Ino, Instant, Timestamp, TxnId,
     machine::Conn,
     ops::Query,
     session::{Request, Terms},
@@ -15,7 +15,10 @@ use rankfs_proto::{
 };
 
 use super::{BackgroundTask, Batch, Work};
-use crate::{accounts::Charge, quarantine::Suspect};
+use crate::{
+    accounts::Charge,
+    quarantine::{OneRequest, Suspect},
+};
 
 #[expect(clippy::large_enum_variant, reason = "changes are the common case, and boxing each would cost more")]
 pub enum Goal {
@@ -37,6 +40,8 @@ pub struct QueryTask {
     pub conn: Conn,
     pub identity: Arc<Identity>,
     pub id: u64,
+    /// How many its session had sent this holder before.
+    pub place: u64,
     pub caller: Caller,
     pub query: Query,
     pub snapshot: Option<SnapshotId>,
@@ -97,6 +102,20 @@ impl Goal {
                 // A replay has run before and done no harm, so it must not be lost for what a later change did.
                 let what = if replay.is_some() { "replays of changes to" } else { "changes to" };
                 requests(*session, &request.caller, what, Some(request.change.home().ino))
+            }
+            _ => None,
+        }
+    }
+
+    /// The name under which a sudden death can set it aside. A replay has none, since that would cost its client the session.
+    pub fn one_request(&self) -> Option<OneRequest> {
+        self.suspect()?;
+        match *self {
+            Goal::Query(QueryTask { session, place, ref query, .. }) => {
+                Some(OneRequest::Query { session, place, subject: query.subject().unwrap_or(Ino::ROOT) })
+            }
+            Goal::Change(ChangeTask { session, ref request, replay: None, .. }) => {
+                Some(OneRequest::Change { session, id: request.id })
             }
             _ => None,
         }

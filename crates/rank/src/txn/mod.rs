@@ -17,12 +17,16 @@ mod peers;
 mod priority;
 mod snapshot_messages;
 
-use std::{collections::BTreeMap, fmt::Debug};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Debug,
+};
 
 use rankfs_database::Value;
 use rankfs_namespace::{Mode, rows::Key};
 use rankfs_proto::{
-    Message, RankId, Resource, Timestamp, TxnId, machine::Conn, mark, probe::Breach, snapshot::SnapshotId,
+    Ino, Message, RankId, Resource, Timestamp, TxnId, machine::Conn, mark, probe::Breach,
+    snapshot::SnapshotId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +113,16 @@ pub enum PeerMessage {
     /// From rank 0.
     RateLimits(std::sync::Arc<rankfs_proto::load::RateLimits>),
     QuotaChanges(quotas::Changes),
+    /// This file is about to come, and these clients may be running it.
+    Runners {
+        file: Ino,
+        clients: BTreeSet<u64>,
+    },
+    /// The answer, once that is durable.
+    RunnersKnown {
+        file: Ino,
+        clients: BTreeSet<u64>,
+    },
 }
 
 /// Of one rank, in its last period.
@@ -259,6 +273,8 @@ impl Transactions {
             | PeerMessage::QuotaPoll(_)
             | PeerMessage::QuotaReturn(_)
             | PeerMessage::QuotaChanges(_)
+            | PeerMessage::Runners { .. }
+            | PeerMessage::RunnersKnown { .. }
             | PeerMessage::RateLimits(_)
             | PeerMessage::Snapshot(_)
             | PeerMessage::Carrying(_) => {}

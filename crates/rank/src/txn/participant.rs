@@ -2,14 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
+use rankfs_database::Value;
 use rankfs_namespace::{
     Mode, Part, Pending, RemoteRows, Step, Stop, View,
-    rows::{self, Key, Place, StoredCounts},
+    rows::{self, Key, Place, Purge, StoredCounts},
     shadows,
 };
 use rankfs_proto::{
     Counts, Ino, Instant, Resource, Timestamp, TxnId, control::Service, machine::Conn, mark, probe::Breach,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{PeerMessage, Seniority, Transactions, early};
 use crate::{
@@ -18,6 +20,7 @@ use crate::{
     context::Context,
     host::{Actor, operate},
     ledger::{Edit, Edits, Prepared, QuotaEdit, Share},
+    quarantine::OneRequest,
     tasks::{Goal, Interrupt, Progress, Wait},
 };
 
@@ -58,6 +61,31 @@ impl Transactions {
         self.incoming
             .get(&txn)
             .is_some_and(|it| it.share.part.writes.keys().any(|key| matches!(key, Key::Entry(..))))
+    }
+
+    /// Whether it only has stubs expire, or notes their release.
+    pub fn is_about_stubs(&self, txn: TxnId) -> bool {
+        let is_expiring = |value: &Option<Value>| {
+            matches!(value.as_deref().and_then(rows::decode), Some(Place::Moved { expires: Some(_), .. }))
+        };
+        self.incoming.get(&txn).is_some_and(|Incoming { share: Share { part, tombstones }, .. }| {
+            tombstones.is_empty()
+                && part.adjusts.is_empty()
+                && part.purges.iter().all(|purge| matches!(purge, Purge::Stub(..)))
+                && part.writes.iter().all(|(key, value)| matches!(key, Key::Inode(_)) && is_expiring(value))
+        })
+    }
+
+    pub fn name_of_incoming(&self, txn: TxnId) -> Option<OneRequest> {
+        let birth = xxh3_64(&rows::encode(&self.incoming.get(&txn)?.born));
+        Some(OneRequest::Transaction { coordinator: txn.coordinator, birth })
+    }
+
+    /// Its operation then fails as if it needed a damaged row.
+    pub fn refuse_for_good(&mut self, cx: &mut Context, txn: TxnId) {
+        if let Some(incoming) = self.incoming.remove(&txn) {
+            cx.send_without_lease(incoming.conn, PeerMessage::DamagedShare { txn });
+        }
     }
 
     /// A rank that is `closed` takes on nothing new.

@@ -72,3 +72,37 @@ fn a_long_queue_after_a_takeover_drains_with_one_question_for_each_change() {
     assert!(took > 10 * LIFETIME && questions > made / 2, "the queue was too short to test anything");
     assert!(questions <= made);
 }
+
+/// It leaves a gap after each request's id.
+#[test]
+#[should_panic(expected = "H1751 is open")]
+fn a_client_uses_up_no_more_inode_numbers_than_it_sends_requests() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let conn = rig.join(0, 1);
+    let [first, .., last] = [1, 2, 3, 4, 5].map(|n| {
+        rig.run(100);
+        let (id, acked) = (n << 20, rankfs_proto::session::Acked { below: n << 20, except: Vec::new() });
+        rig.say(conn, ToRank::Change(Request { acked, ..create(0, id) }));
+        rig.run(100);
+        let made = rig.told[&conn].iter().rev().find_map(|told| match told {
+            ToClient::Reply { outcome: Outcome::Node(attr), .. } => Some(attr.handle.ino.0),
+            _ => None,
+        });
+        made.unwrap()
+    });
+    assert!(last - first < 100_000, "H1751 is open");
+}
+
+/// It asks to be asked whether its caller lives, and does not answer.
+#[test]
+#[should_panic(expected = "H1751 is open")]
+fn a_client_that_confirms_nothing_delays_no_other_change() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let [hostile, honest] = [(); 2].map(|()| rig.join(0, 1));
+    rig.run(100);
+    rig.say(hostile, ToRank::ChangeOn(Terms { must_confirm: true, ..Terms::default() }, create(0, 0)));
+    rig.run(10);
+    rig.say(honest, ToRank::Change(create(0, 0)));
+    rig.run(100);
+    assert!(rig.told[&honest].iter().any(|told| matches!(told, ToClient::Reply { .. })), "H1751 is open");
+}

@@ -109,3 +109,15 @@ fn a_confined_credential_blocks_only_what_it_could_read() {
         assert_eq!(is_running(&mut rig, writer), is_believed, "{token:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "B252 is open")]
+fn a_silent_runner_keeps_its_program_busy() {
+    let (mut rig, writer, runner) = rig();
+    rig.say(runner, RUNS);
+    for _ in 0..60 {
+        rig.order("old", 1, |_| {});
+        rig.run(900);
+        assert!(is_running(&mut rig, writer), "B252 is open");
+    }
+}

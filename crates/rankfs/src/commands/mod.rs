@@ -6,6 +6,7 @@ mod balancer;
 mod blocked;
 mod check;
 mod client;
+mod coroner;
 mod credential;
 mod daemon;
 mod down;
@@ -81,6 +82,9 @@ enum Command {
     /// What the C library runs to reach Ceph from an exit handler
     #[command(hide = true, name = rankfs_store::EXIT_HELPER_COMMAND)]
     ExitHelper { errand: String },
+    /// What a server runs to have its sudden death reported
+    #[command(hide = true, name = coroner::COMMAND)]
+    Coroner,
     /// Work on the namespace without a mount; a change returns once it is safe
     Fs(fs::Args),
     /// Sum up a tree's bytes and files, without walking it
@@ -160,6 +164,7 @@ impl Cli {
             Command::Mount(args) => mount::run(dir, args),
             Command::MountHelper { path } => Ok(rankfs_mount::run_helper(&path)?),
             Command::ExitHelper { errand } => Ok(rankfs_store::run_exit_helper(&errand)?),
+            Command::Coroner => coroner::run(dir),
             Command::Fs(args) => block_on(fs::run(dir, args)),
             Command::Du(args) => block_on(du::run(dir, args)),
             Command::Find(args) => block_on(find::run(dir, args)),

@@ -83,6 +83,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     };
     let server = Server::new(config, metadata.clone(), data.clone());
     super::watchdog::start(server.activity(), metadata);
+    if let Err(error) = super::coroner::start(dir, &server.activity()) {
+        tracing::warn!("if a request gets this server killed, its successors will not be warned: {error}");
+    }
     super::stalls::count(server.stalled_micros())?;
     block_on(async {
         let mut stop = StopRequests::new()?;

@@ -91,6 +91,7 @@ fn watch(activity: &Activity, reporter: &mpsc::Sender<Running>) -> ! {
         match running {
             Some(running) if is_suspect && reported.replace(running) != Some(running) => {
                 tracing::error!(rank = running.rank, "this holder is stuck in {}", running.task);
+                activity.clear_black_box();
                 _ = reporter.send(running);
             }
             Some(running) if looks == LOOKS_BEFORE_EXIT => {

@@ -60,6 +60,14 @@ fn unshared_room() {
 }
 
 #[test]
+fn no_census_after_release() {
+    is_noticed_by_script(
+        Breach::NoCensusAfterRelease,
+        censuses::a_client_that_goes_to_the_heir_while_the_drain_waits_keeps_its_deleted_file,
+    );
+}
+
+#[test]
 fn no_stand_in() {
     is_noticed_by_script(Breach::NoStandIn, evictions::change_a_new_rank_after_an_eviction);
 }

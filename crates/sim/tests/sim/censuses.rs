@@ -101,26 +101,28 @@ fn an_heir_purges_while_the_drain_waits_for_a_lock() {
 }
 
 #[test]
-#[should_panic(expected = "D9 is open")]
-fn an_heir_purges_a_file_of_the_drained_rank_while_the_drain_waits_for_a_lock() {
-    let mut scene = Scene::new(2, 0);
-    let dir = scene.dirs[1];
-    let [locked, file] = ["lock", "f"].map(|name| scene.by(A).make(dir, name, Kind::File));
-    let mode = LockMode::Exclusive;
-    let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first: 0, last: 9 };
-    scene.by(A).open(locked);
-    scene.by(A).change(Change::Lock { file: locked, lock });
-    scene.order(Action::Drain { rank: 1, heir: 0 });
-    scene.run_for(seconds(10));
-    scene.by(B).change(unlink(dir, "f"));
-    scene.run_for(seconds(60));
-    assert!(is_purged(&mut scene, file), "D9 is open");
+fn a_file_of_the_drained_rank_is_purged_while_the_drain_waits_for_a_lock() {
+    for home in [0, 2] {
+        let mut scene = Scene::new(3, 0);
+        let (dir, home) = (scene.dirs[1], scene.dirs[home]);
+        let [locked, file] = ["lock", "f"].map(|name| scene.by(A).make(dir, name, Kind::File));
+        let mode = LockMode::Exclusive;
+        let lock = FileLock { family: LockFamily::Fcntl, mode, owner: 1, pid: 1, first: 0, last: 9 };
+        scene.by(A).open(locked);
+        scene.by(A).change(Change::Lock { file: locked, lock });
+        scene.by(B).change(rename((dir, "f"), (home, "f")));
+        scene.order(Action::Drain { rank: 1, heir: 0 });
+        scene.run_for(seconds(10));
+        scene.by(B).change(unlink(home, "f"));
+        scene.run_for(seconds(60));
+        assert!(scene.live_ranks().contains(&1) && is_purged(&mut scene, file));
+    }
 }
 
 /// `C` has the file open at the drained rank. It comes to the heir after the heir's census, and leaves before one there could begin.
 #[test]
-fn a_client_that_goes_to_the_heir_while_the_drain_waits_keeps_its_deleted_file() {
-    for away in (1..16).step_by(2) {
+pub fn a_client_that_goes_to_the_heir_while_the_drain_waits_keeps_its_deleted_file() {
+    for (away, is_slow) in (1..16).step_by(2).flat_map(|away| [(away, false), (away, true)]) {
         let mut scene = Scene::new(3, 0);
         let dir = scene.dirs[1];
         let [locked, file] = ["lock", "f"].map(|name| scene.by(A).make(dir, name, Kind::File));
@@ -134,10 +136,18 @@ fn a_client_that_goes_to_the_heir_while_the_drain_waits_keeps_its_deleted_file()
         scene.run_for(seconds(10));
         scene.by(B).change(unlink(dir, "f"));
         scene.run_for(seconds(away));
+        // One census at the heir then lasts from before `C` comes until after the stub has been released.
+        let slow = is_slow.then(|| scene.cut_off(B));
+        scene.run_for(seconds(if is_slow { 10 } else { 0 }));
         scene.lift(cut);
+        scene.run_for(seconds(20));
+        slow.into_iter().for_each(|slow| scene.lift(slow));
         scene.run_for(seconds(40));
         assert!(scene.live_ranks().contains(&1));
-        assert!(scene.by(C).read(Read::GetAttr { node: file }).is_ok(), "after {away} s");
+        rankfs_sim::promise!(
+            scene.by(C).read(Read::GetAttr { node: file }).is_ok(),
+            "an open file is gone: {away} s"
+        );
     }
 }
 

@@ -225,3 +225,17 @@ fn a_drain_that_waits_for_blocks_to_go_is_stuck_only_while_none_does() {
     scene.expect("the drain ends", seconds(20), |cluster| has_retired(cluster, 1));
     scene.end();
 }
+
+#[test]
+#[should_panic(expected = "H1751 is open")]
+fn an_object_under_an_id_that_was_never_reserved_is_deleted() {
+    use rankfs_proto::{
+        BlockId,
+        block::{BlockName, Place},
+    };
+
+    let (mut scene, stray) = (Scene::new(1, 0), BlockName { place: Place(7), id: BlockId(1 << 30) }.object());
+    scene.data.create(&stray, 0, vec![1; 100].into()).now_or_never().unwrap().unwrap();
+    scene.run_for(seconds(900));
+    assert!(scene.data.load(&stray).now_or_never().unwrap().is_err(), "H1751 is open");
+}

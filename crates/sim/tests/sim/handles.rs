@@ -208,6 +208,29 @@ fn a_path_does_not_lead_by_an_old_note_to_a_rank_that_is_down() {
     }
 }
 
+/// G39.
+#[test]
+fn reads_and_unsent_changes_find_what_has_left_a_dead_rank() {
+    for is_a_read in [false, true] {
+        let mut scene = Scene::new(4, 0);
+        let top = scene.dirs[0];
+        let dir = scene.by(A).mkdir_on(top, "d", 1);
+        let file = scene.by(A).make(dir, "log", Kind::File);
+        move_to(&mut scene, dir, 3);
+        scene.kill(1);
+        scene.run_for(seconds(1));
+        let calls = if is_a_read {
+            [scene.begin_lookup(A, dir, "log"), scene.begin_read(A, Read::GetAttr { node: file })]
+        } else {
+            [scene.begin(A, create(dir, "afterwards")), scene.begin(A, chmod(file, 0o600))]
+        };
+        scene.run_for(seconds(10));
+        assert!(calls.iter().all(|&call| scene.is_answered(call)));
+        scene.end();
+    }
+}
+
+/// The change has gone out on the old connection.
 #[test]
 #[should_panic(expected = "G39 is open")]
 fn a_handle_does_without_the_dead_rank_that_its_directory_has_left() {

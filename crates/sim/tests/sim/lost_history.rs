@@ -257,8 +257,10 @@ fn clients_follow_a_rank_map_that_has_gone_back_past_takeovers_which_they_saw() 
 }
 
 /// Each rank gets so many holders that never reach its objects. Then the map goes back, and forgets them.
-fn clients_follow_a_map_without(unserved: [usize; 2]) -> bool {
+fn clients_follow_a_map_without(unserved: [usize; 2], unreachable_monitors: usize) -> bool {
     let mut scene = Scene::new(2, 1);
+    let (node, monitors) = (scene.clients[A], scene.monitors.clone());
+    scene.block(node, &monitors[..unreachable_monitors]);
     let dirs = scene.dirs.clone();
     put_back_an_older_map(&mut scene, |scene| {
         for name in ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"] {
@@ -290,13 +292,15 @@ fn clients_follow_a_map_without(unserved: [usize; 2]) -> bool {
 #[test]
 fn clients_follow_a_rank_map_that_has_gone_back_past_a_holder_which_never_served() {
     for unserved in [[1, 1], [0, 3], [3, 1]] {
-        assert!(clients_follow_a_map_without(unserved), "{unserved:?}");
+        assert!(clients_follow_a_map_without(unserved, 0), "{unserved:?}");
     }
 }
 
 #[test]
 fn clients_follow_a_rank_map_that_has_gone_back_past_two_such_holders_of_every_rank() {
-    assert!(clients_follow_a_map_without([2, 2]));
+    for unreachable_monitors in [0, 1] {
+        assert!(clients_follow_a_map_without([2, 2], unreachable_monitors));
+    }
 }
 
 fn put_back_both_maps(actions: Vec<Action>, and_then: impl FnOnce(&Scene)) -> Scene {

@@ -294,3 +294,24 @@ fn nothing_escapes_a_count_by_moving_behind_it() {
         audit::conclude(&mut scene, false);
     }
 }
+
+/// It commits bytes long after it has been told that the quota is full.
+#[test]
+#[should_panic(expected = "H1751 is open")]
+fn a_limit_of_bytes_binds_a_client_that_ignores_it() {
+    use rankfs_proto::{
+        content::{Data, Extent},
+        ops::Write,
+    };
+
+    let mut scene = Scene::new(1, 0);
+    let top = scene.dirs[0];
+    let file = scene.by(A).make(top, "f", Kind::File);
+    Administrator::new(top, Owner::Anyone, QuotaLimits { bytes: Some(100), files: None }).set(&mut scene, C);
+    let [_, second] = [0, 200].map(|offset| {
+        scene.run_for(seconds(60));
+        let extents = vec![Extent { offset, data: Data::Inline(vec![1; 200].into()) }];
+        scene.by(A).change(Change::Write { file, write: Write { extents, ..Write::default() } })
+    });
+    assert_eq!(second, REFUSED, "H1751 is open");
+}

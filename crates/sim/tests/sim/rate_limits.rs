@@ -85,3 +85,16 @@ fn a_flooding_job_is_named_and_stays_limited_through_takeovers_and_on_a_new_rank
     assert!(clients.iter().all(|&client| !scene.history.was_ever_evicted(client)));
     scene.end();
 }
+
+/// It never asks its client how long to pause.
+#[test]
+#[should_panic(expected = "H1751 is open")]
+fn a_limit_binds_a_client_that_ignores_it() {
+    let mut scene = Scene::new(1, 0);
+    let (client, node) = (scene.add_client_of_job("flood"), scene.dirs[0]);
+    limit(&mut scene, A, LIMIT);
+    run(&mut scene, &[client], node, seconds(3));
+    let began = scene.now();
+    (0..10 * LIMIT).for_each(|_| _ = scene.by(client).read(Read::Core { node }).unwrap());
+    assert!(scene.now() - began > seconds(5), "H1751 is open");
+}

@@ -311,6 +311,16 @@ fn limited_credentials_cannot_keep_a_rank_moving() {
 }
 
 #[test]
+#[should_panic(expected = "H1751 is open")]
+fn limited_credentials_cannot_move_a_rank_at_all() {
+    let mut scene = settled(1, 2);
+    let (node, from) = (scene.server(0), add_hecklers(&mut scene));
+    scene.inflict(Fault::Shut { node, from, barrier: Barrier::Refuses });
+    scene.run_for(seconds(20));
+    assert_eq!(scene.epoch(0), 1, "H1751 is open");
+}
+
+#[test]
 fn limited_credentials_cannot_keep_a_dead_clients_session_alive() {
     let mut scene = settled(1, 0);
     let (node, from) = (scene.server(0), add_hecklers(&mut scene));

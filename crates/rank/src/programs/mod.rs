@@ -1,14 +1,14 @@
 //! Which sessions run which programs, and which have one open for writing, so that each can be refused beside the other, as
 //! Linux would refuse it.
 //!
-//! This is only in memory. A session announces its uses on each connection, so a successor has them from its hello.
+//! Who they are is only in memory, and [`unheard`] covers a takeover or a move. A session announces its uses
+//! on each connection.
 //! A client announces a use and then asks for its rivals, so of two that begin at once, at least one sees the other.
 //! It withdraws a run only some time after its end, unless it is told that somebody wants to write.
 //!
-//! So a session that is not back after a takeover may be running any file, except one that has been made since: its start
-//! would have had to ask this holder.
-//!
 //! A writer does neither if the file is not executable as it opens it. So the rank also guards each change of contents.
+
+mod unheard;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,18 +29,14 @@ use crate::{
     tasks::{Progress, Wait},
 };
 
-const LOOK_AGAIN_AFTER: std::time::Duration = std::time::Duration::from_millis(20);
+pub const LOOK_AGAIN_AFTER: std::time::Duration = std::time::Duration::from_millis(20);
 /// Then a runner is asked again, since one that has fallen silent cannot withdraw.
 const CONFIRMED_FOR: std::time::Duration = std::time::Duration::from_secs(1);
-/// A writer of any further one waits for the absent sessions, as for an old file.
-const MOST_NEW_FILES: usize = 1 << 20;
 
-#[derive(Default)]
 pub struct Programs {
     users: BTreeMap<(Ino, ProgramUse, SessionNo), Stage>,
     by_session: BTreeMap<(SessionNo, ProgramUse), BTreeSet<Ino>>,
-    /// The files that this holder has made while some session was absent.
-    new_files: BTreeSet<Ino>,
+    unheard: unheard::Unheard,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,10 +49,15 @@ enum Stage {
 }
 
 impl Programs {
+    pub fn new(cx: &Context) -> Programs {
+        let unheard = unheard::Unheard::new(cx.now.instant, cx.db.ledger());
+        Programs { users: BTreeMap::new(), by_session: BTreeMap::new(), unheard }
+    }
+
     /// A limited credential is believed only of what it could do, so it cannot block a stranger's file.
     pub fn add(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         sessions: &Sessions,
         no: SessionNo,
         (file, how): (Ino, ProgramUse),
@@ -67,20 +68,25 @@ impl Programs {
         let files = self.by_session.entry((no, how)).or_default();
         if is_believed && files.len() < MAX_PROGRAMS && files.insert(file) {
             self.users.insert((file, how, no), Stage::Announced);
+            if how == ProgramUse::Run {
+                self.unheard.note_start(cx, file);
+            }
         } else if let Some(stage @ Stage::Asked) = self.users.get_mut(&(file, how, no)) {
             *stage = Stage::Confirmed(cx.now.instant);
         }
     }
 
-    pub fn remove(&mut self, no: SessionNo, (file, how): (Ino, ProgramUse)) {
+    pub fn remove(&mut self, cx: &Context, no: SessionNo, (file, how): (Ino, ProgramUse)) {
+        self.unheard.note_end(cx.now.instant, cx.db.ledger(), file);
         self.users.remove(&(file, how, no));
         self.by_session.entry((no, how)).and_modify(|files| _ = files.remove(&file));
     }
 
     /// For a session that is about to announce all its programs again, or has ended.
-    pub fn forget(&mut self, no: SessionNo) {
+    pub fn forget(&mut self, cx: &Context, no: SessionNo) {
         for how in [ProgramUse::Run, ProgramUse::Write] {
             for file in self.by_session.remove(&(no, how)).unwrap_or_default() {
+                self.unheard.note_end(cx.now.instant, cx.db.ledger(), file);
                 self.users.remove(&(file, how, no));
             }
         }
@@ -120,15 +126,10 @@ impl Programs {
         running
     }
 
-    /// For a file that is made for the first time. One that is replayed may have been seen by its maker.
-    pub fn note_made(&mut self, absent: &Absent, file: Ino) {
-        if !absent.is_empty() && self.new_files.len() < MOST_NEW_FILES {
-            self.new_files.insert(file);
-        }
-    }
-
-    pub fn may_run_unannounced(&self, cx: &Context, sessions: &Sessions, absent: &Absent, file: Ino) -> bool {
-        !self.new_files.contains(&file) && any_counts(cx, sessions, absent)
+    fn runners_of(&self, file: Ino) -> impl Iterator<Item = SessionNo> {
+        self.users
+            .range((file, ProgramUse::Run, 0)..=(file, ProgramUse::Run, SessionNo::MAX))
+            .map(|(&(.., no), _)| no)
     }
 
     /// Whether a change must be refused, since it would alter a program that another session runs. It waits until that is
@@ -136,7 +137,7 @@ impl Programs {
     pub fn bars(
         &mut self,
         cx: &mut Context,
-        sessions: &Sessions,
+        (sessions, absent): (&Sessions, &Absent),
         (no, change): (SessionNo, &Change),
         met_at: &mut Option<Instant>,
     ) -> Progress<bool> {
@@ -148,18 +149,16 @@ impl Programs {
         };
         let now = cx.now.instant;
         match self.is_used(cx, sessions, (file, ProgramUse::Run), no) {
-            Running::No => Ok(false),
+            Running::No if !self.may_run_unannounced(cx, sessions, absent, file) => Ok(false),
             Running::Yes if *met_at.get_or_insert(now) + HOLDERS_TIME <= now => Ok(true),
             _ => Err(Wait::Until(now + LOOK_AGAIN_AFTER).into()),
         }
     }
 
-    pub fn sweep(&mut self, cx: &Context, sessions: &Sessions, absent: &Absent) {
-        if !any_counts(cx, sessions, absent) {
-            self.new_files.clear();
-        }
+    pub fn sweep(&mut self, cx: &mut Context, sessions: &Sessions, absent: &Absent) {
+        self.sweep_unheard(cx, sessions, absent);
         let ended = self.by_session.keys().filter(|(no, _)| !cx.db.ledger().sessions.contains_key(no));
-        ended.copied().collect::<Vec<_>>().into_iter().for_each(|(no, _)| self.forget(no));
+        ended.copied().collect::<Vec<_>>().into_iter().for_each(|(no, _)| self.forget(cx, no));
     }
 }
 

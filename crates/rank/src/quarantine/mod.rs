@@ -6,8 +6,16 @@
 //! A holder therefore shows which task it is in, as its [`Activity`]. If it stays there, a
 //! watchdog on another thread [`report`]s that to the store. A task in which two holders have stuck is set aside
 //! until an administrator resumes it. All other work goes on, and a healthy holder writes nothing for this.
+//! A holder that dies too suddenly for that leaves its [`BlackBox`].
 
-use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+mod black_box;
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -19,6 +27,8 @@ use rankfs_namespace::{
 use rankfs_proto::{Epoch, Instant, RankId, machine::Job};
 use rankfs_store::{SharedStore, StoreError};
 use serde::{Deserialize, Serialize};
+
+pub use self::black_box::{BlackBox, OneRequest};
 
 /// One holder may stall for a reason of its own, such as swapping. So it takes two, this many epochs apart at most.
 const EPOCHS_APART: Epoch = 4;
@@ -39,12 +49,14 @@ pub enum Suspect {
         uid: u32,
         kind: TaskName,
     },
+    One(OneRequest),
 }
 
 impl fmt::Display for Suspect {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Suspect::Background(task) => write!(f, "{task}"),
+            Suspect::One(request) => write!(f, "{request}"),
             Suspect::Requests { session, uid, kind } => {
                 write!(f, "{kind} by user {uid} of session {session}")
             }
@@ -70,16 +82,31 @@ pub struct Running {
 
 /// Shows other threads the task that a server is in.
 #[derive(Clone, Default)]
-pub struct Activity(Arc<Mutex<(u64, Option<Running>)>>);
+pub struct Activity(Arc<Shown>);
+
+#[derive(Default)]
+struct Shown {
+    /// With how many runs there have been.
+    task: Mutex<(u64, Option<Running>)>,
+    black_box: OnceLock<&'static BlackBox>,
+}
 
 impl Activity {
+    pub fn record_in(&self, black_box: &'static BlackBox) {
+        self.0.black_box.get_or_init(|| black_box);
+    }
+
+    pub fn clear_black_box(&self) {
+        self.0.black_box.get().inspect(|black_box| black_box.clear());
+    }
+
     pub fn running(&self) -> Option<Running> {
-        self.0.lock().1
+        self.0.task.lock().1
     }
 
     /// It never waits, so a signal handler may ask. In doubt it says yes.
     pub fn is_in_a_task(&self) -> bool {
-        self.0.try_lock().is_none_or(|shown| shown.1.is_some())
+        self.0.task.try_lock().is_none_or(|shown| shown.1.is_some())
     }
 }
 
@@ -183,15 +210,19 @@ impl Quarantine {
 
     pub(crate) fn learn(&mut self, now: Instant, Incidents(all): Incidents) {
         let is_first = matches!(self.reading, Reading::First { .. });
-        let verdict = |epochs: &[Epoch]| {
+        let verdict = |task: &str, epochs: &[Epoch]| {
             if epochs.iter().tuple_combinations().any(|(one, other)| one.abs_diff(*other) <= EPOCHS_APART) {
                 return Some(Verdict::SetAside);
             }
             let recent = epochs.iter().any(|epoch| epoch.abs_diff(self.epoch) <= EPOCHS_APART);
-            (is_first && recent).then_some(Verdict::Held)
+            // One sudden death is an ordinary failure, and must not delay the request that it has interrupted.
+            let is_ordinary =
+                task.starts_with(OneRequest::PREFIX) && epochs.iter().all(|epoch| epoch + 1 >= self.epoch);
+            (is_first && recent && !is_ordinary).then_some(Verdict::Held)
         };
         let by_task = all.into_iter().into_group_map().into_iter();
-        self.verdicts = by_task.filter_map(|(task, epochs)| Some((task, verdict(&epochs)?))).collect();
+        self.verdicts =
+            by_task.filter_map(|(task, epochs)| verdict(&task, &epochs).map(|it| (task, it))).collect();
         self.busy = false;
         let holds_any = self.verdicts.values().any(|&verdict| verdict == Verdict::Held);
         self.reading = if holds_any { Reading::SecondDue { at: now + HOLD } } else { Reading::Last };
@@ -210,17 +241,31 @@ impl Quarantine {
     #[must_use]
     pub(crate) fn begin(&self, task: impl Into<Suspect>) -> bool {
         let task = task.into();
-        if !self.verdicts.is_empty() && self.verdicts.contains_key(&task.to_string()) {
+        if self.holds(task) {
             return false;
         }
-        let (serial, running) = &mut *self.activity.0.lock();
+        let (serial, running) = &mut *self.activity.0.task.lock();
         *serial += 1;
         *running = Some(Running { rank: self.rank, epoch: self.epoch, task, serial: *serial });
         true
     }
 
+    pub(crate) fn holds(&self, task: Suspect) -> bool {
+        !self.verdicts.is_empty() && self.verdicts.contains_key(&task.to_string())
+    }
+
+    /// Until the next `end`.
+    pub(crate) fn record(&self, request: OneRequest) {
+        self.activity
+            .0
+            .black_box
+            .get()
+            .inspect(|black_box| black_box.record((self.rank, self.epoch), request));
+    }
+
     pub(crate) fn end(&self) {
-        self.activity.0.lock().1 = None;
+        self.activity.0.task.lock().1 = None;
+        self.activity.clear_black_box();
     }
 
     pub(crate) fn resume(&mut self) {
