@@ -25,12 +25,7 @@ def the_bound_on_originals_holds_again_once_a_file_is_unmapped(cluster, a, b):
     return soon(lambda: resident_mib(file) <= 256, 120), f"{resident_mib(file)} MiB of pages have originals"
 
 
-@case("B1041")
-@expected_to_fail
-@by_hand
-def small_random_calls_beside_a_scan_keep_a_mount_within_its_memory(cluster, a, b):
-    """It takes minutes, and has no control."""
-
+def memory_beside_a_scan(cluster, a, b, most_mib, seconds):
     def used_mib():
         status = Path(f"/proc/{cluster.mounts[a].pid}/status").read_text()
         return int(status.split("RssAnon:")[1].split()[0]) // 1024
@@ -54,11 +49,23 @@ def small_random_calls_beside_a_scan_keep_a_mount_within_its_memory(cluster, a, 
     with open(b / "large", "wb") as file:
         file.writelines(b"x" * MIB for _ in range(330))
     jobs = start(scan), start(poke, "p"), start(poke, "q")
-    is_over = soon(lambda: used_mib() > 2048 + 256 + 200, 200)
+    is_over = soon(lambda: used_mib() > most_mib, seconds)
     assert all(job.is_alive() for job in jobs)
     used = used_mib()
     end(*jobs)
     return not is_over, f"the mount has {used} MiB"
+
+
+@case("B1041")
+@by_hand
+def small_random_calls_beside_a_scan_keep_a_mount_within_its_memory(cluster, a, b):
+    return memory_beside_a_scan(cluster, a, b, most_mib=2048 + 256 + 200, seconds=200)
+
+
+@case("B1041")
+def the_stores_threads_keep_none_of_a_scans_memory(cluster, a, b):
+    """Contents and originals may take 856 MiB."""
+    return memory_beside_a_scan(cluster, a, b, most_mib=1500, seconds=40)
 
 
 def daemons_stores_are_seen(cluster, a, b, other_files):

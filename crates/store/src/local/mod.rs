@@ -33,6 +33,8 @@ use crate::{
 
 /// How many journals' files stay open between appends.
 const MAX_TAILS: usize = 64;
+/// A caller that asks for more bytes does not know how many there are.
+const LONGEST_BUFFER: usize = 8 << 20;
 
 /// The allocator keeps a megabyte or more for each thread, and a pool that stays busy only ever gains threads. So
 /// their number is small, and further operations wait their turn.
@@ -135,11 +137,13 @@ impl Shared {
 
 impl Store for LocalStore {
     fn read(&self, name: &str, offset: u64, length: usize) -> Pending<Bytes> {
-        self.run(name, move |shared, name| Ok(shared.folder.object(name)?.read(offset, length)?.0))
+        // The allocator would keep tens of MiB for each worker that had ever made a stream's buffers.
+        let buffer = Vec::with_capacity(if length <= LONGEST_BUFFER { length } else { 0 });
+        self.run(name, move |shared, name| Ok(shared.folder.object(name)?.read(offset, length, buffer)?.0))
     }
 
     fn load(&self, name: &str) -> Pending<(Bytes, Guard)> {
-        self.run(name, |shared, name| shared.folder.durable_object(name)?.read(0, usize::MAX))
+        self.run(name, |shared, name| shared.folder.durable_object(name)?.read(0, usize::MAX, Vec::new()))
     }
 
     fn scavenge(&self, name: &str) -> Pending<Option<Bytes>> {

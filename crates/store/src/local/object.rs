@@ -67,11 +67,13 @@ impl Object {
         Some(self.head()?).filter(|head| head.guard == expected).ok_or(StoreError::Refused)
     }
 
-    pub fn read(&self, offset: u64, length: usize) -> Result<(Bytes, Guard), StoreError> {
+    /// It reads into `data`, which may have the room already.
+    pub fn read(&self, offset: u64, length: usize, mut data: Vec<u8>) -> Result<(Bytes, Guard), StoreError> {
         for _ in 0..ATTEMPTS {
             let head = self.head()?;
             // A swap may have removed the extent since.
-            if let Some(data) = found(self.gather(head, offset, length))? {
+            if found(self.gather(head, offset, length, &mut data))?.is_some() {
+                data.shrink_to_fit();
                 return Ok((data.into(), head.guard));
             }
         }
@@ -190,8 +192,9 @@ impl Object {
     }
 
     /// Follows the extents back from the last, taking each one's part of the range.
-    fn gather(&self, head: Head, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let mut data = vec![0; head.length.saturating_sub(offset).min(length as u64) as usize];
+    fn gather(&self, head: Head, offset: u64, length: usize, data: &mut Vec<u8>) -> io::Result<()> {
+        data.clear();
+        data.resize(head.length.saturating_sub(offset).min(length as u64) as usize, 0);
         let (mut id, mut unfilled) = (head.extent, data.len());
         while unfilled > 0 {
             let later = (id != ExtentId::ORIGINAL).then(|| Extent::open(&self.changes.join(id.file_name())));
@@ -204,7 +207,7 @@ impl Object {
             }
             id = extent.header.previous;
         }
-        Ok(data)
+        Ok(())
     }
 
     /// Called after looking at `changes`, which means nothing once the object is deleted.
