@@ -11,7 +11,9 @@ import struct
 import subprocess
 import time
 
-from rig import by_hand, case
+from full import soon
+from loans import trips
+from rig import MIB, by_hand, case, expected_to_fail, sync
 
 SECONDS = 15
 LIBC = ctypes.CDLL(None)
@@ -116,6 +118,51 @@ def a_node_that_slept_through_a_truncation_reads_no_zeros(cluster, a, b):
         job.join()
     codes, contents = [job.exitcode for job in jobs], (a / "f").read_bytes()
     return codes == [0, 0] and contents == b"x" * 100 + b"y", f"the jobs gave {codes}, and left {len(contents)} bytes"
+
+
+def read_beside_two_truncations(cluster, a, b):
+    """The read has its page locked, and waits for the store. Its node's truncation has the file locked, and waits for that page.
+    So the other node's is missed. Returns whether the read went wrong, and how many requests the mount got before it ended."""
+    (b / "f").write_bytes(b"x" * MIB), sync(b / "f"), os.truncate(b / "f", 3000)
+    file = os.open(a / "f", os.O_RDONLY)
+    pool, away = cluster.folder / "cluster/store/data", cluster.folder / "away"
+    pool.rename(away)
+    (job := multiprocessing.Process(target=lambda: os._exit(is_misread(file, 3000)))).start()
+    job.join(1)
+    multiprocessing.Process(target=os.truncate, args=(a / "f", 2000)).start()
+    assert soon(lambda: kernels_size(file) == 2000)
+    os.truncate(b / "f", 1000)
+    assert job.is_alive()
+    before = trips(a)
+    away.rename(pool), job.join()
+    return job.exitcode != 0, trips(a) - before
+
+
+@case("B1601")
+def a_read_does_not_wait_for_a_truncation_that_waits_for_it(cluster, a, b):
+    """Each of the mount's looks at the kernel's size is a request, and it used to make 15,000 for each of two tries."""
+    _, requests = read_beside_two_truncations(cluster, a, b)
+    return requests < 30_000, f"it ended after {requests} requests"
+
+
+@case("B380")
+@expected_to_fail
+def a_read_fails_if_its_node_cannot_take_the_smaller_size(cluster, a, b):
+    is_wrong, _ = read_beside_two_truncations(cluster, a, b)
+    return not is_wrong, f"it failed or had zeros: {is_wrong}"
+
+
+@case("B241")
+def a_seek_does_not_wait_for_its_own_lock(cluster, a, b):
+    """Another node has changed the file's size and mode."""
+    (b / "f").write_bytes(b"x")
+    file, times = os.open(a / "f", os.O_RDONLY), []
+    for size in range(2, 7):
+        os.truncate(b / "f", size), (b / "f").chmod(0o660 + size)
+        began = time.monotonic()
+        assert os.lseek(file, 0, os.SEEK_END) == size
+        times.append(time.monotonic() - began)
+    return min(times) < 1, f"the quickest of five took {min(times):.2f} s"
 
 
 @case("B380")

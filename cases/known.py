@@ -233,7 +233,6 @@ def a_refused_overwrite_fails_readers_after_room_is_back(cluster, a, b):
 
 
 @case("B6")
-@by_hand
 def followers_of_a_log_read_zeros(cluster, a, b):
     """One node appends lines to a log, and closes it after each. Three programs on another node follow it, as `tail -f` does. None should read a zero. (journal 105)"""
     (a / "log").write_bytes(b"first line\n")

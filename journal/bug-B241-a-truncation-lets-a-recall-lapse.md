@@ -15,3 +15,9 @@ State: partly mended
 With the mend, the slowest calls of those three took 0.25 to 0.37 s, at a load of about 100.
 
 **What is left.** In 680 later rounds of `truncations`, the slowest call took 1.14 s. Its cause is not known.
+
+**A seek of just 2 s.** A tester, which is a model, saw 57 in 420 runs. If another node had changed both the size and the mode, the mount had the helper touch the file before it answered, and `lseek` holds the lock that the touch needs. A seek checks no permission, so it no longer waits for that. `a_seek_does_not_wait_for_its_own_lock` took 2.01 s before, and 0.03 s after.
+
+**A truncation of just over 1 s** has been staged too, in the first form of [B1601](bug-B1601-a-read-hangs-beside-two-truncations.md)'s case. The touch for one truncation keeps the file's lock while it waits for a page that is being read, so the touch for the next cannot begin, and that recall lapses. It stays: the kernel takes the page's lock after the answer, and nothing else lowers the size.
+
+**"The kernel may keep a file's old size", with ESTALE.** By reading, the helper's look-up gives that only for a file that has been purged, or that the kernel has forgotten. Nobody can read either, so it is no longer logged.

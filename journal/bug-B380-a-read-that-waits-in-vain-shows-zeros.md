@@ -20,3 +20,6 @@ One guess was that the fence gives up after a second, while a touch has yet to c
 **Test.** Its cases in `cases/cached_reads.py`, of which the two steady ones fail without the mend. They and the race tester count EINTR as a failure.
 
 **Less is left.** A truncation now waits 45 s for a silent node that has pages of a file which it also writes ([341](341-no-change-goes-past-a-silent-storer.md)). A fill that has waited in vain fails, unless its caller is seen to be in a page fault. A reader's grace period no longer ends after a second. The race tester's judge excused zeros beside a truncation for every call, and now does so only for `sendfile` and mappings.
+
+**What stays open, and why.** `a_read_fails_if_its_node_cannot_take_the_smaller_size` is expected to fail. It needs no silent node: a read waits a second for the store, its own node truncates the file, and another then shortens it further. All three of the kernel's ways to a smaller size are then barred until the page is unlocked ([200](200-a-truncation-locks-the-file-on-every-node.md)).
+An answer unlocks it with zeros for bytes that the file no longer has, and an error is passed to the reader after one more try. The mount chooses the error. Only reading round the cache avoids the choice, and that loses data with no fault (B21, B44).

@@ -40,3 +40,5 @@ right. They narrowed the mend for B21's sake.
 **With the lease on pages.** Reads go through the cache again, under the rules of [172](172-a-lease-on-pages.md). The mount now sweeps a padded page before it raises the size, with new reads held back. What is left is inside the kernel: `filemap_read` takes its page and then the size, under no lock.
 
 For `read`, a grace period now covers that ([200](200-a-truncation-locks-the-file-on-every-node.md)). `sendfile` and `splice` keep it.
+
+CI now runs `followers_of_a_log_read_zeros`. With the planted breach `CachedReads`, 341 of its 3,179 reads had zeros, and none of 2,955 without.

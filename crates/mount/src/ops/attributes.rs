@@ -71,7 +71,16 @@ impl Call {
         let showing = async {
             // The helper's touch brings the owner and mode that the discarded answer had.
             if self.pages(id).show(self.pid, core.size).await && self.mount.kernel_checks_permissions {
-                self.mount.kernel.renew_permissions(id, core).await;
+                // A seek needs no permission, and holds the lock for which that touch waits.
+                let seeks = async {
+                    tokio::time::sleep(PATIENCE_WITH_A_CHECK).await;
+                    process::seeks(self.pid).await == Ok(true)
+                };
+                tokio::select! {
+                    biased;
+                    _ = self.mount.kernel.renew_permissions(id, core) => {}
+                    true = seeks => {}
+                }
             }
         };
         // A check of permissions needs no size, and may hold the lock for which the helper waits.

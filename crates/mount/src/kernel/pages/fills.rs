@@ -117,11 +117,13 @@ impl Pages {
                 }
                 Next::ReadAgain => {}
                 Next::Grow => {
+                    // If that is late, the answer ends at the kernel's size, and its padding is swept before the size grows.
                     may_grow = false;
                     _ = timeout(PATIENCE_WITH_GROWTH, tokio::spawn(self.clone().catch_up())).await;
                 }
                 Next::Shrink(end) => {
                     reading.get_or_insert_with(|| self.note_reader_at_the_end(thread));
+                    // Only so that a helper which is slow to start uses up none of the looks that follow.
                     if !self.with(|state| state.size.is_being_set()) {
                         _ = timeout(PATIENCE_WITH_A_LATE_HELPER, self.kernel().helper.find_directory()).await;
                     }

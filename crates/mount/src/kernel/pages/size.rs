@@ -16,7 +16,7 @@ use std::{
 
 use fuser::INodeNo;
 use rankfs_proto::{Core, Errno, load::Thread, probe::Breach};
-use tokio::time::timeout;
+use tokio::{task::JoinHandle, time::timeout};
 
 use super::{
     Guard, Kernel, PATIENCE_UNDER_A_LOCK, Pages, Result, State, fills::PATIENCE_WITH_A_LATE_HELPER,
@@ -33,6 +33,7 @@ const LOOK_AT_CALLER_AFTER: Duration = Duration::from_millis(2);
 const PATIENCE_FOR_THE_UNSEEN: Duration = Duration::from_millis(100);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AT_SHRINKING_EVERY: Duration = Duration::from_millis(1);
+const LONGEST_LOOK: Duration = Duration::from_millis(100);
 const LOOKS_AT_A_TOUCH: u32 = 20;
 const LOOKS_IN_VAIN: u32 = 500;
 const LOOKS_AT_MOST: u32 = 15_000;
@@ -91,7 +92,8 @@ impl Sizes {
 
 struct Unfinished {
     thread: u32,
-    answered_at: Instant,
+    /// What it was answered with.
+    size: u64,
     effect: Effect,
 }
 
@@ -169,6 +171,7 @@ impl Pages {
                 if let Some(Ok(())) = unless_locked_by(thread, self.kernel().helper.outwait(self.id)).await {
                     return;
                 }
+                // Without the fence `least_at_lock` stays low, so a write at the old end still counts as a possible append.
                 self.until(|state| (!state.writes.is_in_cache()).then_some(())).await;
             }
             if self.extend_after_cuts(seen).await {
@@ -183,6 +186,7 @@ impl Pages {
             && self.true_size().await.is_ok_and(|size| self.with(|state| state.size.most > size))
             && unless_locked_by(thread, self.touch()).await.is_none()
         {
+            // If this is late too, `most` stays high, and a short fill waits for the kernel's size by itself.
             _ = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
         }
     }
@@ -196,7 +200,8 @@ impl Pages {
     /// For an `open` or a lock. Afterwards no write within this size is taken for an append.
     ///
     /// A notice would not do: an append may have picked its offset just before. Only a request under the file's lock shows that
-    /// none is on its way, so the helper makes one.
+    /// none is on its way, so the helper makes one. If that is late, the bounds stay wide, and each write within them is
+    /// treated as a possible append.
     pub async fn rule_out_ends_before(&self, size: u64) {
         // Or an append by io_uring would leave a hole. A reader's renewal has seen to this.
         if self.with(|state| state.placing_writers > 0 && state.readers == 0 && state.size.most > size) {
@@ -314,7 +319,7 @@ impl Pages {
     /// For a fill that ends here. Waits until the kernel's size is no larger, or the file is.
     /// The call that lowers the size then waits for the fill's pages, so its end is not waited for.
     pub(super) async fn shrink_below(&self, end: u64) -> Shrinking {
-        let (mut touching, mut looks_in_vain) = (None, 0);
+        let (mut touching, mut lowering, mut looks_in_vain) = (None, None::<JoinHandle<_>>, 0);
         for attempt in 0..LOOKS_AT_MOST {
             let Ok(Seen { size, epoch }) = self.look_at_size().await else { return Shrinking::Impossible };
             let (kept_end, most) = self.with(|state| (state.size.end, state.size.most));
@@ -322,10 +327,12 @@ impl Pages {
                 return Shrinking::Done;
             }
             // Looks are counted, and not time, since a slow rank or a starved thread is no reason to give up.
-            let is_on_its_way = |state: &mut State| {
-                state.writes.is_in_cache() || (kept_end <= end && state.size.is_being_set())
-            };
-            looks_in_vain += u32::from(!self.with(is_on_its_way));
+            // A call that sets a larger size is no help, and may be waiting for the fill's pages.
+            let is_on_its_way = self.with(|state| {
+                let is_small_enough = state.size.unfinished.as_ref().is_some_and(|it| it.size <= end);
+                state.writes.is_in_cache() || (is_small_enough && state.size.is_being_set())
+            });
+            looks_in_vain += u32::from(!is_on_its_way);
             if looks_in_vain == LOOKS_IN_VAIN {
                 break;
             }
@@ -335,23 +342,31 @@ impl Pages {
                 if let Ok(touched) = timeout(LOOK_AT_SHRINKING_EVERY, touch).await {
                     return if touched.unwrap_or(false) { Shrinking::Done } else { Shrinking::Impossible };
                 }
-                // The lock's holder may be waiting for the fill's pages.
-                if attempt == LOOKS_AT_A_TOUCH && kept_end > end {
-                    let pages = self.clone();
-                    tokio::spawn(async move { pages.lower_by_look_up().await });
-                }
+            }
+            // The lock's holder may be waiting for the fill's pages.
+            let is_lowering = kept_end <= end && lowering.as_ref().is_some_and(|it| !it.is_finished());
+            if !is_on_its_way && !is_lowering && looks_in_vain % LOOKS_AT_A_TOUCH == 0 {
+                let pages = self.clone();
+                lowering = Some(tokio::spawn(async move { pages.lower_by_look_up().await }));
             }
             if kept_end <= end {
+                let began = Instant::now();
                 let looking =
                     timeout(PATIENCE_WITH_A_LATE_HELPER, self.kernel().helper.size(self.id, attempt));
                 let Ok(Ok(kernels)) = looking.await else { return Shrinking::Impossible };
                 if kernels <= end {
                     self.with(|state| state.size.note_taken(epoch, kernels));
                 } else {
-                    tokio::time::sleep(LOOK_AT_SHRINKING_EVERY).await;
+                    // Each look spoils the answer of a look-up that is on its way, so one of those must fit in between.
+                    let rest = began.elapsed().min(LONGEST_LOOK) * 2 * u32::from(is_lowering);
+                    tokio::time::sleep(LOOK_AT_SHRINKING_EVERY + rest).await;
                 }
             }
         }
+        tracing::warn!(
+            "a read of {} is given up, as the kernel keeps a size that is too large",
+            self.kernel().path(self.id)
+        );
         Shrinking::Deadlocked
     }
 
@@ -376,6 +391,8 @@ impl Pages {
             }
             // A read-only mount has no stores that a late cut could lose.
             Err(_) if is_read_only => self.lower_by_look_up().await.is_ok(),
+            // The file has been purged, or the kernel has forgotten it. Either way nobody can read it.
+            Err(error) if error.kind() == ErrorKind::StaleNetworkFileHandle => false,
             Err(error) => {
                 tracing::warn!("the kernel may keep a file's old size. Has the mount been detached? {error}");
                 self.with(|state| state.size.is_lowered_by_look_ups = true);
@@ -469,7 +486,12 @@ impl Pages {
                     pages.sweep_padding_before(size).await;
                 }
             });
-            _ = timeout(PATIENCE_IN_A_TRUNCATION, sweeping).await;
+            if self.kernel().may_have_stores(self.id) {
+                // The sweep goes on, and the padding stays on record until it has ended.
+                _ = timeout(PATIENCE_IN_A_TRUNCATION, sweeping).await;
+            } else {
+                _ = sweeping.await;
+            }
         }
         self.lower_to(size).await;
         let has_readers = self.with(|state| {
@@ -555,6 +577,7 @@ impl Pages {
         self.extend_after_cuts(seen).await;
         self.raise_to(seen.size, !self.with(|state| state.size.reaching() == seen.size)).await;
         if self.with(|state| state.size.most > seen.size) {
+            // As in `show_seen`.
             _ = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
         }
         Ok(())
@@ -611,8 +634,7 @@ impl State {
         (it.least, it.most) != (size, size)
     }
 
-    fn needs_fence(&mut self) -> bool {
-        self.size.finish_if(|it| it.answered_at.elapsed() > PATIENCE_UNDER_A_LOCK);
+    fn needs_fence(&self) -> bool {
         self.cached_writers > 0 || self.size.is_being_set()
     }
 }
@@ -638,7 +660,6 @@ impl Size {
 
     /// For the file's first reader.
     pub fn begin_watching(&mut self) {
-        self.finish_if(|it| it.answered_at.elapsed() > PATIENCE_UNDER_A_LOCK);
         self.end = self.least;
     }
 
@@ -663,7 +684,7 @@ impl Size {
             Some(Effect::Reaches(earlier)) => end.max(*earlier.start())..=end.max(*earlier.end()),
             _ => end..=end,
         });
-        self.unfinished = Some(Unfinished { thread, answered_at: Instant::now(), effect });
+        self.unfinished = Some(Unfinished { thread, size: end, effect });
     }
 
     /// The kernel may take the end of a short read for the end of the file.
@@ -675,8 +696,7 @@ impl Size {
     fn note_set(&mut self, thread: u32, size: u64) {
         self.allow(size);
         self.least_at_lock = size;
-        self.unfinished =
-            Some(Unfinished { thread, answered_at: Instant::now(), effect: Effect::Sets(size..=size) });
+        self.unfinished = Some(Unfinished { thread, size, effect: Effect::Sets(size..=size) });
     }
 
     /// The kernel has been seen to have this size, which counts unless it has been told more since that epoch.
