@@ -1,5 +1,6 @@
 """Stores through mappings, and writes whose calls the mount cannot see, beside other nodes' changes."""
 
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -10,10 +11,13 @@ import signal
 import subprocess
 import threading
 import time
+from functools import partial
 
 from full import leave_room, make_room, small_pool, soon
-from pages import WRITE, by_io_uring
-from rig import MIB, as_user, by_hand, case, create, expected_to_fail, on
+from handovers import holding
+from locks import start
+from pages import WRITE, by_io_uring, first_page_of
+from rig import MIB, as_user, by_hand, case, create, expected_to_fail, on, sync
 
 
 def read_into_a_mapping_while(cluster, a, b, act):
@@ -192,3 +196,27 @@ def a_store_meets_a_stale_page_while_its_mount_is_paused(cluster, a, b):
     cluster.mounts[a].send_signal(signal.SIGCONT)
     mapping.flush()
     return (flag := (b / "f").read_bytes()) == b"0", f"the flag is {flag}"
+
+
+def killed_jobs_stores_and_its_reruns(cluster, a, b, silence, resume):
+    """Before Linux 6.16 the job goes at once, since it has closed the file. Later kernels keep it, and so put its rerun off."""
+
+    def job():
+        page = first_page_of(file := create(a / "f"))
+        ctypes.memmove(page, b"......", 6), os.fsync(file), os.close(file)
+        ctypes.memmove(page, b"killed", 6)
+
+    (b / "f").write_bytes(b"-" * 4096)
+    first = holding(job)
+    silence(), first.kill(), first.join(3)
+    start(lambda: (time.sleep(6), resume())), first.join()
+    with mmap.mmap(create(b / "f"), 0) as rerun:
+        rerun.write(b"rerun"), rerun.flush()
+    sync(a / "f")
+    return (left := (b / "f").read_bytes()[:6]) == b"rerund", f"the file begins with {left}"
+
+
+@case("B1600")
+def a_killed_jobs_stores_go_beneath_its_reruns_after_a_pause(cluster, a, b):
+    signals = (partial(os.kill, cluster.mounts[a].pid, it) for it in (signal.SIGSTOP, signal.SIGCONT))
+    return killed_jobs_stores_and_its_reruns(cluster, a, b, *signals)

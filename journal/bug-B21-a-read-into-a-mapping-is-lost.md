@@ -43,3 +43,5 @@ A fourth read `fuse_direct_io` and `fuse_file_mmap` again, and agrees. A write-b
 [B44](bug-B44-a-direct-read-from-elsewhere-is-lost.md) has the mend for unlocks, and why the rest cannot be mended.
 
 No page is dropped for the bound of 256 MiB any more. See B44.
+
+Nor is any dropped for a `rename`, `link` or `touch` before Linux 6.16. What stays open is the drop for another node's change, by B44's proof and with its case.

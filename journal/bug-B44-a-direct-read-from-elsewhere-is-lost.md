@@ -47,4 +47,7 @@ They are still dropped if the helper cannot open the file or gets nowhere for a 
 **No drop for the bound.** Beyond 256 MiB the helper now gives `POSIX_FADV_DONTNEED`, which spares every page that is mapped or pinned. The mount forgets only the originals whose pages `mincore` then shows gone, and looks again at four of the others for each new one (`kernel/pages/evictions.rs`). So the table above was wrong twice: sparing mapped pages is no fault there, and the kernel does say what it has reclaimed.
 `a_direct_read_into_a_mapping_outlives_the_bound_on_originals` fails on `938540b6`. The price is that a mount's memory grows with the resident pages of mappings whose files are open for writing. Pages are still dropped for the bound if the helper cannot open the file, as on a detached mount.
 
-The drops for another node's change remain, as proved above. So do those before Linux 6.16 at a `rename`, `link` or `touch`. They would need a request that surely follows the write-backs and takes no lock, and that was not tried.
+**No drop before Linux 6.16.** A `rename`, `link`, `touch` or `SEEK_DATA` now has the helper start the write-backs there too. The mount then waits until the kernel's queue has been empty and each of its own threads has passed on the request that it had in hand (`mount/src/readers/arrivals.rs`), and then for the answers (`kernel/pages/flushes.rs`).
+A later request would be no such marker, since another thread may read it. The first build hung on 6.1, because it also waited for the tripwire's thread, which was waiting for it. `a_direct_read_into_a_mapping_outlives_a_link_and_a_touch` lost all 256 KiB on 6.1 before, and `scripts/test-old-kernel` now runs it. A late helper is waited for 30 s, where a second used to be enough for a drop.
+
+**What stays open** is the drop for another node's change, by the proof above, and those of a mount whose helper cannot open the file.

@@ -161,9 +161,9 @@ impl Mount {
             attach::attach(Filesystem(shared.clone()), path, config, if_not_told)
                 .map_err(|error| Error::Mount(path.to_owned(), error))?;
         let device = std::os::fd::AsFd::as_fd(&session).try_clone_to_owned().map_err(Error::Session)?;
-        shared.kernel.connect(session.notifier(), device);
         let readers =
             Readers::start(&session, Readers::wanted(), options.follow_callers).map_err(Error::Session)?;
+        shared.kernel.connect(session.notifier(), device, readers.clone());
         shared.readers.get_or_init(|| readers);
         let entry = table::top_at(path).map_err(|error| Error::Mount(path.to_owned(), error))?;
         shared.kernel.note_entry(&entry);

@@ -414,10 +414,11 @@ impl Backlog {
         (end < reach).then_some(end)
     }
 
-    /// These pieces must not go over anything that `seen` does not include, nor be appended after it.
+    /// These pieces must not go over anything that `seen` does not include, nor be appended after it. They are withdrawn
+    /// instead, or go beneath it if `seen` is late.
     pub fn make_conditional(&mut self, serials: impl RangeBounds<u64>, seen: Seen) {
         let meant = self.pieces.iter_mut().filter(|piece| serials.contains(&piece.serial));
-        meant.for_each(|piece| piece.late = Some(Seen { late: false, ..seen }));
+        meant.for_each(|piece| piece.late = Some(seen));
     }
 
     /// The pieces from this one on differ from the file only in these ranges.

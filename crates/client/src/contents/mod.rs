@@ -406,6 +406,11 @@ impl Contents {
         self.files.entry(ino).and_modify(|file| file.note_length(end));
     }
 
+    /// The last that is known of a file that is open.
+    pub fn seen(&self, ino: Ino) -> Option<rankfs_proto::ops::Seen> {
+        self.files.get(&ino).map(|file| file.seen())
+    }
+
     /// The greatest such end that the file is known to have kept, up to this version at least.
     pub fn kept_length(&self, ino: Ino, version: u64) -> u64 {
         self.files.get(&ino).filter(|file| file.seen().version >= version).map_or(0, |file| file.kept_length)

@@ -194,6 +194,23 @@ impl File {
         .await
     }
 
+    /// The last that this client has heard of the file.
+    pub fn seen(&self) -> Option<Seen> {
+        self.client().contents(|contents| contents.seen(self.handle().ino))
+    }
+
+    /// A [rewrite](File::rewrite) that goes beneath whatever other clients have changed since `seen`, and so is not refused.
+    pub async fn rewrite_beneath(
+        &self,
+        seen: Seen,
+        offset: u64,
+        data: Bytes,
+        changed: Vec<Range<u64>>,
+    ) -> Result<()> {
+        let seen = Seen { late: true, ..seen };
+        self.run(Op::Rewrite { opening: self.opening, seen, offset, data, changed, writer: None }).await
+    }
+
     /// Fails if the store or a quota has no room just now for what the file lacks of this range. Nothing is set aside.
     pub async fn check_room_for(&self, range: Range<u64>) -> Result<()> {
         let client = self.client();

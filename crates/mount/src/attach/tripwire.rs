@@ -165,6 +165,8 @@ impl fuser::Filesystem for Backing {
     }
 
     fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        // The FUSE library has named this thread like the mount's readers, for which a sync waits.
+        _ = rustix::thread::set_name(c"tripwire");
         reply.opened(FileHandle(ino.0), FopenFlags::FOPEN_DIRECT_IO);
     }
 

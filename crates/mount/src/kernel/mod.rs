@@ -99,6 +99,7 @@ pub struct Kernel {
     notifier: OnceLock<Notifier>,
     /// For the one notice that the library cannot send.
     connection: OnceLock<Arc<OwnedFd>>,
+    readers: OnceLock<Arc<crate::Readers>>,
     /// A file that is opened to go round the page cache can still have a shared mapping.
     maps_direct_files: AtomicBool,
     /// As it was mounted, or as the helper's last touch found it.
@@ -165,13 +166,15 @@ impl Kernel {
             originals: Arc::new(Mutex::new(Originals::new(rustix::param::page_size()))),
             notifier: OnceLock::new(),
             connection: OnceLock::new(),
+            readers: OnceLock::new(),
             maps_direct_files: AtomicBool::new(false),
             is_read_only: AtomicBool::new(false),
         }
     }
 
     /// Must be called before the first request is served.
-    pub fn connect(&self, notifier: Notifier, connection: OwnedFd) {
+    pub fn connect(&self, notifier: Notifier, connection: OwnedFd, readers: Arc<crate::Readers>) {
+        self.readers.get_or_init(|| readers);
         self.connection.get_or_init(|| connection.into());
         self.notifier.get_or_init(|| notifier);
     }

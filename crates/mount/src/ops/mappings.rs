@@ -11,12 +11,13 @@ use rankfs_client::file::File;
 use rankfs_proto::{
     Caller, Core, Errno,
     content::MAX_REWRITTEN,
-    ops::{SetAttr, SetTime},
+    ops::{Seen, SetAttr, SetTime},
 };
 
 use super::{OpenFile, open_files::Group};
 use crate::{
-    kernel::{PrivilegedProgram, Privileges},
+    kernel::{DROPS_WAIT_FOR_WRITE_BACKS, PrivilegedProgram, Privileges},
+    process,
     serve::{Call, Result},
 };
 
@@ -76,6 +77,7 @@ impl Call {
         pages: Bytes,
         mut stored: Vec<Range<usize>>,
     ) -> Result<()> {
+        let late = self.seen_by_late_stores(&open);
         let turn = self.mount.kernel.turn_to_write(open.id).await;
         if stored.is_empty() {
             // Storing what was there already is still a write, and `make` goes by its time.
@@ -85,8 +87,8 @@ impl Call {
         let room = self.pages(open.id).limit_of_stores().await?.saturating_sub(offset) as usize;
         stored.iter_mut().for_each(|part| part.end = part.end.min(room));
         stored.retain(|part| !part.is_empty());
-        if stored.len() <= MAX_SEPARATE_PARTS
-            || !self.write_joined(&open.file, offset, &pages, &stored).await?
+        if stored.len() <= late.map_or(MAX_SEPARATE_PARTS, |_| 0)
+            || !self.write_joined(&open.file, late, offset, &pages, &stored).await?
         {
             for part in stored {
                 let start = offset + part.start as u64;
@@ -108,10 +110,24 @@ impl Call {
         Ok(())
     }
 
+    /// Before Linux 6.16 an exit waits for its stores only if it closes a descriptor of their file. So their job may have gone,
+    /// and they must go beneath what its rerun writes. That does no harm if it lives, since they were made before any such change.
+    fn seen_by_late_stores(&self, open: &OpenFile) -> Option<Seen> {
+        let may_be_left = |it: &Arc<OpenFile>| {
+            let was_closed = !it.locking.closers.lock().is_empty();
+            was_closed && process::is_exiting(it.locking.opener_thread) != Ok(false)
+        };
+        let are_late = !*DROPS_WAIT_FOR_WRITE_BACKS
+            && !self.pages(open.id).are_knowingly_stale()
+            && self.mount.open_files.all_in(Group::Mappers(open.id.0)).iter().any(may_be_left);
+        are_late.then(|| open.file.seen())?
+    }
+
     /// False if other clients keep changing the bytes between the parts.
     async fn write_joined(
         &self,
         file: &File,
+        late: Option<Seen>,
         offset: u64,
         pages: &[u8],
         parts: &[Range<usize>],
@@ -129,7 +145,11 @@ impl Call {
                 Err(Errno::NoSpace) => break,
                 read => read?,
             };
-            match file.rewrite(basis, start, bytes, changed.clone()).await {
+            let written = match late {
+                Some(seen) => file.rewrite_beneath(seen, start, bytes, changed.clone()).await,
+                None => file.rewrite(basis, start, bytes, changed.clone()).await,
+            };
+            match written {
                 Err(Errno::Again) => {}
                 written => return written.map(|()| true),
             }

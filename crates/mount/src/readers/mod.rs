@@ -13,6 +13,7 @@
 //!
 //! The FUSE library owns these threads and their loop. It calls us with each request, and reads the next when we return.
 
+mod arrivals;
 mod follower;
 mod following;
 mod roster;
@@ -35,6 +36,7 @@ use rankfs_net::Spinner;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::{
+    arrivals::Arrivals,
     following::{Following, Stint},
     roster::{Order, Roster},
 };
@@ -55,6 +57,7 @@ pub struct Readers {
     spinner: Spinner,
     following: Following,
     registered: AtomicUsize,
+    arrivals: Arrivals,
     supervisor: OnceLock<Thread>,
 }
 
@@ -106,6 +109,7 @@ impl Readers {
             spinner: Spinner::new(LONGEST_SPIN),
             following: Following::new(count, may_follow),
             registered: 0.into(),
+            arrivals: Arrivals::new(count),
             supervisor: OnceLock::new(),
         });
         let supervised = readers.clone();
@@ -145,6 +149,7 @@ impl Readers {
         self.begin();
         let index =
             OWN.with(|own| own.get_or_init(|| (self.clone(), self.registered.fetch_add(1, Relaxed))).1);
+        let _rest = self.arrivals.rest(index);
         let mut stint = match STINT.take() {
             Some(stint) => Some(self.note_served(stint, caller)),
             None if self.stays_on_duty(caller) => None,

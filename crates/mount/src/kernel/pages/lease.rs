@@ -33,6 +33,8 @@ pub(super) struct Lease {
     /// A touch has the file's lock, and will bring the next size.
     may_release_size: bool,
     is_release_planned: bool,
+    /// It has been given back, and the pages have yet to go.
+    pub is_outlived: bool,
     /// For one task at a time to take it or give it back.
     turns: Option<Arc<Mutex<()>>>,
 }
@@ -121,6 +123,11 @@ impl Pages {
         {
             self.cache.client.note_storing(file.ino, true);
         }
+    }
+
+    /// Whether this node has let another's change go past pages that it still has.
+    pub fn are_knowingly_stale(&self) -> bool {
+        self.with(|state| state.lease.is_outlived)
     }
 
     pub(super) fn is_append_guarded(&self) -> bool {
@@ -223,8 +230,10 @@ impl Pages {
             () = &mut giving_up => {}
             // An `open` or a lock still waits for the sweep, since it needs the turn.
             () = self.until_write_backs_hold_up_recall() => {
+                self.with(|state| state.lease.is_outlived = true);
                 self.release(turn, file);
                 giving_up.await;
+                self.with(|state| state.lease.is_outlived = false);
             }
         }
         self.with(|state| state.lease.recalled_at = Some(Instant::now()).filter(|_| state.readers > 0));
@@ -235,6 +244,7 @@ impl Pages {
         if self.with(|state| state.may_have_pages || state.writes.is_in_cache()) {
             self.sweep_all().await;
         }
+        self.kernel().until_write_backs_have_arrived(self.id).await;
         self.release(turn, file);
     }
 

@@ -22,9 +22,11 @@
 //!    node through a pause or a broken link, as it would for the holder of a lock.
 //!
 //! A wait for the [helper](super::helper) has a bound only where the helper may in turn be waiting for that very request.
+//! The end of such a wait is no answer: the mount keeps its doubt, and each place says why it may go on.
 
 mod evictions;
 mod fills;
+mod flushes;
 mod grace;
 mod lease;
 mod notices;

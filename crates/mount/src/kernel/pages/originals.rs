@@ -10,13 +10,12 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::{Arc, LazyLock, Weak},
-    time::Duration,
 };
 
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 
-use super::{Kernel, PATIENCE_UNDER_A_LOCK, Pages, fills::PATIENCE_WITH_A_LATE_HELPER};
+use super::{Kernel, PATIENCE_UNDER_A_LOCK, Pages};
 
 const MAX_BYTES: usize = 256 << 20;
 const DROPPED_AT_ONCE: usize = 8 << 20;
@@ -149,67 +148,6 @@ impl Kernel {
         self.originals.lock().files.get(&id).is_some_and(|file| !file.pages.is_empty())
     }
 
-    /// Returns once all that was stored through the file's mappings so far has been written back. The caller may hold the
-    /// file's lock.
-    pub async fn write_back(&self, id: INodeNo) -> Result<(), rankfs_proto::Errno> {
-        self.write_back_by(id, PATIENCE_UNDER_A_LOCK, || {
-            DROPS_WAIT_FOR_WRITE_BACKS.then(|| self.helper.write_back(id, 0))
-        })
-        .await
-    }
-
-    /// The same for a caller that does not hold it, for whom the pages can stay on older kernels too.
-    pub async fn write_back_unlocked(&self, id: INodeNo) -> Result<(), rankfs_proto::Errno> {
-        if *DROPS_WAIT_FOR_WRITE_BACKS {
-            self.write_back_by(id, PATIENCE_WITH_A_LATE_HELPER, || Some(self.begin_write_back(id))).await
-        } else {
-            self.write_back_by(id, PATIENCE_UNDER_A_LOCK, || Some(self.helper.fsync(id))).await
-        }
-    }
-
-    /// Only has the helper try. It never drops a page.
-    pub fn begin_write_back(&self, id: INodeNo) -> impl Future<Output = std::io::Result<()>> + use<> {
-        self.helper.write_back(id, 0)
-    }
-
-    /// A device may be filling one of the pages, and what it puts in a dropped one is lost. So they are dropped only if the
-    /// helper cannot have them written back, or gets nowhere with that.
-    async fn write_back_by<F>(
-        &self,
-        id: INodeNo,
-        patience: Duration,
-        errand: impl FnOnce() -> Option<F>,
-    ) -> Result<(), rankfs_proto::Errno>
-    where
-        F: Future<Output = std::io::Result<()>>,
-    {
-        if !self.may_have_stores(id) {
-            return Ok(());
-        }
-        if let Some(errand) = errand() {
-            let mut errand = std::pin::pin!(errand);
-            loop {
-                match tokio::time::timeout(patience, &mut errand).await {
-                    Ok(Ok(())) => return Ok(()),
-                    Err(_) if self.inodes.with(id, |known| known.pages.writes.awaited_write_backs > 0) => {}
-                    _ => break,
-                }
-            }
-        }
-        self.drop_all_pages(id).await
-    }
-
-    /// [Writes back](Kernel::write_back) every file, for a sync of the whole mount. The pages stay, unless the helper cannot reach them.
-    pub async fn write_all_back(&self) {
-        let files: Vec<_> = self.originals.lock().files.keys().copied().collect();
-        for id in files.into_iter().filter(|&id| self.may_have_stores(id)) {
-            if self.helper.write_back(id, 0).await.is_err() {
-                // Writes that are lost go on record, for the sync to report.
-                _ = self.drop_all_pages(id).await;
-            }
-        }
-    }
-
     /// Before the answer to a write-back. To drop pages, the kernel sends the dirty ones
     /// in order, and waits for each one's commit. Once it seems to be doing that, the helper has it send the rest in bulk.
     pub(super) async fn write_the_rest_back(&self, id: INodeNo, written: Range<u64>) {
@@ -217,6 +155,7 @@ impl Kernel {
         if let Some(errand) = errand.filter(|_| *DROPS_WAIT_FOR_WRITE_BACKS) {
             let writing = self.helper.write_back(id, written.end);
             let writing = tokio::spawn(async move { (writing.await, drop(errand)) });
+            // Without it the pages only come more slowly.
             _ = tokio::time::timeout(PATIENCE_UNDER_A_LOCK, writing).await;
         }
     }

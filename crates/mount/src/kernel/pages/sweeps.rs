@@ -38,7 +38,7 @@ impl Pages {
                 if *may_be_usable {
                     let notice = Notice::drop_pages(self.kernel(), self.id, range.clone());
                     let is_another_in_the_way = |state: &mut State| {
-                        state.writes.awaited_write_backs > 0
+                        state.writes.write_backs.are_awaited()
                             || state.writes.reader_may_hold_until.is_some_and(|until| Instant::now() < until)
                     };
                     notice.done_or_blocked(|| self.with(is_another_in_the_way)).await;

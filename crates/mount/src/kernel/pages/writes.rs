@@ -23,6 +23,7 @@ use tokio::time::sleep;
 
 use super::{
     Guard, Kernel, Pages, Result, State,
+    flushes::WriteBacks,
     sweeps::{overlap, page_bytes, whole_pages},
 };
 use crate::process::UNSEEN;
@@ -47,7 +48,7 @@ pub(super) struct Writes {
     filled_since_look: Option<(u32, Option<Range<u64>>)>,
     /// When the file was last changed here, unless it has been flushed since.
     pub unflushed_at: Option<Instant>,
-    pub awaited_write_backs: u32,
+    pub write_backs: WriteBacks,
     slow_write_backs: u32,
     ended_write_backs: u64,
 }
@@ -193,7 +194,8 @@ impl Pages {
     where
         F: Future<Output = Result<()>>,
     {
-        let _awaited = self.count(|state| &mut state.writes.awaited_write_backs);
+        let number = self.change(|state| state.writes.write_backs.begin());
+        let _awaited = self.guard(move |pages| pages.change(|state| state.writes.write_backs.end(number)));
         let mut committing = pin!(commit(self.kernel().stored_parts(self.id, offset, pages)));
         let committed = tokio::select! {
             biased;
@@ -243,7 +245,7 @@ impl Pages {
         tokio::select! {
             () = after(SLOW_WRITE_BACK, |it| it.writes.slow_write_backs) => {}
             () = after(SLOW_WRITE_BACK, |it| it.size.own_truncations), if self.kernel().may_have_stores(self.id) => {}
-            () = after(RECALL_PATIENCE / 2, |it| it.writes.awaited_write_backs) => {}
+            () = after(RECALL_PATIENCE / 2, |it| it.writes.write_backs.are_awaited().into()) => {}
         }
     }
 
