@@ -8,7 +8,7 @@ from pathlib import Path
 
 from full import soon
 from locks import end, start
-from rig import MIB, by_hand, case, create, expected_to_fail
+from rig import MIB, by_hand, case, create
 from true_pages import resident_mib
 
 

@@ -47,3 +47,6 @@ go before the change. A mount that was stopped or cut off could then fail the wr
 Failing the write-back of every page that has been stale would report it. But it would lose the stores of nodes that use different bytes of one page, which are promised to be kept.
 
 **A silent storer is waited for.** A recall no longer lapses after a second for a node that can store, but after 45 s of its silence. `no_change_goes_past_a_paused_node_that_can_store` fails on `938540b6`. [341](341-no-change-goes-past-a-silent-storer.md) has the design, its cost and what is left. The case that is expected to fail now shows a pause of over 45 s.
+
+**Tried and failed: telling `msync`.** [This patch](bug-B24-msync-fails.patch) commits the differences, and then fails the write-back if the lease has gone and the file differs from the page, which is when a store may have been lost. In the open case `msync` then gave EIO.
+But so it did with no fault in 8 of 8 rounds of the race `stores`, whose nodes store to different bytes and lose nothing. The two send the same requests, so no narrower test can tell them apart. The bug stays open.
