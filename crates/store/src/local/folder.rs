@@ -167,6 +167,8 @@ impl Folder {
             Err(_) if self.path(name).exists() => Err(StoreError::Exists),
             Err(error) => return Err(error.into()),
         };
+        // The draft was synced while it had no link. Only a disk with a journal stores the new count with the directory.
+        found(fs::File::open(self.path(name)).and_then(|file| file.sync_all())).map_err(unknown)?;
         sync_dir(&self.shard_of(name)).map_err(unknown)?;
         outcome
     }

@@ -1,0 +1,34 @@
+"""A loss of power under the local store. Its disk is a loop device, and what survives is what that device had been given."""
+
+import os
+import subprocess
+
+from containers import outcome
+from durable import kill, servers
+from retention import IN_A_BLOCK, start
+from rig import case, on, sync
+
+
+def shell(cluster, script):
+    subprocess.run(["sh", "-ec", script], cwd=cluster.folder, check=True, stdout=subprocess.DEVNULL)
+
+
+def on_ext4_without_a_journal(cluster):
+    shell(cluster, "mkdir -p cluster/store; truncate -s 256M disk; mkfs.ext4 -q -O ^has_journal disk")
+    shell(cluster, "mount -o loop disk cluster/store")
+    cluster.undo.append(["umount", "-l", cluster.folder / "cluster/store"])
+    return []
+
+
+@case("A1806")
+@on(on_ext4_without_a_journal)
+def a_synced_file_outlasts_a_loss_of_power_on_a_disk_without_a_journal(cluster, a, _):
+    processes = [*servers(cluster), *(it["pid"] for it in cluster.status()["monitors"])]
+    shell(cluster, "sync --file-system cluster/store")
+    (a / "file").write_bytes(contents := os.urandom(IN_A_BLOCK)), sync(a / "file"), sync(a)
+    kill(processes), cluster.unmount()
+    shell(cluster, "echo unsynced > cluster/store/canary; cp --sparse=always disk left; umount -l cluster/store")
+    shell(cluster, "e2fsck -fy left 2>&1 || test $? = 1; mount -o loop left cluster/store")
+    assert outcome((cluster.folder / "cluster/store/canary").read_text) != "unsynced\n", "the loss took nothing"
+    read = outcome((start(cluster) / "file").read_bytes)
+    return read == contents, "it is whole" if read == contents else f"reading it gives {read[:20]}"
