@@ -158,6 +158,25 @@ def a_listed_directory_is_not_given_to_another_owner_of_its_number(cluster, a, _
     return (owner := (a / "lab/work").stat().st_uid) == 1001, f"it belongs to {owner}"
 
 
+@case("E1805")
+def an_import_replaces_linked_files_that_were_read_a_moment_ago(cluster, a, _):
+    (source := cluster.folder / "source").mkdir(), (source / "far").mkdir()
+    files = [source / f"far/{number}" for number in range(20)]
+    for file in files:
+        file.write_text("first")
+        for link in range(8):
+            os.link(file, source / f"{file.name}.{link}")
+    run(cluster, "import", "/lab", "--tree", source), run(cluster, "pin", "/lab/far", 1)
+    refused = []
+    for version in range(4):
+        for file in files:
+            file.write_text(f"version {version}")
+        subprocess.run(["diff", "-rq", source, a / "lab"], stdout=subprocess.DEVNULL, check=False)
+        done = cluster.run("import", "/lab", "--tree", source)
+        refused += [done.stderr[:150]] * bool(done.returncode)
+    return not refused, f"it said {refused}"
+
+
 @case("G1327")
 def an_import_that_is_cut_off_for_a_minute_is_not_evicted_while_nobody_waits(cluster, a, _):
     def is_known():

@@ -3,7 +3,10 @@
 //! Its version shows only committed writes. A job may have others in its node's memory, or be about to make some, and they
 //! would go to a file with no name. So the file's rank holds a census and makes the rename itself, as for `rankfs find --delete`.
 
-use std::sync::{atomic::AtomicBool, mpsc};
+use std::{
+    sync::{atomic::AtomicBool, mpsc},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
@@ -13,12 +16,13 @@ use rankfs_proto::{
     Attr, Handle, Name, RankId, Timestamp,
     expiry::{Batch, Doomed, Fate, MAX_BATCH, Successor},
 };
-use tokio::{runtime, sync::oneshot};
+use tokio::{runtime, sync::oneshot, time::sleep};
 
 use crate::{live_ranks::LiveRanks, subtree::locate};
 
-/// Any look at the file spares it, even the importer's own by another of its names.
-const TRIES: usize = 3;
+/// Any look at the file spares it, even the importer's own by another of its names. And a node holds a file that was
+/// read for a second longer, until it has told the rank of that. These are the seconds to wait before each try.
+const PAUSES: [u64; 6] = [0, 0, 0, 1, 1, 3];
 
 struct Request {
     rank: RankId,
@@ -52,7 +56,8 @@ impl Replacer {
             successor: Some(successor.into()),
         };
         let mut rank = old.handle.rank;
-        for _ in 0..TRIES {
+        for pause in PAUSES.map(Duration::from_secs) {
+            sleep(pause).await;
             let (fate, decided) = oneshot::channel();
             self.requests
                 .send(Request { rank, doomed: doomed.clone(), fate })
