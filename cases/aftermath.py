@@ -316,6 +316,39 @@ def a_retired_ranks_journal_goes_and_its_part_of_a_snapshot_stays(cluster, a, _)
     return report["clean"] and not lost, f"{lost} pieces lost"
 
 
+def count_backups(cluster, folder):
+    return run(cluster, "backup", folder, "--list").count("backup-")
+
+
+@case("F1804")
+def a_backup_that_fails_gives_up_no_older_one_for_a_lower_keep(cluster, a, _):
+    for _ in range(3):
+        run(cluster, "backup", folder := cluster.folder / "backup")
+    (a / "later").touch(), run(cluster, "snapshot", "create", "for-its-table")
+    damage(stored(cluster, "rank.0.table.*")[-1], "missing")
+    assert cluster.run("backup", folder, "--keep", 1).returncode
+    return (left := count_backups(cluster, folder)) == 3, f"{left} of 3 are left"
+
+
+@case("F1804")
+def a_lower_keep_makes_room_on_a_full_disk(cluster, a, _):
+    (disk := cluster.folder / "disk").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4M,mode=700", "disk", disk], check=True)
+    cluster.undo.append(["umount", "-l", disk])
+    for _ in range(7):
+        (a / "file").write_bytes(os.urandom(100)), run(cluster, "backup", disk / "backup")
+    assert error_of((disk / "ballast").write_bytes, bytes(4 * MIB)) == errno.ENOSPC
+    assert cluster.run("backup", disk / "backup").returncode
+    done = cluster.run("backup", disk / "backup", "--keep", 1)
+    return done.returncode == 0 and count_backups(cluster, disk / "backup") == 1, done.stdout + done.stderr
+
+
+@case("F1807")
+def no_snapshot_gets_a_name_that_snap_cannot_show(cluster, *_):
+    statuses = [cluster.run("snapshot", "create", name).returncode for name in (".", "..", "...")]
+    return snapshots(cluster) == ["..."], f"it gave {statuses}"
+
+
 @case("F1205")
 @on(one_rank)
 def a_lost_ledger_gives_no_snapshot_the_id_of_an_old_backup(cluster, *_):

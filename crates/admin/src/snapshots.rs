@@ -36,7 +36,7 @@ pub async fn create(client: &Client, name: &str) -> Result<Snapshot> {
     ensure!(
         is_valid_name(name),
         "a snapshot's name has 1 to {MAX_NAME_BYTES} letters, digits and any of . _ - : and does not begin with \
-         {SCHEDULED_PREFIX}, which is for the schedule"
+         {SCHEDULED_PREFIX}, which is for the schedule. It cannot be . or .."
     );
     let (nonce, began, mut explained) = (rand::random(), Instant::now(), None);
     loop {

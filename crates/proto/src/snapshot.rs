@@ -76,10 +76,11 @@ impl SnapshotList {
     }
 }
 
-/// Whether an administrator may give this name. It must be fit for a mount's options.
+/// Whether an administrator may give this name. It must be fit for a mount's options, and for an entry of `.snap`.
 pub fn is_valid_name(name: &str) -> bool {
     (1..=MAX_NAME_BYTES).contains(&name.len())
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-:".contains(&byte))
+        && !matches!(name, "." | "..")
         && !name.starts_with(SCHEDULED_PREFIX)
 }
 

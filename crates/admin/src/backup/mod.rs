@@ -15,6 +15,7 @@ mod retention;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     num::NonZeroU16,
     path::Path,
     sync::Arc,
@@ -33,10 +34,10 @@ use rankfs_monitor::backup::stored_map;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{
     control::{RankMap, Service},
-    snapshot::{BACKUP_PREFIX, Snapshot, SnapshotRequest, count_like},
+    snapshot::{BACKUP_PREFIX, Snapshot, SnapshotId, SnapshotRequest, count_like},
 };
 use rankfs_rank::Ledger;
-use rankfs_store::Pools;
+use rankfs_store::{Pools, SharedStore};
 use tokio::{task::spawn_blocking, time::timeout};
 
 pub use self::{
@@ -88,22 +89,44 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
         snapshots::ensure_room_for_another_backup(client).await?;
     }
     let keep = keep.or(backups.last().and_then(|latest| latest.index.keep));
-    // A lower number must help on a disk that has no room for one more.
-    let mut spared = give_up_surplus(client, &folder, &mut backups, keep).await?;
+    // Only those that leave no place for another snapshot.
+    let mut spared = give_up_surplus(client, &folder, &mut backups, Some(NonZeroU16::MAX)).await?;
     folder.keep_only(&backups)?;
 
     let name = format!("{BACKUP_PREFIX}{}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
-    folder.note_begun(&name)?;
+    let has_surplus = keep.is_some_and(|it| backups.len() > it.get().into());
+    let noted = folder.note_begun(&name);
+    if !(has_surplus && noted.as_ref().is_err_and(is_for_want_of_room)) {
+        noted?;
+    }
     let snapshot = snapshots::create(client, &name).await?;
-    let (target, pools) = (folder.clone(), config.pools());
-    let present = backups.iter().flat_map(|backup| backup.index.objects.clone()).collect();
     // Off the runtime's thread, which must go on renewing the session.
-    let index = match spawn_blocking(move || copy_out(pools, &target, snapshot, &present, keep)).await? {
+    let copy = |backups: &[Backup]| {
+        let (target, pools, snapshot) = (folder.clone(), config.pools(), snapshot.clone());
+        let present = backups.iter().flat_map(|backup| backup.index.objects.clone()).collect();
+        spawn_blocking(move || copy_out(pools, &target, snapshot, &present, keep))
+    };
+    let mut copied = copy(&backups).await?;
+    // A lower number must help on a disk that has no room for one more.
+    if has_surplus && copied.as_ref().is_err_and(is_for_want_of_room) {
+        let (pools, id) = (config.pools(), snapshot.id);
+        copied = async {
+            spawn_blocking(move || verify_in_the_store(&pools, id)).await??;
+            spared.extend(give_up_surplus(client, &folder, &mut backups, keep).await?);
+            folder.keep_only(&backups)?;
+            folder.note_begun(&name)?;
+            copy(&backups).await?
+        }
+        .await;
+    }
+    let index = match copied {
         Ok(index) => index,
         Err(error) => {
             // A backup that has filled the disk must not leave it full.
             _ = folder.keep_only(&backups);
             remove_unfinished(client, &folder, &backups).await?;
+            // The folder may have had no room to note this one.
+            _ = snapshots::ask(client, SnapshotRequest::Remove(snapshot.id)).await;
             _ = folder.forget_begun();
             return Err(error);
         }
@@ -133,6 +156,26 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
         );
     }
     Ok(Copied { ranks, bytes: folder.keep_only(&backups)?, kept: snapshots_of(&backups), spared })
+}
+
+fn is_for_want_of_room(error: &anyhow::Error) -> bool {
+    let mut kinds = error.chain().filter_map(|cause| cause.downcast_ref().map(io::Error::kind));
+    kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+}
+
+fn verify_in_the_store(pools: &Pools, snapshot: SnapshotId) -> Result<()> {
+    let store = silence::open_metadata(pools, Then::Wait)?;
+    let ranks = block_on(stored_map(&store)).map_err(anyhow::Error::msg)?.living().collect_vec();
+    let opened = ranks.into_iter().map(|rank| block_on(Inspector::open(store.clone(), rank)));
+    let images: Vec<_> = opened.filter_map_ok(|inspector| inspector?.image(snapshot)).try_collect()?;
+    verified(&images, &store).map(drop)
+}
+
+fn verified(images: &[RankImage], objects: &SharedStore) -> Result<Vec<RankImage>> {
+    in_parallel("verifying", images, |image| {
+        block_on(image.clone().verify::<Ledger>(objects.clone(), |_, _| {}).map_ok(|(image, _)| image))
+            .with_context(|| format!("rank {} is damaged, so the earlier backups stay", image.rank))
+    })
 }
 
 fn snapshots_of(backups: &[Backup]) -> Vec<Snapshot> {
@@ -225,10 +268,7 @@ fn copy_out(
         },
     })?;
     // The copies are verified, since the originals may have been read differently, or have changed since.
-    let ranks = in_parallel("verifying", &ranks, |image| {
-        block_on(image.clone().verify::<Ledger>(folder.clone(), |_, _| {}).map_ok(|(image, _)| image))
-            .with_context(|| format!("rank {} is damaged, so the earlier backups stay", image.rank))
-    })?;
+    let ranks = verified(&ranks, &(folder.clone() as SharedStore))?;
     let index = Index {
         folder: folder.path().to_owned(),
         pools: pools.places(),
