@@ -6,12 +6,12 @@ State: partly mended
 
 **Cause.** To rule out a cycle, one task climbs from the new parent and keeps all that it reads locked until it commits. Its budget allows 4,096 levels.
 
-**Mend.** If the climb is too long, a directory with no others inside is moved all the same, since it can be above none. Its count of links stays locked instead (`namespace/src/changes/rename.rs`).
+**Mend.** If the climb is too long, a small tree is moved all the same, since it cannot reach down so far. Its listings stay locked instead (`namespace/src/changes/rename.rs`).
 
-**What is left.** A directory with others inside. The climb would have to go in steps and keep its locks between them, or each move of a directory would have to raise a count that such a climb checks. Neither was built: no path of `PATH_MAX` bytes reaches half that depth. Copy and remove instead.
+**What is left,** after that attempt: a tree with over about 1,000 names above its leaves, or with inner directories on other ranks. The climb would have to go in steps and keep its locks between them, or each move of a directory would have to raise a count that such a climb checks. Neither was built: no path of `PATH_MAX` bytes reaches half that depth. Copy and remove instead.
 
-**Test.** `only_a_directory_with_no_others_inside_can_be_renamed_into_a_place_that_is_too_deep` among the simulator's scenes. The case `move_to_a_very_deep_place_fails` is expected to fail.
+**Test.** `only_a_small_tree_can_be_renamed_into_a_place_that_is_too_deep` among the simulator's scenes, and the case `move_to_a_very_deep_place_fails`. `move_of_a_large_tree_to_a_very_deep_place_fails` is expected to fail.
 
 **Cost.** None.
 
-**Review.** Somebody else saw the scene fail without the mend. It still demands the refusal for a directory with another inside.
+**Review.** Somebody else saw the scene fail without the mend. That was the first mend, for a directory with no others inside.

@@ -13,9 +13,9 @@ use parking_lot::RwLock;
 use rankfs_proto::Ino;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use tokio::{sync::Mutex, time::timeout};
+use tokio::sync::Mutex;
 
-use crate::{readers::spawn_blocking, table::unescape};
+use crate::{process::unless_stuck, readers::spawn_blocking, table::unescape};
 
 /// A search looks at every process, so its result is kept for this many times as long as it took.
 const KEPT_FOR_SEARCHES: u32 = 20;
@@ -101,10 +101,8 @@ impl MountPoints {
         {
             return last.found.clone();
         }
-        let found = match timeout(PATIENCE, spawn_blocking(move || search(&device))).await {
-            Ok(Ok(Ok(found))) => Some(found),
-            _ => None,
-        };
+        let searched = unless_stuck(PATIENCE, spawn_blocking(move || search(&device))).await;
+        let found = searched.and_then(|outcome| outcome.ok()?.ok());
         let kept_until = Instant::now() + LONGEST_KEPT.min(began.elapsed() * KEPT_FOR_SEARCHES);
         last.insert(Search { began, kept_until, found }).found.clone()
     }

@@ -27,7 +27,10 @@ pub use self::{
         Descriptor, Look, all_shared_mappings, children, files_in_use, flock_in, has_a_file_on, has_no_code,
         living_thread, mappings_of_program, open_files, threads, uses_of,
     },
-    files::{Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read},
+    files::{
+        Known, LOOK_AGAIN_AFTER, UNSEEN, Unknown, all_locks, aside, exists, find_own_proc, path, read,
+        unless_stuck,
+    },
     paths::{
         Named, Target, climbs, is_making, may_be_renaming, names_a_directory, paths_of_rename,
         target_of_setxattr, unmounts,

@@ -36,7 +36,8 @@ impl LastOccupants {
         occupants.insert(place, (id, Instant::now()));
     }
 
-    /// The one whose entry a look-up may have been about, if the kernel sent that after this time.
+    /// The one whose entry a look-up may have been about, if the kernel sent that after this time. If that is missed,
+    /// `getcwd` fails there until the new name is next looked up (bug C6).
     pub fn of(&self, place: &(INodeNo, Name), sent_after: Option<Instant>) -> Option<INodeNo> {
         let (id, left_at) = *self.0.lock().get(place)?;
         (sent_after < Some(left_at + NEXT_REQUEST_WITHIN) && left_at.elapsed() < OCCUPANTS_KEPT_FOR)

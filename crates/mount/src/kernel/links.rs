@@ -17,7 +17,8 @@ use rankfs_proto::{Counts, Entry, Errno, Ino, Kind};
 use super::{Kernel, Place};
 use crate::process::{self, UNSEEN};
 
-/// The kernel takes an answer in when its thread next runs, which no request shows. This is long for that.
+/// The kernel takes an answer in when its thread next runs, which no request shows. This is long for that. A thread
+/// that is starved for longer can put an old count or mode back, until the next request about that inode (journal 71).
 pub(super) const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
 /// A writer mostly shows that it has run, by closing the file, so a far longer time costs little.
 const WRITER_RUNS_WITHIN: Duration = Duration::from_secs(60);

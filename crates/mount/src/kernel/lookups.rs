@@ -188,6 +188,7 @@ impl Kernel {
     }
 
     /// Whether this look-up is to fail with ESTALE. The kernel walks again only once, so not if it just has at this name.
+    /// A second walk that is slower fails its rename, which has changed nothing.
     pub fn doubts_once(&self, pid: u32, (dir, name): Place) -> bool {
         let mut shard = self.last_lookups.shard(pid);
         let Some(last) = shard.by_thread.get_mut(&pid) else { return false };
@@ -253,7 +254,7 @@ impl Kernel {
     }
 
     /// Whether the thread's last request was a look-up that found this directory, so that it is in the middle of a walk.
-    /// That also shows where the kernel has the directory.
+    /// That also shows where the kernel has the directory. To miss one only costs a check of the names above.
     pub fn has_just_found(&self, pid: u32, id: INodeNo) -> bool {
         let ino = self.handle(id).map(|handle| handle.ino);
         let place = self.last_lookups.shard(pid).by_thread.get(&pid).and_then(|last| {

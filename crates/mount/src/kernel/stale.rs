@@ -20,10 +20,11 @@ use tokio::time::{sleep, timeout};
 use super::{Kernel, Place};
 use crate::{
     convert,
-    process::{CallMark, UNSEEN},
+    process::{CallMark, UNSEEN, unless_stuck},
 };
 
-/// The kernel goes on from one request of a call to the next well within this.
+/// The kernel goes on from one request of a call to the next well within this. No request says that a call has ended, so
+/// there is no answer to wait for. A thread that the kernel starves for longer may be refused, with nothing changed.
 pub(super) const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(1);
 
 /// A look at a thread waits for its `execve`, which may be waiting for this very answer.
@@ -50,7 +51,7 @@ impl Told {
 impl ToldStale {
     /// The thread must be waiting for its answer.
     pub async fn add(&self, pid: u32) {
-        let call = timeout(LOOK_PATIENCE, CallMark::of(pid)).await.ok().flatten();
+        let call = unless_stuck(LOOK_PATIENCE, CallMark::of(pid)).await.flatten();
         self.insert(pid, call);
     }
 

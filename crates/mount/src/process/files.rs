@@ -86,6 +86,18 @@ pub async fn aside<T: Send + 'static>(look: impl FnOnce() -> Known<T> + Send + '
     spawn_blocking(look).await.unwrap_or(Err(Unknown::Failed))
 }
 
+/// None if a look takes longer than this. Time in which the mount is paused or starved does not count.
+pub async fn unless_stuck<T>(patience: Duration, look: impl Future<Output = T>) -> Option<T> {
+    const SLICES: u32 = 50;
+    let mut look = std::pin::pin!(look);
+    for _ in 0..SLICES {
+        if let Ok(seen) = tokio::time::timeout(patience / SLICES, &mut look).await {
+            return Some(seen);
+        }
+    }
+    None
+}
+
 /// The numbers in one of its folders. A thread that has gone has none.
 pub(super) fn numbers_in(pid: u32, folder: &str) -> Known<Vec<u32>> {
     numbers_at(path(pid, folder)).or_else(|error| nothing_if_gone(pid, &error))

@@ -120,14 +120,37 @@ fn check_not_above(view: &mut View, node: &Node, parent: &Node, dir: &Node, errn
         !above && ino != parent.ino
     });
     match climbed {
-        // The way is too long for one task. But a directory with no others inside is above none.
-        Err(Stop::Fail(Errno::Loop)) if view.exact_counts(node)?.links == 2 => {}
+        // The way is too long for one task. But a small tree cannot reach down as far as the climb has come.
+        Err(Stop::Fail(Errno::Loop)) if is_small_tree(view, node)? => {}
         climbed => climbed?,
     }
     if above {
         mark!("rank: refuses a rename that would make a cycle");
     }
     require(!above, errno)
+}
+
+/// Whether it is found to have far fewer directories than a climb has steps. It then stays so until the rename commits.
+fn is_small_tree(view: &mut View, top: &Node) -> Step<bool> {
+    let (mut unvisited, mut room) = (vec![top.clone()], view.budget.limits().depth() / 4);
+    while let Some(dir) = unvisited.pop() {
+        if view.exact_counts(&dir)?.links == 2 {
+            continue;
+        } else if dir.rank != view.rank {
+            return Ok(false);
+        }
+        let mut next = Some(Name::default());
+        while let Some(after) = next {
+            let entries;
+            (entries, next) = view.entries(dir.ino, &after, room + 1)?;
+            let Some(left) = room.checked_sub(entries.len().max(1)) else { return Ok(false) };
+            room = left;
+            for (_, entry) in entries.into_iter().filter(|(_, entry)| entry.kind == Kind::Directory) {
+                unvisited.push(view.node(entry.handle)?);
+            }
+        }
+    }
+    Ok(true)
 }
 
 fn check_permissions(

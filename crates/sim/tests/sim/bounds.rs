@@ -76,13 +76,15 @@ fn a_rename_waits_for_shadows_that_are_cast_in_steps() {
 }
 
 #[test]
-fn only_a_directory_with_no_others_inside_can_be_renamed_into_a_place_that_is_too_deep() {
+fn only_a_small_tree_can_be_renamed_into_a_place_that_is_too_deep() {
     let mut scene = tiny_scene(1);
     let top = scene.dirs[0];
     let deepest = deep_directory(&mut scene, top, WorkLimits::tiny().depth() - 1);
     let too_deep = deep_directory(&mut scene, deepest, 1);
     let x = scene.by(A).make(top, "x", Kind::Directory);
-    for (dir, name) in [(x, "inside"), (too_deep, "y"), (top, "z")] {
+    deep_directory(&mut scene, x, WorkLimits::tiny().depth() / 2);
+    let z = scene.by(A).make(top, "z", Kind::Directory);
+    for (dir, name) in [(z, "inside"), (too_deep, "y")] {
         scene.by(A).make(dir, name, Kind::Directory);
     }
     assert_eq!(scene.by(B).change(rename((top, "z"), (too_deep, "z"))), Outcome::Done);
