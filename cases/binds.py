@@ -4,11 +4,13 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from access import mount_with, result_of
 from conditions import forbid_tracing
 from containers import LIBC, apart, checked, outcome
+from locks import start
 from rig import case, expected_to_fail, on
 from snap_directories import shell
 
@@ -313,3 +315,26 @@ def a_bind_survives_a_rename_on_a_mount_that_cannot_see_the_container(cluster, _
     blinded = ["unshare", "-p", "--kill-child", "--mount-proc", "--propagation=unchanged"]
     cluster.adapt_mount = lambda words: [*blinded, *words]
     return write_after_a_directorys_rename(cluster.mount("blind"), b)
+
+
+@case("A1708")
+def moving_a_bind_renames_no_file_of_a_directory_that_has_just_come_there(_cluster, a, b):
+    """The race is lost about once in ten rounds."""
+
+    def poll(path):
+        while True:
+            outcome(os.stat, path)
+
+    def work(here, there, pause):
+        bind(here / "batch/input", here / "batch/input", "-o", "ro")
+        poller = start(poll, here / "batch/done")
+        time.sleep(0.03), os.rename(there / "batch/input", there / "batch/done"), time.sleep(pause)
+        os.rename(there / "batch", there / "old"), os.rename(there / "next", there / "batch")
+        time.sleep(0.15), poller.kill(), poller.join()
+
+    for n in range(40):
+        shell(b, f"mkdir -p {n}/batch {n}/next; touch {n}/batch/input {n}/next/input {n}/next/done")
+        apart(work, a / str(n), b / str(n), n / 500)
+        if (names := sorted(os.listdir(b / f"{n}/batch"))) != ["done", "input"]:
+            return False, f"in round {n} the next batch had {names}"
+    return True, "no batch lost a file"

@@ -562,7 +562,7 @@ def confined_mount_loses_a_directory_that_leaves_its_path(cluster, a, b):
     return not error, f"making a file there gave {error}"
 
 
-def list_moved_directories_slowly(cluster, a, b, path, runs_for=0.03):
+def list_moved_directories_slowly(cluster, a, b, path):
     """Another node has moved the directories of each `path` out of a busy one. Jobs list them at their new place, while their mount keeps stalling for over a second."""
     (a / "busy").mkdir(), (a / "new").mkdir()
     places = [
@@ -583,7 +583,7 @@ def list_moved_directories_slowly(cluster, a, b, path, runs_for=0.03):
         for place in places[len(path) - 1 :: len(path)]
     ]
     for _ in range(12):
-        os.kill(mount, signal.SIGSTOP), time.sleep(1.2), os.kill(mount, signal.SIGCONT), time.sleep(runs_for)
+        os.kill(mount, signal.SIGSTOP), time.sleep(1.2), os.kill(mount, signal.SIGCONT), time.sleep(0.03)
     errors = collections.Counter(said.get() for _ in jobs)
     end(*churners), [os.close(dir) for dir in inside]
     return errors == {None: 200}, f"the listings gave {dict(errors)}"
@@ -598,11 +598,6 @@ def a_slow_second_walk_gives_estale(cluster, a, b):
 @by_hand
 def a_slow_walk_through_two_moved_directories_gives_estale(cluster, a, b):
     return list_moved_directories_slowly(cluster, a, b, ["outer", "inner"])
-
-
-@case("C160")
-def a_walk_on_a_mount_that_hardly_runs_gives_no_estale(cluster, a, b):
-    return list_moved_directories_slowly(cluster, a, b, ["outer", "inner"], runs_for=float(os.environ.get("RF", 0.005)))
 
 
 @case("C160")

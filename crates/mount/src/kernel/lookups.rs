@@ -144,6 +144,14 @@ impl Kernel {
         Some(self.handle(id).ok()?.ino)
     }
 
+    /// Whether that was by one of the thread's last two look-ups, which may be for the call that it is in.
+    pub fn was_just_given(&self, pid: u32, id: INodeNo) -> bool {
+        self.last_lookups.shard(pid).by_thread.get(&pid).is_some_and(|last| {
+            last.asked_at.elapsed() < NEXT_REQUEST_WITHIN
+                && last.given.iter().flatten().any(|&(_, it)| it == id)
+        })
+    }
+
     /// For the answer to a look-up, before the kernel has it.
     pub fn note_given(&self, pid: u32, place: (INodeNo, Name), id: INodeNo) {
         self.inodes.with(id, |known| {

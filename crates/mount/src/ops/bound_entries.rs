@@ -252,20 +252,17 @@ impl Call {
         Some(self.as_the_kernel_has_it(entry.file, &place).await.map(|found| OldName::Mislead(found.into())))
     }
 
-    /// Says whether this rename is the helper's, which must not reach a rank.
-    pub(super) fn moves_a_bound_entry(&self, from: &Place, to: &Place) -> bool {
-        let kernel = &self.mount.kernel;
-        // The helper makes no other. Its request may come after it has died, and its move has been given up.
-        let entries = &self.mount.bound_entries;
-        let parked = entries.find(|it| parking_place(it) == *to);
-        let fetched =
-            entries.find(|it| it.at == *from).filter(|_| parked.is_none() && kernel.is_the_helper(self.pid));
-        if parked.is_none() && fetched.is_none() {
-            return false;
+    /// For any rename by the helper. None may reach a rank: its paths can have led to other files than it meant.
+    pub(super) fn answer_helpers_rename(&self, from: &Place, to: &Place) -> Result<()> {
+        let is_meant = |it: &BoundEntry| {
+            it.at == *from && matches!(&it.state, State::Moving { to: goal, .. } if goal == to)
+        };
+        let entry = self.mount.bound_entries.find(is_meant).ok_or(Errno::NotPermitted)?;
+        self.mount.kernel.note_no_file_at(from);
+        if *to != parking_place(&entry) {
+            self.mount.kernel.note_file_at(to, entry.file);
         }
-        kernel.note_no_file_at(from);
-        fetched.inspect(|entry| kernel.note_file_at(to, entry.file));
-        true
+        Ok(())
     }
 
     /// Its table of mounts shows the alias, so it must be able to use that, as `df` and `umount` do. To anyone else the alias would

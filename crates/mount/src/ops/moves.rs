@@ -109,7 +109,7 @@ impl Call {
         let kernel = &self.mount.kernel;
         let Some(id) = kernel.directory_by_alias(self.pid, (dir, name)) else { return Ok(None) };
         let attr = kernel.directory(id).ok_or(Errno::NotFound)?;
-        if process::stack(self.pid).await.is_some_and(|stack| stack.revalidates()) {
+        if process::stack(self.pid).await.map_or(!process::can_see_stacks(), |stack| stack.revalidates()) {
             kernel.confirm_place(id);
         }
         if kernel.is_the_helper(self.pid) {
@@ -143,7 +143,10 @@ impl Call {
 
     /// For the check of a directory at which a walk may begin.
     pub(super) async fn follow_moves_above(&self, start: INodeNo) {
-        if self.pid == UNSEEN {
+        // A rename checks the directory that it has looked up under its locks, and its loser finds that moved.
+        if self.pid == UNSEEN
+            || !process::can_see_stacks() && self.mount.kernel.was_just_given(self.pid, start)
+        {
             return;
         }
         let call = self.clone();

@@ -58,8 +58,8 @@ impl Call {
         to: (INodeNo, Name),
         flags: RenameFlags,
     ) -> Result<Unlinked> {
-        if self.moves_a_bound_entry(&from, &to) {
-            return Ok(Unlinked::Yes);
+        if self.mount.kernel.is_the_helper(self.pid) {
+            return self.answer_helpers_rename(&from, &to).map(|()| Unlinked::Yes);
         }
         self.mount.rehearsals.end(self.pid);
         let mode = match flags {

@@ -148,3 +148,15 @@ fn only_what_has_gone_reads_as_nothing() {
     assert_eq!([after(UNSEEN, libc::ENOENT), after(own, libc::EACCES)], [Err(Unknown::Hidden); 2]);
     assert_eq!(after(own, libc::EMFILE), Err(Unknown::Failed));
 }
+
+#[tokio::test]
+async fn a_pause_of_the_mount_does_not_count_against_a_look() {
+    let patience = Duration::from_millis(500);
+    let look = async {
+        std::thread::sleep(2 * patience);
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    };
+    assert_eq!(unless_stuck(patience, look).await, Some(()));
+    assert_eq!(unless_stuck(patience, std::future::pending::<()>()).await, None);
+}
