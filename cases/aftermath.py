@@ -8,7 +8,7 @@ import signal
 import subprocess
 from collections import Counter
 
-from bad_disk import make_unreadable
+from bad_disk import make_silenceable, make_unreadable
 from durable import kill, servers, stall_rank_one
 from full import error_of
 from repairs import HEADER_BYTES, damage, files_of, repair, run, stored, without_standbys
@@ -102,6 +102,19 @@ def a_holder_that_loses_its_manifest_and_its_segment_at_once_loses_nothing(clust
 @case("E1229")
 def a_repair_that_meets_a_holder_as_it_stops_loses_nothing(cluster, a, _):
     return lose_the_manifest_and_the_journal(cluster, a, "unreadable")
+
+
+@case("E1809")
+def a_manifest_that_is_put_back_does_not_hide_the_holders_last_checkpoint(cluster, a, _):
+    populate(cluster, a)
+    before, manifest = everything(cluster, a), aim(cluster, "rank.1.manifest", 0)[0]
+    manifest.rename(cluster.folder / "away")
+    harm(cluster, aim(cluster, "rank.1.journal.*", -1), "missing")
+    wait_until(lambda: cluster.status()["ranks"][1]["damage"], "the rank stops")
+    (cluster.folder / "away").rename(manifest)
+    report = repair(cluster, "--yes")
+    lost = judge(cluster, start(cluster), before, report)
+    return not lost, f"{lost} pieces lost"
 
 
 @case("E1215")
@@ -310,7 +323,7 @@ def a_retired_ranks_journal_goes_and_its_part_of_a_snapshot_stays(cluster, a, _)
     run(cluster, "rank", "drain", 1)
     before = everything(cluster, a)
     wait_until(lambda: not stored(cluster, "rank.1.journal.*"), "the journal is deleted")
-    stop(cluster)
+    stop(cluster), run(cluster, "journal", "verify")
     lost = judge(cluster, start(cluster), before, report := repair(cluster))
     run(cluster, "backup", cluster.folder / "backup")
     return report["clean"] and not lost, f"{lost} pieces lost"
@@ -577,3 +590,24 @@ def the_backup_after_a_repair_frees_the_blocks_that_only_lost_rows_named(cluster
     top = start(cluster)
     assert [(top / name).read_bytes() for name in ("kept", "open")] == [kept, unsynced]
     return not orphan & blocks(cluster), f"of {orphan}, these are left: {orphan & blocks(cluster)}"
+
+
+@case("A1808")
+@on(lambda _: ["--standbys", 3])
+def a_slow_backup_frees_no_block_of_a_rank_that_has_come_and_gone_since_its_snapshot(cluster, *_):
+    run(cluster, "snapshot", "create", "passing"), run(cluster, "snapshot", "remove", "passing")
+    _, top = lose_the_ledger(cluster)
+    # It opens the metadata pool only once it has its snapshot.
+    (label,) = (cluster.folder / "cluster/store/metadata").glob("*/cluster-id")
+    (answers := make_silenceable(cluster, label)).clear()
+    backup = subprocess.Popen([*cluster.command, "backup", cluster.folder / "backup"], stdout=subprocess.DEVNULL)
+    wait_until(lambda: snapshots(cluster), "it has its snapshot")
+    backup.send_signal(signal.SIGSTOP), answers.set()
+    assert not list((cluster.folder / "backup").glob("rank.*"))
+    run(cluster, "rank", "add"), (top / "lab").mkdir(), run(cluster, "pin", "/lab", 2)
+    _, needed = write_block(cluster, top / "lab/results")
+    run(cluster, "rank", "drain", 2)
+    backup.send_signal(signal.SIGCONT)
+    assert backup.wait() == 0
+    await_collection(cluster, top, [0])
+    return needed <= blocks(cluster), f"deleted: {needed - blocks(cluster)}"

@@ -10,6 +10,8 @@ State: mended
 
 **Mend.** The heir deletes those with its first search for stray packs, going by the retired rank's manifest. If that is damaged or an older copy, it deletes nothing.
 
+**Review.** `journal verify` then failed for the deleted journal, as an upgrade's case showed. It now passes over retired ranks.
+
 **Cost.** One more listing of the metadata pool for each drain.
 
 **Test.** `a_retired_ranks_journal_goes_and_its_part_of_a_snapshot_stays`, and `an_heir_deletes_the_journal_and_the_removed_snapshot_of_a_rank_that_has_retired`.

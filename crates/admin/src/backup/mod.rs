@@ -99,6 +99,7 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
     if !(has_surplus && noted.as_ref().is_err_and(is_for_want_of_room)) {
         noted?;
     }
+    let earlier_map = client.map();
     let snapshot = snapshots::create(client, &name).await?;
     // Off the runtime's thread, which must go on renewing the session.
     let copy = |backups: &[Backup]| {
@@ -150,7 +151,9 @@ pub async fn back_up(dir: &Path, client: &Client, path: &Path, keep: Option<NonZ
         );
     }
     let latest = &backups[backups.len() - 1].index;
-    if let Err(error) = orphans::free(client, config.pools().with_reserve(), folder.clone(), latest).await {
+    if let Err(error) =
+        orphans::free(client, config.pools().with_reserve(), folder.clone(), latest, earlier_map).await
+    {
         eprintln!(
             "rankfs: what a repair may have left in the data pool stays until the next backup: {error:#}"
         );

@@ -13,6 +13,7 @@ use rankfs_database::inspect::RankImage;
 use rankfs_proto::{
     BlockId, RankId, Timestamp,
     block::BlockName,
+    control::{RankMap, Service},
     manage::{MAX_FREED, Manage, Report},
     ops::{Answer, Query},
 };
@@ -41,16 +42,23 @@ pub fn suspect(store: &SharedStore, now: Timestamp) -> Result<()> {
     }
 }
 
-/// If a repair has asked for it. `folder` has the backup's objects.
-pub(super) async fn free(client: &Client, pools: Pools, folder: SharedStore, index: &Index) -> Result<()> {
+/// If a repair has asked for it. `folder` has the backup's objects. `earlier_map` must be from before its snapshot: in a later
+/// one, a rank that has come and gone since would pass for one whose blocks are all old.
+pub(super) async fn free(
+    client: &Client,
+    pools: Pools,
+    folder: SharedStore,
+    index: &Index,
+    earlier_map: RankMap,
+) -> Result<()> {
     let (store, pools) = spawn_blocking(move || pools.open_metadata().map(|store| (store, pools))).await??;
     let noted_at = match store.guard(NOTE).await {
         Err(StoreError::Missing) => return Ok(()),
         Err(StoreError::Damaged(_)) => u64::MAX,
         found => found?.epoch,
     };
-    let (images, ranks) = (index.ranks.clone(), index.map.ranks.len());
-    let orphans = spawn_blocking(move || find(&pools.open_data()?, &folder, &images, ranks)).await??;
+    let images = index.ranks.clone();
+    let orphans = spawn_blocking(move || find(&pools.open_data()?, &folder, &images, earlier_map)).await??;
     for blocks in orphans.chunks(MAX_FREED) {
         match client.query(0, Query::Manage(Manage::Free(blocks.to_vec()))).await? {
             Answer::Report(Report::Done) => {}
@@ -60,13 +68,12 @@ pub(super) async fn free(client: &Client, pools: Pools, folder: SharedStore, ind
     Ok(store.delete_up_to(NOTE, noted_at).await?)
 }
 
-/// The blocks that no file had at the backup's instant, and that none could be given later. There had been so many
-/// `ranks` by then, of which those without an image had retired.
+/// The blocks that no file had at the backup's instant, and that none could be given later.
 fn find(
     data: &SharedStore,
     folder: &SharedStore,
     images: &[RankImage],
-    ranks: usize,
+    earlier_map: RankMap,
 ) -> Result<Vec<BlockName>> {
     let read = in_parallel("orphans", images, |image| {
         let (mut named, ledger) = (Named::default(), block_on(image.ledger::<Ledger>(folder.clone()))?);
@@ -79,7 +86,8 @@ fn find(
     let named = named.into_iter().fold(Named::default(), Named::join);
     let is_orphan = move |BlockName { id, .. }| {
         let issuer = issuer_of(id);
-        usize::from(issuer) < ranks && next_ids.get(&issuer).is_none_or(|next| id < *next) && !named.has(id)
+        let had_retired = earlier_map.service(issuer).is_some_and(Service::is_retired);
+        next_ids.get(&issuer).map_or(had_retired, |next| id < *next) && !named.has(id)
     };
     let listed = block_on(data.list_where(Box::new(move |it| block_called(it).is_some_and(&is_orphan))));
     let mut orphans = listed.context("cannot list the data pool")?;

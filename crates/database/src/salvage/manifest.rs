@@ -31,16 +31,26 @@ pub async fn best(objects: &Objects) -> Fallible<Option<(Manifest, Option<Harm>)
         problem_of(&loaded)?;
         // A deposed holder may have left one late, whose version says nothing.
         let found = loaded.map(|(it, ..)| (id.epoch, it));
-        spare = spare.into_iter().chain(found).max_by_key(|(epoch, it)| (*epoch, it.version));
+        spare = spare
+            .into_iter()
+            .chain(found)
+            .max_by_key(|(epoch, it)| (*epoch, it.version, it.checkpoint.position.volume));
     }
     let (name, loaded) = (objects.name(Object::Manifest), load(objects, Object::Manifest).await);
     let mut problem = problem_of(&loaded)?;
     if let Ok((_, None, _)) = loaded {
         problem = problem_of(&Manifest::read(objects).await)?;
     }
+    // A holder that has lost its manifest leaves a later checkpoint under the same version. That still counts if the
+    // manifest has been put back, unless a successor has gone on from there. Each makes a segment as it begins.
+    let is_later = |epoch, spare: &Manifest, stored: &Manifest| {
+        let has_a_successor = listed.iter().any(|it| matches!(it, Object::Segment(id) if id.epoch > epoch));
+        let has_more = spare.checkpoint.position.volume > stored.checkpoint.position.volume;
+        spare.version > stored.version || (spare.version == stored.version && has_more && !has_a_successor)
+    };
     let manifest = match (loaded, spare) {
         (Ok((stored, ..)), Some((epoch, spare)))
-            if spare.version > stored.version && epoch >= stored.checkpoint.position.segment.epoch =>
+            if is_later(epoch, &spare, &stored) && epoch >= stored.checkpoint.position.segment.epoch =>
         {
             problem = Some(format!("{name} is an older copy"));
             spare

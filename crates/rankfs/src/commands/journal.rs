@@ -9,9 +9,10 @@ use rankfs_database::{
     Failure,
     inspect::{Consent, Inspector, Record},
 };
+use rankfs_monitor::backup::stored_map;
 use rankfs_namespace::rows::Key;
 use rankfs_net::ClusterConfig;
-use rankfs_proto::RankId;
+use rankfs_proto::{RankId, control::Service};
 use rankfs_rank::{Edit, Ledger, discard_deposits};
 use rankfs_store::SharedStore;
 
@@ -44,10 +45,18 @@ pub enum Args {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let store = ClusterConfig::load(dir)?.pools().open_metadata()?;
+    // A retired rank's heir deletes its journal.
+    let map = stored_map(&store).await.unwrap_or_default();
+    let has_retired = |rank| map.service(rank).is_some_and(Service::is_retired);
     match args {
+        Args::Inspect { rank } | Args::Verify { rank: Some(rank) } if has_retired(rank) => {
+            say(format_args!("rank {rank} has retired. `rankfs check` reads its parts of snapshots"))
+        }
         Args::Inspect { rank } => inspect(store, rank).await,
         Args::Verify { rank: Some(rank) } => verify(&store, rank..=rank).await,
-        Args::Verify { rank: None } => verify(&store, Inspector::ranks(&store).await?.into_iter()).await,
+        Args::Verify { rank: None } => {
+            verify(&store, Inspector::ranks(&store).await?.into_iter().filter(|&it| !has_retired(it))).await
+        }
         Args::AbandonTail { rank, lose_safe_changes, any_length } => {
             ensure!(
                 lose_safe_changes,
