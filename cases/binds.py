@@ -338,3 +338,11 @@ def moving_a_bind_renames_no_file_of_a_directory_that_has_just_come_there(_clust
         if (names := sorted(os.listdir(b / f"{n}/batch"))) != ["done", "input"]:
             return False, f"in round {n} the next batch had {names}"
     return True, "no batch lost a file"
+
+
+@case("H1415")
+@expected_to_fail
+def a_bind_of_a_file_with_two_names_follows_in_the_mounts_own_namespace(_cluster, a, b):
+    shell(a, "touch input; ln input other"), bind(a / "input", a / "input", "-o", "ro")
+    os.rename(b / "input", b / "moved")
+    return (seen := outcome((a / "moved").write_text, "bad")) == "EROFS", seen

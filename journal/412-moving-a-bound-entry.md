@@ -20,4 +20,4 @@ One that has left the mount, or whose new place is taken, is parked as well. Tha
 
 An alias shows in the table of mounts, so it works for whoever has a mount under it. Anybody else gets EINTR, since it would lead round the new directory's permissions.
 
-**Cost.** The first use of a bound file's old name can give EINTR, as a directory's could. Nothing was timed.
+**Cost.** The first use of a bound file's old name can give EINTR, as a directory's could. With these mends and those of 410 and 411, 2,000 plain renames took 6.9, 8.0 and 11.2 s, against 6.0, 7.3 and 7.4 before. Those were debug builds in turn, on a very busy machine.

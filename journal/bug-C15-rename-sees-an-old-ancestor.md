@@ -14,7 +14,7 @@ The same old tree gave `..` the old parent, and `getcwd` the old path.
 
 **Cost.** A relative path costs a look in the client's cache for each directory above its start. So it now waits for shadows while a rank above is down, as a path from the top does, but for 5 s at most. Not measured.
 
-**A second mend.** A mount that cannot read stacks now holds a walk too. A check under a lock that the helper needs can then wait for 5 s. `a_mount_that_cannot_read_stacks_follows_a_move` fails without that. On any other mount, a call whose path has `..` in it waits for as long as the move takes to find.
+**A second mend.** A mount that cannot read stacks now holds a walk too. A check under a lock that the helper needs can then wait for 5 s. At first every loser of a race to rename a directory did, so a directory that its thread has just looked up is now passed over. `a_mount_that_cannot_read_stacks_follows_a_move` fails without the mend. On any other mount, a call whose path has `..` in it waits for as long as the move takes to find.
 
 **What is left.** `getcwd` sends no request (`fs/d_path.c` reads only the entries), so it is old until the job has used a relative path or somebody the new name: `getcwd_alone_gives_the_old_path` is expected to fail, and it answered while the mount's process was stopped. So a `git status` that began straight after such a move failed once. No mend of that exists. Nor is there one without `default_permissions`, where `..` sends no request either. The tree also stays old for a caller that the mount cannot see, or if the new place is outside the mount.
 While the kernel has a directory twice, a rename of it into its own subtree that is also forbidden gives EACCES, where ext4 gives EINVAL. [C187](bug-C187-a-move-is-not-followed-soon-after-another.md) made that rarer.

@@ -10,4 +10,6 @@ State: partly mended
 
 **Tests.** `cases/containers.py` compares each with tmpfs, and its cases failed before. `sim/unnamed_files.rs` takes a file without a name through takeovers, moves and drains.
 
-**What is left.** `link` in a writable overlay gives EPERM, and `a_link_in_a_writable_overlay_outlasts_its_first_name` is expected to fail. Allowing it was tried, and lost the file ([290](290-containers.md#overlays)). The hidden name of [320](320-a-shared-site-point-by-point.md) has not been tried.
+**What is left.** `link` in a writable overlay gives EPERM, and `a_link_in_a_writable_overlay_outlasts_its_first_name` is expected to fail. Allowing it was tried, and lost the file ([290](290-containers.md#overlays)).
+
+**Tried and failed.** At the `link`, the helper parked the overlay's entry under a hidden name that always leads to the file ([the patch](bug-C581-a-hidden-name.patch)). 1,500 random steps with links then agreed with tmpfs, and four jobs linked and replaced 160 files with no error. But `link` must return before that move can begin, and the move can fail. After `umount -l` of the mount, the second name gave ESTALE, where EPERM had come before any harm. Links that were in the layer beforehand still failed too. It stays out, but it is the way to go on.

@@ -16,7 +16,7 @@ thread's memory, and gives a stand-in only for that path's last name (`mount/src
 
 The name that the thread looked up before must also be the last of the rename's old path. That tells a rename which keeps its name apart, with no need to resolve either path. The case `the_first_look_up_of_a_rename_that_keeps_its_name_is_taken_for_its_second` fails without it.
 
-**What is left.** By reading: the same if the mount may not trace the thread, or if the other node's rename kept the name too. FUSE does not say which call a look-up is for.
+**What is left.** The same if the mount may not trace the thread, and its kernel checks no permissions: `an_untraced_renames_first_look_up_is_not_taken_for_its_second` is expected to fail. Two renames that both keep the name were staged too, and do no harm. No mend exists that keeps C1's, since FUSE does not say which call a look-up is for.
 
 **Test.** The cases of C60. `a_renames_first_look_up_is_taken_for_its_second_after_another_nodes_rename` failed until the path was read.
 

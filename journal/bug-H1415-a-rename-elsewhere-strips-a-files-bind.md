@@ -10,11 +10,11 @@ State: partly mended
 
 **Mend.** The container is refused what the bind kept it from, by whatever name: EROFS for a change of a file that was bound read-only, and EACCES for one that something else had covered. That ends with its namespace ([381](381-binds-that-cannot-follow.md)).
 
-**A second mend.** The helper now moves the kernel's entry, so the bind follows, in every namespace ([412](412-moving-a-bound-entry.md)).
+**A second mend.** The helper now moves the kernel's entry, so the bind follows, in every namespace ([412](412-moving-a-bound-entry.md)). That brought [A1708](bug-A1708-the-helpers-rename-reaches-a-rank.md).
 
-**What is left,** after that attempt. A bind in a namespace that the mount cannot see is lost, as in [H13](bug-H13-rename-elsewhere-strips-a-container.md), whose case shows that. Only the refusal is left if the file has several names, its old directory has gone too, its tree is sealed, or the mount is read-only or cannot see stacks. That does not reach the mount's own namespace, or one that the container makes afterwards. And while the old name's rank is down, the new name is unguarded.
+**What is left,** after that attempt. A bind in a namespace that the mount cannot see is lost, as in [H13](bug-H13-rename-elsewhere-strips-a-container.md), whose case shows that. Only the refusal is left if the file has several names, its old directory has gone too, its tree is sealed, it is renamed again before the move has ended (a tester saw that with a rename every 20 ms), or the mount is read-only or cannot see stacks. That does not reach the mount's own namespace, or one that the container makes afterwards. And while the old name's rank is down, the new name is unguarded.
 
-**Test.** The cases of H1415 in `cases/binds.py`, which fail without their mends.
+**Test.** The cases of H1415 in `cases/binds.py`, which fail without their mends. `a_bind_of_a_file_with_two_names_follows_in_the_mounts_own_namespace` is expected to fail.
 
 **Cost.** A request when a look-up finds that another node has taken a file from its name, and a search of `/proc` if that file still exists. That entry has the figures.
 
