@@ -73,6 +73,7 @@ fn steps(history: &History) -> Vec<Step> {
             let context = Context {
                 client: record.client,
                 caller: caller.clone(),
+                user: caller.uid,
                 lags_from: rank.is_some_and(|rank| history.had_prepared(rank, from, until)).then_some(from),
                 ignores_directory_counts: false,
                 call: Span { from, until },

@@ -32,6 +32,8 @@ use rankfs_proto::{
 pub struct Context {
     pub client: usize,
     pub caller: Caller,
+    /// Who made the call, even if `caller` is root so that no permission counts.
+    pub user: u32,
     /// When the call began, if the rank whose counts it shows had a transaction prepared during it.
     pub lags_from: Option<u64>,
     pub ignores_directory_counts: bool,
@@ -223,7 +225,7 @@ impl FileSystem {
                     file.core.rdev = if file.core.is_unnamed() { 0 } else { file.core.rdev };
                 });
                 self.attach(dir.ino, name, file.ino);
-                self.mark_if_planted(context.caller.uid, (dir.ino, name));
+                self.mark_if_planted(context.user, (dir.ino, name));
                 Some(file.ino)
             }
             Change::Unlink { dir, name, .. } | Change::Rmdir { dir, name, .. } => {
@@ -231,7 +233,7 @@ impl FileSystem {
                 None
             }
             Change::Rename { from_dir, from_name, to_dir, to_name, mode, .. } => {
-                self.rename(context.caller.uid, (from_dir.ino, from_name), (to_dir.ino, to_name), *mode);
+                self.rename(context.user, (from_dir.ino, from_name), (to_dir.ino, to_name), *mode);
                 None
             }
             _ => {
