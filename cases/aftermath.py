@@ -6,11 +6,12 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections import Counter
 
 from bad_disk import make_silenceable, make_unreadable
 from durable import kill, servers, stall_rank_one
-from full import error_of
+from full import error_of, soon
 from repairs import HEADER_BYTES, damage, files_of, repair, run, stored, without_standbys
 from retention import (
     IN_A_BLOCK,
@@ -287,6 +288,31 @@ def a_ledger_that_is_lost_twice_gives_no_number_twice(cluster, a, _):
         run(cluster, "snapshot", "create", "passing"), run(cluster, "snapshot", "remove", "passing")
         numbers.append(number_of_a_file_that_is_purged(lose_the_ledger(cluster)[1]))
     return numbers[0] != numbers[1], f"two files had the numbers {numbers}"
+
+
+@case("F23")
+@on(one_rank)
+def a_backup_needs_nothing_of_what_was_deleted_just_before_it(cluster, a, _):
+    contents = {name: os.urandom(5 * MIB) for name in ("in an older snapshot", "deleted before", "deleted after")}
+    for name, data in contents.items():
+        (a / name).write_bytes(data), sync(a / name)
+        if name == "in an older snapshot":
+            run(cluster, "snapshot", "create", "older")
+    blocks = len(stored(cluster, "block.*"))
+    (a / "in an older snapshot").unlink(), (a / "deleted before").unlink(), sync(a)
+    run(cluster, "backup", cluster.folder / "backup")
+    (a / "deleted after").unlink()
+    assert soon(lambda: len(stored(cluster, "block.*")) < blocks, 60), "nothing was freed"
+    time.sleep(10)
+    assert (a / ".snap/older/in an older snapshot").read_bytes() == contents["in an older snapshot"]
+    run(cluster, "check")
+    stop(cluster)
+    run(cluster, "restore", cluster.folder / "backup")
+    report = repair(cluster)
+    top = start(cluster)
+    run(cluster, "check")
+    is_whole = {path.name: path.read_bytes() for path in top.iterdir()} == {"deleted after": contents["deleted after"]}
+    return is_whole and not report["damaged"] and not report["lost"], report
 
 
 @case("E1220")

@@ -428,7 +428,6 @@ def removal_of_a_deep_tree_overflows_the_stack(cluster, a, b):
 
 
 @case("F23")
-@expected_to_fail
 def snapshot_keeps_what_was_deleted_just_before_it(cluster, a, b):
     """Files are written and deleted, and a snapshot is taken at once. It does not show them, and should not keep their blocks."""
     stored = lambda: (

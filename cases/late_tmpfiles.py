@@ -35,17 +35,19 @@ def inodes(cluster):
 
 
 def cut_amid_opens(cluster, a):
-    """What the opens gave, unless the cut came before any had reached the rank."""
+    """What the opens gave, unless the cut came before they had reached the rank."""
     go, told = multiprocessing.Event(), multiprocessing.Queue()
     jobs = [multiprocessing.Process(target=make_scratch_file, args=[a / "d", go, told]) for _ in range(8)]
     [job.start() for job in jobs]
-    holder, before, table = cluster.status()["ranks"][0]["pid"], inodes(cluster), cutting_off(cluster, a)
+    holder, before = cluster.status()["ranks"][0]["pid"], inodes(cluster)
+    (a / "d" / os.urandom(4).hex()).touch(), sync(a / "d")
     os.listdir(a), os.listdir(a / "d"), os.stat(a / "d"), (a / "d/absent").exists()
+    table = cutting_off(cluster, a)
     # The holder's short pause only makes sure that the cut falls between request and answer.
     os.kill(holder, signal.SIGSTOP), go.set(), time.sleep(0.3)
     subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True), os.kill(holder, signal.SIGCONT)
     time.sleep(2)
-    if is_staged := inodes(cluster) > before:
+    if is_staged := inodes(cluster) >= before + len(jobs):
         time.sleep(18)
     subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
     seen = collections.Counter(told.get() for _ in jobs)
@@ -54,7 +56,6 @@ def cut_amid_opens(cluster, a):
 
 @case("C1754")
 def a_cut_off_node_still_gets_its_tmpfile(cluster, a, b):
-    (a / "d").mkdir(), (a / "d/x").touch(), sync(a / "d")
-    time.sleep(2)
+    (a / "d").mkdir()
     seen = next(filter(None, (cut_amid_opens(cluster, a) for _ in range(10))))
     return set(seen) == {"no error"}, f"open(O_TMPFILE) gave {dict(seen)}"

@@ -6,10 +6,10 @@ use anyhow::Result;
 use futures::executor::block_on;
 use rankfs_database::{Key as RawKey, PackPointer, salvage::Packs};
 use rankfs_namespace::{
-    audit::used_parts,
+    audit::{nameless, used_parts},
     rows::{BlockIds, Key, Outline, decode},
 };
-use rankfs_proto::BlockId;
+use rankfs_proto::{BlockId, Ino};
 use rankfs_store::SharedStore;
 
 use super::unindexed::Unindexed;
@@ -52,6 +52,7 @@ pub struct Verifier<'a> {
     packs: Packs,
     scope: Scope<'a>,
     unindexed: Option<&'a Unindexed>,
+    last_nameless: Option<Ino>,
     blocks: Vec<((Key, BlockId), Needed)>,
     tails: Vec<(PackPointer, RawKey)>,
     /// It looks at nothing more once the store has failed.
@@ -66,6 +67,7 @@ impl<'a> Verifier<'a> {
             packs,
             scope,
             unindexed: None,
+            last_nameless: None,
             blocks: Vec::new(),
             tails: Vec::new(),
             found: Ok(Vec::new()),
@@ -78,10 +80,13 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn see(&mut self, raw: &[u8], value: &[u8], tail: Option<PackPointer>) {
-        let Some(key @ Key::Chunk(..)) = Key::decode(raw).filter(|_| self.found.is_ok()) else { return };
+        let Some(key) = Key::decode(raw).filter(|_| self.found.is_ok()) else { return };
+        self.last_nameless = nameless(&key, value).or(self.last_nameless);
+        let Key::Chunk(file, _) = key else { return };
         self.tails
             .extend(tail.filter(|&it| self.scope.has(&self.packs.name(it), None)).map(|it| (it, raw.into())));
-        for part in decode::<Outline>(value).into_iter().flat_map(|outline| used_parts(&outline.extents)) {
+        let outline = decode::<Outline>(value).filter(|_| self.last_nameless != Some(file));
+        for part in outline.into_iter().flat_map(|outline| used_parts(&outline.extents)) {
             let (id, needed) = (part.0.name.id, Needed::block(part));
             self.blocks.extend(self.scope.has(&needed.object, Some(id)).then(|| ((key.clone(), id), needed)));
         }

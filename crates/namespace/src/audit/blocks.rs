@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use rankfs_proto::{
-    Ino,
+    Counts, Ino,
     block::Block,
     content::{Data, Extent},
 };
 
-use crate::rows::{Cuts, Key, Outline, Place, decode};
+use crate::rows::{Cuts, Key, Outline, Place, StoredCounts, decode};
 
 /// Blocks, each with the ranges of it that extents use.
 pub type UsedParts = BTreeMap<Block, Vec<Range<u32>>>;
@@ -21,6 +21,13 @@ pub fn used_parts(extents: &[Extent]) -> UsedParts {
         }
     }
     parts
+}
+
+/// The file, if this row says that it has no name. The row comes before its chunks. No snapshot keeps such a file's blocks, so
+/// they may be missing there, and after a restore.
+pub fn nameless(key: &Key, value: &[u8]) -> Option<Ino> {
+    let &Key::Counts(file) = key else { return None };
+    (Counts::from(decode::<StoredCounts>(value)?).links == 0).then_some(file)
 }
 
 /// It is shown a rank's rows in the order of their keys.
@@ -38,6 +45,10 @@ impl BlocksInUse {
                 if let Some(Place::Here(inode)) = decode(value) {
                     self.file = Some((ino, inode.cuts));
                 }
+                None
+            }
+            (Some(key), _) if nameless(&key, value).is_some() => {
+                self.file = None;
                 None
             }
             (Some(Key::Chunk(ino, index)), Some((file, cuts))) if ino == *file => {

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, fmt};
 use rankfs_proto::{Ino, RankId, control::RankMap};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub use self::blocks::{BlocksInUse, UsedParts, used_parts};
+pub use self::blocks::{BlocksInUse, UsedParts, nameless, used_parts};
 pub use facts::{Fact, facts_of};
 pub use passes::Passes;
 

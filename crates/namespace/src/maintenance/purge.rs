@@ -9,8 +9,8 @@ use std::{
     mem,
 };
 
-use rankfs_database::Key as RawKey;
-use rankfs_proto::{Errno, Ino, Kind, RankId, control::Service, mark, probe::Breach};
+use rankfs_database::{Key as RawKey, Seq};
+use rankfs_proto::{Errno, Ino, Kind, RankId, control::Service, mark, probe::Breach, snapshot::SnapshotId};
 
 use crate::{
     access::confine,
@@ -90,13 +90,14 @@ impl Purging {
         !self.items.is_empty()
     }
 
-    /// What cannot go yet is queued again, for a later round.
-    pub fn run(&mut self, view: &mut View, closure: Closure) -> Step<()> {
+    /// What cannot go yet is queued again, for a later round. `cuts` are the snapshots, each with its last record.
+    pub fn run(&mut self, view: &mut View, closure: Closure, cuts: &[(SnapshotId, Seq)]) -> Step<()> {
         self.shunned.append(&mut self.tried);
         let shunned = &self.shunned;
         let items = &self.items[..self.items.len().min(view.budget.limits().step.div_ceil(WORK_PER_ITEM))];
         let mut orphans = load_orphans(view, items, shunned)?;
         for (done, item @ Item { key, purge }) in items.iter().enumerate() {
+            let earlier = view.plan.local.purges.len();
             let rest = match *purge {
                 // It is about to retire, and passes its stubs to its heir. Should it be held up after all, it is ordered again.
                 Purge::Stub(ino, stamp) if closure == Closure::Retiring => {
@@ -134,6 +135,11 @@ impl Purging {
                 }
                 Purge::Blocks(_) | Purge::BlocksBefore(..) => None,
             };
+            if let (Purge::Orphan(_) | Purge::Remains(..), Key::Purge(nameless_since, _)) = (purge, key)
+                && let Some(&(snapshot, _)) = cuts.iter().find(|(_, cut)| nameless_since <= cut)
+            {
+                free_before(snapshot, &mut view.plan.local.purges[earlier..]);
+            }
             view.write(view.rank, key.clone(), rest.as_ref().map(rows::encode))?;
             self.progress = (done + usize::from(rest.is_none()), rest);
             if self.progress.1.is_some() || view.budget.spent_in_task() >= view.budget.step() / 2 {
@@ -143,6 +149,15 @@ impl Purging {
         let ordered = view.plan.remote.keys().copied();
         self.tried = ordered.filter(|&rank| view.map.service(rank) != Some(Service::Serving)).collect();
         Ok(())
+    }
+}
+
+/// That snapshot and the later ones still have the file's rows, but no name that leads to them.
+fn free_before(snapshot: SnapshotId, purges: &mut [Purge]) {
+    for purge in purges {
+        if let Purge::Blocks(garbage) = purge {
+            *purge = Purge::BlocksBefore(garbage.clone(), snapshot);
+        }
     }
 }
 

@@ -395,6 +395,7 @@ impl Background {
             _ => Vec::new(),
         };
         let closure = self.closure(cx);
+        let cuts: Vec<_> = crate::collector::cuts(&cx.db).collect();
         let mut hottest = None;
         let (ran, plan) = operate((cx, coherence, locks), Actor::Rank, remote, |view| {
             match work {
@@ -419,7 +420,7 @@ impl Background {
                 Work::PassOnWatched(keys, cuts) => {
                     heir.map_or(Ok(()), |heir| maintenance::pass_on_watched(view, keys, heir, cuts))?
                 }
-                Work::Purge(purging) => purging.run(view, closure)?,
+                Work::Purge(purging) => purging.run(view, closure, &cuts)?,
                 Work::Expire(expiring) => expiring.run(view, &idle)?,
             }
             // It may have shown each of its items under a name of its own.
