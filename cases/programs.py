@@ -258,6 +258,20 @@ def a_running_program_stays_busy_while_its_node_misses_a_move(cluster, a, b):
     return seen == "ETXTBSY" and is_unharmed(job), seen
 
 
+@case("G1759")
+def a_program_that_has_moved_and_ended_can_be_written_after_a_handover(cluster, a, b):
+    (a / "far").mkdir()
+    cluster.run("pin", "/far", 1).check_returncode()
+    install(a / "cat"), sync(a / "cat")
+    assert is_unharmed(start(b / "cat"))
+    (a / "cat").rename(a / "far/cat")
+    os.stat(b / "far/cat")
+    cluster.run("rank", "handover", 1).check_returncode()
+    began, seen = time.monotonic(), open_to_write(a / "far/cat")
+    took = time.monotonic() - began
+    return seen == "done" and took < 25, f"{seen} after {took:.0f} s"
+
+
 @case("C420")
 def a_snapshots_program_and_the_present_file_do_not_block_each_other(cluster, a, b):
     install(a / "cat"), sync(a / "cat")

@@ -8,8 +8,8 @@ State: mended
 
 **Cause.** After 3 s without that rank's report, the new leader published sums that left it out.
 
-**Mend.** It takes the silent ranks to use what its predecessor's journaled sums had beyond the others' reports.
+**Mend.** Rank 0 journals roughly what each rank uses of each quota, and a successor starts from that. The first mend brought [E1758](bug-E1758-a-dead-rank-is-charged-what-others-freed.md).
 
-**Cost.** Those sums are right only to an eighth of the room that was left.
+**Cost.** An entry in rank 0's ledger for each quota and rank that uses it. Each is right only to an eighth of the room that was left.
 
 **Test.** `a_new_leader_does_not_forget_what_a_dead_rank_uses`.

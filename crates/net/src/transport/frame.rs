@@ -1,12 +1,27 @@
 //! A frame is a message's length, as four little-endian bytes, and then the message in postcard.
 
-use rankfs_proto::{Message, message::MAX_MESSAGE_BYTES};
+use std::sync::LazyLock;
+
+use rankfs_proto::{
+    Message,
+    control::{Control, Replays, ReplaysWanted},
+    message::MAX_MESSAGE_BYTES,
+    session::SessionToken,
+};
 
 use super::Refusal;
 
 const HEADER_BYTES: usize = 4;
 /// The first byte of a [`Message::ToRank`], and of a [`Message::Peer`], which is plain bytes.
 const MAY_BE_LARGE: [u8; 2] = [0, 3];
+/// The second byte tells one [`Control`] from another.
+const KIND_BYTES: usize = 2;
+/// A message of that kind has requests too, on their way round a broken path.
+static REPLAYS: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let question = ReplaysWanted { seat: (0, 0), client: 0, session: SessionToken(0), after: None };
+    let none = Control::Replays(Replays { question, replays: Vec::new(), are_the_last: true });
+    postcard::to_stdvec(&Message::from(none)).expect("a message always encodes")
+});
 /// For all else that a client sends, which is a few words to a monitor.
 const MAX_OTHER_CLIENT_BYTES: usize = 8 << 10;
 
@@ -40,8 +55,9 @@ pub fn whole_lengths(mut bytes: &[u8]) -> impl Iterator<Item = usize> {
 /// Refuses the first frame, before it is decoded, if it is longer than any of its kind that a client has reason to send. A
 /// message can take thirty times as much memory as its frame, and only requests are bounded and charged for that.
 pub fn check_from_client(bytes: &[u8]) -> Result<(), Refusal> {
-    match (length(bytes), bytes.get(HEADER_BYTES)) {
-        (Some(length), Some(kind)) if length > MAX_OTHER_CLIENT_BYTES && !MAY_BE_LARGE.contains(kind) => {
+    let may_be_large = |kind: &[u8]| MAY_BE_LARGE.contains(&kind[0]) || *kind == REPLAYS[..KIND_BYTES];
+    match (length(bytes), bytes.get(HEADER_BYTES..HEADER_BYTES + KIND_BYTES)) {
+        (Some(length), Some(kind)) if length > MAX_OTHER_CLIENT_BYTES && !may_be_large(kind) => {
             Err(Refusal::Malformed)
         }
         _ => Ok(()),

@@ -9,7 +9,7 @@ use rankfs_proto::{
     ids::Generation,
     ops::Outcome,
     probe::Breach,
-    quota::Account,
+    quota::{Account, Amount},
     session::{Acked, RequestId, SessionToken},
     snapshot::{Schedule, SnapshotId},
 };
@@ -196,6 +196,7 @@ pub enum Edit {
         until: Timestamp,
     },
     Program(Ino, Option<Runners>),
+    UsageAt(RankId, Account, Amount),
 }
 
 impl rankfs_database::Ledger for Ledger {
@@ -293,6 +294,10 @@ impl rankfs_database::Ledger for Ledger {
             Edit::Departure(time) => self.last_departure = self.last_departure.max(Some(time)),
             Edit::Program(file, Some(runners)) => _ = self.programs.insert(file, runners),
             Edit::Program(file, None) => _ = self.programs.remove(&file),
+            Edit::UsageAt(rank, account, used) if used == Amount::default() => {
+                _ = self.usage_elsewhere.remove(&(rank, account))
+            }
+            Edit::UsageAt(rank, account, used) => _ = self.usage_elsewhere.insert((rank, account), used),
             Edit::Closing => self.has_closed = true,
             Edit::ReadsMissed { until } => self.reads_missed_until = Some(until),
             Edit::Command(session) => _ = self.commands.insert(session),

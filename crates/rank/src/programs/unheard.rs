@@ -12,6 +12,7 @@ use std::{
 };
 
 use rankfs_database::Seq;
+use rankfs_namespace::rows::SessionNo;
 use rankfs_proto::{Ino, Instant, RankId, ops::ProgramUse, session::ToClient, time::EVICT_AFTER};
 
 use super::{Programs, Stage, any_counts, counts};
@@ -168,9 +169,14 @@ impl Programs {
     }
 
     /// It has announced all that it runs.
-    pub fn note_welcomed(&mut self, client: u64) {
-        self.unheard.arrivals.retain(|_, arrival| {
-            arrival.awaited.as_mut().is_none_or(|awaited| !(awaited.remove(&client) && awaited.is_empty()))
+    pub fn note_welcomed(&mut self, cx: &mut Context, no: SessionNo) {
+        let client = cx.db.ledger().sessions[&no].client;
+        self.unheard.arrivals.retain(|&file, arrival| {
+            let is_the_last = arrival.awaited.as_mut().is_some_and(|it| it.remove(&client) && it.is_empty());
+            if is_the_last {
+                cx.edit_ledger(Edit::Program(file, Some(Runners::Here)));
+            }
+            !is_the_last
         });
     }
 

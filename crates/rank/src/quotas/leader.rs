@@ -22,14 +22,15 @@ use rankfs_proto::{
 use super::{
     Poll, Return, Standing,
     feed::{Feed, Mirror, Position},
+    member::{DRIFT_ONE_IN, room_by},
 };
 use crate::ledger::{Edit, Ledger, QuotaEdit, QuotaLedger};
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
 /// A poll that has had no answer may be waiting for a slow store, and more would only pile up behind it.
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// A new leader's sums are too low until it has heard from every rank. It keeps them to itself for this long, and then
-/// takes the silent ranks to use what its predecessor's sums had beyond the others' reports.
+/// A new leader's sums are rough until it has heard from every rank. It keeps them to itself for this long, and then takes
+/// each silent rank to use what the ledger says.
 const PATIENCE: Duration = Duration::from_secs(3);
 const QUOTAS_PER_PAGE: usize = 256;
 const QUOTAS_IN_STATUS: usize = 10;
@@ -38,8 +39,8 @@ pub struct Leader {
     epoch: Epoch,
     began: Instant,
     ranks: BTreeMap<RankId, Follower>,
-    /// Of the ranks that have yet to report. None while it waits for them.
-    presumed: Option<BTreeMap<Account, Amount>>,
+    /// The accounts of which the ledger's copy may be out of date.
+    unjournaled: BTreeSet<Account>,
     standings: Feed<Standing>,
     /// With how full each is, in percent.
     nearly_full: BTreeMap<Account, u64>,
@@ -73,12 +74,15 @@ impl Leader {
             epoch,
             began: now,
             ranks: BTreeMap::new(),
-            presumed: None,
+            unjournaled: BTreeSet::new(),
             standings: Feed::new(epoch),
             nearly_full: BTreeMap::new(),
             counting: counting.map(|(&id, _)| (id, now)).collect(),
             changed_in: db.submitted(),
         };
+        for (&(rank, account), &used) in &db.ledger().usage_elsewhere {
+            leader.ranks.entry(rank).or_default().usage.values.insert(account, used);
+        }
         let wholes = ledger.trees.keys().copied().map(Account::whole);
         wholes.chain(ledger.limits.keys().copied()).for_each(|account| leader.add_up(account, ledger));
         leader
@@ -88,9 +92,7 @@ impl Leader {
         let standing = ledger.trees.get(&account.tree).map_or_else(Standing::default, |tree| {
             let parts = self.ranks.values().filter_map(|rank| rank.usage.values.get(&account).copied());
             Standing {
-                used: parts
-                    .chain(self.presumed.iter().filter_map(|it| it.get(&account).copied()))
-                    .fold(Amount::default(), Amount::plus),
+                used: parts.fold(Amount::default(), Amount::plus),
                 limits: ledger.limits.get(&account).copied(),
                 tree: (account == Account::whole(account.tree)).then(|| tree.clone()),
             }
@@ -100,6 +102,7 @@ impl Leader {
             _ => self.nearly_full.remove(&account),
         };
         self.standings.set(account, standing);
+        self.unjournaled.insert(account);
     }
 
     /// Those that are due. A cluster that has never had a quota has none.
@@ -114,8 +117,8 @@ impl Leader {
         for account in retired.into_iter().flat_map(|rank| rank.usage.values.into_keys()) {
             self.add_up(account, ledger);
         }
-        self.review_presumed(now, db.ledger());
-        let is_sure = self.changed_in <= db.durable() && self.presumed.is_some();
+        let is_sure = self.changed_in <= db.durable()
+            && (now - self.began >= PATIENCE || self.ranks.values().all(|rank| rank.has_reported));
         let mut polls = Vec::new();
         for (&id, rank) in &mut self.ranks {
             // A new holder knows of no limits.
@@ -135,20 +138,24 @@ impl Leader {
         polls
     }
 
-    fn review_presumed(&mut self, now: Instant, ledger: &Ledger) {
-        let changed = if self.ranks.values().all(|rank| rank.has_reported) {
-            self.presumed.replace(BTreeMap::new()).unwrap_or_default()
-        } else if self.presumed.is_none() && now - self.began >= PATIENCE {
-            // What this rank has journaled leaves its own part out.
-            let rests = ledger.standings.iter().map(|(account, standing)| {
-                let reported = self.ranks.range(1..).filter_map(|(_, rank)| rank.usage.values.get(account));
-                (*account, reported.copied().fold(standing.used, Amount::minus))
-            });
-            self.presumed.insert(rests.collect()).clone()
-        } else {
-            return;
-        };
-        changed.into_keys().for_each(|account| self.add_up(account, ledger.quotas()));
+    /// Each part that has drifted by enough of its account's room.
+    fn journal_usage(&mut self, map: &RankMap, db: &mut Database<Ledger>) {
+        let mut edits = Vec::new();
+        for account in std::mem::take(&mut self.unjournaled) {
+            let room = self.standings.get(account).and_then(|it| room_by(it, Amount::default()));
+            for rank in 1..map.ranks.len() as RankId {
+                let reported = self.ranks.get(&rank).and_then(|it| it.usage.values.get(&account));
+                let [old, new] = [db.ledger().usage_elsewhere.get(&(rank, account)), room.and(reported)]
+                    .map(|it| it.copied().unwrap_or_default());
+                let Amount { bytes, files } = room.unwrap_or_default();
+                if old.bytes.abs_diff(new.bytes) > bytes / DRIFT_ONE_IN
+                    || old.files.abs_diff(new.files) > files / DRIFT_ONE_IN
+                {
+                    edits.push(Edit::UsageAt(rank, account, new));
+                }
+            }
+        }
+        edits.chunks(QUOTAS_PER_PAGE).for_each(|edits| _ = db.commit([], edits.iter().cloned()));
     }
 
     pub fn hear(
@@ -161,20 +168,16 @@ impl Leader {
     ) {
         let Return { polled, has, is_up_to_date, usage, idle_for } = answer;
         let (Some(rank), is_last) = (self.ranks.get_mut(&from), usage.is_last) else { return };
-        let Some(mut changed) = rank.usage.take(usage) else { return };
+        let Some(changed) = rank.usage.take(usage) else { return };
         rank.has = has;
-        if is_last && !std::mem::replace(&mut rank.has_reported, true) {
-            for (account, presumed) in self.presumed.iter_mut().flatten() {
-                *presumed = presumed.minus(rank.usage.values.get(account).copied().unwrap_or_default());
-                changed.push(*account);
-            }
-        }
+        rank.has_reported |= is_last;
         rank.next_poll = if is_last && !rank.lacks_more { polled + POLL_EVERY } else { now };
         rank.in_step_at = rank.in_step_at.max((is_last && is_up_to_date).then_some(polled));
         // It answered at some time between the poll and now, and its clock may be a little fast.
         let since = |idle: Duration| self.began + (now - self.began).saturating_sub(idle * 9 / 10);
         rank.idle = idle_for.map(|idle| (since(idle), polled));
         changed.into_iter().for_each(|account| self.add_up(account, db.ledger().quotas()));
+        self.journal_usage(map, db);
         self.end_counts(map, db);
     }
 

@@ -29,7 +29,7 @@ use crate::ledger::{Edit, Ledger, QuotaEdit, QuotaLedger};
 /// Time enough for one rank's usage to reach another.
 const ECHO: Duration = Duration::from_millis(600);
 /// What other ranks use is journaled anew once that has changed the room by this part of it.
-const DRIFT_ONE_IN: u64 = 8;
+pub(super) const DRIFT_ONE_IN: u64 = 8;
 const ACCOUNTS_PER_MESSAGE: usize = 4096;
 /// What one user is shown must fit in an extended attribute.
 const MAX_SHOWN: usize = 64;
@@ -291,7 +291,7 @@ impl Member {
 }
 
 /// None if it has no quota.
-fn room_by(&Standing { used: elsewhere, limits, .. }: &Standing, here: Amount) -> Option<Amount> {
+pub(super) fn room_by(&Standing { used: elsewhere, limits, .. }: &Standing, here: Amount) -> Option<Amount> {
     let most = Amount { bytes: limits?.bytes.unwrap_or(u64::MAX), files: limits?.files.unwrap_or(u64::MAX) };
     Some(most.minus(elsewhere).minus(here))
 }

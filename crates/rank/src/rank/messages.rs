@@ -336,7 +336,7 @@ impl Rank {
         if self.sessions.welcome(&mut self.cx, no, conn, settled) {
             // It grants a lease that counts from before now. A hello must not, or one after another would hold changes up for ever.
             self.coherence.extend_lease(self.cx.now.instant, no, CACHE_LEASE);
-            self.programs.note_welcomed(self.cx.db.ledger().sessions[&no].client);
+            self.programs.note_welcomed(&mut self.cx, no);
             if self.background.is_closed() {
                 self.cx.send_without_lease(conn, ToClient::Leave);
             }

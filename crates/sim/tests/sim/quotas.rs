@@ -113,6 +113,24 @@ fn nothing_counts_twice_as_rank_0_comes_back() {
     }
 }
 
+/// E1758.
+#[test]
+fn a_new_leader_charges_a_dead_rank_with_nothing_that_others_have_freed() {
+    let mut scene = Scene::new(3, 0);
+    let top = scene.dirs[1];
+    limit_files(&mut scene, top, Owner::Anyone, 5);
+    assert_eq!(fill(&mut scene, top, "f"), 4);
+    scene.run_for(seconds(2));
+    let (silent, servers) = (scene.server(2), scene.servers.clone());
+    scene.block(silent, &servers);
+    let killed = scene.kill(0);
+    (0..4).for_each(|n| _ = scene.by(A).change(unlink(top, &format!("f{n}"))));
+    scene.run_for(seconds(15));
+    scene.lift(killed);
+    scene.run_for(seconds(15));
+    assert_eq!(fill(&mut scene, top, "g"), 4);
+}
+
 /// E1750.
 #[test]
 fn a_new_leader_does_not_forget_what_a_dead_rank_uses() {
