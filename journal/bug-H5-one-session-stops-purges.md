@@ -1,6 +1,6 @@
 # H5. One read-only session stops all seals and purges
 
-State: partly mended
+State: open, after two attempts that failed. The way by a stored mark has not been built
 
 **How it showed.** It answered no census, and connected again every 20 s.
 
@@ -30,7 +30,7 @@ To tell it from an honest node, the rank would have to remember every token that
 A seal used to pass over a client of which only hellos had arrived for ten minutes, and could overlook a writer: [A1105](bug-A1105-a-seal-passes-over-uncommitted-bytes.md).
 
 **Tried and failed.** The first mend evicted the session after 45 s. That hit honest clients ([A50](bug-A50-slow-client-is-evicted-by-a-census.md), [A51](bug-A51-stuck-mount-is-evicted-by-a-census.md)), and broke the promise that only silence gets a client evicted.
-The second let a purge pass over a deaf client too, which could lose its file.
+The second let a purge pass over a deaf client too, which could lose its file ([its code](bug-H5-pass-over-the-deaf.patch), against the commit that took it out).
 
 Three more were worked out on paper, and not built:
 - Stop serving a deaf session, and free whatever is made after that. The credential opens a new session every few minutes, and each file is older than one of them.
