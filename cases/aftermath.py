@@ -430,6 +430,14 @@ def a_data_pool_that_has_moved_since_its_last_backup_takes_no_second_file_system
     return restore_beside_a_moved_store(cluster, lambda: run(cluster, "check"))
 
 
+@case("F1207")
+def a_data_pool_that_has_moved_since_an_older_builds_backup_takes_no_second_file_system(cluster, *_):
+    run(cluster, "backup", cluster.folder / "backup")
+    stop(cluster), damage(stored(cluster, "home")[0], "missing")
+    pool = cluster.folder / "cluster/moved/data"
+    return restore_beside_a_moved_store(cluster, lambda: soon(lambda: list(pool.glob("*/home"))))
+
+
 def restore_beside_a_moved_store(cluster, use_it):
     home, trial = cluster.folder / "cluster", cluster.folder / "trial"
     (home / "store").rename(home / "moved")
@@ -523,6 +531,27 @@ add_damage_to_an_estate("manifest_and_spare", ["rank.1.manifest", "rank.1.spare.
 add_damage_to_an_estate("table", ["rank.1.table.*"], [], True)
 add_damage_to_an_estate("table_in_a_backup", ["rank.1.table.*"], ["--backup", "backup"], False)
 add_damage_to_an_estate("pack", ["rank.1.pack.*"], [], True)
+
+
+@case("F1810")
+def an_heir_does_not_go_by_an_older_copy_of_a_retired_ranks_manifest(cluster, a, _):
+    (a / "lab").mkdir(), run(cluster, "pin", "/lab", 1)
+    for hour in range(5):
+        run(cluster, "snapshot", "create", f"hour{hour}")
+    older, ledgers = stored(cluster, "rank.1.manifest")[0], stored(cluster, "rank.1.ledger.*")
+    (copy := cluster.folder / "copy").mkdir(), subprocess.run(["cp", "-a", *older, copy], check=True)
+    (a / "lab/later").write_text("kept"), run(cluster, "snapshot", "create", "later")
+    run(cluster, "rank", "drain", 1), stop(cluster)
+    damage(stored(cluster, "rank.1.manifest")[0], "missing")
+    for path in older:
+        (copy / path.name).rename(path)
+    top = start(cluster)
+    for hour in range(5):
+        run(cluster, "snapshot", "remove", f"hour{hour}")
+    wait_until(lambda: ledgers[-1] not in stored(cluster, "rank.1.ledger.*"), "the heir has removed them")
+    read = subprocess.getoutput(f"timeout -s KILL 60 cat {top}/.snap/later/lab/later")
+    damaged = [it["object"] for it in repair(cluster, "--yes")["damaged"]]
+    return (read, damaged) == ("kept", ["rank.1.manifest"]), f"it read {read!r}, and the repair found {damaged}"
 
 
 @case("E1225")

@@ -368,6 +368,9 @@ def interrupted_restore_keeps_blocks_for_good(cluster, a, b):
     ]
     fill(a / "files", 1500, 140_000)
     cluster.run("backup", cluster.folder / "backup").check_returncode()
+    # The session of a killed mount would keep deleted files for ten minutes.
+    for path, mount in cluster.mounts.items():
+        subprocess.run(["umount", path], check=True), mount.wait()
     cluster.unmount(), cluster.run("down")
     before = len(stored("block.*"))
     restore = subprocess.Popen([*cluster.command, "restore", cluster.folder / "backup"], stdin=subprocess.DEVNULL)

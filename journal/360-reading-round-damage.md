@@ -33,6 +33,9 @@ After a repair, any difference that the report does not name fails, as does an u
 
 With the holders serving and their caches warm, only the block lost any, and as many.
 
+The lesser objects, which hold nothing of any file, are damaged all at once in each way, and cost nothing. So does silence: each object's reads wait until the repair has named it, with the holders serving and stopped.
+A first staging of that swapped the file under a waiting read, which the local store rightly takes for a deletion.
+
 `cases/rot.py` garbles the disks of real OSDs under the same judge, by hand. Pieces lost:
 
 | Pool | Object | Lost | |

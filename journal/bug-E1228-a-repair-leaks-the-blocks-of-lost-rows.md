@@ -12,6 +12,8 @@ State: mended
 
 **Weighed and not built.** Holding every rank for the search: a whole cluster would stand still to free some room. A snapshot of the repair's own: the cluster may be stopped.
 
+**Review.** This mend brought [A1808](bug-A1808-a-slow-backup-frees-live-blocks.md). The same tester found that a backup which had begun before the repair took its note away. Now only one whose snapshot is later does. No case in CI shows that.
+
 **Cost.** That one backup reads its rows twice, and lists the data pool. What an older build's repair has left goes only with the next such search, or a restore.
 
 **Test.** `the_backup_after_a_repair_frees_the_blocks_that_only_lost_rows_named`.

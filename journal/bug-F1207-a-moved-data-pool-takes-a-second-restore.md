@@ -8,8 +8,8 @@ State: mended
 
 **Cause.** The last restore's record of the pools' names counted in place of the backup's, however old it was.
 
-**Mend.** Both are checked. Both may be older than the move, so a backup also leaves the object `home` in the data pool, in which each server notes the pools' present names as it starts. A pool that was renamed and has had no server since has the same bytes as a copy of it, and nothing can tell them apart.
+**Mend.** Both are checked. Both may be older than the move, so a backup also leaves the object `home` in the data pool, in which each server notes the pools' present names as it starts. A tester showed that the first release's backups leave none, so a server also makes it if there is any snapshot. A pool that was renamed and has had no server since has the same bytes as a copy of it, and nothing can tell them apart.
 
-**Cost.** One read of the data pool at a server's start, which nothing waits for.
+**Cost.** At a server's start, reads of that object, and a listing of the metadata pool while there is none. Nothing waits for those.
 
-**Test.** The two cases of F1207.
+**Test.** The cases of F1207.

@@ -18,3 +18,5 @@ The restore also looks once more for running daemons. Closing the metadata pool 
 **Review.** On real processes, the case fails on the old program and passes on the new. After two killed restores in a row, the old file system was whole and freed every block, on the local store and on RADOS, where the data pool was over its quota.
 A restore was paused at its claim while the cluster ran, deleted and stopped. It then refused to erase, nothing was lost, and the next one worked (local store). In nine rounds on both stores, frozen holders woke during or after a restore, just after its snapshot had been removed. Two restores refused, and the others lost nothing; it was not checked that a deletion was pending each time.
 The two changed tests delete the same claim as before.
+
+**The case was later wrong.** It left 1,500 of 1,500 blocks, on `938540b6` too. It killed its mounts, and a purge waits ten minutes for a dead client's session. It now unmounts them, with the same limits, and no block stays.

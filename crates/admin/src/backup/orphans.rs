@@ -11,7 +11,7 @@ use futures::executor::block_on;
 use rankfs_client::Client;
 use rankfs_database::inspect::RankImage;
 use rankfs_proto::{
-    BlockId, RankId, Timestamp,
+    BlockId, RankId,
     block::BlockName,
     control::{RankMap, Service},
     manage::{MAX_FREED, Manage, Report},
@@ -27,11 +27,12 @@ use super::{
     named::{Named, block_called},
 };
 
-/// It is empty. Its epoch is the time of the last such repair, so that a search takes no later one's note away.
+/// It is empty. Its epoch is the time of the last such repair, so that only a backup from after that takes it away.
 const NOTE: &str = "rank.0.orphans";
 
-pub fn suspect(store: &SharedStore, now: Timestamp) -> Result<()> {
-    let time = now.seconds as u64;
+/// For while the ranks are held.
+pub fn suspect(store: &SharedStore) -> Result<()> {
+    let time = rankfs_net::clock::now().wall.seconds as u64;
     let noted = match block_on(store.create(NOTE, time, Default::default())) {
         Err(StoreError::Exists) => block_on(store.seal(NOTE, time)),
         created => created,
@@ -52,11 +53,11 @@ pub(super) async fn free(
     earlier_map: RankMap,
 ) -> Result<()> {
     let (store, pools) = spawn_blocking(move || pools.open_metadata().map(|store| (store, pools))).await??;
-    let noted_at = match store.guard(NOTE).await {
+    match store.guard(NOTE).await {
         Err(StoreError::Missing) => return Ok(()),
-        Err(StoreError::Damaged(_)) => u64::MAX,
-        found => found?.epoch,
-    };
+        Ok(_) | Err(StoreError::Damaged(_)) => {}
+        Err(outage) => return Err(outage.into()),
+    }
     let images = index.ranks.clone();
     let orphans = spawn_blocking(move || find(&pools.open_data()?, &folder, &images, earlier_map)).await??;
     for blocks in orphans.chunks(MAX_FREED) {
@@ -65,7 +66,7 @@ pub(super) async fn free(
             other => bail!("rank 0 answered {other:?}"),
         }
     }
-    Ok(store.delete_up_to(NOTE, noted_at).await?)
+    Ok(store.delete_up_to(NOTE, (index.snapshot.time.seconds as u64).saturating_sub(1)).await?)
 }
 
 /// The blocks that no file had at the backup's instant, and that none could be given later.

@@ -211,7 +211,7 @@ impl Plan {
     /// It must have been made under these holds.
     pub fn carry_out(mut self, repair: &Repair, mut holds: BTreeMap<RankId, Hold>) -> Result<()> {
         if holds.keys().filter_map(|rank| self.ranks.get(rank)).any(|it| health_of(it) != Health::Sound) {
-            orphans::suspect(&repair.store, repair.now)?;
+            orphans::suspect(&repair.store)?;
         }
         for (&rank, hold) in &mut holds {
             let mut salvage =

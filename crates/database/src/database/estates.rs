@@ -234,9 +234,10 @@ async fn delete(
     dropped: &BTreeSet<SnapshotId>,
     generation: Generation,
 ) -> Fallible<Manifest> {
-    let found = match Manifest::read(&objects).await {
-        Err(failure) if failure.is_damage() => best_manifest(&objects).await?.map(|(spare, _)| (spare, None)),
-        read => read?.map(|(manifest, guard)| (manifest, Some(guard))),
+    // An older copy must not be stored again, or it would come to pass for newer than its spare.
+    let found = match best_manifest(&objects).await? {
+        Some((spare, Some(_))) => Some((spare, None)),
+        _ => Manifest::read(&objects).await?.map(|(manifest, guard)| (manifest, Some(guard))),
     };
     // A restore erases a retired rank, or brings it back to life.
     let found = found.filter(|(it, _)| Generation::of(it.checkpoint.position.segment.epoch) == generation);

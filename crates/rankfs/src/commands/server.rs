@@ -82,7 +82,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         witnesses: tuning.witnesses.unwrap_or(USUAL_WITNESSES),
     };
     let server = Server::new(config, metadata.clone(), data.clone());
-    super::watchdog::start(server.activity(), metadata);
+    super::watchdog::start(server.activity(), metadata.clone());
     if let Err(error) = super::coroner::start(dir, &server.activity()) {
         tracing::warn!("if a request gets this server killed, its successors will not be warned: {error}");
     }
@@ -94,7 +94,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         super::watchdog::watch_turns(move || watched.read(|_, _| ()));
         let places = pools.places();
         tokio::spawn(async move {
-            if let Err(error) = update_home(&data, &places).await {
+            if let Err(error) = update_home(metadata, &data, &places).await {
                 tracing::warn!("cannot note the pools' names in the data pool: {error}");
             }
         });
