@@ -13,6 +13,7 @@ Before all of a mount's steps had [one order](215-one-order-for-a-client.md), it
 The other half is for what an earlier stall has left, and that is swept away as soon as such a stall ends. Unlimited credentials' deposits no longer count against the limited ones' room.
 
 **Cost.** Beyond 512 KiB that are not durable yet, a limited credential's changes at one rank wait for the store. Each of its early replies is measured once. A document can reach 12 MiB, from 8.
+On a squashed mount, old and new in turn, copying and removing `/usr/include/linux` took 19.7, 6.6 and 9.5 s before, and 8.1, 12.0 and 6.5 s after. 500 files of 60 kB took 3.9, 3.2 and 5.4 s, and then 3.2, 4.0 and 3.4 s. The machine was too busy to show a small cost.
 
 **Weighed, and not built.** A cap in the client would not do, since many nodes share a credential.
 

@@ -9,9 +9,10 @@ State: mended
 **Cause.** A transaction loses its vote if a row has changed since it was fetched. The row's rank remembered one loser, and held the row for 200 ms while that one was mostly asleep.
 
 **Mend.** All losers stand in a line, the oldest first, and the rank calls each when its turn has come (`rank/src/txn/priority.rs`). The rank's own changes take their places by age too, so that a line which never ends does not starve them.
-To leave the parent of a file with several names alone was weighed. It would have cured this one load, and not the kind.
+That cured the kind, but left the waits below. So a file that has had three names now also keeps its parent when another of its names moves, as it would for a link and an unlink. This load then forms no line at all.
 
 **Cost.** The file's own rank no longer has it to itself, and a wait grows with the line, since each turn takes a commit. In one run of the script, with a lightly optimised build on a very busy machine,
 that rank's jobs made 46,914 calls and waited up to 14.9 s. The others made 4,527, and waited up to 37.7 s. So nobody starves, but a longer line or a slower store can still mean a minute.
+After the second mend, in one run each on a busy machine, the other ranks' jobs made 227,839 calls and waited up to 0.6 s, against 2,319 and 60 s just before it. A line still forms if the file itself keeps being changed.
 
-**Test.** `renames_of_one_files_links_take_turns_on_all_ranks`.
+**Test.** `renames_of_one_files_links_take_turns_on_all_ranks`, in which ten jobs now change the file, and `renames_of_a_resting_files_links_need_no_turns`.

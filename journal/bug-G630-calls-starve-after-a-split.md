@@ -10,4 +10,17 @@ State: open
 
 **Lead.** After a split, most links of a reference cross ranks. A stream of those may starve a change that waits for that file's count. Lost packets and stolen cores are the other suspects.
 
-**Test.** None. It has not been seen on one machine.
+**Tried on one machine.** `bench kestrel` ran with six ranks on four busy cores, with the balancer on and caches of 1 MB for 200,000 files a rank. A relay in user space delayed each packet by 2 ms and dropped one in 500. `rankfs blocked` was read every 5 s. One run each:
+
+| Build | Clients, and requests a second offered | Split | Longest call |
+|---|---|---|---|
+| `938540b6` | 600, 12,000 | The balancer moved next to nothing | 15 s, when no rank answered `blocked` either |
+| After G1101's second mend | 600, 6,000 | `--spread 3` | 31 s, in both of two runs. In the first, `blocked` showed links and unlinks that had waited 20 s for another rank |
+| The same | 120, 3,000 | `--spread 3` | 1.4 s |
+
+In the one long run whose sockets were sampled, the relay was overloaded: round trips took 2 s, it dropped packets from its queue, and TCP waited up to 11 s to send again. In the last run it kept up, at 7 to 20 ms.
+So those waits were the network's. The run at full size also went through tunnels and sent packets again, which makes that the likeliest suspect. But here nearly all calls stalled, and there only a few, so this is not shown to be the same bug.
+
+**A wrong guess.** A participant gives up after 100 ms, so readers that answer revokes late seemed able to lease a directory again before each try. In the simulator no rename waited over 10 ms beside three such readers, with or without a mend: a directory that keeps changing is not leased. The mend was not kept.
+
+**Test.** None, since it has not been reproduced.
