@@ -1,6 +1,6 @@
 # C1706. A file that is renamed twice in an overlay gives ESTALE for good
 
-State: mended
+State: partly mended
 
 **Found by.** A tester (a model), on real processes.
 
@@ -9,6 +9,8 @@ State: mended
 **Cause.** As in [C63](bug-C63-an-open-file-seems-deleted.md), a look-up that overlapped the rename had the kernel drop its entry. The overlay kept that entry, and the second rename moved another.
 
 **Mend.** An overlay that asks about a file which this mount is renaming, or has just renamed, is told that its entry is good (`mount/src/containers.rs`).
+
+**What is left.** On an emulated Linux 6.1 the case failed both of its runs, with EIO from a rename and with ESTALE. That was not traced. A rename is remembered for only a second, which is short at that speed.
 
 **Cost.** A look at the stack for each rename of a file, once there has been a writable overlay.
 
