@@ -202,13 +202,13 @@ def purge_until_there_is_no_room(cluster, a, count=60000, patience=200):
     return names, done
 
 
-def read_without_room(cluster, a, b, others):
+def read_without_room(cluster, a, b, others, names=60000):
     """Returns what a purge takes once there is room again, and the reader has died."""
     (a / "inputs").mkdir(), make_old(a / "inputs/read", a / "inputs/unread")
     (a / "others").mkdir()
     for number in range(others):
         os.mkdir(a / f"others/{number}")
-    assert purge_until_there_is_no_room(cluster, a)[1].returncode != 0, "it had room to the end"
+    assert purge_until_there_is_no_room(cluster, a, names)[1].returncode != 0, "it had room to the end"
     for number in range(others):
         os.listdir(b / f"others/{number}")
     time.sleep(1), (b / "inputs/read").read_text(), kill_and_evict(cluster, b, client_of(cluster, b))
@@ -218,10 +218,9 @@ def read_without_room(cluster, a, b, others):
 
 
 @case("A1320")
-@by_hand
-@on(on_a_small_store)
+@on(lambda cluster: on_a_small_store(cluster, "64M"))
 def a_read_counts_on_a_store_that_has_no_room_at_all(cluster, a, b):
-    return (removed := read_without_room(cluster, a, b, 0)) == ["/inputs/unread"], f"it removed {removed}"
+    return (removed := read_without_room(cluster, a, b, 0, 20000)) == ["/inputs/unread"], f"it removed {removed}"
 
 
 @case("A1320")
@@ -259,7 +258,8 @@ def changes_that_add_nothing_leave_room_for_the_journal(cluster, a, _):
 @on(lambda cluster: on_a_small_store(cluster, "64M"))
 def a_purge_beside_a_snapshot_leaves_room_for_the_journal(cluster, a, _):
     try:
-        return True, purge_until_there_is_no_room(cluster, a, 30000)[1].stderr
+        said = purge_until_there_is_no_room(cluster, a, 30000)[1].stderr
+        return "the store has no room for them" in said, said
     except subprocess.TimeoutExpired:
         free = os.statvfs(cluster.folder / "cluster/store").f_bavail
         (cluster.folder / "cluster/store/ballast").unlink()
