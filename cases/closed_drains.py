@@ -48,7 +48,7 @@ def a_large_file_that_is_half_moved_is_freed_on_a_full_store(cluster, a, b):
     # Its successor finds the store full.
     leave(cluster, -2 * MIB)
     os.kill(holder, signal.SIGKILL)
-    time.sleep(8)
+    assert soon(lambda: "more room in the store" in str(cluster.status()["ranks"][1]["status"]), 120)
     assert cluster.status()["ranks"][1]["status"]["counters"]["inodes"] > 0, "the file has moved already"
     before = free(cluster)
     (b / "d/large").unlink()
