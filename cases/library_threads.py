@@ -96,6 +96,20 @@ int main(int, char **words) {
 }
 """
 
+SYNCS_IN_A_HANDLER = r"""
+#include <signal.h>
+#include <sys/file.h>
+static struct rankfs *fs;
+static int out;
+int main(int, char **words) {
+    assert(rankfs_connect(words[1], 0, &fs) == 0);
+    out = rankfs_open(fs, "/out", O_RDWR | O_CREAT, 0644);
+    assert(rankfs_flock(fs, out, LOCK_EX) == 0 && rankfs_write(fs, out, "results", 7, 0) == 7);
+    signal(SIGALRM, [](int) { _exit(-rankfs_fsync(fs, out)); }), alarm(1);
+    return 1 + rankfs_flock(fs, rankfs_open(fs, "/out", O_RDWR, 0), LOCK_EX);
+}
+"""
+
 
 def run_program(cluster, source):
     path, folder = cluster.folder / "program", cluster.binary.parent
@@ -130,3 +144,9 @@ def the_librarys_threads_take_no_signal_that_the_program_has_blocked(cluster, a,
 def a_thread_that_is_cancelled_in_a_call_ends_after_it(cluster, a, b):
     status = run_program(cluster, CANCELS_A_THREAD)
     return status == 0, f"it ended with {status}"
+
+
+@case("C1907")
+def a_signals_handler_can_sync_while_its_thread_waits_in_a_call(cluster, a, b):
+    status = run_program(cluster, SYNCS_IN_A_HANDLER)
+    return status == 0 and (b / "out").read_bytes() == b"results", f"it ended with {status}"

@@ -113,6 +113,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 268 [Serving names before every hello is in](268-serving-names-before-the-hellos.md)
 - 310 [Comparing a late holder with other holders](310-comparing-holders-with-holders.md)
 - 311 [How the goals for deaths stand](311-how-the-goals-for-deaths-stand.md)
+- 415 [Replays that go round a broken path](415-replays-round-a-broken-path.md)
+- 416 [A list of the files that run](416-a-list-of-running-files.md)
 
 ## Caches and leases
 - 12 [The client keeps one cache table per rank, and distrusts answers that were overtaken](12-the-client-cache.md)
@@ -172,6 +174,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 334 [Lending only names](334-lending-only-names.md)
 - 340 [What `/proc` does not prove is unknown](340-what-proc-does-not-prove-is-unknown.md)
 - 341 [No change goes past a silent storer](341-no-change-goes-past-a-silent-storer.md)
+- 400 [The timers of the page cache](400-the-timers-of-the-page-cache.md)
+- 410 [Files that are used without being open](410-files-that-are-used-without-being-open.md)
+- 411 [Renames that wait](411-renames-that-wait.md)
+- 412 [Moving a bound entry](412-moving-a-bound-entry.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -284,6 +290,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 390 [Cases under conditions](390-cases-under-conditions.md)
 - 391 [Another record of `938540b6` under faults](391-a-record-of-the-release.md)
 - 392 [A check of the changed tests](392-a-check-of-the-changed-tests.md)
+- 425 [Following the testers' leads](425-following-the-leads.md)
+- 427 [What the mends cost, all together](427-what-the-mends-cost.md)
+- 428 [A record of `342b921d` under faults](428-a-record-after-the-first-mends.md)
+- 426 [A run of the tests that CI leaves out](426-the-tests-that-are-run-by-hand.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.
@@ -307,7 +317,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A14 | [`umount` returns before anything is safe](bug-A14-umount-does-not-wait.md) | mended |
 | A15 | [`rankfs down` drops closed files, and exits 0](bug-A15-down-drops-closed-files.md) | mended |
 | A16 | [With `-o sync`, changes of names can still be undone](bug-A16-sync-mount-changes-names-early.md) | mended |
-| A17 | [`sync` and `syncfs` succeed and save nothing](bug-A17-syncfs-saves-nothing.md) | **mended as far as FUSE allows** |
+| A17 | [`sync` and `syncfs` succeed and save nothing](bug-A17-syncfs-saves-nothing.md) | mended |
 | A18 | [`fsync` gives EIO because librados sent a block twice](bug-A18-block-sent-twice.md) | mended |
 | A19 | [An outage of the name server fails a mount's first write](bug-A19-name-outage-fails-a-write.md) | mended |
 | A20 | [`rankfs_disconnect` gives -EIO after 30 s, though nothing is lost](bug-A20-disconnect-gives-up.md) | mended |
@@ -319,7 +329,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A26 | [A stalled journal gets an honest client taken for deaf](bug-A26-honest-client-taken-for-deaf.md) | mended |
 | A27 | [A drain purges an open file](bug-A27-drain-purges-an-open-file.md) | mended |
 | A28 | [A node that missed a drain holds nothing at the heir](bug-A28-missed-drain-holds-nothing.md) | mended |
-| A29 | [A file that is bound into a container vanishes after it is replaced](bug-A29-bound-file-vanishes.md) | **partly mended** |
+| A29 | [A file that is bound into a container vanishes after it is replaced](bug-A29-bound-file-vanishes.md) | mended |
 | A30 | [Later appends land after a lost one](bug-A30-later-appends-land-after-a-lost-one.md) | mended |
 | A31 | [A client is never told of its eviction by a rank that has since retired](bug-A31-eviction-by-a-retired-rank.md) | mended |
 | A32 | [A writer that was overtaken 16 times sends its change with no condition](bug-A32-overtaken-writer-drops-its-condition.md) | mended |
@@ -407,7 +417,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A421 | [A store that undoes a held one is lost](bug-A421-a-store-that-undoes-a-held-one-is-lost.md) | mended |
 | A422 | [An exit or an unlock does not wait for a mapping's held stores](bug-A422-an-exit-does-not-wait-for-held-stores.md) | mended |
 | A423 | [A write by io_uring waits for room, so `program; rm output` hangs](bug-A423-io-uring-waits-for-room.md) | mended |
-| A520 | [A file that only a reader has shown to a client is purged while that uses it](bug-A520-a-file-shown-by-a-reader-is-purged.md) | mended |
+| A520 | [A file that only a reader has shown to a client is purged while that uses it](bug-A520-a-file-shown-by-a-reader-is-purged.md) | **mended. It was in no release** |
 | A570 | [`find --delete` removes an open FIFO and a listening socket](bug-A570-an-open-fifo-is-expired.md) | mended |
 | A650 | [`find --delete` removes a file that a job opens just then](bug-A650-a-purge-takes-a-file-that-is-being-opened.md) | mended |
 | A1000 | [What io_uring writes by a direct descriptor is not saved by its close](bug-A1000-a-rings-own-descriptor-saves-nothing.md) | mended |
@@ -423,9 +433,9 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A1103 | [A killed library program's last change can be made after it has gone](bug-A1103-a-killed-library-programs-change-lands-late.md) | **open** |
 | A1104 | [A killed process's `close` is never run if its job has a directory open](bug-A1104-a-killed-workers-close-is-never-run.md) | mended |
 | A1105 | [A seal passes over uncommitted bytes](bug-A1105-a-seal-passes-over-uncommitted-bytes.md) | mended |
-| A1106 | [A killed job's bytes are dropped for a fault that is mended a moment later](bug-A1106-a-killed-jobs-bytes-go-with-a-fault.md) | **partly mended** |
+| A1106 | [A killed job's bytes are dropped for a fault that is mended a moment later](bug-A1106-a-killed-jobs-bytes-go-with-a-fault.md) | mended |
 | A1107 | [An unmount during an outage stops the freeing of deleted files](bug-A1107-an-unmount-in-an-outage-stops-freeing.md) | mended |
-| A1108 | [An eviction takes a removed file that is held by `O_PATH`, and its node goes on](bug-A1108-an-eviction-takes-a-file-held-by-its-path.md) | **open** |
+| A1108 | [An eviction takes a removed file that is held by `O_PATH`, and its node goes on](bug-A1108-an-eviction-takes-a-file-held-by-its-path.md) | mended |
 | A1300 | [The health check runs a whole job array again](bug-A1300-the-health-check-reruns-a-whole-array.md) | mended |
 | A1302 | [The health check misses a mount that SIGTERM has detached](bug-A1302-the-health-check-misses-a-detached-mount.md) | mended |
 | A1304 | [An age with a comma is misread](bug-A1304-an-age-with-a-comma-is-misread.md) | mended |
@@ -435,9 +445,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A1309 | [`rankfs find . --delete` purges the whole file system](bug-A1309-find-dot-purges-everything.md) | mended |
 | A1320 | [A purge takes a file whose reader's note was never stored](bug-A1320-a-purge-misses-a-dead-nodes-reads.md) | mended |
 | A1321 | [A purge takes files whose reads move no time of access](bug-A1321-a-purge-misses-reads-that-move-no-time.md) | mended |
-| A1328 | [A purge takes a file that is held only by `O_PATH` or a bind mount](bug-A1328-a-purge-takes-a-file-that-is-only-bound.md) | **open** |
+| A1328 | [A purge takes a file that is held only by `O_PATH` or a bind mount](bug-A1328-a-purge-takes-a-file-that-is-only-bound.md) | **partly mended** |
 | A1330 | [Making a file smaller in a full quota empties it](bug-A1330-shrinking-a-file-in-a-full-quota-empties-it.md) | mended |
 | A1400 | [A purge deletes files that a confined or squashed mount is reading](bug-A1400-a-purge-takes-what-a-limited-mount-reads.md) | mended |
+| A1700 | [A census overlooks a held file beside open directories](bug-A1700-a-census-overlooks-a-held-file.md) | mended |
+| A1701 | [A purge takes a file that was just read through an overlay](bug-A1701-a-read-through-an-overlay-leaves-no-trace.md) | mended |
+| A1708 | [The helper's rename of a bound entry replaces a synced file](bug-A1708-the-helpers-rename-reaches-a-rank.md) | mended |
+| A1806 | [A loss of power takes synced files from a local store on ext4 without a journal](bug-A1806-a-loss-of-power-takes-a-new-object.md) | mended |
+| A1808 | [The backup after a repair frees the live blocks of a rank that has come and gone](bug-A1808-a-slow-backup-frees-live-blocks.md) | mended |
 
 ### B. Contents, and the kernel's cache
 | | Bug | State |
@@ -519,7 +534,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B241 | [A truncation beside another node's dirty pages takes a second or more](bug-B241-a-truncation-lets-a-recall-lapse.md) | **partly mended** |
 | B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | **open** |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
-| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **mended, but for a limit** |
+| B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open for a silent node, with a proof. The rest is mended** |
 | B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
@@ -549,12 +564,14 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B1033 | [An untraced caller's plain write gives EINTR after another node's](bug-B1033-an-unknown-plain-write-is-refused.md) | **open** |
 | B1035 | [An append by `RWF_APPEND` overwrites lines after another node's truncation](bug-B1035-an-append-by-flag-overwrites-after-a-rotation.md) | mended |
 | B1038 | [A confirmed change and a long append wait for each other, until the append is torn](bug-B1038-a-guard-and-a-recall-wait-for-each-other.md) | mended |
-| B1039 | [Berkeley DB waits for minutes before it is refused](bug-B1039-berkeley-db-waits-minutes-for-its-refusal.md) | **open** |
-| B1040 | [Pages that were mapped stay beyond the bound while their file is open](bug-B1040-unmapped-pages-are-not-evicted.md) | **open** |
-| B1041 | [Small random calls beside a scan take a mount past its bound on memory](bug-B1041-a-mount-outgrows-its-memory.md) | **open** |
-| B1042 | [A daemon's stores through a mapping are not seen within 5 s](bug-B1042-a-daemons-stores-are-not-seen.md) | **open** |
+| B1039 | [Berkeley DB waits for minutes before it is refused](bug-B1039-berkeley-db-waits-minutes-for-its-refusal.md) | mended |
+| B1040 | [Pages that were mapped stay beyond the bound while their file is open](bug-B1040-unmapped-pages-are-not-evicted.md) | mended |
+| B1041 | [Small random calls beside a scan take a mount past its bound on memory](bug-B1041-a-mount-outgrows-its-memory.md) | mended |
+| B1042 | [A daemon's stores through a mapping are not seen within 5 s](bug-B1042-a-daemons-stores-are-not-seen.md) | mended |
 | B1331 | [Overwriting bytes that are not yet committed gets EDQUOT](bug-B1331-an-overwrite-of-fresh-bytes-gets-edquot.md) | mended |
 | B1336 | [A limit holds back appends](bug-B1336-a-limit-holds-back-appends.md) | mended |
+| B1600 | [Before Linux 6.16, a killed job's stores land on top of its rerun's](bug-B1600-a-killed-jobs-stores-cover-its-rerun.md) | mended |
+| B1601 | [A read hangs for minutes beside two truncations](bug-B1601-a-read-hangs-beside-two-truncations.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -589,7 +606,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C31 | [A schedule that is turned off leaves one snapshot too many](bug-C31-schedule-leaves-one-snapshot-too-many.md) | mended |
 | C32 | [A directory that another node has removed is still found, for a second after a rename](bug-C32-removed-directory-is-still-found.md) | mended |
 | C33 | [`fchmod` is refused to an owner whom another node has just named](bug-C33-new-owner-cannot-fchmod.md) | **open** |
-| C34 | [The loser of a `RENAME_NOREPLACE` gets EEXIST, where a disk gives ENOENT](bug-C34-loser-of-a-rename-gets-eexist.md) | mended |
+| C34 | [The loser of a `RENAME_NOREPLACE` gets EEXIST, where a disk gives ENOENT](bug-C34-loser-of-a-rename-gets-eexist.md) | **partly mended** |
 | C35 | [Two renames of one file still both succeed for callers that the mount cannot see](bug-C35-unseen-callers-both-win-a-rename.md) | mended |
 | C36 | [`link` gives ENOENT for a file whose first write the kernel takes in late](bug-C36-late-write-spoils-a-link.md) | mended |
 | C37 | [A confined mount loses an open directory that leaves its path](bug-C37-confined-mount-loses-a-moved-directory.md) | **no mend is possible** |
@@ -648,16 +665,15 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C360 | [An opening that reads nothing moves the time of access](bug-C360-an-opening-that-reads-nothing-moves-the-atime.md) | **mended, but for a limit** |
 | C420 | [A snapshot's program and the present file give each other ETXTBSY](bug-C420-a-snapshots-program-is-busy.md) | mended |
 | C440 | [A stranger's `chmod` of a name that has gone gives EPERM](bug-C440-a-stranger-is-refused-at-an-old-name.md) | mended |
-| C441 | [Each step of a path takes up to three trips](220-lending-directories-to-the-kernel.md) | partly mended |
 | C450 | [A read moves no time of access, if another node has just set that back](bug-C450-a-second-read-moves-no-atime.md) | mended |
 | C500 | [A walk that begins with no request sees old directories for good](bug-C500-a-walk-begins-with-no-request.md) | mended |
 | C502 | [A walk waits for the recall of thousands of names](bug-C502-a-walk-waits-for-many-recalls.md) | mended |
 | C540 | [A file that gets its first name in an overlay cannot be read](bug-C540-a-file-named-in-an-overlay-cannot-be-read.md) | mended |
 | C580 | [A lock that was given up refuses another, once its file has moved](bug-C580-a-kept-lock-refuses-after-a-move.md) | mended |
-| C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | mended |
+| C581 | [Containers are refused what a local disk allows](bug-C581-containers-are-refused.md) | **partly mended** |
 | C640 | [A limited job's renames hold up the other jobs on its node](bug-C640-a-limited-jobs-renames-hold-up-others.md) | **partly mended** |
 | C641 | [Renames that fail in their walk escape a limit](bug-C641-failing-renames-escape-a-limit.md) | mended |
-| C651 | [Waiters for a lock lose their order while their rank is silent](bug-C651-waiters-lose-their-order.md) | **open** |
+| C651 | [Waiters for a lock lose their order while their rank is silent](bug-C651-waiters-lose-their-order.md) | **partly mended** |
 | C1003 | [Reads under `.snap` use up a mount's descriptors, and other jobs then lose data](bug-C1003-snapshots-use-up-the-descriptors.md) | mended |
 | C1004 | [A directory's `flock` excludes no other node if the mount may not trace its job](bug-C1004-an-untraced-job-locks-no-directory.md) | mended |
 | C1005 | [Under another namespace's `/proc`, both nodes win a rename](bug-C1005-a-foreign-proc-shows-strangers.md) | mended |
@@ -673,7 +689,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1032 | [Untraced jobs wait for their neighbours' locks on directories, and deadlock](bug-C1032-untraced-jobs-wait-for-neighbours-locks.md) | mended |
 | C1034 | [An untraced `ftruncate` gives EINVAL while another node resizes the file](bug-C1034-an-untraced-truncation-gives-einval.md) | **open** |
 | C1036 | [A move that waits for a silent storer holds up the readers of its other files](bug-C1036-a-move-behind-a-silent-storer-holds-up-readers.md) | mended |
-| C1037 | [A rename that waits for a silent storer holds up its node's other renames](bug-C1037-a-rename-behind-a-silent-storer-holds-up-its-node.md) | **open** |
+| C1037 | [A rename that waits for a silent storer holds up its node's other renames](bug-C1037-a-rename-behind-a-silent-storer-holds-up-its-node.md) | mended |
 | C1100 | [A library write that fails has landed in part](bug-C1100-a-refused-library-write-lands-in-part.md) | mended |
 | C1101 | [A node keeps a stale cache after its deposits were replayed for it](bug-C1101-a-cut-off-node-keeps-a-stale-cache.md) | mended |
 | C1332 | [A file leaves its quota when a second name is moved out](bug-C1332-a-second-name-takes-a-file-out-of-its-quota.md) | mended |
@@ -686,12 +702,20 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1414 | [Sealing a tree breaks the containers that use it](bug-C1414-a-seal-breaks-running-containers.md) | mended |
 | C1417 | [`cp -p` and `setfacl` give EIO in an overlay](bug-C1417-setting-a-list-in-an-overlay-gives-eio.md) | mended |
 | C1418 | [An overlay's copy-up strips set-id bits and capabilities](bug-C1418-a-copy-up-strips-set-id-bits.md) | mended |
-| C1419 | [A container loses a bound file's other hard link, or waits for its rank](bug-C1419-a-container-loses-a-files-other-name.md) | mended |
-| C1422 | [In a user's overlay, a member's write clears a set-gid bit that a disk keeps](bug-C1422-a-members-write-clears-an-idle-set-gid-bit.md) | **open** |
+| C1419 | [A container loses a bound file's other hard link, or waits for its rank](bug-C1419-a-container-loses-a-files-other-name.md) | **partly mended** |
+| C1422 | [In a user's overlay, a member's write clears a set-gid bit that a disk keeps](bug-C1422-a-members-write-clears-an-idle-set-gid-bit.md) | mended |
 | C1516 | [A program that has ended gives ETXTBSY, if its node is silent and a writer was refused before](bug-C1516-an-ended-program-gives-etxtbsy.md) | mended |
 | C1517 | [A call from a C++ `thread_local`'s destructor aborts the program](bug-C1517-a-threads-destructor-aborts-the-program.md) | mended |
 | C1518 | [On RADOS, a child that is forked during another thread's first write hangs](bug-C1518-a-child-forked-during-a-first-write-hangs.md) | **open** |
 | C1519 | [Under a read-only credential, the library gives EROFS for a name that exists](bug-C1519-erofs-for-a-name-that-exists.md) | mended |
+| C1650 | [The library's unlock succeeds though another file's bytes stay held](bug-C1650-the-librarys-unlock-hides-held-bytes.md) | mended |
+| C1703 | [With `metacopy`, an overlay's `open` clears set-id bits](bug-C1703-an-open-with-metacopy-clears-set-id-bits.md) | mended |
+| C1704 | [An overlay's user is refused by the lower directory's mode](bug-C1704-an-overlays-user-is-refused-by-the-lower-directory.md) | mended |
+| C1706 | [A file that is renamed twice in an overlay gives ESTALE for good](bug-C1706-a-file-renamed-twice-in-an-overlay-gives-estale.md) | **partly mended** |
+| C1754 | [`open(O_TMPFILE)` gives ENOENT after a cut of 20 s](bug-C1754-a-tmpfile-is-purged-before-its-maker-hears.md) | mended |
+| C1900 | [The C library aborts a program that is short of descriptors](bug-C1900-a-program-short-of-descriptors-is-aborted.md) | mended |
+| C1905 | [The C library's threads take the program's signals, and a cancellation aborts it](bug-C1905-the-librarys-threads-take-signals.md) | mended |
+| C1907 | [A call of the C library in a signal's handler aborts the program](bug-C1907-a-call-in-a-signals-handler-aborts.md) | mended |
 
 ### D. Sealed trees, imports and drains
 | | Bug | State |
@@ -704,7 +728,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D6 | [A seal shuts a confined credential out of its own path](bug-D6-seal-shuts-a-credential-out.md) | mended |
 | D7 | [An ordinary user's seal takes the mount to 3.4 GiB](bug-D7-seal-fills-the-mount.md) | mended |
 | D8 | [A reader, or `df`, keeps a drain going for ever](bug-D8-reader-keeps-a-drain-going.md) | mended |
-| D9 | [While a drain waits, its heir frees no deleted file](bug-D9-waiting-drain-stops-freeing.md) | **partly mended** |
+| D9 | [While a drain waits, its heir frees no deleted file](bug-D9-waiting-drain-stops-freeing.md) | mended |
 | D10 | [A removed tree is never freed, if a file was opened before the seal](bug-D10-removed-tree-stays.md) | mended |
 | D11 | [A removed tree is never freed, if it left a confined mount's path first](bug-D11-tree-stays-for-a-confined-mount.md) | mended |
 | D12 | [A stranger's empty `chown` fails every seal](bug-D12-empty-chown-fails-a-seal.md) | mended |
@@ -717,7 +741,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D19 | [Before Linux 6.18, a deleted file is not freed if another node has looked at it](bug-D19-a-deleted-file-stays-on-an-older-kernel.md) | mended |
 | D20 | [A sealed file's ctime differs between two reads](bug-D20-a-sealed-files-ctime-changes.md) | mended |
 | D21 | [A removed tree is never freed, if an open file was renamed into it](bug-D21-removed-tree-stays-for-a-renamed-file.md) | mended |
-| D450 | [One job's small files at a stalled rank hold up every change of its node](bug-D450-one-job-fills-the-deposits.md) | **open** |
+| D450 | [One job's small files at a stalled rank hold up every change of its node](bug-D450-one-job-fills-the-deposits.md) | mended |
 | D580 | [A drain does not end in time](bug-D580-a-drain-does-not-end-in-time.md) | mended |
 | D1100 | [`du`, `find` and `check` miss changes that a rank still awaits](bug-D1100-scans-miss-awaited-changes.md) | mended |
 | D1101 | [Readers on slow nodes stall a drain](bug-D1101-slow-readers-stall-a-drain.md) | mended |
@@ -725,6 +749,8 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | D1340 | [While one rank is down, another frees no deleted file](bug-D1340-a-dead-rank-stops-anothers-freeing.md) | mended |
 | D1514 | [A migration that waits stops its rank's imports, other migrations and the freeing of sealed trees](bug-D1514-a-waiting-migration-stops-other-work.md) | mended |
 | D1515 | [A second pin leaves part of the tree on the first pin's rank](bug-D1515-a-second-pin-leaves-part-of-the-tree.md) | mended |
+| D1753 | [A drain that has closed keeps a full store full](bug-D1753-a-closed-drain-keeps-a-full-store-full.md) | mended |
+| D1756 | [A large file that a drain has half moved is not freed on a full store](bug-D1756-a-half-moved-file-keeps-a-full-store-full.md) | mended |
 
 ### E. A store that is old, foreign, damaged or full
 | | Bug | State |
@@ -763,7 +789,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E34 | [A pack that lands after its rank has retired stays for ever](bug-E34-a-pack-outlives-its-rank.md) | mended |
 | E35 | [The balancer misjudges a client that repeats a cycle of requests](bug-E35-the-balancer-misjudges-a-cycle.md) | mended |
 | E36 | [Time in which the bookmark is silent counts as the clients' silence](bug-E36-a-silent-bookmark-counts-as-the-clients-silence.md) | mended |
-| E37 | [After the rank map has gone back, running clients wait for a holder that never served](bug-E37-clients-wait-for-a-holder-that-never-served.md) | **partly mended** |
+| E37 | [After the rank map has gone back, running clients wait for a holder that never served](bug-E37-clients-wait-for-a-holder-that-never-served.md) | mended |
 | E38 | [A quiet rank keeps the packs of deleted small files](bug-E38-a-quiet-rank-keeps-deleted-packs.md) | mended |
 | E50 | [A full store refuses to make a name that exists](bug-E50-a-full-store-hides-that-a-name-exists.md) | mended |
 | E260 | [No store survives an upgrade](bug-E260-no-store-survives-an-upgrade.md) | mended |
@@ -797,12 +823,12 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E1225 | [`check` and `repair` do not read the contents that only snapshots have](bug-E1225-check-misses-what-only-snapshots-have.md) | mended |
 | E1226 | [A repair that is killed can hide its losses, or lose an object](bug-E1226-a-killed-repair-hides-its-losses.md) | mended |
 | E1227 | [Three panics depend on what is stored](bug-E1227-three-panics-on-stored-data.md) | mended |
-| E1228 | [Blocks that only lost rows named stay in the data pool](bug-E1228-a-repair-leaks-the-blocks-of-lost-rows.md) | **open** |
-| E1229 | [A holder that loses its manifest and its last segment at once drops that segment's records](bug-E1229-a-manifest-and-a-segment-lost-at-once.md) | **open** |
+| E1228 | [Blocks that only lost rows named stay in the data pool](bug-E1228-a-repair-leaks-the-blocks-of-lost-rows.md) | mended |
+| E1229 | [A holder that loses its manifest and its last segment at once drops that segment's records](bug-E1229-a-manifest-and-a-segment-lost-at-once.md) | mended |
 | E1230 | [A file in lost+found stays charged to the tree that it has left](bug-E1230-found-files-stay-in-their-quota.md) | mended |
 | E1231 | [A repaired rank cannot be drained, and `check` calls it clean](bug-E1231-stray-marks-hold-a-drain.md) | mended |
 | E1301 | [The health check brings a cancelled job back](bug-E1301-the-health-check-revives-a-cancelled-job.md) | **open** |
-| E1303 | [`client evict c1` also stops `c1.physics.example`](bug-E1303-evict-takes-a-namesake.md) | **open** |
+| E1303 | [`client evict c1` also stops `c1.physics.example`](bug-E1303-evict-takes-a-namesake.md) | mended |
 | E1308 | [An import passes over what is renamed at the source, and exits with 0](bug-E1308-an-import-skips-a-renamed-directory.md) | mended |
 | E1312 | [A path through `/proc/PID/root` names another tree](bug-E1312-a-path-through-proc-names-another-tree.md) | mended |
 | E1313 | [`import --tree` refuses a listing's symlinks and empty files](bug-E1313-a-tree-refuses-a-listings-symlinks.md) | mended |
@@ -813,7 +839,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E1326 | [A purge ignores a rate under 5](bug-E1326-a-purge-ignores-a-low-rate.md) | mended |
 | E1329 | [A purge that runs out of room removes files unlisted](bug-E1329-a-purge-out-of-room-removes-unlisted.md) | mended |
 | E1333 | [A recount that is cut short lifts the quota](bug-E1333-a-refused-recount-lifts-the-quota.md) | mended |
-| E1334 | [A rank that is taken over while rank 0 is down enforces no quota](bug-E1334-a-new-holder-enforces-no-quota-without-rank-0.md) | **open** |
+| E1334 | [A rank that is taken over while rank 0 is down enforces no quota](bug-E1334-a-new-holder-enforces-no-quota-without-rank-0.md) | mended |
 | E1337 | [One `timeout` or hang-up makes a purge leave a batch unlisted](bug-E1337-one-timeout-is-two-signals.md) | mended |
 | E1338 | [`status` says healthy while a limit holds calls for over 10 s](bug-E1338-healthy-while-a-limit-holds-calls.md) | mended |
 | E1343 | [The health check ends jobs for a mount that it only takes for missing](bug-E1343-the-health-check-ends-jobs-for-no-fault.md) | mended |
@@ -826,7 +852,18 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | E1512 | [On a full store, renames between ranks and cuts use the reserve up](bug-E1512-copies-use-the-reserve-up.md) | mended |
 | E1513 | [Beside a snapshot, a drain, a pin or a quota's count fills the store](bug-E1513-background-work-fills-the-store-beside-a-snapshot.md) | mended |
 | E1522 | [`credential issue` drops Ceph's monitors from a valid `ceph.conf`](bug-E1522-a-kit-lacks-cephs-monitors.md) | mended |
-| E1523 | [On a full store, a cut that would free room can get ENOSPC](bug-E1523-a-cut-that-frees-room-gets-enospc.md) | **open** |
+| E1523 | [On a full store, a cut that would free room can get ENOSPC](bug-E1523-a-cut-that-frees-room-gets-enospc.md) | mended |
+| E1750 | [A new holder of rank 0 forgets what a dead rank uses of a quota](bug-E1750-a-new-leader-forgets-a-dead-ranks-usage.md) | mended |
+| E1757 | [The last release's daemons, started once on an upgraded store, stop every rank](bug-E1757-old-daemons-call-an-upgraded-store-damaged.md) | mended |
+| E1758 | [An emptied tree gives EDQUOT while an unrelated rank is down](bug-E1758-a-dead-rank-is-charged-what-others-freed.md) | mended |
+| E1800 | [Missing deposits pass for empty ones](bug-E1800-missing-deposits-pass-for-empty.md) | mended |
+| E1801 | [A repair gives up a sound block for a damaged index](bug-E1801-a-damaged-index-costs-a-whole-block.md) | mended |
+| E1803 | [A restore leaves the rank map without its second copy](bug-E1803-a-restore-leaves-no-second-map.md) | mended |
+| E1805 | [An import says that a job uses a file which nobody has open](bug-E1805-an-import-refuses-a-file-that-was-just-read.md) | mended |
+| E1809 | [A manifest that is put back hides what its holder had saved](bug-E1809-a-manifest-put-back-hides-the-last-checkpoint.md) | mended |
+| E1901 | [An infinite number in Ceph's map stops `prepare-ceph`](bug-E1901-an-infinite-number-in-cephs-map.md) | mended |
+| E1902 | [A connection that a long outage has spoilt stays in use for a minute](bug-E1902-a-spoilt-connection-stays-for-a-minute.md) | mended |
+| E1903 | [A listing joins different files that had one number in turn](bug-E1903-a-listing-joins-different-files.md) | mended |
 
 ### F. Snapshots, backups and restores
 | | Bug | State |
@@ -853,7 +890,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F20 | [A restore takes a pack that has lost its end for whole](bug-F20-restore-takes-a-cut-pack-for-whole.md) | mended |
 | F21 | [With the rank map lost too, a restore still gives inode numbers again](bug-F21-generation-comes-twice-without-the-map.md) | mended |
 | F22 | [After an interrupted restore, the old file system never frees its blocks](bug-F22-interrupted-restore-keeps-blocks.md) | mended |
-| F23 | [A snapshot keeps the blocks of files that were deleted just before it](bug-F23-snapshot-keeps-what-was-just-deleted.md) | **open** |
+| F23 | [A snapshot keeps the blocks of files that were deleted just before it](bug-F23-snapshot-keeps-what-was-just-deleted.md) | **mended, but for files that are open or have changed ranks** |
 | F24 | [A backup that does not fit leaves its disk full](bug-F24-a-failed-backup-leaves-its-disk-full.md) | mended |
 | F25 | [A restore brings an import that the backup's snapshot did not show](bug-F25-a-restore-brings-an-import-that-the-snapshot-lacked.md) | mended |
 | F267 | [The next backup spoils yesterday's copy of the folder](bug-F267-the-next-backup-spoils-a-copy.md) | mended |
@@ -870,13 +907,18 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F1207 | [Once a restored cluster's pools have moved, a second can be restored onto its data pool](bug-F1207-a-moved-data-pool-takes-a-second-restore.md) | mended |
 | F1208 | [A restore leaves all that was written after its backup in the data pool, for ever](bug-F1208-a-restore-leaks-what-came-later.md) | mended |
 | F1209 | [After the repair of a gap among its marks, a sealed tree is empty or stale](bug-F1209-a-gap-in-a-seal-hides-the-tree.md) | mended |
-| F1344 | [A purge beside a snapshot can use a full store's reserve up](bug-F1344-a-purge-beside-a-snapshot-uses-the-reserve-up.md) | **open** |
+| F1344 | [A purge beside a snapshot can use a full store's reserve up](bug-F1344-a-purge-beside-a-snapshot-uses-the-reserve-up.md) | mended |
 | F1404 | [`.snap` says that snapshots do not exist when no monitor answers](bug-F1404-snap-takes-an-error-for-absence.md) | mended |
 | F1405 | [A snapshot gives EIO as a drain to a newer rank ends](bug-F1405-a-snapshot-gives-eio-as-a-drain-ends.md) | mended |
 | F1406 | [A copy from `.snap` loses hard links](bug-F1406-a-copy-from-snap-loses-hard-links.md) | mended |
 | F1407 | [`access` allows writing under `.snap`](bug-F1407-access-allows-writing-under-snap.md) | mended |
 | F1408 | [On a mount with `root=`, `.snap` shows another tree after a rename](bug-F1408-snap-of-a-renamed-root-shows-another-tree.md) | mended |
-| F1409 | [`mkdir -p` of a directory under `.snap` hides the snapshots](bug-F1409-mkdir-p-hides-the-snapshots.md) | **open** |
+| F1409 | [`mkdir -p` of a directory under `.snap` hides the snapshots](bug-F1409-mkdir-p-hides-the-snapshots.md) | **partly mended** |
+| F1802 | [A retired rank's journal, and what it dropped last, stay for ever](bug-F1802-a-retired-ranks-journal-stays.md) | mended |
+| F1804 | [A backup with a lower `--keep` gives up older ones, and then fails](bug-F1804-a-failed-backup-gives-up-older-ones.md) | mended |
+| F1807 | [A snapshot can be called `.` or `..`](bug-F1807-a-snapshot-called-dot.md) | mended |
+| F1810 | [An heir goes by an older copy of a retired rank's manifest](bug-F1810-an-heir-goes-by-an-older-manifest.md) | mended |
+| F1904 | [A killed mount that had read under `.snap` holds up `find --delete` for ten minutes](bug-F1904-a-killed-reader-of-a-snapshot-holds-up-expiry.md) | mended |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -903,13 +945,13 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G20 | [A read-only credential keeps a rank moving](bug-G20-false-appeals-keep-a-rank-moving.md) | mended |
 | G21 | [A revoked credential's appeals still count](bug-G21-a-revoked-credential-still-appeals.md) | mended |
 | G22 | [False appeals keep a dead client's session and locks for ever](bug-G22-false-appeals-stop-evictions.md) | mended |
-| G23 | [A request that crashes its holder uses up every standby](bug-G23-a-request-kills-every-holder.md) | **partly mended** |
+| G23 | [A request that crashes its holder uses up every standby](bug-G23-a-request-kills-every-holder.md) | mended |
 | G24 | [A rank goes back and forth every ten minutes](bug-G24-a-rank-moves-every-ten-minutes.md) | mended |
 | G25 | [A name whose first address drops packets cannot be dialed by a monitor](bug-G25-one-dead-address-hides-the-others.md) | mended |
 | G26 | [A mount with an administrator's credential counts against a holder, and not for it](bug-G26-an-administrators-mount-appeals-and-is-not-counted.md) | mended |
 | G27 | [A verdict can land long after the holder is back](bug-G27-a-verdict-lands-late.md) | **no mend is possible** |
 | G28 | [A holder that dies with its witness leaves a dead client's directories locked for 45 s](bug-G28-a-holder-dies-with-its-witness.md) | **no mend is possible** |
-| G29 | [A client that cannot reach a successor keeps its directories locked for ever](bug-G29-an-appellant-keeps-its-directories-locked.md) | **partly mended** |
+| G29 | [A client that cannot reach a successor keeps its directories locked for ever](bug-G29-an-appellant-keeps-its-directories-locked.md) | mended |
 | G30 | [After a takeover, a limited credential that only appeals stops seals for ever](bug-G30-a-successor-does-not-know-an-appellants-limits.md) | mended |
 | G31 | [A request that is set aside costs its node early replies, and fails other users' requests](bug-G31-innocent-requests-are-set-aside.md) | mended |
 | G32 | [A server ignores `kill -ABRT`](bug-G32-a-server-ignores-sigabrt.md) | mended |
@@ -919,7 +961,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G36 | [A call hangs after its mount was at the limit on threads](bug-G36-a-call-hangs-after-the-limit-on-threads.md) | mended |
 | G37 | [A large read kills a mount that is at the limit on threads](bug-G37-a-large-read-kills-a-mount-at-the-limit-on-threads.md) | mended |
 | G38 | [A path leads to a dead rank that its directory has left](bug-G38-an-old-note-leads-to-a-dead-rank.md) | mended |
-| G39 | [A job waits for the dead rank that its directory has left](bug-G39-a-handle-waits-for-the-rank-that-it-has-left.md) | **open** |
+| G39 | [A job waits for the dead rank that its directory has left](bug-G39-a-handle-waits-for-the-rank-that-it-has-left.md) | **open for a change that has been sent, with a proof. Reads and other changes are mended** |
 | G40 | [A holder whose writes to the local store fail at once keeps its rank](bug-G40-writes-fail-at-once-and-the-holder-stays.md) | mended |
 | G41 | [`rankfs fs rm -r` crashes on a deep tree](bug-G41-removing-a-deep-tree-overflows-the-stack.md) | mended |
 | G42 | [`rankfs rank drain` says that there is no such rank, while the monitors restart](bug-G42-a-drain-is-told-that-there-is-no-rank.md) | mended |
@@ -945,7 +987,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G530 | [A lease, and the wait for one, rested on reads of a fence](bug-G530-a-lease-rests-on-reads-of-a-fence.md) | mended |
 | G531 | [A silent rack costs up to 28 s if one of Ceph's monitors is in it](bug-G531-a-rack-with-a-monitor-of-cephs-costs-28-s.md) | mended |
 | G532 | [An OSD that falls silent just after its start costs 27 s](bug-G532-an-osd-that-fails-just-after-its-start-costs-27-s.md) | mended |
-| G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **partly mended** |
+| G533 | [Under heavy overload, ranks are moved off healthy holders](bug-G533-overload-moves-ranks-of-healthy-holders.md) | **open if only one rank is busy, with a proof** |
 | G540 | [A server whose clients have taken all its descriptors aborts](bug-G540-a-server-out-of-descriptors-aborts.md) | mended |
 | G580 | [`up` gives up during Ceph's first election](bug-G580-up-gives-up-during-cephs-first-election.md) | mended |
 | G630 | [At full size, some calls wait for most of a minute with no fault](bug-G630-calls-starve-after-a-split.md) | **open** |
@@ -959,6 +1001,10 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | G1507 | [Restarted monitors mark down an OSD that has often been down, and it exits](bug-G1507-restarted-monitors-make-an-osd-exit.md) | mended |
 | G1508 | [`rankfs up` fails if a node is dying as it looks](bug-G1508-up-takes-a-dying-node-for-a-live-one.md) | mended |
 | G1521 | [No alert fires for a monitor that is cut off](bug-G1521-no-alert-for-a-monitor-that-is-cut-off.md) | mended |
+| G1705 | [One rename that waits for a dead rank stops all its mount's renames](bug-G1705-one-waiting-rename-stops-all-others.md) | **partly mended** |
+| G1755 | [A client that ends between its hello and its welcome stops a rank's purges](bug-G1755-no-goodbye-before-a-welcome.md) | mended |
+| G1759 | [After a handover, overwriting a program that has just moved waits 45 s](bug-G1759-a-successor-waits-for-runners-that-have-come.md) | mended |
+| G1760 | [Monitors refuse relayed replays of over 8 KiB](bug-G1760-monitors-refuse-relayed-replays.md) | mended |
 
 ### H. Access
 | | Bug | State |
@@ -967,7 +1013,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H2 | [One write of 160 kB deposes a holder](bug-H2-one-write-deposes-a-holder.md) | mended |
 | H3 | [Twenty messages take a standby past 3 GiB](bug-H3-messages-fill-a-standby.md) | mended |
 | H4 | [One user's 550,000 open files cut a confined mount off](bug-H4-many-open-files-cut-a-mount-off.md) | mended |
-| H5 | [One read-only session stops all seals and purges](bug-H5-one-session-stops-purges.md) | **partly mended** |
+| H5 | [One read-only session stops all seals and purges](bug-H5-one-session-stops-purges.md) | **open, after two attempts that failed. The way by a stored mark has not been built** |
 | H6 | [After `up`, any local user can read the journal, or Ceph's keys](bug-H6-anyone-reads-the-local-store.md) | mended |
 | H7 | [On a default mount a stranger gets past modes and owners](bug-H7-kernel-checks-nothing.md) | mended |
 | H8 | [With `default_permissions`, a call just after another node's `chmod` is wrongly refused](bug-H8-kernel-judges-by-the-old-mode.md) | mended |
@@ -984,7 +1030,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H19 | [One credential can keep everybody from connecting to a server](bug-H19-one-credential-shuts-out-new-connections.md) | mended |
 | H20 | [A credential can make files that root cannot remove](bug-H20-files-of-nobody.md) | mended |
 | H21 | [Nothing checks a revocation on a mount](bug-H21-revocation-on-a-mount-is-unchecked.md) | mended |
-| H22 | [A client that never finishes joining keeps its directories locked](bug-H22-intents-stay-locked.md) | **open** |
+| H22 | [A client that never finishes joining keeps its directories locked](bug-H22-intents-stay-locked.md) | mended |
 | H23 | [A credential keeps every file that it was ever shown](bug-H23-a-credential-keeps-what-it-was-shown.md) | **no mend is possible** |
 | H24 | [A credential can destroy the blocks that it once wrote](bug-H24-a-credential-destroys-its-blocks.md) | mended |
 | H25 | [The status shows paths to strangers and to confined credentials](bug-H25-the-status-shows-paths.md) | mended |
@@ -1012,19 +1058,22 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | H420 | [A user's write by io_uring keeps a set-uid bit, if root opened the file](bug-H420-io-uring-keeps-set-uid.md) | mended |
 | H501 | [A capability leads through a closed directory whose names are lent](bug-H501-a-capability-passes-lent-names.md) | mended |
 | H580 | [A linked file tells a confined mount of another tree's quota](bug-H580-a-linked-file-names-another-trees-quota.md) | mended |
-| H1310 | [Root's commands follow a user's symlink](bug-H1310-commands-follow-a-users-symlink.md) | **open** |
+| H1310 | [Root's commands follow a user's symlink](bug-H1310-commands-follow-a-users-symlink.md) | mended |
 | H1311 | [`import --listing` opens a file to its group](bug-H1311-a-listing-opens-a-file-to-its-group.md) | mended |
 | H1314 | [After a listing, `import --tree` gives one user's directory to another](bug-H1314-a-listed-directory-goes-to-another-owner.md) | mended |
 | H1403 | [The status page and limited credentials are shown the paths of quotas](bug-H1403-the-status-shows-the-paths-of-quotas.md) | mended |
 | H1410 | [In an overlay, strangers read and write a file of mode 600](bug-H1410-an-overlay-judges-by-the-mode-before-a-list.md) | mended |
 | H1411 | [Without `default_permissions`, strangers get past modes and the sticky bit](bug-H1411-a-shared-mount-without-the-kernels-checks.md) | mended |
 | H1412 | [In an overlay, a user's write keeps a file set-uid root](bug-H1412-a-write-in-an-overlay-keeps-set-uid.md) | mended |
-| H1415 | [Another node's rename of a file strips its bind](bug-H1415-a-rename-elsewhere-strips-a-files-bind.md) | **open** |
+| H1415 | [Another node's rename of a file strips its bind](bug-H1415-a-rename-elsewhere-strips-a-files-bind.md) | **partly mended** |
 | H1416 | [Clearing set-id bits undoes another node's `chmod`](bug-H1416-clearing-set-id-undoes-a-chmod.md) | mended |
 | H1420 | [A bind is lost if its old directory leaves too](bug-H1420-a-bind-is-lost-with-its-old-directory.md) | mended |
 | H1421 | [`.snap` on a mount with `root=` shows what lay in a closed home](bug-H1421-snap-of-a-moved-root-opens-a-closed-home.md) | mended |
 | H1520 | [A revoked monitor is trusted by all that dial it](bug-H1520-a-revoked-monitor-is-trusted.md) | **open** |
 | H1524 | [A capability leads through a closed directory whose check is slow](bug-H1524-a-slow-check-lets-a-capability-through.md) | mended |
+| H1702 | [A bound file with other links becomes writable after a rename](bug-H1702-a-bind-of-a-file-with-other-links-is-lost.md) | mended |
+| H1707 | [An overlay misses an access list that follows a truncation](bug-H1707-an-overlay-misses-a-list-after-a-truncation.md) | mended |
+| H1751 | [A hostile client can use up room and time](bug-H1751-what-a-hostile-client-can-use-up.md) | **open** |
 
 ### I. Checks that could not see a defect
 | | Bug | State |
@@ -1058,3 +1107,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I581 | [A test expects a shadow that goes by itself](bug-I581-a-test-expects-a-shadow-that-goes.md) | mended |
 | I1510 | [Cases of lost writes passed without losing any](bug-I1510-cases-that-staged-no-loss.md) | mended |
 | I1511 | [Chaos takes a long job for a call that still waits](bug-I1511-chaos-takes-a-long-job-for-a-hang.md) | mended |
+| I1906 | [Two cases starve all others that are run by hand](bug-I1906-two-cases-starve-the-run-by-hand.md) | mended |

@@ -55,7 +55,8 @@ fn readers() -> usize {
 
 pub fn run<T: Send>(call: impl Future<Output = T>) -> T {
     // Exit handlers and static destructors run when the thread's own variables are gone.
-    if Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed()) {
+    // A signal's handler runs when a call that it has interrupted may be using them.
+    if !Handle::try_current().is_err_and(|error| error.is_missing_context()) {
         let call = SendCall(call);
         return thread::scope(|scope| without_signals(|| scope.spawn(|| call.run())).join())
             .expect("a call does not panic");
