@@ -1103,7 +1103,7 @@ def held_up_changes_that_fill_a_share_wait_for_ever_after_a_reconnection(cluster
     return count == programs * threads, f"{count} of {programs * threads} calls succeeded"
 
 
-def kill_beside_a_mapping(cluster, a, b, length, count=200):
+def kill_beside_a_mapping(cluster, a, b, length, count=200, syncs_each=False):
     """Two nodes write alternate records, the other through a mapping. This node's job is killed while the holder pauses."""
     (a / "f").write_bytes(b"." * 2 * length * count), sync(a / "f")
     holder, has_written = cluster.status()["ranks"][0]["pid"], multiprocessing.Event()
@@ -1115,11 +1115,17 @@ def kill_beside_a_mapping(cluster, a, b, length, count=200):
 
     job = start(lambda: (write(a, b"a", 0), has_written.set(), signal.pause()))
     assert has_written.wait(60)
+    if syncs_each:
+        # Or it would commit them by itself meanwhile.
+        cluster.mounts[a].send_signal(signal.SIGSTOP)
     with open(b / "f", "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
         for nth in range(count):
             pages[2 * length * nth + length : 2 * length * nth + 2 * length] = b"b" * length
+            if syncs_each:
+                pages.flush()
         pages.flush()
-    os.kill(holder, signal.SIGSTOP), job.kill(), job.join(), os.kill(holder, signal.SIGCONT), sync(a / "f")
+    os.kill(holder, signal.SIGSTOP), cluster.mounts[a].send_signal(signal.SIGCONT)
+    job.kill(), job.join(), os.kill(holder, signal.SIGCONT), sync(a / "f")
     seen = (b / "f").read_bytes()
     return seen == (
         b"a" * length + b"b" * length
@@ -1129,6 +1135,14 @@ def kill_beside_a_mapping(cluster, a, b, length, count=200):
 @case("A140")
 def killed_jobs_records_are_dropped_between_anothers_stores(cluster, a, b):
     return kill_beside_a_mapping(cluster, a, b, length=1000)
+
+
+@case("A140")
+def killed_jobs_records_are_kept_between_many_commits(cluster, a, b):
+    try:
+        return kill_beside_a_mapping(cluster, a, b, length=1000, syncs_each=True)
+    except OSError as error:
+        return False, f"the next fsync gave: {error.strerror}"
 
 
 @case("A140")

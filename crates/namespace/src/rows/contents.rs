@@ -5,7 +5,7 @@
 //! neighbours are taken as one change at the later version, which hides more of a late write, and never less.
 //! Such a change is marked as *rough*, so that the late write's client can be told.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use bytes::Bytes;
 use rankfs_proto::{
@@ -14,9 +14,9 @@ use rankfs_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-/// A chunk knows exactly what so many of its latest changes touched, in however many ranges each did,
-const EXACT_VERSIONS: usize = 128;
-/// up to this many in all. That is enough for a chunk that is full of records of 700 bytes.
+/// A log's chunk tells about so many of its latest appends apart. Each append journals the whole list.
+const EXACT_APPENDS: usize = 128;
+/// Any other chunk knows so many ranges exactly. That is enough for a chunk that is full of records of 700 bytes.
 const MAX_CHUNK_CHANGES: usize = 6144;
 const MAX_SWEPT_CUTS: usize = 8;
 /// Each was too large for one step, so only a flood of those gets here.
@@ -169,22 +169,36 @@ impl Chunk {
             range.end = if joins { next.end } else { range.end };
             joins
         });
-        if self.changes.len() > EXACT_VERSIONS {
-            self.join_old_changes();
+        self.join_old_appends();
+        if self.changes.len() > MAX_CHUNK_CHANGES {
+            self.join_oldest_neighbours();
         }
     }
 
-    fn join_old_changes(&mut self) {
-        let versions: BTreeSet<_> = self.changes.iter().map(|(_, origin)| origin.version).collect();
-        let oldest_exact = versions.into_iter().nth_back(EXACT_VERSIONS - 1).unwrap_or(0);
+    /// For a list that ends as a log's does, with changes that each began where the one before had ended. The first of them
+    /// stays apart, since it may be a heading, or all that the file had before.
+    fn join_old_appends(&mut self) {
+        let follows = |pair: &&[(Range<u32>, Origin)]| {
+            pair[0].0.end == pair[1].0.start && pair[0].1.version < pair[1].1.version
+        };
+        let (count, appends) =
+            (self.changes.len(), self.changes.windows(2).rev().take_while(follows).count());
+        if appends > EXACT_APPENDS {
+            let old = count - appends..=count - EXACT_APPENDS;
+            let joined = self.changes[old.clone()]
+                .iter()
+                .cloned()
+                .reduce(|(first, at), (next, next_at)| (first.start..next.end, at.joined(next_at)));
+            self.changes.splice(old, joined);
+        }
+    }
+
+    fn join_oldest_neighbours(&mut self) {
         let later = |at: usize| self.changes[at - 1].1.version.max(self.changes[at].1.version);
         let mut pairs: Vec<_> = (1..self.changes.len()).map(|at| (later(at), at)).collect();
         pairs.sort_unstable();
-        let old = pairs.partition_point(|&(version, _)| version < oldest_exact);
         let mut joins = vec![false; self.changes.len()];
-        pairs[..old.max(self.changes.len().saturating_sub(MAX_CHUNK_CHANGES))]
-            .iter()
-            .for_each(|&(_, at)| joins[at] = true);
+        pairs[..self.changes.len() - MAX_CHUNK_CHANGES].iter().for_each(|&(_, at)| joins[at] = true);
         for ((range, origin), joins) in std::mem::take(&mut self.changes).into_iter().zip(joins) {
             match self.changes.last_mut().filter(|_| joins) {
                 Some((last, at)) => (last.end, *at) = (range.end, at.joined(origin)),
@@ -337,15 +351,15 @@ mod tests {
     }
 
     #[test]
-    fn a_change_of_many_ranges_hides_nothing_between_them() {
+    fn many_changed_ranges_hide_nothing_between_them_in_however_many_commits() {
         let record = |nth: u64| nth * 1000..(nth + 1) * 1000;
-        for is_overwrite in [false, true] {
+        for (is_overwrite, each) in [(false, 100), (true, 100), (false, 1), (true, 1)] {
             let mut chunk = Chunk::default();
             if is_overwrite {
                 chunk.note_change(0..CHUNK_BYTES, Origin::new(1, 1));
             }
-            for commit in 0..20 {
-                let odd = (commit * 100..(commit + 1) * 100).map(|nth| record(2 * nth + 1));
+            for commit in 0..2000 / each {
+                let odd = (commit * each..(commit + 1) * each).map(|nth| record(2 * nth + 1));
                 chunk.note_changes(odd.rev(), Origin::new(2 + commit, 2));
             }
             assert!(chunk.changed_since(0, Origin::new(1, 1)).eq((0..2000).map(|nth| record(2 * nth + 1))));
@@ -356,7 +370,7 @@ mod tests {
     fn a_chunks_list_stays_short_for_a_log_and_is_bounded_for_any_writer() {
         let (mut log, mut sieve) = (Chunk::default(), Chunk::default());
         (1..1000).for_each(|version| log.note_change(version..version + 1, Origin::new(version, 1)));
-        assert_eq!(log.changes.len(), EXACT_VERSIONS + 1);
+        assert_eq!(log.changes.len(), EXACT_APPENDS + 1);
         sieve.note_changes((0..10_000).map(|at| 2 * at..2 * at + 1), Origin::new(1, 1));
         assert_eq!(sieve.changes.len(), MAX_CHUNK_CHANGES);
         assert!(
