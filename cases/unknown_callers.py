@@ -420,30 +420,44 @@ def an_append_by_flag_after_anothers_truncation_overwrites_nothing(cluster, a, b
     return logs == [b"theirs\nmine\n"] * 2, f"the logs hold {logs}"
 
 
+def untraced_truncations(cluster, b):
+    """For each of three files, a job on each node sets its length, and two more call fstat and read. Counts the errors."""
+    mount, results, jobs = mount_by(cluster, "c", UNTRACING), multiprocessing.Queue(), []
+
+    def repeat(path, call):
+        become(1234)
+        file, until, seen = os.open(path, os.O_RDWR), time.monotonic() + 12, collections.Counter()
+        while time.monotonic() < until:
+            seen[call(file)] += 1
+        return seen
+
+    def resize(file):
+        # Python would hide an EINTR.
+        failed = LIBC.ftruncate(file, ctypes.c_long(random.choice([0, 100, 200, 300])))
+        return errno.errorcode[ctypes.get_errno()] if failed else "ok"
+
+    for name in "fgh":
+        (b / name).touch()
+        (b / name).chmod(0o666)
+        jobs += [
+            start(repeat, b / name, resize),
+            start(repeat, mount / name, lambda file: os.fstat(file).st_size),
+            start(repeat, mount / name, lambda file: os.pread(file, 500, 0)),
+            start(lambda path: results.put(repeat(path, resize)), mount / name),
+        ]
+    seen = sum((results.get(timeout=120) for _ in "fgh"), collections.Counter())
+    end(*jobs)
+    assert seen["ok"]
+    return dict(seen)
+
+
+@case("C1034")
+def an_untraced_ftruncate_never_gives_einval(cluster, a, b):
+    return set(seen := untraced_truncations(cluster, b)) <= {"ok", "EINTR"}, f"ftruncate gave {seen}"
+
+
 @case("C1034")
 @expected_to_fail
 @by_hand
-def an_untraced_ftruncate_never_gives_einval(cluster, a, b):
-    """One job on each node sets the file's length, and two more call fstat and read. There is no fault."""
-    failures = {}
-    for name, mount in ("traced", a), ("untraced", mount_by(cluster, "c", UNTRACING)):
-        (b / name).touch()
-        (b / name).chmod(0o666)
-
-        def repeat(top, call, name=name):
-            become(1234)
-            file, until, seen = os.open(top / name, os.O_RDWR), time.monotonic() + 20, collections.Counter()
-            while time.monotonic() < until:
-                seen[outcome(call, file)] += 1
-            return dict(seen)
-
-        resize = lambda file: os.ftruncate(file, random.choice([0, 100, 200, 300]))
-        others = (
-            start(repeat, b, resize),
-            start(repeat, mount, os.fstat),
-            start(repeat, mount, lambda file: os.pread(file, 500, 0)),
-        )
-        failures[name] = within(60, lambda mount=mount, resize=resize: repeat(mount, resize))
-        end(*others)
-    assert list(failures["traced"]) == ["ok"], failures
-    return list(failures["untraced"]) == ["ok"], f"ftruncate gave {failures}"
+def an_untraced_ftruncate_needs_no_repeat(cluster, a, b):
+    return set(seen := untraced_truncations(cluster, b)) == {"ok"}, f"ftruncate gave {seen}"

@@ -76,7 +76,9 @@ pub enum Errno {
     OverQuota = 122,
     #[error("a directory cannot be renamed into or out of a tree that has a quota")]
     CrossDevice = 18,
-    /// Only a mount gives this.
+    /// Only a mount gives this and the next.
     #[error("jobs wait for each other's locks")]
     Deadlock = 35,
+    #[error("nothing was changed: repeat the call")]
+    Interrupted = 4,
 }

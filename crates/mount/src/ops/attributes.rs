@@ -196,7 +196,8 @@ impl Call {
             pages.answer_truncation(pages.begin_truncation(self.pid), self.pid, attr.core.size).await;
             Ok(self.mount.kernel.answer_setattr(id, attr))
         } else {
-            Err(Errno::Invalid)
+            // The kernel ignores the error of its own truncation, and most programs repeat theirs after this one.
+            Err(Errno::Interrupted)
         }
     }
 
