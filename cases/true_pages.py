@@ -172,7 +172,6 @@ def seconds_for(work, most=10):
 
 
 @case("C1036")
-@by_hand
 def a_move_that_waits_for_a_silent_storer_holds_up_no_reader_of_other_files(cluster, a, b):
     def wait_of_a_reader(mode):
         top = f"d{mode}"

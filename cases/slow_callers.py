@@ -1,0 +1,133 @@
+"""Calls that take long in the middle, and what other calls meet meanwhile."""
+
+import fcntl
+import mmap
+import os
+import signal
+import struct
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from full import soon
+from locks import end, outcome, start, within
+from odd_callers import UNSEEING, mount_by
+from rig import case, create, expected_to_fail, fails, on
+
+PAGE = 4096
+
+
+def append_beside_a_stalled_one(cluster, a, b, seconds):
+    """The kernel cuts an unseen `writev` after 256 buffers. The next is mapped from a mount that pauses for so long."""
+    log = os.open(mount_by(cluster, "c", UNSEEING) / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    (b / "source").write_bytes(b"x" * PAGE)
+    last = mmap.mmap(os.open(a / "source", os.O_RDONLY), PAGE, prot=mmap.PROT_READ)
+    with ThreadPoolExecutor() as threads:
+        cluster.mounts[a].send_signal(signal.SIGSTOP)
+        stalled = threads.submit(os.writev, log, [b"x" * 10] * 256 + [last])
+        has_stalled = soon(lambda: (b / "log").stat().st_size == 2560)
+        other = threads.submit(os.write, os.open(b / "log", os.O_WRONLY | os.O_APPEND), b"!")
+        soon(other.done, seconds)
+        cluster.mounts[a].send_signal(signal.SIGCONT)
+    assert has_stalled and (stalled.result(), other.result()) == (2560 + PAGE, 1)
+    place = (b / "log").read_bytes().index(b"!")
+    return place == 2560 + PAGE, f"another node's byte is at {place}, and the append had {2560 + PAGE}"
+
+
+@case("B12")
+def an_unseen_append_that_stalls_stays_whole(cluster, a, b):
+    return append_beside_a_stalled_one(cluster, a, b, 4)
+
+
+@case("B12")
+@expected_to_fail
+def an_unseen_append_that_stalls_for_a_minute_stays_whole(cluster, a, b):
+    return append_beside_a_stalled_one(cluster, a, b, 60)
+
+
+@case("C21")
+@on(lambda _: ["--standbys", 0])
+def a_job_with_a_timer_gets_a_free_lock_from_a_slow_rank(cluster, a, b):
+    file = create(a / "lock")
+    holder = cluster.status()["ranks"][0]["pid"]
+
+    def limp():
+        while True:
+            time.sleep(0.6)
+            os.kill(holder, signal.SIGCONT)
+            time.sleep(0.003)
+            os.kill(holder, signal.SIGSTOP)
+
+    def lock():
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.siginterrupt(signal.SIGALRM, False)
+        signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+        return outcome(fcntl.flock, file, fcntl.LOCK_EX)
+
+    os.kill(holder, signal.SIGSTOP)
+    limping, seen = start(limp), within(90, lock)
+    end(limping)
+    limping.join()
+    os.kill(holder, signal.SIGCONT)
+    return seen == "ok", f"its flock: {seen}"
+
+
+@case("C1007")
+@expected_to_fail
+def descriptions_locks_of_an_unseen_job_give_no_deadlock(cluster, a, b):
+    """Two threads wait crosswise, and a third unlocks a little later."""
+    path = mount_by(cluster, "c", UNSEEING) / "f"
+    files = [create(path), create(path)]
+
+    def lock(own, kind, first, count=1):
+        return outcome(fcntl.fcntl, files[own], fcntl.F_OFD_SETLKW, struct.pack("hhqqi", kind, 0, first, count, 0))
+
+    def wait(own):
+        said = lock(own, fcntl.F_WRLCK, 1 - own)
+        lock(own, fcntl.F_UNLCK, 0, 2)
+        return said
+
+    assert [lock(own, fcntl.F_WRLCK, own) for own in range(2)] == ["ok"] * 2
+    with ThreadPoolExecutor() as threads:
+        waits = threads.map(wait, range(2))
+        time.sleep(3)
+        lock(0, fcntl.F_UNLCK, 0)
+    return (seen := list(waits)) == ["ok"] * 2, f"the waits gave {seen}"
+
+
+@case("B13")
+@expected_to_fail
+def a_covered_mount_sends_no_more_than_the_file_has(cluster, a, b):
+    (a / "f").write_bytes(b"x" * 3 * PAGE)
+    top = os.open(b, os.O_PATH)
+    subprocess.run(["mount", "-t", "tmpfs", "none", b], check=True)
+    try:
+        file = os.open("f", os.O_RDONLY, dir_fd=top)
+        os.truncate(a / "f", 100)
+        fcntl.flock(file, fcntl.LOCK_SH)
+        sent = os.sendfile(os.memfd_create("copy"), file, 0, 3 * PAGE)
+    finally:
+        subprocess.run(["umount", b], check=True)
+    return sent == 100, f"{sent} bytes of 100 were sent"
+
+
+@case("B310")
+@expected_to_fail
+def a_write_that_is_being_refused_is_read_by_nobody(cluster, a, b):
+    (a / "lab").mkdir()
+    file = create(a / "lab/f")
+    os.write(file, b"." * PAGE)
+    os.fsync(file)
+    cluster.run("quota", "set", "/lab", "--bytes", 100).check_returncode()
+    assert soon(lambda: fails((a / "lab/probe").write_bytes, b"x"))
+
+    def write():
+        while fails(os.pwrite, file, b"!" * 2 * PAGE, 0):
+            pass
+
+    writer, until, has_seen = start(write), time.monotonic() + 5, False
+    while time.monotonic() < until and not has_seen:
+        has_seen = os.pread(file, 1, 0) == b"!"
+    assert writer.is_alive(), "a write was accepted"
+    end(writer)
+    return not has_seen, f"another process read refused bytes: {has_seen}"
