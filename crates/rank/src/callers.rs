@@ -12,6 +12,9 @@
 //! A client may never answer, so a guard lapses. A change that then goes first makes the question void, and it is asked again.
 //! A mount then promises to keep the caller until the deadline, which needs no guard. So a slow one holds nobody up for long.
 //! A transaction is asked about once it has all its votes, and its locks are its guard.
+//!
+//! Nothing keeps a killed program of the library, so its guards *bar readers* too. Nobody can then tell that the change was not
+//! made at the question. If somebody has cached the old state all the same, the question is void.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -60,6 +63,7 @@ struct Question {
     answer: Option<Instant>,
     /// Its job cannot be run again before that.
     is_kept: bool,
+    bars_readers: bool,
 }
 
 /// What no later change has touched since a question was put.
@@ -99,7 +103,12 @@ impl Callers {
         if is_wanted {
             return Ok(());
         }
-        Err(self.ask(cx, id, conn, needed.map_or(Guard::Nothing, |needed| Guard::Resources(place, needed))))
+        Err(self.ask(
+            cx,
+            change,
+            conn,
+            needed.map_or(Guard::Nothing, |needed| Guard::Resources(place, needed)),
+        ))
     }
 
     /// For a transaction that has all its votes. False means that it must give up its locks, and be tried again.
@@ -117,13 +126,30 @@ impl Callers {
             Some(_) => Ok(is_in_time),
             None if is_in_time && (!change.terms.must_confirm || self.is_kept(id)) => Ok(true),
             None if conn.is_none() => Ok(false),
-            None => Err(self.ask(cx, id, conn, Guard::LocksOf(txn))),
+            None => Err(self.ask(cx, change, conn, Guard::LocksOf(txn))),
         }
     }
 
     /// For a plan that no client here has asked for. It waits behind the guards of changes that arrived before it.
     pub fn give_way(&mut self, cx: &mut Context, arrived: Instant, plan: &Plan) -> Progress<()> {
         self.wait_behind(cx, (arrived, <_>::default()), plan)
+    }
+
+    /// For a query or a change, whose answer shows what it has read. One that arrived before a guarded change came before it.
+    pub fn admit_reader(&mut self, cx: &mut Context, arrived: Instant, plan: &Plan) -> Progress<()> {
+        self.wait_while(cx, |callers| {
+            let read = plan.claims.iter().map(|claim| claim.resource).chain(plan.glanced_at.iter().copied());
+            let lines = read.filter_map(|resource| callers.guards.get(&resource));
+            let mut before = lines.flat_map(|line| line.range(..(arrived, <_>::default())).rev());
+            before.find(|(_, id)| callers.questions[id].bars_readers).map(|&(_, id)| id)
+        })
+    }
+
+    /// The change must wait for somebody's cache, which may have been read since the question.
+    pub fn note_cached(&mut self, cx: &mut Context, change: &ChangeTask) {
+        if change.terms.bars_readers {
+            self.lift_guard(cx, id_of(change));
+        }
     }
 
     /// For a plan that the guarded changes are themselves waiting for. Their questions become void.
@@ -194,7 +220,8 @@ impl Callers {
         deadline.is_some_and(|deadline| cx.now.instant < deadline)
     }
 
-    fn ask(&mut self, cx: &mut Context, id: ChangeId, conn: Option<Conn>, guard: Guard) -> Interrupt {
+    fn ask(&mut self, cx: &mut Context, change: &ChangeTask, conn: Option<Conn>, guard: Guard) -> Interrupt {
+        let (id, bars_readers) = (id_of(change), change.terms.bars_readers);
         self.lift_guard(cx, id);
         if let Some(conn) = conn {
             mark!("rank: asks whether a change is still wanted");
@@ -205,9 +232,10 @@ impl Callers {
             }
             let number = self.questions.get(&id).map_or(0, |last| last.number.wrapping_add(1));
             let (clock, patience) = (cx.now.instant, PATIENCE * (1 << number.min(MAX_DOUBLINGS)));
+            let lapses_at = clock + patience;
             self.questions.insert(
                 id,
-                Question { number, conn, guard, lapses_at: clock + patience, answer: None, is_kept: false },
+                Question { number, conn, guard, lapses_at, answer: None, is_kept: false, bars_readers },
             );
             cx.outbox.send_at_once(conn, ToClient::StillWanted { id: id.1, question: number, clock });
         }
@@ -216,7 +244,17 @@ impl Callers {
 
     /// Each waits only for the one just before it, so the end of a change wakes few.
     fn wait_behind(&mut self, cx: &mut Context, place: Place, plan: &Plan) -> Progress<()> {
-        while let Some(id) = self.last_before(place, plan).filter(|_| !Breach::UnguardedQuestion.planted()) {
+        self.wait_while(cx, |callers| callers.last_before(place, plan))
+    }
+
+    fn wait_while(
+        &mut self,
+        cx: &mut Context,
+        in_the_way: impl Fn(&Callers) -> Option<ChangeId>,
+    ) -> Progress<()> {
+        while !self.guards.is_empty()
+            && let Some(id) = in_the_way(self).filter(|_| !Breach::UnguardedQuestion.planted())
+        {
             let lapses_at = self.questions[&id].lapses_at;
             if cx.now.instant < lapses_at {
                 cx.tasks.wake_at(lapses_at, wait_for(id));

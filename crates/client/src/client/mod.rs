@@ -61,6 +61,8 @@ pub struct Options {
     pub snapshot: Option<SnapshotId>,
     /// It is one of our own commands, and serves no job.
     pub is_command: bool,
+    /// See [`Config::dies_with_its_callers`].
+    pub dies_with_its_callers: bool,
 }
 
 impl Default for Options {
@@ -71,6 +73,7 @@ impl Default for Options {
             connect_timeout: Duration::from_secs(30),
             snapshot: None,
             is_command: false,
+            dies_with_its_callers: false,
         }
     }
 }
@@ -162,6 +165,7 @@ impl Connector {
             snapshot,
             reports_load: true,
             is_command: cluster.options.is_command,
+            dies_with_its_callers: cluster.options.dies_with_its_callers,
             job: Tag::of_job(|name| Some(std::env::var_os(name)?.into_encoded_bytes())),
             ..Config::new(cluster.monitors.clone(), rand::random())
         };

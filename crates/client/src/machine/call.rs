@@ -47,6 +47,8 @@ pub struct Config {
     pub job: Option<Tag>,
     /// See [`ToRank::IsCommand`](rankfs_proto::session::ToRank::IsCommand).
     pub is_command: bool,
+    /// The client is part of the program that it serves, so it cannot keep a killed caller until its changes have expired.
+    pub dies_with_its_callers: bool,
 }
 
 impl Config {
@@ -64,6 +66,7 @@ impl Config {
             reports_load: false,
             job: None,
             is_command: false,
+            dies_with_its_callers: false,
         }
     }
 }

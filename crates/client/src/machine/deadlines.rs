@@ -3,6 +3,9 @@
 //! Each sending of a change that can be abandoned has a deadline on its holder's clock. If the rank comes to the change later, it
 //! asks for another, and gets one only while the caller lives. So an owner that keeps a killed caller until its
 //! [last chance](ClientMachine::may_still_change_for) has passed knows that nothing of it happens after it has gone.
+//!
+//! A client that dies with its callers keeps nobody. Each of its changes that destroys something is confirmed, and nobody reads
+//! what it changes from the question on. So it is as if it had been made then, while its caller was alive.
 
 use std::time::Duration;
 
@@ -13,7 +16,7 @@ use rankfs_proto::{
     time::{DRIFT_PERCENT, outwait},
 };
 
-use super::{ClientMachine, window::Sent};
+use super::{ClientMachine, env::Env, window::Sent};
 
 /// A killed job stays for up to this long, and a change that waits for longer costs one more trip.
 const LIFETIME: Duration = Duration::from_secs(2);
@@ -35,9 +38,11 @@ impl HoldersClock {
 
 impl Sent {
     /// For a sending at this time.
-    pub fn next_terms(&mut self, clock: Option<HoldersClock>, now: Instant) -> Terms {
-        let deadline = self.extend(clock.filter(|_| self.order.expires()), now, LIFETIME);
-        Terms { deadline, must_confirm: self.order.caller.must_confirm, is_before_sync: false }
+    pub fn next_terms(&mut self, clock: Option<HoldersClock>, env: &Env) -> Terms {
+        let deadline = self.extend(clock.filter(|_| self.order.expires()), env.now, LIFETIME);
+        let bars_readers = env.config.dies_with_its_callers && self.order.destroys();
+        let must_confirm = self.order.caller.must_confirm || bars_readers;
+        Terms { deadline, must_confirm, bars_readers, is_before_sync: false }
     }
 
     /// One that is sent only to be refused needs no deadline.

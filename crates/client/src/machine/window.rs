@@ -94,6 +94,16 @@ impl Order {
         matches!(self.change, Change::Write { write: Write { kind: WriteKind::Append, .. }, .. })
     }
 
+    /// Whether it can take a name or bytes away.
+    pub fn destroys(&self) -> bool {
+        match &self.change {
+            Change::Unlink { .. } | Change::Rmdir { .. } | Change::Rename { .. } => true,
+            Change::SetAttr { set, .. } => set.size.is_some(),
+            Change::Write { write, .. } => matches!(write.kind, WriteKind::Erase(_)),
+            _ => false,
+        }
+    }
+
     /// Whether it has a [deadline](super::deadlines). A commit has none, since its bytes may have been acknowledged.
     pub fn expires(&self) -> bool {
         use Change::{Link, Make, Rename, Rmdir, SetAttr, SetXattr, Unlink};
@@ -146,7 +156,7 @@ impl Sent {
     pub fn message(&mut self, id: RequestId, acked: Acked, link: &Link, env: &Env) -> ToRank {
         let request = self.request(id, acked);
         let is_before_sync = env.sync_habit.expects_sync_after(&request.change);
-        let terms = self.next_terms(link.clock, env.now);
+        let terms = self.next_terms(link.clock, env);
         if !(self.order.carried.is_empty() || self.order.has_waited || request.proviso == Proviso::Abandoned)
         {
             ToRank::Carrying { steps: self.order.carried.clone(), request: Box::new(request), terms }

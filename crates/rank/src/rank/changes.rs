@@ -182,10 +182,15 @@ impl Rank {
             task.replay = None;
             return Err(Stop::Retry.into());
         }
+        if replay.is_none() {
+            self.callers.admit_reader(&mut self.cx, began, &plan)?;
+        }
         // A change that meets a seal, or is out of the ordinary in another way, may touch more than its author foresaw.
         let kept = if plan.safe_only || !plan.remote.is_empty() { &[][..] } else { &task.request.kept };
         let revoked = self.coherence.clear_caches(&mut self.cx, &plan, Some(no), replay.is_some(), kept);
-        self.coherence.recall_pages(&mut self.cx, &plan, Cause::Change(no, &request.change), revoked)?;
+        let recalled =
+            self.coherence.recall_pages(&mut self.cx, &plan, Cause::Change(no, &request.change), revoked);
+        recalled.inspect_err(|_| self.callers.note_cached(&mut self.cx, task))?;
         self.quotas.note_transaction(added);
         self.cx.db.count_copy(copied_bytes(&request.change, &plan));
         if !plan.blocks_used.is_empty() {

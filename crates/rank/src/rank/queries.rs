@@ -12,7 +12,7 @@ use rankfs_namespace::{
     rows::{self, Key, SessionNo, Table},
 };
 use rankfs_proto::{
-    Errno, Ino, RankId,
+    Errno, Ino, Instant, RankId,
     control::Service,
     expiry::Stage,
     manage::{Manage, Report},
@@ -34,7 +34,12 @@ use crate::{
 };
 
 impl Rank {
-    pub(super) fn answer(&mut self, task: &mut QueryTask, remote: &mut RemoteRows) -> Progress<()> {
+    pub(super) fn answer(
+        &mut self,
+        task: &mut QueryTask,
+        began: Instant,
+        remote: &mut RemoteRows,
+    ) -> Progress<()> {
         if !self.sessions.is_welcomed_on(task.session, task.conn) {
             return Ok(());
         }
@@ -70,6 +75,7 @@ impl Rank {
             }
             Err(stop) => return Err(stop.into()),
         };
+        self.callers.admit_reader(&mut self.cx, began, &plan)?;
         if let Query::GetAttr { node, counts: false } = task.query
             && task.snapshot.is_none()
             && !matches!(answer, Answer::Error(_))

@@ -91,7 +91,7 @@ impl Rank {
             Goal::Background(ref mut task) => {
                 return background.attempt((cx, coherence, txns.locks()), &mut task.work, remote);
             }
-            Goal::Query(ref mut query) => self.answer(query, remote)?,
+            Goal::Query(ref mut query) => self.answer(query, began, remote)?,
             Goal::Welcome(no, _) if coherence.has_untracked_capabilities(no) => {
                 return Err(Wait::Session(no).into());
             }

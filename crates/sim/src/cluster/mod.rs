@@ -191,6 +191,16 @@ impl Cluster {
         self.connect(identity, config)
     }
 
+    /// One that is a program of the C library.
+    pub fn add_library_client(&mut self) -> ClientId {
+        let name = format!("c{}", self.clients.len());
+        let config = Config::new(MONITORS.map(String::from).into(), self.dice.any());
+        self.connect(
+            Identity::unrestricted(Role::Client, &name),
+            Config { dies_with_its_callers: true, ..config },
+        )
+    }
+
     /// One that belongs to a scheduler's job, and reports its load.
     pub fn add_client_of_job(&mut self, job: &str) -> ClientId {
         let name = format!("c{}", self.clients.len());

@@ -194,17 +194,27 @@ fn a_slow_mount_keeps_its_appender_in_place_of_holding_up_others() {
     }
 }
 
-/// Nothing keeps such a program, and its rank cannot tell its last request from a living one's.
+/// It is killed while its request is on the way, or else its answer to the rank's question.
 #[test]
-#[should_panic(expected = "A1103 is open")]
-fn a_killed_library_programs_change_is_not_made_after_it_has_gone() {
-    let (mut scene, file) = with_an_output();
-    let (node, holder) = (scene.clients[A], scene.server(0));
-    let cut = scene.block(node, &[holder]);
-    scene.begin(A, resize(file, 0));
-    scene.inflict(Fault::Pause(node));
-    assert_eq!(size_of(&mut scene, file), 100);
-    scene.lift(cut);
-    scene.run_for(seconds(3));
-    assert!(size_of(&mut scene, file) == 100, "A1103 is open");
+fn a_killed_library_program_changes_nothing_that_has_been_seen_since() {
+    for (has_answered, removes) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut scene, file) = with_an_output();
+        let (program, dir) = (scene.add_library_client(), scene.dirs[0]);
+        scene.promptly(program, resize(file, 100), seconds(5));
+        let (node, holder) = (scene.clients[program], scene.server(0));
+        let mut cut = if has_answered { scene.block(holder, &[node]) } else { scene.block(node, &[holder]) };
+        scene.begin(program, if removes { unlink(dir, "out") } else { resize(file, 0) });
+        if has_answered {
+            scene.run_for(millis(50));
+            let deaf = std::mem::replace(&mut cut, scene.block(node, &[holder]));
+            scene.lift(deaf);
+            scene.run_for(millis(300));
+        }
+        scene.inflict(Fault::Pause(node));
+        let look = |scene: &mut Scene| (scene.exists(B, dir, "out"), size_of(scene, file));
+        assert_eq!(look(&mut scene), (true, 100));
+        scene.lift(cut);
+        scene.run_for(seconds(3));
+        assert_eq!(look(&mut scene), (true, 100), "it had answered: {has_answered}");
+    }
 }
