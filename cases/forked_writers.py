@@ -2,7 +2,7 @@
 
 from library_threads import run_program
 from outages import own_ceph
-from rig import by_hand, case, expected_to_fail, on
+from rig import by_hand, case, on
 
 FORKS_BESIDE_WRITERS = r"""
 #include <signal.h>
@@ -54,7 +54,6 @@ int main(int, char **words) {
 
 
 @case("C1518")
-@expected_to_fail
 @by_hand
 @on(own_ceph())
 def children_that_are_forked_beside_writers_exit_at_once(cluster, a, b):

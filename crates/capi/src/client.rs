@@ -7,8 +7,8 @@ use std::{
     os::unix::ffi::OsStrExt,
 };
 
-use parking_lot::Mutex;
 use rankfs_client::{Client, ConnectError, Options, Paths, current_user, file::Files};
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{Caller, Errno, Kind, name::MAX_NAME};
 
 use crate::{

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rankfs_client::{
     MAX_SYMLINKS_FOLLOWED, Paths,
     file::{Access, File, Files, Region},
 };
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{
     Attr, Errno, Kind,
     lock::{FileLock, LockFamily, LockMode},

@@ -14,6 +14,7 @@ pub use driver::{
     Driver, Threads, prepare_caller, run_ahead_of_other_threads, spin_before_sleeping,
     start_threads_for_jobs, start_threads_for_replay,
 };
+pub use rankfs_store::locks;
 pub use rankfs_store::{PerProcess, room};
 pub use spin::Spinner;
 pub use transport::{

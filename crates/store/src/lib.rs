@@ -8,6 +8,7 @@ mod config;
 pub mod conformance;
 mod layer;
 mod local;
+pub mod locks;
 mod memory;
 pub mod osds;
 mod per_process;

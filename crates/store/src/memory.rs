@@ -4,9 +4,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 
-use crate::{Guard, Pending, Space, Store, StoreError};
+use crate::{Guard, Pending, Space, Store, StoreError, locks::Mutex};
 
 /// Every future is ready when it is first polled, and `pause` does not wait. Clones share their objects.
 #[derive(Clone, Default)]

@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
-
 use crate::{
     Pending, SharedStore, StoreError,
     layer::{Layer, Layered},
+    locks::Mutex,
 };
 
 /// Failures of further objects add nothing to the picture.

@@ -237,7 +237,7 @@ pub(crate) struct Inner {
     pacing: Arc<pacing::Pacing>,
     room: Arc<Semaphore>,
     is_synchronous: AtomicBool,
-    last_statfs: parking_lot::Mutex<Option<(std::time::Instant, StatFs)>>,
+    last_statfs: rankfs_net::locks::Mutex<Option<(std::time::Instant, StatFs)>>,
 }
 
 impl Client {

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{Caller, load::Tag, lock::LockMode, ops::Change};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep, sleep_until};

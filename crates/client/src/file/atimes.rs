@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::join_all;
 use itertools::Itertools;
-use parking_lot::Mutex;
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{
     Attr, Caller, Counts, Errno, Handle, Ino, RankId, Timestamp,
     atime::{MAX_NOTES, ReadNote},

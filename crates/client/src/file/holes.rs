@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use parking_lot::Mutex;
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{
     Core, Errno,
     content::{CHUNK_BYTES, Data, Extent},

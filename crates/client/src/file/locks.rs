@@ -21,7 +21,7 @@ use futures::{
     FutureExt,
     future::{self, BoxFuture, OptionFuture, join_all},
 };
-use parking_lot::Mutex;
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{
     Caller, Errno, Ino,
     lock::{FileLock, LockFamily, LockMode, MAX_LOCKS_REPLACED, WaitMark},

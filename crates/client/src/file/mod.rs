@@ -14,10 +14,10 @@ mod xattrs;
 
 use std::{
     future::ready,
-    sync::{Arc, Weak},
+    sync::{Arc, Once, Weak},
 };
 
-use parking_lot::{Mutex, Once};
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{
     Attr, Caller, Core, Counts, Errno, Handle, Ino, Kind,
     access::{EXECUTE, READ, WRITE},

@@ -6,7 +6,7 @@
 use std::{future::ready, num::NonZero};
 
 use lru::LruCache;
-use parking_lot::Mutex;
+use rankfs_net::locks::Mutex;
 use rankfs_proto::{Caller, Core, Handle, Ino, Kind, ops::ProgramUse};
 
 use super::{Access, Files, Result};
@@ -20,7 +20,7 @@ pub(super) struct Scripts(Mutex<LruCache<(Ino, u64), ()>>);
 
 impl Default for Scripts {
     fn default() -> Scripts {
-        Scripts(LruCache::new(SCRIPTS_REMEMBERED).into())
+        Scripts(Mutex::new(LruCache::new(SCRIPTS_REMEMBERED)))
     }
 }
 

@@ -3,11 +3,11 @@
 
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use rankfs_proto::{
     Identity, Role,
     machine::{Conn, Machine},
 };
+use rankfs_store::locks::Mutex;
 use rustls::pki_types::UnixTime;
 use tokio::{
     net::{TcpListener, TcpStream},

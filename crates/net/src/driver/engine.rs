@@ -17,8 +17,8 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use rankfs_proto::{Instant, machine::Machine};
+use rankfs_store::locks::Mutex;
 
 use super::{
     shared::{Arrival, Shared},

@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use rankfs_proto::Identity;
+use rankfs_store::locks::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},

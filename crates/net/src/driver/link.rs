@@ -11,12 +11,12 @@ use std::{
     },
 };
 
-use parking_lot::Mutex;
 use rankfs_proto::{
     Message,
     machine::{Reader, Reading},
     prefetch::{prefetch, prefetch_at, prefetch_shared},
 };
+use rankfs_store::locks::Mutex;
 use tokio::sync::Notify;
 
 use super::{intake::Intake, panics::AbortOnPanic, threads::IoThread};

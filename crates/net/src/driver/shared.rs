@@ -12,12 +12,12 @@ use std::{
 };
 
 use futures::FutureExt;
-use parking_lot::{Mutex, MutexGuard};
 use rankfs_proto::{
     Identity, Instant, Message, Now, Role,
     machine::{Conn, Effect, Event, Job, Machine},
     prefetch::{prefetch, touch_each},
 };
+use rankfs_store::locks::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::{
@@ -45,6 +45,7 @@ const LOCK_SPINS: u32 = 1000;
 
 pub struct Shared<M: Machine> {
     core: Mutex<Core<M>>,
+    turnstile: Mutex<()>,
     pub engine: Option<Engine<M::Done>>,
     pub credential: Credential,
     /// For all that is not urgent.
@@ -183,6 +184,7 @@ impl<M: Machine + Send + 'static> Shared<M> {
         };
         Shared {
             core: Mutex::new(core),
+            turnstile: Mutex::default(),
             engine: threads.are_several().then(Engine::new),
             credential,
             threads,
@@ -201,8 +203,10 @@ impl<M: Machine + Send + 'static> Shared<M> {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Core<M>> {
-        (0..LOCK_SPINS).take_while(|_| self.core.is_locked()).for_each(|_| std::hint::spin_loop());
-        self.core.lock()
+        // The lock is not fair, so an engine that is never idle could keep a waiter out for ever.
+        let _next = self.engine.is_some().then(|| self.turnstile.lock());
+        let mut tries = (0..LOCK_SPINS).inspect(|_| std::hint::spin_loop());
+        tries.find_map(|_| self.core.try_lock()).unwrap_or_else(|| self.core.lock())
     }
 
     /// When the alarm is set for. If that has come, it is cleared, and the caller must bring about a turn.

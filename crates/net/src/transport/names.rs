@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use rankfs_store::locks::Mutex;
 use tokio::sync::watch;
 
 use crate::PerProcess;

@@ -9,8 +9,8 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use parking_lot::{Mutex, RwLock};
 use rankfs_proto::Message;
+use rankfs_store::locks::{Mutex, RwLock};
 use rustls::Connection;
 use tokio::{io::Interest, net::TcpStream};
 

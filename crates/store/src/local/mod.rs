@@ -23,12 +23,12 @@ use std::{collections::HashMap, io, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use self::{folder::Folder, object::Tail};
 use crate::{
-    Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError, on_threads_of, sleep,
+    Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError, locks::Mutex, on_threads_of,
+    sleep,
 };
 
 /// How many journals' files stay open between appends.

@@ -23,7 +23,6 @@ use futures::{
     executor::block_on,
     future::{Either, select},
 };
-use parking_lot::RwLock;
 use rand::{Rng, seq::IndexedRandom};
 use serde_json::json;
 
@@ -35,7 +34,7 @@ use super::{
     pool::Pool,
     translate,
 };
-use crate::{Pending, SetupError, StoreError, Watch, layer::Layer, room, sleep};
+use crate::{Pending, SetupError, StoreError, Watch, layer::Layer, locks::RwLock, room, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// An operation that has been open for this long puts the connection under suspicion.

@@ -3,15 +3,19 @@
 //! Exit handlers run in the reverse of the order in which they were registered. Ours is registered after each
 //! connection is made, so it runs before those of librados and OpenSSL.
 
-use std::{io, time::Duration};
-
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use std::{
+    io, thread,
+    time::{Duration, Instant},
+};
 
 use super::{
     cluster::Cluster,
     ffi::{Api, Handle},
 };
-use crate::PerProcess;
+use crate::{
+    PerProcess,
+    locks::{Mutex, RwLock, RwLockReadGuard},
+};
 
 /// A call to silent monitors blocks for longer. Then the process ends with librados still running.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -41,19 +45,31 @@ pub fn forget(cluster: &Cluster) {
 
 /// Keeps the connections up for as long as it is held.
 pub fn stay() -> io::Result<RwLockReadGuard<'static, bool>> {
-    Some(EXITING.get().read_recursive())
+    Some(EXITING.get().read())
         .filter(|exiting| !**exiting)
         .ok_or_else(|| io::Error::other("the process is exiting"))
 }
 
 /// Whether only the [helper](super::exit_helper) can reach Ceph. If that fails too, trying again could keep the process from ending.
 pub fn has_shut_down() -> bool {
-    *EXITING.get().read_recursive()
+    *EXITING.get().read()
+}
+
+/// It polls, since a writer that queued would stop a reader that takes its lock a second time.
+fn within_patience<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
+    let began = Instant::now();
+    loop {
+        let outcome = attempt();
+        if outcome.is_some() || began.elapsed() > PATIENCE {
+            return outcome;
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
 }
 
 extern "C" fn shut_down() {
-    if CONNECTED.get().try_lock_for(PATIENCE).is_some_and(|connected| !connected.is_empty())
-        && let Some(mut exiting) = EXITING.get().try_write_for(PATIENCE)
+    if within_patience(|| CONNECTED.get().try_lock()).is_some_and(|connected| !connected.is_empty())
+        && let Some(mut exiting) = within_patience(|| EXITING.get().try_write())
     {
         *exiting = true;
         drop(exiting);

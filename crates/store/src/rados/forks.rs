@@ -1,11 +1,9 @@
 //! Keeps `fork` out of the start of librados, whose locks a child would inherit with nobody to release them.
 
-use std::{
-    cell::RefCell,
-    sync::{Once, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard},
-};
+use std::{cell::RefCell, sync::Once};
 
-/// Not parking_lot's, which could hand it to a waiting thread that the child lacks.
+use crate::locks::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+
 static GATE: RwLock<()> = RwLock::new(());
 
 thread_local! {
@@ -17,11 +15,11 @@ pub fn hold_back() -> RwLockReadGuard<'static, ()> {
     static HANDLERS: Once = Once::new();
     // SAFETY: the handlers are functions of this library, and the C library forgets them if it is unloaded.
     HANDLERS.call_once(|| _ = unsafe { libc::pthread_atfork(Some(shut), Some(open), Some(open)) });
-    GATE.read().unwrap_or_else(PoisonError::into_inner)
+    GATE.read()
 }
 
 extern "C" fn shut() {
-    _ = FORKING.try_with(|forking| forking.replace(GATE.write().ok()));
+    _ = FORKING.try_with(|forking| forking.replace(Some(GATE.write())));
 }
 
 extern "C" fn open() {

@@ -30,7 +30,6 @@ use std::{
 
 use bytes::Bytes;
 use futures::{TryFutureExt, executor::block_on, future::BoxFuture};
-use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 pub use self::{
@@ -46,8 +45,8 @@ use self::{
     pool::{Snapshot, Step},
 };
 use crate::{
-    BYTES_PER_OBJECT, Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError, off_thread,
-    sleep,
+    BYTES_PER_OBJECT, Guard, Pending, PerProcess, Reserve, SetupError, Space, Store, StoreError,
+    locks::Mutex, off_thread, sleep,
 };
 
 const EPOCH: &CStr = c"rankfs.epoch";

@@ -7,7 +7,6 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
@@ -18,7 +17,9 @@ use super::{
     is_denied, ping,
 };
 use crate::{
-    Pending, PerProcess, SetupError, StoreConfig, StoreError, off_thread, on_threads_of,
+    Pending, PerProcess, SetupError, StoreConfig, StoreError,
+    locks::Mutex,
+    off_thread, on_threads_of,
     osds::{Lease, Osd, OsdId, OsdMap, Osds, PlacementGroup, Setup},
     pool, replace_secret,
 };

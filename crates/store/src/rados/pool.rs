@@ -17,14 +17,13 @@ use std::{
 use async_lock::{OnceCell, Semaphore};
 use bytes::Bytes;
 use futures::channel::oneshot;
-use parking_lot::Mutex;
 
 use super::{
     cluster::Cluster,
     exit,
     ffi::{self, Api, Handle, check},
 };
-use crate::{PerProcess, Reserve};
+use crate::{PerProcess, Reserve, locks::Mutex};
 
 /// Further operations wait their turn, without holding a thread.
 const MAX_IN_FLIGHT: usize = 2048;

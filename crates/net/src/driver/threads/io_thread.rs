@@ -16,8 +16,8 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use rankfs_proto::{Instant, machine::Conn, prefetch::prefetch_shared};
+use rankfs_store::locks::Mutex;
 use smallvec::{SmallVec, smallvec};
 use tokio::{
     runtime::Handle,
