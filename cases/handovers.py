@@ -317,3 +317,32 @@ def the_librarys_unlock_fails_if_another_files_bytes_stay_held(cluster, a, b):
     assert library.rankfs_fsync(fs, table) == -errno.ENOSPC
     said = library.rankfs_flock(fs, lock, fcntl.LOCK_UN)
     return said == -errno.ENOSPC, f"the unlock gave {said}"
+
+
+@case("C1651")
+def a_refused_upgrade_gives_its_shared_flock_up(cluster, a, b):
+    """As on Linux, or two sharers that poll would never get through."""
+    files = [create(mount / "lock") for mount in (a, b)]
+    for file in files:
+        fcntl.flock(file, fcntl.LOCK_SH)
+    are_refused = [fails(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB) for file in files]
+    return are_refused == [True, False], f"the upgrades were refused: {are_refused}"
+
+
+@case("B1652")
+def a_grant_renews_a_file_that_another_user_has_opened_for_the_job(cluster, a, b):
+    """As in `sudo -u service job < table`."""
+    for name in "table", "lock":
+        (b / name).write_bytes(bytes(4096)), (b / name).chmod(0o666)
+
+    def job():
+        os.seteuid(1235)
+        table, out = os.open(a / "table", os.O_RDONLY), os.memfd_create("out")
+        os.seteuid(0), become(1234)
+        assert os.sendfile(out, table, 0, 4096) == 4096
+        with open(b / "table", "ab") as other:
+            other.write(b"more")
+        fcntl.flock(create(a / "lock"), fcntl.LOCK_EX)
+        return os.sendfile(out, table, 4096, 99)
+
+    return (sent := within(120, job)) == 4, f"under the lock, sendfile found {sent} of the 4 new bytes"

@@ -113,11 +113,6 @@ pub fn with_parent(pid: u32) -> Known<Option<(u32, u32)>> {
     Ok(field(&status, "Tgid:").parse().ok().zip(field(&status, "PPid:").parse().ok()))
 }
 
-/// Its real, effective, saved and file system's user.
-pub fn users(pid: u32) -> Known<Vec<u32>> {
-    Ok(field(&read(pid, "status")?, "Uid:").split_whitespace().filter_map(|uid| uid.parse().ok()).collect())
-}
-
 /// A thread gives up its memory before it closes its files. This may be one of several, but only the last closes any.
 pub fn is_exiting(pid: u32) -> Known<bool> {
     Ok(!runs_a_program(pid)?)

@@ -187,7 +187,12 @@ impl File {
             inode.take(&caller, lock, opening).await
         });
         taking.withdraws_from = Some(self.inode.clone());
-        taking.await
+        let taken = taking.await;
+        if lock.family == LockFamily::Flock && taken == Err(Errno::Again) {
+            // As on Linux, or two holders of a shared lock that both upgrade would wait for ever.
+            self.unlock(job, Selection::Range(FileLock { mode: LockMode::Unlock, ..lock })).await?;
+        }
+        taken
     }
 
     /// Like [`lock`](File::lock). It heeds `give_up` even while the rank is down. Its place in the queue is that of a
@@ -214,10 +219,6 @@ impl File {
                     Err(Errno::Again) => {}
                     outcome => return outcome,
                 }
-            }
-            if lock.family == LockFamily::Flock {
-                // As on Linux, or two holders of a shared lock that both upgrade would wait for ever.
-                self.unlock(job, Selection::Range(FileLock { mode: LockMode::Unlock, ..lock })).await?;
             }
             let place =
                 place.get_or_insert_with(|| self.client().queue_place(self.inode.handle, lock, began));

@@ -213,8 +213,8 @@ impl Call {
         flushed
     }
 
-    /// For a grant. The job may go on to read any file that it has open or mapped, and it may have had that from its
-    /// user's other processes, or from root's. Most are fresh already, so it is asked what it uses only if some are not.
+    /// For a grant. The job may go on to read any file that it has open or mapped, and it may have had that from
+    /// anybody. Most are fresh already, so it is asked what it uses only if some are not.
     pub(super) async fn refresh_others(&self, locked: INodeNo, holders: &[Process]) {
         let mount = &self.mount;
         let lenders = self.lenders(holders).await;
@@ -248,16 +248,16 @@ impl Call {
         join_all(renewals.into_iter().chain(untried).map(|it| self.finish_renewal(it, holders))).await;
     }
 
-    /// The users whose openings the caller's job may have. Root's can have processes of any.
+    /// The users whose openings the caller's job may have. A stranger counts if it has opened any file that the job uses.
     async fn lenders(&self, holders: &[Process]) -> Vec<u32> {
-        if !self.caller.is_root() {
-            return vec![0, self.caller.uid];
-        }
-        let mut users = self.mount.open_files.users_with_renewed_files();
-        if users.iter().any(|&uid| uid != 0)
-            && let Ok(of_job) = look_at_job(holders, LONG_PROC_PATIENCE, process::users).await
+        let (open_files, is_own) = (&self.mount.open_files, |uid| [0, self.caller.uid].contains(&uid));
+        let mut users = open_files.users_with_renewed_files();
+        if !users.iter().copied().all(is_own)
+            && let Ok(used) = look_at_job(holders, LONG_PROC_PATIENCE, process::files_in_use).await
         {
-            users.retain(|uid| *uid == 0 || of_job.contains(uid));
+            let used: FxHashSet<_> = used.into_iter().collect();
+            let has_opened = |uid, id| !open_files.all_in(Group::Renewed(uid, id)).is_empty();
+            users.retain(|&uid| is_own(uid) || used.iter().any(|&id| has_opened(uid, id)));
         }
         users
     }
