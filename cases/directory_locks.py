@@ -4,6 +4,7 @@ import errno
 import fcntl
 import multiprocessing
 import os
+import subprocess
 import sys
 import time
 
@@ -54,3 +55,17 @@ def a_job_that_keeps_one_directory_waits_for_another(cluster, a, b):
     for it in jobs:
         it.join(120)
     return (statuses := [it.exitcode for it in jobs]) == [0, 0], f"the jobs exited with {statuses}"
+
+
+@case("C1653")
+def a_task_does_not_keep_its_parents_lock_on_a_directory(cluster, a, b):
+    """A driver locks only `two`, and its task only `one`. Another node's job locks both. That is no circle."""
+    scripts = {
+        a: """(sleep 3; flock one touch one/task) & task=$!
+            exec 9<two; flock 9; touch two/driver; sleep 10; exec 9<&-; wait $task""",
+        b: "flock one sh -c 'touch one/other; sleep 2; flock two touch two/other'",
+    }
+    (a / "one").mkdir()
+    (a / "two").mkdir()
+    jobs = [subprocess.Popen(["bash", "-c", it], cwd=node, process_group=0) for node, it in scripts.items()]
+    return (statuses := [it.wait(120) for it in jobs]) == [0, 0], f"the jobs exited with {statuses}"

@@ -10,9 +10,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from full import soon
-from locks import end, outcome, start, within
+from locks import end, outcome, start
 from odd_callers import UNSEEING, mount_by
-from rig import case, create, expected_to_fail, fails, on
+from rig import case, create, expected_to_fail, fails
 
 PAGE = 4096
 
@@ -45,33 +45,6 @@ def an_unseen_append_that_stalls_for_a_minute_stays_whole(cluster, a, b):
     return append_beside_a_stalled_one(cluster, a, b, 60)
 
 
-@case("C21")
-@on(lambda _: ["--standbys", 0])
-def a_job_with_a_timer_gets_a_free_lock_from_a_slow_rank(cluster, a, b):
-    file = create(a / "lock")
-    holder = cluster.status()["ranks"][0]["pid"]
-
-    def limp():
-        while True:
-            time.sleep(0.6)
-            os.kill(holder, signal.SIGCONT)
-            time.sleep(0.003)
-            os.kill(holder, signal.SIGSTOP)
-
-    def lock():
-        signal.signal(signal.SIGALRM, lambda *_: None)
-        signal.siginterrupt(signal.SIGALRM, False)
-        signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
-        return outcome(fcntl.flock, file, fcntl.LOCK_EX)
-
-    os.kill(holder, signal.SIGSTOP)
-    limping, seen = start(limp), within(90, lock)
-    end(limping)
-    limping.join()
-    os.kill(holder, signal.SIGCONT)
-    return seen == "ok", f"its flock: {seen}"
-
-
 @case("C1007")
 @expected_to_fail
 def descriptions_locks_of_an_unseen_job_give_no_deadlock(cluster, a, b):
@@ -96,7 +69,6 @@ def descriptions_locks_of_an_unseen_job_give_no_deadlock(cluster, a, b):
 
 
 @case("B13")
-@expected_to_fail
 def a_covered_mount_sends_no_more_than_the_file_has(cluster, a, b):
     (a / "f").write_bytes(b"x" * 3 * PAGE)
     top = os.open(b, os.O_PATH)

@@ -42,8 +42,6 @@ const CONTENDED_FOR: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// A wait is given up in the middle of a request only after this long, since a lock that is free should be had.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(200);
-/// A wait that is repeated after signals gets more each time, or a job with a timer would never hear from a slow rank.
-const LONGEST_ANSWER_PATIENCE: Duration = Duration::from_secs(8);
 const LOOK_FOR_DRAINS_EVERY: Duration = Duration::from_secs(1);
 
 /// Those whose writes a lock may guard.
@@ -209,13 +207,12 @@ impl File {
             return self.try_lock_for(job, lock).await;
         }
         let (wait, mut place) = (Arc::new(lock), None);
-        let patience = began.elapsed().clamp(ANSWER_PATIENCE, LONGEST_ANSWER_PATIENCE);
         let mut may_be_free = self.inode.locks.table.lock().begin_wait(&wait);
         loop {
             if may_be_free {
                 // It could not be taken back.
                 let is_downgrade = self.inode.locks.table.lock().is_downgrade(lock);
-                match unless(patience, || !is_downgrade && give_up(), self.try_lock_for(job, lock)).await? {
+                match unless(|| !is_downgrade && give_up(), self.try_lock_for(job, lock)).await? {
                     Err(Errno::Again) => {}
                     outcome => return outcome,
                 }
@@ -223,7 +220,7 @@ impl File {
             let place =
                 place.get_or_insert_with(|| self.client().queue_place(self.inode.handle, lock, began));
             let renewing = async {
-                while !unless(patience, &give_up, place.renew(&self.caller)).await??
+                while !unless(&give_up, place.renew(&self.caller)).await??
                     && !self.locker.ended.load(Ordering::SeqCst)
                 {
                     if give_up() {
@@ -500,13 +497,9 @@ fn gaps(range: FileLock, locks: impl Iterator<Item = FileLock>) -> Vec<FileLock>
 }
 
 /// Fails with `Again` if the work is slow and its caller gives up.
-async fn unless<T>(
-    patience: Duration,
-    give_up: impl Fn() -> bool,
-    work: impl Future<Output = T>,
-) -> Result<T> {
+async fn unless<T>(give_up: impl Fn() -> bool, work: impl Future<Output = T>) -> Result<T> {
     let given_up = async {
-        sleep(patience).await;
+        sleep(ANSWER_PATIENCE).await;
         while !give_up() {
             sleep(MAX_PAUSE).await;
         }

@@ -86,6 +86,8 @@ struct Seen {
     watched: Arc<Watched>,
     descriptor: Descriptor,
     mode: LockMode,
+    /// The caller is seen to have that descriptor itself. This is looked at only once it has had to wait.
+    is_callers_own: bool,
 }
 
 impl Held {
@@ -231,10 +233,10 @@ impl Call {
         }
     }
 
-    /// The owners of those of the rank's locks that cannot be given back.
+    /// The owners of those of the rank's locks that stay while the caller waits. A parent may give its own up.
     async fn relied_on_among(&self, locks: &[Seen]) -> Vec<u64> {
         let mut owners = Vec::new();
-        for seen in locks {
+        for seen in locks.iter().filter(|seen| seen.is_callers_own) {
             if let Some(held) = &*self.mount.directory_locks.copy_of(seen.watched.dir.ino).lock().await
                 && held.is_relied_on
                 && held.covers(seen)
@@ -285,14 +287,19 @@ impl Call {
                 own.retain(|it| it.is_seen() || awaited == Some(watched.dir.ino) || !is_no_heir());
                 !locked_among(&mut look, own, &name)?.is_empty()
             };
-            Ok(is_callers.then_some(Seen { watched, descriptor, mode }))
+            let is_callers_own = awaited.is_some() && {
+                let own = look.descriptors_of(id, shown.0)?;
+                let is_opener = caller.is(&watched.opener);
+                locked_among(&mut look, own, &name)?.iter().any(|(it, _)| it.is_seen() || is_opener)
+            };
+            Ok(is_callers.then_some(Seen { watched, descriptor, mode, is_callers_own }))
         };
         process::aside(move || watched.into_iter().filter_map(|it| find(it).transpose()).collect()).await
     }
 
     /// False if the rank has yet to grant it.
     async fn copy_lock(&self, seen: &Seen, waiter: &Waiter) -> Result<bool> {
-        let &Seen { ref watched, descriptor, mode } = seen;
+        let &Seen { ref watched, descriptor, mode, .. } = seen;
         let copy = self.mount.directory_locks.copy_of(watched.dir.ino);
         let mut guard = copy.lock().await;
         match &*guard {

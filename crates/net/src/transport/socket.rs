@@ -10,8 +10,8 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl, sys::socket::setsockopt};
-use parking_lot::Mutex;
 use rankfs_proto::time::PATH_TIMEOUT;
+use rankfs_store::locks::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::{
