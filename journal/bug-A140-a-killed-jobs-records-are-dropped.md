@@ -55,3 +55,8 @@ So unsynced bytes of a killed job give way, and that is reported. `killed_jobs_s
 A late commit that meets a rough range would refine it by the rows since the version that it saw, the newest first, and fail as now if one is missing.
 That takes a new kind of row in moves, checks and repairs, and a write for every 64 or so commits of any log. It also takes a commit in steps, since ten minutes of a busy chunk do not fit in one task. Cuts, and a longer absence, would still lose bytes.
 `killed_jobs_records_are_kept_between_very_many_of_anothers` is expected to fail.
+
+**Fourth mend.** The bound of 128 commits is gone. Changes are joined by age only at the end of a list that grows as a log's does, and never with the first of that run. `killed_jobs_records_are_kept_between_many_commits` fails without this.
+A chunk that is written in scattered pieces now journals up to 6,144 ranges with each commit. That cost was not measured.
+
+**Still open:** over 6,144 ranges, over 1,024 in one write-back, eight cuts, and a late write into the middle of a log. The further rows above were not tried, for lack of time.

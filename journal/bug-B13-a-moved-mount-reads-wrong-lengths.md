@@ -14,3 +14,5 @@ in the table of mounts.
 **Test.** The two cases of B13.
 
 **Cost.** A moved mount reads that table at each renewal. Not measured.
+
+**Staged later.** A covered mount's `sendfile` had the right length after another node's truncation: `a_covered_mount_sends_no_more_than_the_file_has`. A mount that has left its namespace was not staged.

@@ -20,3 +20,5 @@ reached the end. Then new bytes show only after an `open`, a lock or a `stat`, w
 request a second for each opening that is followed. Not measured.
 
 **Review.** Someone who did not write it followed a log by io_uring, in a child that had inherited the descriptor and had a ring only during each read, while another node emptied and refilled the file. The child got the new bytes.
+
+**That rest has gone,** by reading: the mount now follows the size of every opening that reads round the cache, and looks for no ring.

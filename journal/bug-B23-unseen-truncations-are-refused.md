@@ -17,3 +17,5 @@ changes nothing (`mount/src/kernel/truncations.rs`).
 **Cost.** None.
 
 **Review.** Someone who did not write it found that an unseen caller's look can also be left over, and then lets the kernel's own truncation through: [B33](bug-B33-an-old-look-lets-a-write-truncate.md).
+
+**Its rest** is [C1034](bug-C1034-an-untraced-truncation-gives-einval.md), and gives EINTR now.

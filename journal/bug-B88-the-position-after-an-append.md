@@ -20,3 +20,5 @@ Through a mount the position is too low: it was 6 where the record ended at 16, 
 **Review.** Someone who did not write it saw the library's cases fail without it and pass with it. Four threads made 15,321 appends of up to 5 MiB beside another node's, while ranks were killed, paused and moved. Every position was right.
 
 **Checked in the kernel's source.** `fuse_direct_write_iter` calls `generic_write_checks`, which takes the offset from the cached size, with no request before it.
+
+**No lease can end it,** since [two kernels can pick the same offset](bug-B1033-an-unknown-plain-write-is-refused.md).

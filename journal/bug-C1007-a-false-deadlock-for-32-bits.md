@@ -1,6 +1,6 @@
 # C1007. A program of 32 bits gets a false EDEADLK from `F_OFD_SETLKW`
 
-State: mended
+State: partly mended
 
 **How it showed.** Two of its threads waited crosswise, and a third was about to unlock.
 
@@ -13,3 +13,5 @@ State: mended
 **Test.** `descriptions_locks_of_32_bits_give_no_deadlock`, which fails on `938540b6`.
 
 **Cost.** None.
+
+**What is left.** `descriptions_locks_of_an_unseen_job_give_no_deadlock` shows the untraced rest, and is expected to fail.

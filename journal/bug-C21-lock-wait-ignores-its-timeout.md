@@ -13,3 +13,5 @@ State: mended
 **Cost.** None. A call that gives up a lock, or makes an exclusive one shared, still waits for the rank.
 
 **Review.** From reading: if every answer takes over 200 ms, a caller whose timer keeps firing gives up each request in turn, and so does not get even a free lock. That was not staged.
+
+**Staged later.** With a timer of 50 ms, and a rank that ran for 3 ms in every 600, a job got its lock within 20 s. So a patience that grows with each repeat, which had been written, was taken out. A link with an even delay was not tried.

@@ -19,3 +19,5 @@ The vast job's case failed in one run of five on an overloaded machine. The caus
 **Review.** This is of the first mend. The first case fails on the program from before the mend. With the mend it failed in one run of four, on an overloaded machine, so what is left was staged with more mappings.
 
 **Review.** Of the time for each process. The vast job's case failed on the old program and passed on the new, once each, on an overloaded machine. The change was read, and nothing else was tried.
+
+**Why the rest stays.** An unseen job's unlock is the same request whichever files it has mapped, so to spare a stranger's stores could be to lose its own. The vast job's case also fails once it runs for over 5 s, probably because all stores are now written back by then. It has not been replaced.

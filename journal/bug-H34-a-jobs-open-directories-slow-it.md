@@ -24,3 +24,5 @@ Each name in a path pays, so opening 200 nested directories by their full paths 
 **Test.** The case `a_jobs_open_directories_slow_its_calls`, which is still expected to fail. `a_descriptor_that_is_read_again_shows_its_present_lock_and_file`, among the mount's tests, shows that a kept file hides nothing.
 
 **Review.** Four processes on two mounts counted under the `flock` of a directory, reusing its descriptor. No count was lost, with 300 more directories open, or with a mount limited to 1,024 descriptors. Reuse of a process id was only read. The case still fails as expected: 0.10 ms, and then 1.79.
+
+**Since [C14](bug-C14-directory-flock-is-local.md)'s mend for `opendir`,** listed directories cost as much as others, so `find` meets this too.
