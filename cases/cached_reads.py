@@ -185,6 +185,7 @@ def a_read_only_mount_shows_no_zeros_beside_truncations(cluster, a, b):
 
 
 @case("B383")
+@by_hand
 def a_seek_to_the_end_leaves_no_zeros_in_the_pages(cluster, a, b):
     """Some readers seek to the end first, as `tail` does. It is by hand since a local disk can show zeros too."""
     return zeros_beside_truncations(a, b, also_seeks=True)

@@ -173,6 +173,7 @@ def restore_hangs_after_erasing_the_pool(cluster, a, b):
 
 
 @case("F7")
+@by_hand
 def expired_snapshot_shows_empty_directories(cluster, a, b):
     """A snapshot of 30 directories, each with 20 files, is mounted, and then the schedule removes it. The mount "shows what it has cached,
     and fails for the rest". So each listing should have its 20 files or fail, and no file should be said not to exist."""

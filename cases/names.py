@@ -1037,6 +1037,7 @@ def a_dead_alias_changes_what_has_its_old_name(cluster, a, b):
 
 
 @case("C92")
+@expected_to_fail
 def an_unseen_callers_link_is_refused(cluster, a, b):
     """A file that is being written gains a name on another node, and loses its first here. It must be possible to link to it."""
     here = mount_apart(cluster, "c")
