@@ -150,6 +150,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 200 [A truncation locks the file on every node that reads it](200-a-truncation-locks-the-file-on-every-node.md)
 - 201 [What a stream costs a mount](201-what-a-stream-costs-a-mount.md)
 - 207 [Appends to a shared log](207-appends-to-a-shared-log.md)
+- 405 [Timers on writes and locks](405-timers-on-writes-and-locks.md)
 
 ## The mount and the kernel
 - 17 [What FUSE allows, and what the mount does about the rest](17-what-fuse-allows.md)
@@ -430,7 +431,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | A1100 | [A drain takes an open `O_TMPFILE` file from its job](bug-A1100-a-drain-takes-an-open-tmpfile.md) | mended |
 | A1101 | [An eviction takes an open file that has no name, and its node goes on](bug-A1101-an-eviction-takes-an-open-file.md) | mended |
 | A1102 | [After a full store, a job that has gone overwrites its rerun's synced output](bug-A1102-held-bytes-cover-a-rerun.md) | mended |
-| A1103 | [A killed library program's last change can be made after it has gone](bug-A1103-a-killed-library-programs-change-lands-late.md) | **open** |
+| A1103 | [A killed library program's last change can be made after it has gone](bug-A1103-a-killed-library-programs-change-lands-late.md) | **partly mended** |
 | A1104 | [A killed process's `close` is never run if its job has a directory open](bug-A1104-a-killed-workers-close-is-never-run.md) | mended |
 | A1105 | [A seal passes over uncommitted bytes](bug-A1105-a-seal-passes-over-uncommitted-bytes.md) | mended |
 | A1106 | [A killed job's bytes are dropped for a fault that is mended a moment later](bug-A1106-a-killed-jobs-bytes-go-with-a-fault.md) | mended |
@@ -535,7 +536,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B250 | [LMDB, and SQLite in WAL mode, lose commits between nodes](bug-B250-shared-memory-loses-commits.md) | **open** |
 | B251 | [A program that runs on another node is overwritten](bug-B251-a-running-program-is-overwritten.md) | mended |
 | B252 | [A program can be started while another node has it open for writing](bug-B252-a-program-is-started-while-it-is-written.md) | **open for a silent node, with a proof. The rest is mended** |
-| B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | mended |
+| B310 | [A write that was refused can be read](bug-B310-a-refused-write-is-read.md) | **partly mended** |
 | B370 | [A program that has ended, or a script, cannot be written](bug-B370-a-finished-program-cannot-be-written.md) | mended |
 | B371 | [A readers' and writer's lock is taken for LMDB's](bug-B371-a-plain-lock-is-taken-for-lmdbs.md) | mended |
 | B380 | [A read that waits in vain for a smaller size shows zeros](bug-B380-a-read-that-waits-in-vain-shows-zeros.md) | **open** |
@@ -572,6 +573,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | B1336 | [A limit holds back appends](bug-B1336-a-limit-holds-back-appends.md) | mended |
 | B1600 | [Before Linux 6.16, a killed job's stores land on top of its rerun's](bug-B1600-a-killed-jobs-stores-cover-its-rerun.md) | mended |
 | B1601 | [A read hangs for minutes beside two truncations](bug-B1601-a-read-hangs-beside-two-truncations.md) | mended |
+| B1652 | [A grant does not renew a file that another user opened for the job](bug-B1652-a-grant-skips-another-users-opening.md) | mended |
 
 ### C. Names, locks and the C library
 | | Bug | State |
@@ -635,7 +637,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C85 | [Locks that must not wait take 3 s each, when threads on two nodes share a file](bug-C85-threads-locks-take-three-seconds.md) | mended |
 | C86 | [`rankfs down` just after `up` fails with a wrong error, which hides a loss](bug-C86-down-just-after-up-gives-a-wrong-error.md) | mended |
 | C91 | [A change by an alias whose directory has gone hits whatever has its name now](bug-C91-a-dead-alias-changes-a-strangers-file.md) | mended |
-| C92 | [`link` is refused for a file that has a name, where the kernel would not walk again](bug-C92-links-are-refused-with-no-second-walk.md) | mended |
+| C92 | [`link` is refused for a file that has a name, where the kernel would not walk again](bug-C92-links-are-refused-with-no-second-walk.md) | **partly mended** |
 | C93 | [One eviction can stop a rank while it forgets tombstones](bug-C93-forgetting-tombstones-stops-a-rank.md) | mended |
 | C94 | [A name can leave a directory before another rank's directory has counted it](bug-C94-directories-counts-disagree.md) | **open** |
 | C95 | [`rmdir` gives ESTALE if its directory has just been moved there, and is then replaced](bug-C95-rmdir-of-a-moved-directory-gives-estale.md) | mended |
@@ -678,7 +680,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1004 | [A directory's `flock` excludes no other node if the mount may not trace its job](bug-C1004-an-untraced-job-locks-no-directory.md) | mended |
 | C1005 | [Under another namespace's `/proc`, both nodes win a rename](bug-C1005-a-foreign-proc-shows-strangers.md) | mended |
 | C1006 | [io_uring's calls lose their groups after a drop of privileges](bug-C1006-a-ring-goes-by-old-groups.md) | mended |
-| C1007 | [A program of 32 bits gets a false EDEADLK from `F_OFD_SETLKW`](bug-C1007-a-false-deadlock-for-32-bits.md) | mended |
+| C1007 | [A program of 32 bits gets a false EDEADLK from `F_OFD_SETLKW`](bug-C1007-a-false-deadlock-for-32-bits.md) | **partly mended** |
 | C1008 | [Core files are empty without `default_permissions`](bug-C1008-core-files-are-empty.md) | mended |
 | C1016 | [A file that the library has unlocked and closed stays locked for 45 s after its program](bug-C1016-a-closed-file-keeps-its-flock.md) | mended |
 | C1019 | [`execve` with a close-on-exec descriptor hangs on Linux 6.1.170](bug-C1019-an-exec-waits-for-its-own-flush.md) | mended |
@@ -687,7 +689,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1026 | [A waiter with an interval timer starves](bug-C1026-a-waiter-with-a-timer-starves.md) | mended |
 | C1030 | [A cached `read` does not wait for a directory's `flock`](bug-C1030-a-cached-read-passes-a-directorys-lock.md) | **open** |
 | C1032 | [Untraced jobs wait for their neighbours' locks on directories, and deadlock](bug-C1032-untraced-jobs-wait-for-neighbours-locks.md) | mended |
-| C1034 | [An untraced `ftruncate` gives EINVAL while another node resizes the file](bug-C1034-an-untraced-truncation-gives-einval.md) | **open** |
+| C1034 | [An untraced `ftruncate` gives EINVAL while another node resizes the file](bug-C1034-an-untraced-truncation-gives-einval.md) | **partly mended** |
 | C1036 | [A move that waits for a silent storer holds up the readers of its other files](bug-C1036-a-move-behind-a-silent-storer-holds-up-readers.md) | mended |
 | C1037 | [A rename that waits for a silent storer holds up its node's other renames](bug-C1037-a-rename-behind-a-silent-storer-holds-up-its-node.md) | mended |
 | C1100 | [A library write that fails has landed in part](bug-C1100-a-refused-library-write-lands-in-part.md) | mended |
@@ -706,9 +708,11 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1422 | [In a user's overlay, a member's write clears a set-gid bit that a disk keeps](bug-C1422-a-members-write-clears-an-idle-set-gid-bit.md) | mended |
 | C1516 | [A program that has ended gives ETXTBSY, if its node is silent and a writer was refused before](bug-C1516-an-ended-program-gives-etxtbsy.md) | mended |
 | C1517 | [A call from a C++ `thread_local`'s destructor aborts the program](bug-C1517-a-threads-destructor-aborts-the-program.md) | mended |
-| C1518 | [On RADOS, a child that is forked during another thread's first write hangs](bug-C1518-a-child-forked-during-a-first-write-hangs.md) | **open** |
+| C1518 | [On RADOS, a child that is forked during another thread's first write hangs](bug-C1518-a-child-forked-during-a-first-write-hangs.md) | mended |
 | C1519 | [Under a read-only credential, the library gives EROFS for a name that exists](bug-C1519-erofs-for-a-name-that-exists.md) | mended |
 | C1650 | [The library's unlock succeeds though another file's bytes stay held](bug-C1650-the-librarys-unlock-hides-held-bytes.md) | mended |
+| C1651 | [A refused upgrade of an `flock` keeps the shared lock](bug-C1651-a-refused-upgrade-keeps-its-shared-lock.md) | mended |
+| C1653 | [A task gets EDEADLK for a directory that only its parent has locked](bug-C1653-a-task-gets-a-false-edeadlk.md) | mended |
 | C1703 | [With `metacopy`, an overlay's `open` clears set-id bits](bug-C1703-an-open-with-metacopy-clears-set-id-bits.md) | mended |
 | C1704 | [An overlay's user is refused by the lower directory's mode](bug-C1704-an-overlays-user-is-refused-by-the-lower-directory.md) | mended |
 | C1706 | [A file that is renamed twice in an overlay gives ESTALE for good](bug-C1706-a-file-renamed-twice-in-an-overlay-gives-estale.md) | **partly mended** |

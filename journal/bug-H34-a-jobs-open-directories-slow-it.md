@@ -11,7 +11,7 @@ A loop like that of [F6](bug-F6-compaction-beside-a-snapshot.md) went from 59 to
 
 **Cost.** Up to 256 of the mount's descriptors.
 
-**What is left.** The cost still grows with the directories, and beyond 256 on a mount it is as before. The kernel tells of such a lock in no other way, so each must be read. It gives no wrong answer. Directories that `opendir` has opened, or that have been listed, cost nothing.
+**What is left.** The cost still grows with the directories, and beyond 256 on a mount it is as before. The kernel tells of such a lock in no other way, so each must be read. It gives no wrong answer. Directories that `opendir` had opened cost nothing until C14's later mend, which watches those too.
 
 **Tried and failed.** These were not built. One read of `/proc/locks` would cover them all, but it holds up every lock on the machine, can skip lines while locks come and go, and in a PID namespace hides a lock whose taker has exited.
 A read of it was measured at 23 to 36 ms on a busy machine, which is no better.
