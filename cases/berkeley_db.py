@@ -43,6 +43,13 @@ def a_refused_node_cannot_replace_berkeley_dbs_regions(cluster, a, b):
 
 
 @case("B250")
+def a_refused_node_cannot_rename_berkeley_dbs_regions_away(cluster, a, b):
+    holding(lambda: create(a / "__db.001"))
+    said = [outcome(os.rename, node / "__db.001", node / "old") for node in (b, a)]
+    return said == [os.strerror(errno.ETXTBSY), "ok"], f"another node and its own got {said}"
+
+
+@case("B250")
 def berkeley_db_recovers_on_another_node_only_after_the_first_has_left(cluster, a, b):
     user = holding(lambda: join_environment(a))
     assert (b / "__db.001").exists()

@@ -20,6 +20,7 @@ Other programs that share memory through a file cannot be recognised: they send 
 
 **`DB_RECOVER`.** The removal of a region now takes the same lock, and is refused like an opening. An opener looks afterwards whether its region still has a name. So `rm` of an environment gives ETXTBSY on other nodes while it is in use, or for 45 s after its node's death.
 `cases/berkeley_db.py` runs the library itself. A lock on the directory alone would have refused the second node too, but only after it had removed the first node's regions.
+A tester, which is a model, then renamed a region away. That is refused too (`a_refused_node_cannot_rename_berkeley_dbs_regions_away`). Renaming another file over one is not, and the library never does so.
 
 **Why the rest cannot be mended.** Two nodes that each add one to a mapped counter send the same requests as two that each store the same result once: a read of the page, and its write-back. Loads, stores and futexes reach no mount.
 So a rule that refuses the first refuses nodes that fill one array, which is promised to work. `an_unknown_program_loses_counts_in_shared_memory` is expected to fail.

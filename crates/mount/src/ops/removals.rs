@@ -83,6 +83,7 @@ impl Call {
             return Err(Errno::Busy);
         }
         let (source, target) = ((self.handle(from.0)?, &*from_name), (self.handle(to.0)?, &*to_name));
+        let _region = self.lock_region_at(source.0, source.1).await?;
         self.commit_named(source).await?;
         if mode == RenameMode::Exchange {
             self.commit_named(target).await?;
