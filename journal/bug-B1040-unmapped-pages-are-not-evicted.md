@@ -13,3 +13,5 @@ State: mended
 **Cost.** An errand of the helper's for as long as a file is mapped beyond the bound. The retries rest ten times as long as they take.
 
 **Test.** `the_bound_on_originals_holds_again_once_a_file_is_unmapped` failed before.
+
+**A retry that fails** leaves its pages alone. By reading, the first version dropped them, pinned or not (B44). A case that detached the mount to make the retry fail lost nothing even then, for a reason that was not found. It was not kept, so this has no test.

@@ -39,12 +39,13 @@ impl Pages {
     pub(super) async fn evict(self) {
         let (kernel, id) = (self.kernel(), self.id);
         let next_round = || kernel.originals.lock().next_round(id);
-        while let Some(Round { evicted, looked_for }) = next_round() {
+        while let Some(Round { evicted, looked_for, is_retry }) = next_round() {
             let (gone, stayed) = match kernel.helper.evict(id, &runs(&evicted), &runs(&looked_for)).await {
                 Ok(are_resident) => {
                     let mut are_resident = are_resident.into_iter();
                     evicted.iter().chain(&looked_for).partition(|_| are_resident.next() == Some(false))
                 }
+                Err(_) if is_retry => (Vec::new(), [evicted, looked_for].concat()),
                 // The helper cannot open the file, and its originals would take all the mount's memory in the end.
                 Err(_) => {
                     for run in runs(&evicted) {

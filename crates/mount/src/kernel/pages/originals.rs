@@ -64,6 +64,7 @@ struct Mappable {
     due: Vec<Page>,
     stayed: VecDeque<Page>,
     is_evicting: bool,
+    is_retry_due: bool,
 }
 
 /// Its offset, and the serial number of its original.
@@ -74,6 +75,8 @@ pub(super) struct Round {
     pub evicted: Vec<Page>,
     /// The kernel does not say when it has reclaimed a page.
     pub looked_for: Vec<Page>,
+    /// Its pages were in use at the last try.
+    pub is_retry: bool,
 }
 
 struct Original {
@@ -290,6 +293,7 @@ impl Originals {
             }
             file.due = file.take_stayed(RETRIED_AT_ONCE);
             file.is_evicting = !file.due.is_empty();
+            file.is_retry_due = file.is_evicting;
             file.is_evicting
         };
         self.with_pages.iter().copied().filter(is_to_retry).collect()
@@ -302,7 +306,11 @@ impl Originals {
         evicted.sort_unstable();
         looked_for.sort_unstable();
         file.is_evicting = !evicted.is_empty();
-        file.is_evicting.then_some(Round { evicted, looked_for })
+        file.is_evicting.then_some(Round {
+            evicted,
+            looked_for,
+            is_retry: std::mem::take(&mut file.is_retry_due),
+        })
     }
 
     pub(super) fn note_stayed(&mut self, id: INodeNo, pages: &[Page]) {
