@@ -34,3 +34,5 @@ A later reading found that `sync` could miss such stores there too: [A102](bug-A
 
 `syncfs_without_a_loop_device_misses_mapped_stores` lost its store before, and now demands the refusal.
 The cost: SQLite's WAL, LMDB and `numpy.memmap` need the option there. Reads through `O_RDWR` get no page cache, and `O_RDONLY` openings behave as before Linux 6.6. Not measured. Root's mounts on a machine with loop devices are unchanged.
+
+A tester, which is a model, found SQLite's error less clear than ENODEV: `pragma journal_mode=wal` succeeds, and the database then gives "disk I/O error" on that mount, also for switching back.
