@@ -1036,9 +1036,7 @@ def a_dead_alias_changes_what_has_its_old_name(cluster, a, b):
     return seen == (["job"], "theirs"), f"the other node then saw {seen}"
 
 
-@case("C92")
-@expected_to_fail
-def an_unseen_callers_link_is_refused(cluster, a, b):
+def refused_links(cluster, b):
     """A file that is being written gains a name on another node, and loses its first here. It must be possible to link to it."""
     here = mount_apart(cluster, "c")
     (here / "dir").mkdir()
@@ -1054,7 +1052,19 @@ def an_unseen_callers_link_is_refused(cluster, a, b):
             link(theirs, b / "dir/ours")
         os.unlink(b / "dir/theirs")
     end(writer)
-    return not refused, f"{refused} of 100 links were refused"
+    return refused
+
+
+@case("C92")
+def an_unseen_callers_link_is_seldom_refused(cluster, a, b):
+    """Before the mend, 16 were."""
+    return (refused := refused_links(cluster, b)) < 6, f"{refused} of 100 links were refused"
+
+
+@case("C92")
+@expected_to_fail
+def an_unseen_callers_link_is_refused(cluster, a, b):
+    return not (refused := refused_links(cluster, b)), f"{refused} of 100 links were refused"
 
 
 @case("C95")

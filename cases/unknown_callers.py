@@ -420,9 +420,9 @@ def an_append_by_flag_after_anothers_truncation_overwrites_nothing(cluster, a, b
     return logs == [b"theirs\nmine\n"] * 2, f"the logs hold {logs}"
 
 
-def untraced_truncations(cluster, b):
+def racing_truncations(cluster, b, wrapper=UNTRACING):
     """For each of three files, a job on each node sets its length, and two more call fstat and read. Counts the errors."""
-    mount, results, jobs = mount_by(cluster, "c", UNTRACING), multiprocessing.Queue(), []
+    mount, results, jobs = mount_by(cluster, "c", wrapper), multiprocessing.Queue(), []
 
     def repeat(path, call):
         become(1234)
@@ -452,12 +452,18 @@ def untraced_truncations(cluster, b):
 
 
 @case("C1034")
+@by_hand
+def a_traced_ftruncate_never_fails(cluster, a, b):
+    return set(seen := racing_truncations(cluster, b, [])) == {"ok"}, f"ftruncate gave {seen}"
+
+
+@case("C1034")
 def an_untraced_ftruncate_never_gives_einval(cluster, a, b):
-    return set(seen := untraced_truncations(cluster, b)) <= {"ok", "EINTR"}, f"ftruncate gave {seen}"
+    return set(seen := racing_truncations(cluster, b)) <= {"ok", "EINTR"}, f"ftruncate gave {seen}"
 
 
 @case("C1034")
 @expected_to_fail
 @by_hand
 def an_untraced_ftruncate_needs_no_repeat(cluster, a, b):
-    return set(seen := untraced_truncations(cluster, b)) == {"ok"}, f"ftruncate gave {seen}"
+    return set(seen := racing_truncations(cluster, b)) == {"ok"}, f"ftruncate gave {seen}"

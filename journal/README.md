@@ -179,6 +179,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 410 [Files that are used without being open](410-files-that-are-used-without-being-open.md)
 - 411 [Renames that wait](411-renames-that-wait.md)
 - 412 [Moving a bound entry](412-moving-a-bound-entry.md)
+- 401 [The race tester with no excuse for a plain `read`](401-the-race-tester-with-no-excuse.md)
 
 ## File locks
 - 98 [File locks: who owns one, and a table of any size](98-file-locks.md)
@@ -712,7 +713,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | C1519 | [Under a read-only credential, the library gives EROFS for a name that exists](bug-C1519-erofs-for-a-name-that-exists.md) | mended |
 | C1650 | [The library's unlock succeeds though another file's bytes stay held](bug-C1650-the-librarys-unlock-hides-held-bytes.md) | mended |
 | C1651 | [A refused upgrade of an `flock` keeps the shared lock](bug-C1651-a-refused-upgrade-keeps-its-shared-lock.md) | mended |
-| C1653 | [A task gets EDEADLK for a directory that only its parent has locked](bug-C1653-a-task-gets-a-false-edeadlk.md) | mended |
+| C1653 | [A task gets EDEADLK for a directory that only its parent has locked](bug-C1653-a-task-gets-a-false-edeadlk.md) | **partly mended** |
 | C1703 | [With `metacopy`, an overlay's `open` clears set-id bits](bug-C1703-an-open-with-metacopy-clears-set-id-bits.md) | mended |
 | C1704 | [An overlay's user is refused by the lower directory's mode](bug-C1704-an-overlays-user-is-refused-by-the-lower-directory.md) | mended |
 | C1706 | [A file that is renamed twice in an overlay gives ESTALE for good](bug-C1706-a-file-renamed-twice-in-an-overlay-gives-estale.md) | **partly mended** |

@@ -1,6 +1,6 @@
 # C1653. A task gets EDEADLK for a directory that only its parent has locked
 
-State: mended
+State: partly mended
 
 **Found by.** A tester (a model), on real processes. It came with the mend of [C14](bug-C14-directory-flock-is-local.md).
 

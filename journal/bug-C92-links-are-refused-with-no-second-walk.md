@@ -16,4 +16,4 @@ Which counts are in doubt still rests on that entry's guess about scheduling, an
 
 **Review.** Somebody else read the mend for waits under the kernel's locks, and found only the bounded one. They ran its case again, and no link was refused.
 
-**What is left.** On a busy machine at `fce29817` the case had 1 refusal in 100, in one run of three. That was not traced, and no further mend was tried. The wait of a second and the guess above are the suspects. The case is now expected to fail, and mostly passes.
+**What is left.** On a busy machine at `fce29817` the case had 1 refusal in 100, in one run of three. That was not traced, and no further mend was tried. The wait of a second and the guess above are the suspects. It also failed once in 12 runs at `342b921d`. It is now expected to fail, though it mostly passes, and `an_unseen_callers_link_is_seldom_refused` guards the mend.
