@@ -914,6 +914,7 @@ def job_that_lets_go_to_keep_the_order_waits_for_ever(cluster, a, b):
 
 
 @case("C14")
+@expected_to_fail
 def lock_on_a_directory_that_was_opened_for_listing_is_not_noticed(cluster, a, b):
     """A job locks a directory that it has opened as `opendir` does, and works in it. A job on another node must wait."""
     (a / "locked").mkdir()

@@ -296,6 +296,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - 427 [What the mends cost, all together](427-what-the-mends-cost.md)
 - 428 [A record of `342b921d` under faults](428-a-record-after-the-first-mends.md)
 - 426 [A run of the tests that CI leaves out](426-the-tests-that-are-run-by-hand.md)
+- 429 [A second check of the changed tests](429-a-second-check-of-the-changed-tests.md)
 
 ## Bugs
 One entry for each: how it showed, its cause, its mend, its test, and what the mend cost. `scripts/test-defects A1` runs the cases of one.

@@ -34,5 +34,6 @@ A later review staged that: a job that lets go of one directory to take two in t
 **Mend of the waits with no end.** A job that waits for one directory while it keeps another sends [marks](98-file-locks.md), as waiters for record locks do. In a circle, the call that began last fails with EDEADLK, after 2 to 3 s (`mount/src/ops/directory_locks/circles.rs`).
 `jobs_that_wait_for_each_others_directories_hear_of_it` fails without that. The two older cases still fail, since they want no error at all, and `/proc` shows their jobs just as it shows a true deadlock. A circle is not found if it runs through a file's lock, or through a wait in one kernel.
 
-**Mend for `opendir`.** Every opening of a directory is now watched, listed or not, and its case passes. So a job that walks a tree pays for [H34](bug-H34-a-jobs-open-directories-slow-it.md) at each level. `ls -lR` of 300 files took 1.72, 1.21 and 1.51 s, from 0.72, 0.39 and 0.30. On a mount that cannot trace it, that was 3.65, 3.40 and 4.42 s, from 0.65, 0.48 and 0.39. Those are lightly optimised builds, which differ in other mends too, on a busy machine.
+**A mend for `opendir` was built, and undone** ([the patch](bug-C14-watch-listings.patch)). Every opening of a directory was watched, listed or not, and its case passed. So a job that walked a tree paid for [H34](bug-H34-a-jobs-open-directories-slow-it.md) at each level. `ls -lR` of 300 files took 1.72, 1.21 and 1.51 s, from 0.72, 0.39 and 0.30. On a mount that cannot trace it, that was 3.65, 3.40 and 4.42 s, from 0.65, 0.48 and 0.39. Those are lightly optimised builds, which differ in other mends too, on a busy machine.
+That price could have been borne. But `open_directories_keep_to_their_share_of_memory_and_still_list_every_name`, whose job keeps 800 listings open, had not ended after five minutes of the mount's processor time, where it took under one. The next attempt needs a look whose cost does not grow with the open directories, such as one read of `/proc/locks`.
 `fcntl` needs no mend: a directory cannot be opened for writing, so it can have only read locks, which exclude nothing. Sealed directories and unseen callers are still not watched.

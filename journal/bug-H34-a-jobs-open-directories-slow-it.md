@@ -11,7 +11,7 @@ A loop like that of [F6](bug-F6-compaction-beside-a-snapshot.md) went from 59 to
 
 **Cost.** Up to 256 of the mount's descriptors.
 
-**What is left.** The cost still grows with the directories, and beyond 256 on a mount it is as before. The kernel tells of such a lock in no other way, so each must be read. It gives no wrong answer. Directories that `opendir` had opened cost nothing until C14's later mend, which watches those too.
+**What is left.** The cost still grows with the directories, and beyond 256 on a mount it is as before. The kernel tells of such a lock in no other way, so each must be read. It gives no wrong answer. Directories that `opendir` has opened, or that have been listed, cost nothing.
 
 **Tried and failed.** These were not built. One read of `/proc/locks` would cover them all, but it holds up every lock on the machine, can skip lines while locks come and go, and in a PID namespace hides a lock whose taker has exited.
 A read of it was measured at 23 to 36 ms on a busy machine, which is no better.
@@ -24,5 +24,3 @@ Each name in a path pays, so opening 200 nested directories by their full paths 
 **Test.** The case `a_jobs_open_directories_slow_its_calls`, which is still expected to fail. `a_descriptor_that_is_read_again_shows_its_present_lock_and_file`, among the mount's tests, shows that a kept file hides nothing.
 
 **Review.** Four processes on two mounts counted under the `flock` of a directory, reusing its descriptor. No count was lost, with 300 more directories open, or with a mount limited to 1,024 descriptors. Reuse of a process id was only read. The case still fails as expected: 0.10 ms, and then 1.79.
-
-**Since [C14](bug-C14-directory-flock-is-local.md)'s mend for `opendir`,** listed directories cost as much as others, so `find` meets this too.

@@ -15,7 +15,7 @@ use crate::{
 
 pub struct OpenDirectory {
     directory: tokio::sync::Mutex<Directory>,
-    _watched: Option<Arc<Watched>>,
+    watched: Mutex<Option<Arc<Watched>>>,
     moves_atime: bool,
 }
 
@@ -40,7 +40,11 @@ impl Call {
         let directory = directory.map_err(|errno| self.gone_if_stale(errno))?;
         self.mount.kernel.note_directory_opening(id);
         let directory = directory.sharing(self.mount.listing_shares.of(self.caller.uid)).into();
-        Ok(OpenDirectory { directory, moves_atime, _watched: self.watch_directory(self.handle(id)?) })
+        Ok(OpenDirectory {
+            directory,
+            moves_atime,
+            watched: self.watch_directory(self.handle(id)?, flags).into(),
+        })
     }
 
     pub async fn releasedir(self, id: INodeNo, dir: FileHandle) -> Result<()> {
@@ -52,6 +56,7 @@ impl Call {
 
     pub async fn readdir(self, dir: FileHandle, offset: u64, attrs: bool) -> Result<Listing> {
         let open = self.mount.open_directories.get(dir)?;
+        open.watched.lock().take_if(|watched| !watched.was_locked());
         let mut directory = open.directory.lock().await;
         let listing = directory.read(offset, attrs).await?;
         if offset == 0 && open.moves_atime {

@@ -5,6 +5,8 @@
 //! the rank too, and the mount keeps it for as long as the kernel's stands.
 //!
 //! If the mount may not see the job's descriptors, any lock that the kernel has on the directory counts as the job's.
+//!
+//! Looking is dear, so it leaves out the openings that are there to be listed.
 
 pub(super) mod circles;
 
@@ -32,6 +34,8 @@ use crate::{
     serve::{Call, Result},
 };
 
+/// The C library's `opendir` has both, as do the programs that walk trees.
+const FLAGS_FOR_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
 const LOOK_FOR_THE_END_EVERY: Duration = Duration::from_millis(20);
 /// How long a request waits for the rank's lock, before it looks whether its job still has the kernel's.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -65,6 +69,7 @@ pub struct Watched {
     opened: Option<Newest>,
     /// Where it was last found.
     descriptors: Mutex<Vec<Descriptor>>,
+    was_locked: AtomicBool,
     list: Arc<Watchlist>,
 }
 
@@ -150,6 +155,10 @@ impl Watched {
         headings.map(|heading| (heading, ptr::from_ref(self).addr()))
     }
 
+    pub fn was_locked(&self) -> bool {
+        self.was_locked.load(SeqCst)
+    }
+
     /// The kernel's lock, by its `name` there. The opener may have left the descriptor to the caller.
     fn find_lock(
         &self,
@@ -181,15 +190,18 @@ fn locked_among(
 
 impl Call {
     /// For a new opening, which is watched for as long as the result is kept.
-    pub(super) fn watch_directory(&self, dir: Handle) -> Option<Arc<Watched>> {
+    pub(super) fn watch_directory(&self, dir: Handle, flags: i32) -> Option<Arc<Watched>> {
         // A snapshot can store no locks.
-        if self.pid == UNSEEN || self.mount.client.snapshot().is_some() {
+        if flags & FLAGS_FOR_LISTING == FLAGS_FOR_LISTING
+            || self.pid == UNSEEN
+            || self.mount.client.snapshot().is_some()
+        {
             return None;
         }
-        let descriptors = Mutex::default();
+        let (descriptors, was_locked) = Default::default();
         let list = &self.mount.directory_locks.watchlist;
         let (opener, opened) = (self.process(), (!process::can_see_stacks()).then(Newest::now).flatten());
-        let watched = Arc::new(Watched { dir, opener, opened, descriptors, list: list.clone() });
+        let watched = Arc::new(Watched { dir, opener, opened, descriptors, was_locked, list: list.clone() });
         let mut entries = list.entries.lock();
         entries.extend(watched.keys().map(|key| (key, Arc::downgrade(&watched))));
         list.has_any.store(true, SeqCst);
@@ -280,6 +292,7 @@ impl Call {
             let Some((descriptor, mode)) = watched.find_lock(&mut look, shown.0, &name, id)? else {
                 return Ok(None);
             };
+            watched.was_locked.store(true, SeqCst);
             // The jobs that one script has left in the background look like each other's orphans.
             let is_callers = caller.descends_from(&watched.opener) || {
                 let mut own = look.descriptors_of(id, shown.0)?;
