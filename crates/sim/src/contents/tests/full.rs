@@ -218,9 +218,9 @@ fn a_killed_jobs_write_is_kept_however_many_parts_another_client_cuts_it_into() 
 }
 
 #[test]
-fn a_killed_jobs_write_beneath_more_commits_than_its_rank_remembers_fails_the_next_fsync() {
-    for (commits, expected) in [(100, Ok(vec![])), (200, Err(Errno::Io))] {
-        let (mut script, file) = kill_beside(commits, true);
+fn a_killed_jobs_write_beneath_more_ranges_than_its_rank_remembers_fails_the_next_fsync() {
+    for (ranges, commits_each, expected) in [(200, true, Ok(vec![])), (6300, false, Err(Errno::Io))] {
+        let (mut script, file) = kill_beside(ranges, commits_each);
         let later = script.open(script.ids[0], file);
         assert_eq!(script.outcome(later, Action::Fsync), expected);
     }
