@@ -35,14 +35,9 @@ def append_beside_a_stalled_one(cluster, a, b, seconds):
 
 
 @case("B12")
+@expected_to_fail
 def an_unseen_append_that_stalls_stays_whole(cluster, a, b):
     return append_beside_a_stalled_one(cluster, a, b, 4)
-
-
-@case("B12")
-@expected_to_fail
-def an_unseen_append_that_stalls_for_a_minute_stays_whole(cluster, a, b):
-    return append_beside_a_stalled_one(cluster, a, b, 60)
 
 
 @case("C1007")

@@ -4,7 +4,7 @@ A review listed the places where the code goes on after a time as if it had an a
 
 | Where | After | Verdict |
 |---|---|---|
-| `pages/lease.rs` and `machine/pages.rs`: a recall during an unseen append | 1 s | **Waits now,** for 45 s ([B12](bug-B12-long-appends-are-torn.md)) |
+| `pages/lease.rs` and `machine/pages.rs`: a recall during an unseen append | 1 s | **Stays.** Waiting brought a hang ([B12](bug-B12-long-appends-are-torn.md)) |
 | `contents/commits.rs`, `client/changes.rs`: a change drops its condition | 1 s; 8 tries | Harmless: it is [confirmed](350-a-change-expires.md) instead |
 | `lock_holders.rs`, and `finish_closes` in `handover.rs`: a holder does not say whether it has closed | 1 to 3 s | Fails the call with EAGAIN. No lock is given twice, and a waiter asks again |
 | `handover.rs`: a job's `/proc` is slow | 2 s | Harmless: that is unknown, so all files count |

@@ -925,6 +925,7 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | F1807 | [A snapshot can be called `.` or `..`](bug-F1807-a-snapshot-called-dot.md) | mended |
 | F1810 | [An heir goes by an older copy of a retired rank's manifest](bug-F1810-an-heir-goes-by-an-older-manifest.md) | mended |
 | F1904 | [A killed mount that had read under `.snap` holds up `find --delete` for ten minutes](bug-F1904-a-killed-reader-of-a-snapshot-holds-up-expiry.md) | mended |
+| F1908 | [After a restore, `repair` reports a block of a deleted file as missing](bug-F1908-a-repair-misses-a-half-purged-files-block.md) | **open** |
 
 ### G. Takeovers and daemons
 | | Bug | State |
@@ -1114,3 +1115,4 @@ One entry for each: how it showed, its cause, its mend, its test, and what the m
 | I1510 | [Cases of lost writes passed without losing any](bug-I1510-cases-that-staged-no-loss.md) | mended |
 | I1511 | [Chaos takes a long job for a call that still waits](bug-I1511-chaos-takes-a-long-job-for-a-hang.md) | mended |
 | I1906 | [Two cases starve all others that are run by hand](bug-I1906-two-cases-starve-the-run-by-hand.md) | mended |
+| I1909 | [The race tester's control fails by chance](bug-I1909-the-race-testers-control-fails-by-chance.md) | mended |

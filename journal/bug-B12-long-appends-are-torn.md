@@ -29,7 +29,7 @@ The case with io_uring went from 125 broken runs to none, and the race `long-app
 
 **A silent appender is waited for** as a storer is, for 45 s ([341](341-no-change-goes-past-a-silent-storer.md)). An append can still be torn by a longer silence, by a takeover, or if its thread stalls for a second in the middle of it on a node that is in touch.
 
-**A stalled appender is waited for too.** Its mount gave the lease back after a second, and its client told the rank to go on. Both now wait for the end of the call, for as long as the rank does (`keep_rank_waiting`). `an_unseen_append_that_stalls_stays_whole` fails without that.
-The cost is that the file's other writers wait up to 45 s, where they waited one. By reading, that also happens if the append's bytes come from a mapping of the same file.
+**Waiting for a stalled appender was built, and undone** ([the patch](bug-B12-wait-for-the-append.patch)). Its mount gives the lease back after a second, and its client tells the rank to go on. Both were made to wait for the end of the call, for up to 45 s, and the case then passed.
+But a tester, which is a model, then hung unseen appends beside mapped stores from two nodes for over 22 s, with no fault, in three runs of three. Probably the second had been breaking a circle of waits. That was not traced.
 
-**What is left.** The first part must be committed when it comes, since it may be the last. If the rest never comes, others must either wait for ever or go on, so some bound has to stay. `an_unseen_append_that_stalls_for_a_minute_stays_whole` is expected to fail. Nothing was tried for a takeover.
+**What is left.** The first part must be committed when it comes, since it may be the last. If the rest never comes, others must either wait for ever or go on, so some bound has to stay. `an_unseen_append_that_stalls_stays_whole` is expected to fail. Nothing was tried for a takeover.

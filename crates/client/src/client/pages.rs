@@ -40,10 +40,6 @@ impl Client {
         self.0.driver.with(|shell, _, out| shell.machine.note_storing(file, may_store, out));
     }
 
-    pub fn prolong_recall(&self, file: Ino) {
-        self.0.driver.read(|shell, _| shell.machine.prolong_recall(file));
-    }
-
     pub fn keep_only_size(&self, file: Ino) {
         self.0.driver.with(|shell, _, out| shell.machine.keep_only_size(file, out));
     }

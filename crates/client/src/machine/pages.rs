@@ -156,11 +156,6 @@ impl ClientMachine {
         }
     }
 
-    /// The owner is waiting for one of its own programs, so its time for the file's recall begins anew.
-    pub fn prolong_recall(&mut self, file: Ino) {
-        self.env.pages.owed.entry(file).and_modify(|owed| owed.looks_left = LOOKS_AT_A_RECALL);
-    }
-
     /// The owner may be waiting for another node, which waits for it. So the rank is told when it has had its time.
     pub(super) fn tick_recalls(&mut self) {
         let now = self.env.now;

@@ -7,14 +7,13 @@ use std::{
 };
 
 use rankfs_client::machine::PageNews;
-use rankfs_proto::{Caller, Ino, time::EVICT_AFTER};
+use rankfs_proto::{Caller, Ino, time::RECALL_PATIENCE};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 
 use super::{PageCache, Pages, Result, size::NOBODY, sweeps::ALL, to_the_end};
 
 /// A closed file's lease is kept this long, for the next job of a pipeline. It costs a writer a recall, and the rank memory.
 const KEPT_IDLE: Duration = Duration::from_secs(5);
-const PROLONG_A_RECALL_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Lease {
@@ -215,23 +214,12 @@ impl Pages {
             if self.with(|state| state.lease.guards_appends) {
                 self.with(|state| state.lease.is_fence_awaited = true);
                 tokio::select! {
-                    _ = self.kernel().helper.outwait(self.id) => {}
-                    () = self.keep_rank_waiting(file) => {}
+                    _ = tokio::time::timeout(RECALL_PATIENCE, self.kernel().helper.outwait(self.id)) => {}
                     () = self.until(|state| (!state.lease.guards_appends).then_some(())) => {}
                 }
                 self.with(|state| state.lease.is_fence_awaited = false);
             }
             self.give_up_in_time(turn, file).await;
-        }
-    }
-
-    /// Returns when the rank would wait no longer anyway. An append may be waiting for this very recall, if its bytes come from
-    /// a mapping of the same file.
-    async fn keep_rank_waiting(&self, file: Ino) {
-        let began = Instant::now();
-        while began.elapsed() < EVICT_AFTER {
-            self.cache.client.prolong_recall(file);
-            tokio::time::sleep(PROLONG_A_RECALL_EVERY).await;
         }
     }
 
