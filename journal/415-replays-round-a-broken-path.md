@@ -14,4 +14,4 @@ Nor did one that only said hello ([H22](bug-H22-intents-stay-locked.md)). Both h
 A monitor passes on one answer for each question, so a client cannot fill its connection to the holder. The replays run as the client's own would, with the steps that they carried.
 So the model of deposits, whose `Replay` step has no connection, needed no new rule. The last part stands for `Ready`.
 
-That left a client which is heard, and whose replays arrive by no way. No rank can tell it from a hostile one. It now gets the ten minutes that a silent client gets at most, and is then evicted if somebody waits.
+That left a client which is heard, and whose replays arrive by no way. No rank can tell it from a hostile one. Evicting it after ten minutes was built, and undone, since that loses a live node's changes. `status` names it, and H22 stays open.

@@ -119,6 +119,23 @@ impl Rank {
             .collect()
     }
 
+    /// It names one that owes replays. No timer ends the locks of one that stays in touch, so an administrator must decide.
+    fn absent_clients(&self) -> Option<String> {
+        // One that has long been silent is evicted as soon as anybody needs what it holds, so nobody waits for it.
+        let is_awaited = |&&no: &&_| self.sessions.seems_alive(no, self.cx.now.instant);
+        let absent = self.coherence.absent().sessions().iter().filter(is_awaited).count();
+        let owing = &self.cx.db.ledger().owe_replays;
+        (absent > 0).then(|| match owing.iter().find(is_awaited) {
+            None => format!("{absent} absent clients, whose caches and file locks last until they return or lapse"),
+            Some(&first) => format!(
+                "{absent} absent clients. No witness kept the early replies of {}, among them {}, so what those may \
+                 have written is locked until they return or are evicted",
+                owing.len(),
+                self.cx.name_of(first)
+            ),
+        })
+    }
+
     fn waiting_for(&self) -> Vec<String> {
         let mut waits: Vec<_> = self
             .takeover
@@ -127,17 +144,8 @@ impl Rank {
             .into_iter()
             .collect();
         waits.extend(self.trouble());
-        // One that has long been silent is evicted as soon as anybody needs what it holds, so nobody waits for it.
-        let is_awaited = |&&no: &&_| self.sessions.seems_alive(no, self.cx.now.instant);
-        let absent = self.coherence.absent().sessions().iter().filter(is_awaited).count();
-        if absent > 0 && waits.is_empty() {
-            waits.push(match self.cx.db.ledger().owe_replays.len() {
-                0 => format!("{absent} absent clients, whose caches and file locks last until they return or lapse"),
-                owing => format!(
-                    "{absent} absent clients. No witness kept the early replies of {owing}, so what those may have \
-                     written is locked until they return or are evicted"
-                ),
-            });
+        if waits.is_empty() {
+            waits.extend(self.absent_clients());
         }
         waits.extend(self.cx.deposits.trouble());
         waits.extend(self.absent_carriers());

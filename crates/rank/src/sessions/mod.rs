@@ -92,8 +92,6 @@ struct Session {
     is_cut_off: bool,
     eviction_queued: bool,
     relayed: relayed::Relayed,
-    /// For how long it has been in touch, and has neither brought the replays that it owes nor said that it has none.
-    withheld_for: Duration,
     /// The deposited request that was last begun for it.
     last_deposited: Option<RequestId>,
 }
@@ -141,7 +139,6 @@ impl Session {
             is_cut_off: false,
             eviction_queued: false,
             relayed: <_>::default(),
-            withheld_for: Duration::ZERO,
             last_deposited: None,
         }
     }

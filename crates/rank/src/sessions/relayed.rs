@@ -33,12 +33,6 @@ pub(super) struct Relayed {
     is_complete: bool,
 }
 
-impl Relayed {
-    pub fn is_running(&self) -> bool {
-        !self.queue.is_empty()
-    }
-}
-
 impl Sessions {
     /// For a client that cannot reach this holder, and has no early reply that this lacks.
     pub fn settle_appellant(&mut self, cx: &mut Context, no: SessionNo) {
@@ -88,7 +82,7 @@ impl Sessions {
             session.identity = Arc::new(identity);
         }
         let relayed = &mut session.relayed;
-        if !relayed.is_running() {
+        if relayed.queue.is_empty() {
             cx.spawn(Goal::RunRelayed(no));
         }
         (relayed.last, relayed.count) = (checked.last().map(|it| it.request.id), count);

@@ -4,9 +4,6 @@
 //! off, nor against a client that tells the monitors or the standbys that it cannot connect. And a silent client may only be
 //! behind a switch that is down, so it keeps its session for long unless somebody waits for it (`rank/evictions.rs`).
 //! It is journaled as it grows, so that takeovers do not keep a dead client's locks for ever.
-//!
-//! A session that owes replays keeps directories locked, so signs of life alone do not keep it for ever. One that has brought
-//! none, by any way, for as long as a silent one is kept at most, is evicted too if somebody waits for it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,7 +18,7 @@ use rankfs_proto::{
     time::{EVICT_AFTER, EVICT_REGARDLESS_AFTER, SLOWEST_STORE},
 };
 
-use super::{Session, Sessions, Stage, join::MAX_SESSIONS, stragglers::STRAGGLING};
+use super::{Session, Sessions, join::MAX_SESSIONS, stragglers::STRAGGLING};
 use crate::{
     coherence::Coherence,
     context::Context,
@@ -96,11 +93,6 @@ impl Session {
             Verdict::Keep
         } else if total >= EVICT_REGARDLESS_AFTER || (self.is_cut_off && is_given_up()) {
             Verdict::Evict
-        } else if self.withheld_for >= EVICT_REGARDLESS_AFTER
-            && !self.is_replaying()
-            && cx.db.ledger().owe_replays.contains(&no)
-        {
-            Verdict::EvictIfAwaited
         } else if proven < EVICT_AFTER {
             Verdict::Keep
         } else if caught_up && self.inherited_silence.is_some() && cx.db.ledger().commands.contains(&no) {
@@ -112,12 +104,6 @@ impl Session {
             mark!("rank: puts off an eviction while stragglers arrive");
             Verdict::Keep
         }
-    }
-
-    /// Whether it is this holder that has work to do. A replay with a false receipt is a new change, and may wait for anything.
-    fn is_replaying(&self) -> bool {
-        self.relayed.is_running()
-            || matches!(&self.stage, Stage::Replaying(replays) if replays.front().is_some_and(|it| it.time.is_some()))
     }
 
     fn excuse(&mut self, time: Duration, now: Instant) {
@@ -150,23 +136,12 @@ impl Sessions {
         self.stalled_for = (before + time).min(now - cx.outbox.lease().stalled_from());
         if self.stalled_for <= SLOWEST_STORE && !may_be_out_of_reach {
             self.counted_silence_at = Some(now);
-            return self.count_withholding(cx, time);
+            return;
         } else if before <= SLOWEST_STORE && self.stalled_for > SLOWEST_STORE {
             time = self.stalled_for;
         }
         for session in self.sessions.values_mut() {
             session.excuse(time, now);
-        }
-    }
-
-    fn count_withholding(&mut self, cx: &Context, time: Duration) {
-        for no in &cx.db.ledger().owe_replays {
-            if let Some(session) = self.sessions.get_mut(no)
-                && session.absence(cx.now.instant).proven < EVICT_AFTER
-                && !session.is_replaying()
-            {
-                session.withheld_for += time;
-            }
         }
     }
 

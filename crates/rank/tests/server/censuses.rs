@@ -426,23 +426,42 @@ fn after_a_lost_tail() -> (Rig, Conn, Handle) {
     (rig, maker, dir)
 }
 
-#[test]
-fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
+/// A look-up has waited for a quarter of an hour in a directory whose maker has only said hello and renewed. Returns the
+/// maker's connection and the reader's.
+fn beside_a_client_that_never_finishes_joining() -> (Rig, Conn, Conn) {
     let (mut rig, maker, dir) = after_a_lost_tail();
     let (lingering, reader) = (rig.greet(0, 2), rig.join(0, 2));
     rig.run(3000);
     assert!(lingering == maker && rig.is_welcome(reader));
     let query = Query::Lookup { dir: dir.ino, name: Name::new("f"), counts: false };
     rig.say(reader, ToRank::Query { id: 0, caller: Caller::root(), query, snapshot: None });
-    let is_answered =
-        |rig: &Rig| rig.told[&reader].iter().any(|told| matches!(told, ToClient::Answer { .. }));
-    for second in (0..900).step_by(3) {
-        assert!(second > 590 || !is_answered(&rig), "its intents went after {second} s");
+    for _ in 0..300 {
         rig.order("new", 2, |_| {});
         [lingering, reader].into_iter().for_each(|conn| renew(&mut rig, conn));
         rig.run(3000);
     }
-    assert!(is_answered(&rig), "a look-up has waited for a quarter of an hour");
+    (rig, lingering, reader)
+}
+
+fn is_answered(rig: &Rig, reader: Conn) -> bool {
+    rig.told[&reader].iter().any(|told| matches!(told, ToClient::Answer { .. }))
+}
+
+#[test]
+#[should_panic(expected = "H22 is open")]
+fn a_client_that_never_finishes_joining_does_not_keep_its_intents_for_ever() {
+    let (rig, _, reader) = beside_a_client_that_never_finishes_joining();
+    assert!(is_answered(&rig, reader), "H22 is open: a look-up has waited for a quarter of an hour");
+}
+
+/// It may be honest, behind a path that drops its replays, and then only it knows of its last changes.
+#[test]
+fn a_client_that_never_finishes_joining_is_named_and_not_evicted() {
+    let (rig, lingering, _) = beside_a_client_that_never_finishes_joining();
+    assert!(!rig.told[&lingering].iter().any(|told| matches!(told, ToClient::Evicted { .. })));
+    let waits = &rig.beacons.last().unwrap().status.as_ref().unwrap().waiting_for;
+    let name = "early replies of 1, among them client ";
+    assert!(waits.iter().any(|it| it.contains(name)), "{waits:?}");
 }
 
 /// Its path passes a hello, and drops the larger packets that follow. Only it knows of its last changes.
