@@ -36,6 +36,12 @@ def starves_the_machine(function):
     return function
 
 
+def needs_an_old_kernel(function):
+    """It cannot be staged elsewhere, so it is in no group, and `old-kernel.txt` names it."""
+    function.needs_an_old_kernel = True
+    return function
+
+
 def on(prepare):
     """prepare(cluster) runs before `up`, and returns more words for it."""
 

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from durable import earn_early_replies, jam, kill, outcome, servers
 from full import OUTPUT, error_of, make_room, refused_file, small_pool
-from rig import case, on
+from rig import case, needs_an_old_kernel, on
 from stops import lose_a_lock
 
 
@@ -105,6 +105,21 @@ def a_mount_that_falls_back_says_so_and_status_lists_it(cluster, a, b):
     subprocess.run(["umount", path], check=True)
     is_well = len(listed or []) == 1 and all("loop device" in text for text in (said, listed[0]["effect"], shown))
     return is_well, f"it said {said!r}, and status lists {listed}"
+
+
+@case("A2200")
+@needs_an_old_kernel
+def a_mount_that_starts_slowly_does_not_fall_back(cluster, a, b):
+    """Only before Linux 6.16 does a mount try `syncfs` as it starts."""
+    (path := cluster.folder / "slow").mkdir()
+    log = cluster.folder / "calls"
+    delay = ["strace", "-fqqD", "--seccomp-bpf", f"-o{log}", "-etrace=syncfs", "-einject=syncfs:delay_enter=8s"]
+    with (cluster.folder / "said").open("w+") as said:
+        subprocess.run([*delay, *cluster.command, "mount", path], stdout=said, stderr=said, timeout=300, check=True)
+    said, calls = (cluster.folder / "said").read_text(), log.read_text()
+    subprocess.run(["umount", path], check=True)
+    assert "syncfs(" in calls, "the mount made no trial"
+    return "each change waits" not in said, f"it said {said!r}"
 
 
 @case("A322")

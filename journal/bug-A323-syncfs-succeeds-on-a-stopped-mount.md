@@ -8,7 +8,7 @@ Four calls were waiting for an unsafe change when the mount's process was killed
 **Cause.** As in [A322](bug-A322-syncfs-succeeds-on-a-full-store.md): the error of the loop device's write goes to one caller. Here waiting is no answer, since it would never end.
 
 **Mend.** A failed write-back of one of the mount's own pages is told once to every descriptor, which is all that a local disk promises. So the mount keeps one such write unanswered (`attach/canary.rs`). It fails it at a loss, and the kernel fails it when the connection ends, however the process dies.
-Up to 6.15 the kernel sends a copy of the page and waits for it nowhere, so no file stays open and the mount is not busy. Each mount tries that as it starts. If the kernel does wait, as 6.16 and 6.17 should, the mount works as with `-o sync`, and says so. That branch was not run on those two kernels.
+Up to 6.15 the kernel sends a copy of the page and waits for it nowhere, so no file stays open and the mount is not busy. Each mount tries that as it starts. If the kernel does wait, as 6.16 and 6.17 should, the mount works as with `-o sync`, and says so. That branch was not run on those two kernels. The trial had only 5 s, which was [A2200](bug-A2200-a-slow-start-makes-a-mount-slow-for-good.md).
 
 **Rejected, on paper.** A page that stays dirty needs an open file, which would make `umount` fail. A second process that takes over the connection can be killed along with the first. Never answering the loop device would hang every `sync` on the machine.
 

@@ -532,8 +532,7 @@ pub fn can_see_stacks() -> bool {
 
 /// Before Linux 5.7, a look at a thread waits for the whole of its `execve`, and so for the checks in that.
 pub fn can_see_every_check() -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
-    can_see_stacks() && release.split('.').map_while(|part| part.parse::<u32>().ok()).ge([5, 7])
+    can_see_stacks() && crate::kernel::release::is_at_least([5, 7])
 }
 
 /// The kernel answers such a call by itself.

@@ -16,14 +16,18 @@ use fuser::{Errno, FileAttr, FileType, Generation, INodeNo, ReplyEntry, ReplyWri
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 
-use crate::{kernel::HELPER_DIRECTORY, serve::Shared};
+use crate::{
+    kernel::{DROPS_WAIT_FOR_WRITE_BACKS, HELPER_DIRECTORY},
+    serve::Shared,
+};
 
 pub const CANARY: INodeNo = INodeNo(HELPER_DIRECTORY.0 - 1);
 /// For the helper's trial of `syncfs`. Closing the canary itself would wait for its write. Spare ids begin below it.
 pub const TWIN: INodeNo = INodeNo(HELPER_DIRECTORY.0 - 2);
 pub const CONTENTS: [u8; 1] = [0];
-/// A helper that has not ended by then waits for the write.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// For a vendor's kernel that waits although its release says otherwise. It is long, since a node that is merely busy
+/// would be left with a slow mount for good.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Canary {
@@ -57,6 +61,10 @@ impl Canary {
 impl Shared {
     /// Returns why it cannot be done.
     pub async fn place_canary(&self) -> Result<(), String> {
+        let untold = |why: &str| Err(format!("this kernel would not tell `syncfs` of a loss: {why}"));
+        if *DROPS_WAIT_FOR_WRITE_BACKS {
+            return untold("use Linux 6.18 or later");
+        }
         let is_awaited = async {
             self.canary.has_arrived.notified().await;
             tokio::time::sleep(PATIENCE).await;
@@ -66,12 +74,12 @@ impl Shared {
                 Ok(()) => return Ok(()),
                 Err(error) => error.to_string(),
             },
-            () = is_awaited => "use Linux 6.18 or later".to_owned(),
+            () = is_awaited => format!("a trial of that call did not end in {PATIENCE:?}"),
         };
         if let Some(write) = self.canary.write.lock().take() {
             write.written(CONTENTS.len() as u32);
         }
-        Err(format!("this kernel would not tell `syncfs` of a loss: {why}"))
+        untold(&why)
     }
 
     /// The next `syncfs` to end through each descriptor fails.

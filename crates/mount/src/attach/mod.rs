@@ -35,7 +35,7 @@ use rustix::{
 
 pub use self::tripwire::Tripwire;
 use self::tripwire::Wire;
-use crate::{filesystem::Filesystem, table};
+use crate::{filesystem::Filesystem, kernel::release, table};
 
 pub struct Attached {
     pub session: Session<Filesystem>,
@@ -65,18 +65,13 @@ pub fn attach(
     Ok(Attached { session: Session::new(filesystem, path, &config)?, tripwire: None })
 }
 
-fn passes_syncfs_on(release: &str) -> bool {
-    let mut numbers = release.split(|letter: char| !letter.is_ascii_digit()).map(str::parse::<u32>);
-    matches!((numbers.next(), numbers.next()), (Some(Ok(major)), Some(Ok(minor))) if (major, minor) >= (6, 18))
-}
-
 /// Returns the connection to the kernel, and the device.
 fn mount_on_a_device(path: &Path, config: &Config) -> io::Result<(OwnedFd, File, Option<Wire>)> {
     // If a killed process is the last in its mount namespace, the kernel ends that before it closes the process's files. It
     // would then wait for ever for the dead to answer the unmount. An open namespace ends only after those files.
     _ = File::open("/proc/self/ns/mnt")?.into_raw_fd();
     let connection = open_to_write("/dev/fuse")?;
-    let (wire, backing) = if passes_syncfs_on(&rustix::system::uname().release().to_string_lossy()) {
+    let (wire, backing) = if release::is_at_least([6, 18]) {
         (None, memfd_create("rankfs", MemfdFlags::CLOEXEC)?)
     } else {
         Wire::lay().map(|(wire, backing)| (Some(wire), backing))?
@@ -155,10 +150,4 @@ fn open_to_write(path: &str) -> io::Result<File> {
 
 fn checked(result: libc::c_int) -> io::Result<libc::c_int> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
-}
-
-#[test]
-fn knows_the_kernels_that_pass_syncfs_on() {
-    let releases = ["6.1.0-18-amd64", "6.9", "", "6.18-rc1", "7.3.0"];
-    assert_eq!(releases.map(passes_syncfs_on), [false, false, false, true, true]);
 }

@@ -34,6 +34,7 @@ mod moves;
 mod pages;
 mod permissions;
 mod programs;
+pub mod release;
 mod sealed;
 mod stale;
 mod stand_ins;

@@ -16,6 +16,7 @@ use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 
 use super::{Kernel, PATIENCE_UNDER_A_LOCK, Pages};
+use crate::kernel::release;
 
 const MAX_BYTES: usize = 256 << 20;
 const DROPPED_AT_ONCE: usize = 8 << 20;
@@ -28,12 +29,7 @@ const OVERHEAD: usize = 128;
 const MANY_PAGES: usize = 16;
 
 /// Before Linux 6.16, a page counts as written back once it has been copied.
-pub static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| {
-    let system = rustix::system::uname();
-    let release = system.release().to_string_lossy();
-    let numbers = release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
-    numbers.take(2).ge([6, 16])
-});
+pub static DROPS_WAIT_FOR_WRITE_BACKS: LazyLock<bool> = LazyLock::new(|| release::is_at_least([6, 16]));
 
 pub struct Originals {
     page_bytes: u64,
