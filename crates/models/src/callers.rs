@@ -1,8 +1,9 @@
 //! A job is killed while its change, which has no condition, is on its way or waits at its rank.
 //!
 //! Messages take any time. The rank makes the change only before its deadline, and only if its client has said that the caller
-//! lives, with no other change since the question. A mount needs no such question, since it keeps a killed caller until every
-//! deadline has passed. A program of the library goes at once, and takes its client along.
+//! lives, with no other change or reader since the question. From its second answer on a mount needs no such luck, since it keeps
+//! a killed caller until every deadline has passed. A program of the library goes at once, and takes its client along. So does the
+//! job of a mount that is itself killed.
 //! Clocks run at one rate here, and the simulator lets them drift.
 
 use stateright::{Model, Property};
@@ -14,8 +15,9 @@ type Time = u8;
 const TICKS: Time = 7;
 const LIFETIME: Time = 2;
 
-const NOT_AFTER_ITS_JOB: &str = "on a mount, no change is made once its job has gone";
-const NOT_OVER_A_RERUN: &str = "no change is made after that of its job's rerun";
+const NOT_AFTER_ITS_JOB: &str = "on a mount that lives, no change is made once its job has gone";
+const NOT_OVER_A_RERUN: &str =
+    "no change is made after its job's rerun has looked, but on a dead mount's promise";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -26,6 +28,8 @@ enum Flaw {
     AnswersForAKilledCaller,
     KeepsAnOvertakenQuestion,
     TakesALibraryForAMount,
+    LetsReadersPassUnnoticed,
+    TrustsAMountAtOnce,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -38,6 +42,7 @@ enum Job {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Question {
+    is_first: bool,
     is_answered: bool,
     is_overtaken: bool,
 }
@@ -46,6 +51,7 @@ struct Question {
 struct State {
     now: Time,
     is_on_a_mount: bool,
+    has_mount_died: bool,
     job: Job,
     last_chance: Time,
     /// The deadline in the request, or in an answer.
@@ -60,12 +66,21 @@ struct State {
     made: Option<(Job, bool)>,
 }
 
+impl State {
+    fn was_asked_twice(&self) -> bool {
+        self.question.is_some_and(|question| !question.is_first)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Tick,
     Kill,
     Go,
+    KillMount,
     Rerun,
+    /// A rerun that only reads, and so could fail no condition.
+    Look,
     Arrive,
     Ask,
     Answer,
@@ -86,20 +101,27 @@ impl Model for Callers {
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
         use Step::*;
-        actions.extend([Tick, Kill, Go, Rerun, Arrive, Ask, Answer, Make]);
+        actions.extend([Tick, Kill, Go, KillMount, Rerun, Look, Arrive, Ask, Answer, Make]);
     }
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
         let (mut state, now, has) = (before.clone(), before.now, |flaw| self.0 == Some(flaw));
         let may_go = !state.is_on_a_mount || now >= state.last_chance || has(Flaw::LetsTheCallerGoAtOnce);
-        let is_kept = state.is_on_a_mount || has(Flaw::TakesALibraryForAMount);
+        let is_kept = (state.is_on_a_mount || has(Flaw::TakesALibraryForAMount))
+            && (state.was_asked_twice() || has(Flaw::TrustsAMountAtOnce));
         let is_wanted = state.question.is_some_and(|it| it.is_answered && (is_kept || !it.is_overtaken));
         match step {
             Step::Tick if now < TICKS => state.now += 1,
             Step::Kill if state.job == Job::Alive => state.job = Job::Killed,
             Step::Go if state.job == Job::Killed && may_go => state.job = Job::Gone,
+            Step::KillMount if state.is_on_a_mount && state.job != Job::Gone => {
+                (state.job, state.has_mount_died) = (Job::Gone, true);
+            }
+            Step::Look if state.job == Job::Gone && has(Flaw::LetsReadersPassUnnoticed) => {
+                state.has_rerun = true
+            }
             // It has waited for the answer as long as it will.
-            Step::Rerun if state.job == Job::Gone => {
+            Step::Rerun | Step::Look if state.job == Job::Gone => {
                 state.has_rerun = true;
                 state
                     .question
@@ -115,7 +137,8 @@ impl Model for Callers {
                 state.question.iter_mut().for_each(|question| question.is_answered = true);
             }
             Step::Ask if state.deadline.is_some() && state.question.is_none_or(|it| it.is_answered) => {
-                state.question = Some(Question { is_answered: false, is_overtaken: false });
+                let is_first = state.question.is_none();
+                state.question = Some(Question { is_first, is_answered: false, is_overtaken: false });
                 state.to_client = Some(now);
             }
             Step::Answer if state.job == Job::Alive || has(Flaw::AnswersForAKilledCaller) => {
@@ -135,9 +158,14 @@ impl Model for Callers {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NOT_AFTER_ITS_JOB, |_, state: &State| {
-                !(state.is_on_a_mount && matches!(state.made, Some((Job::Gone, _))))
+                !(state.is_on_a_mount && !state.has_mount_died && matches!(state.made, Some((Job::Gone, _))))
             }),
-            Property::always(NOT_OVER_A_RERUN, |_, state: &State| !matches!(state.made, Some((_, true)))),
+            Property::always(NOT_OVER_A_RERUN, |_, state: &State| {
+                !matches!(state.made, Some((_, true))) || (state.has_mount_died && state.was_asked_twice())
+            }),
+            Property::sometimes("a dead mount's promise is broken, as A1103 admits", |_, state: &State| {
+                matches!(state.made, Some((_, true)))
+            }),
             Property::sometimes("it is made after its first deadline", |_, state: &State| {
                 state.made.is_some() && state.last_chance > 2 * LIFETIME
             }),
@@ -163,8 +191,13 @@ fn each_flaw_lets_a_change_come_too_late() {
     ] {
         breaks(Callers(Some(flaw)), NOT_AFTER_ITS_JOB);
     }
-    for flaw in [Flaw::AnswersForAKilledCaller, Flaw::KeepsAnOvertakenQuestion, Flaw::TakesALibraryForAMount]
-    {
+    for flaw in [
+        Flaw::AnswersForAKilledCaller,
+        Flaw::KeepsAnOvertakenQuestion,
+        Flaw::TakesALibraryForAMount,
+        Flaw::LetsReadersPassUnnoticed,
+        Flaw::TrustsAMountAtOnce,
+    ] {
         breaks(Callers(Some(flaw)), NOT_OVER_A_RERUN);
     }
 }

@@ -257,6 +257,8 @@ pub enum Breach {
     NoDeadline,
     /// A change goes ahead of an earlier one whose caller the rank has asked for.
     UnguardedQuestion,
+    /// What a change will destroy can be read between the rank's question and the answer.
+    UnbarredReaders,
     /// A rank believes any replay.
     UncheckedReplays,
     /// A dead holder is not replaced.

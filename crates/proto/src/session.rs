@@ -205,7 +205,7 @@ pub struct Terms {
     pub deadline: Option<Instant>,
     /// See [`Caller::must_confirm`].
     pub must_confirm: bool,
-    /// Nothing keeps its caller once that is killed. So from the question on, nobody may even read what it changes.
+    /// Nothing keeps its caller if its client is killed too. So from the question on, nobody may even read what it changes.
     pub bars_readers: bool,
     /// A sync is expected to follow, so that an early reply would be wasted.
     pub is_before_sync: bool,

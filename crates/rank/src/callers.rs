@@ -13,8 +13,9 @@
 //! A mount then promises to keep the caller until the deadline, which needs no guard. So a slow one holds nobody up for long.
 //! A transaction is asked about once it has all its votes, and its locks are its guard.
 //!
-//! Nothing keeps a killed program of the library, so its guards *bar readers* too. Nobody can then tell that the change was not
-//! made at the question. If somebody has cached the old state all the same, the question is void.
+//! Nothing keeps a killed program of the library, or the job of a killed mount. So the guard of a change that destroys something
+//! *bars readers* too. Nobody can then tell that the change was not made at the question. If somebody has cached the old state
+//! all the same, the question is void.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -141,7 +142,8 @@ impl Callers {
             let read = plan.claims.iter().map(|claim| claim.resource).chain(plan.glanced_at.iter().copied());
             let lines = read.filter_map(|resource| callers.guards.get(&resource));
             let mut before = lines.flat_map(|line| line.range(..(arrived, <_>::default())).rev());
-            before.find(|(_, id)| callers.questions[id].bars_readers).map(|&(_, id)| id)
+            let barring = before.find(|(_, id)| callers.questions[id].bars_readers);
+            barring.map(|&(_, id)| id).filter(|_| !Breach::UnbarredReaders.planted())
         })
     }
 

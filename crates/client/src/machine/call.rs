@@ -47,7 +47,8 @@ pub struct Config {
     pub job: Option<Tag>,
     /// See [`ToRank::IsCommand`](rankfs_proto::session::ToRank::IsCommand).
     pub is_command: bool,
-    /// The client is part of the program that it serves, so it cannot keep a killed caller until its changes have expired.
+    /// The client can be killed along with the jobs that it serves, and then keeps none until its changes have expired.
+    /// That is so for a program of the library, and for a mount.
     pub dies_with_its_callers: bool,
 }
 

@@ -4,8 +4,9 @@
 //! asks for another, and gets one only while the caller lives. So an owner that keeps a killed caller until its
 //! [last chance](ClientMachine::may_still_change_for) has passed knows that nothing of it happens after it has gone.
 //!
-//! A client that dies with its callers keeps nobody. Each of its changes that destroys something is confirmed, and nobody reads
-//! what it changes from the question on. So it is as if it had been made then, while its caller was alive.
+//! A client that dies with its callers keeps nobody. So each change that destroys something is confirmed, and nobody reads what
+//! it changes from the question on. It is then as if it had been made at the question, while its caller was alive.
+//! A mount that is too slow for that would hold up those readers, and so relies on keeping its caller after all.
 
 use std::time::Duration;
 

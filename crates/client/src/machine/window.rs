@@ -94,11 +94,11 @@ impl Order {
         matches!(self.change, Change::Write { write: Write { kind: WriteKind::Append, .. }, .. })
     }
 
-    /// Whether it can take a name or bytes away.
+    /// Whether it can take a name or bytes away, or replace an attribute.
     pub fn destroys(&self) -> bool {
+        use Change::{Rename, Rmdir, SetAttr, SetXattr, Unlink};
         match &self.change {
-            Change::Unlink { .. } | Change::Rmdir { .. } | Change::Rename { .. } => true,
-            Change::SetAttr { set, .. } => set.size.is_some(),
+            Unlink { .. } | Rmdir { .. } | Rename { .. } | SetAttr { .. } | SetXattr { .. } => true,
             Change::Write { write, .. } => matches!(write.kind, WriteKind::Erase(_)),
             _ => false,
         }

@@ -112,6 +112,13 @@ fn unguarded_question() {
 }
 
 #[test]
+fn unbarred_readers() {
+    let script =
+        crate::callers::a_client_that_is_killed_with_its_job_changes_nothing_that_has_been_seen_since;
+    is_noticed_by_script(Breach::UnbarredReaders, script);
+}
+
+#[test]
 fn uncollected_steps() {
     is_noticed_by_script(Breach::UncollectedSteps, crate::carrying::die_after_a_carried_step);
     is_noticed_by_chance(Breach::UncollectedSteps, Jobs::Order, "outlived the one before it");

@@ -9,7 +9,7 @@ use rankfs_proto::{
 };
 use rankfs_sim::{
     check::history::{CallId, ClientId},
-    cluster::Fault,
+    cluster::{Fault, FaultId},
     dice::{millis, seconds},
     promise,
 };
@@ -194,27 +194,91 @@ fn a_slow_mount_keeps_its_appender_in_place_of_holding_up_others() {
     }
 }
 
-/// It is killed while its request is on the way, or else its answer to the rank's question.
-#[test]
-fn a_killed_library_program_changes_nothing_that_has_been_seen_since() {
-    for (has_answered, removes) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (mut scene, file) = with_an_output();
-        let (program, dir) = (scene.add_library_client(), scene.dirs[0]);
-        scene.promptly(program, resize(file, 100), seconds(5));
-        let (node, holder) = (scene.clients[program], scene.server(0));
-        let mut cut = if has_answered { scene.block(holder, &[node]) } else { scene.block(node, &[holder]) };
-        scene.begin(program, if removes { unlink(dir, "out") } else { resize(file, 0) });
-        if has_answered {
-            scene.run_for(millis(50));
-            let deaf = std::mem::replace(&mut cut, scene.block(node, &[holder]));
-            scene.lift(deaf);
-            scene.run_for(millis(300));
-        }
-        scene.inflict(Fault::Pause(node));
-        let look = |scene: &mut Scene| (scene.exists(B, dir, "out"), size_of(scene, file));
-        assert_eq!(look(&mut scene), (true, 100));
-        scene.lift(cut);
-        scene.run_for(seconds(3));
-        assert_eq!(look(&mut scene), (true, 100), "it had answered: {has_answered}");
+/// A program of the library, or a mount, that has its session.
+fn add_mortal_client(scene: &mut Scene, file: Handle, is_mount: bool) -> ClientId {
+    let client = scene.add_library_client();
+    if is_mount {
+        let node = scene.clients[client];
+        scene.world.machine_mut::<ClientMachine>(node).unwrap().keep_killed_callers();
     }
+    scene.promptly(client, resize(file, 100), seconds(5));
+    client
+}
+
+/// What another node finds of `d0/out`: its name, its size and its mode.
+fn look(scene: &mut Scene, file: Handle) -> (bool, Option<(u64, u16)>) {
+    let attr = match scene.by(B).read(Read::GetAttr { node: file }) {
+        Ok(Value::Attr(attr)) => Some((attr.core.size, attr.core.mode)),
+        _ => None,
+    };
+    (scene.exists(B, scene.dirs[0], "out"), attr)
+}
+
+/// Lets a client's held messages reach the rank, and the rank's question come back. Returns what holds the answer up.
+fn let_it_answer(scene: &mut Scene, client: ClientId, mute: FaultId) -> FaultId {
+    let (node, holder) = (scene.clients[client], scene.server(0));
+    let deaf = scene.block(holder, &[node]);
+    scene.lift(mute);
+    scene.run_for(millis(300));
+    let mute = scene.block(node, &[holder]);
+    scene.lift(deaf);
+    scene.run_for(millis(300));
+    mute
+}
+
+/// The client is killed while its request is on the way, or else its latest answer to the rank.
+fn kill_client_after(answers: usize, is_mount: bool, kind: usize) {
+    let (mut scene, file) = with_an_output();
+    let (client, dir) = (add_mortal_client(&mut scene, file, is_mount), scene.dirs[0]);
+    let (node, holder) = (scene.clients[client], scene.server(0));
+    let mut mute = scene.block(node, &[holder]);
+    let call = scene.begin(client, [resize(file, 0), unlink(dir, "out"), chmod(file, 0)][kind].clone());
+    for answer in 0..answers {
+        if answer > 0 {
+            look(&mut scene, file);
+        }
+        mute = let_it_answer(&mut scene, client, mute);
+    }
+    scene.inflict(Fault::Pause(node));
+    let seen = look(&mut scene, file);
+    assert!(matches!(seen, (true, Some((100, 1..)))), "it was not held up: {seen:?}");
+    scene.lift(mute);
+    scene.run_for(seconds(3));
+    let is_as_seen = look(&mut scene, file) == seen;
+    promise!(is_as_seen, "a killed client's change came after a look: {}", scene.history.describe(call));
+}
+
+#[test]
+pub fn a_client_that_is_killed_with_its_job_changes_nothing_that_has_been_seen_since() {
+    for kind in 0..3 {
+        for (answers, is_mount) in [(0, false), (1, false), (2, false), (0, true), (1, true)] {
+            kill_client_after(answers, is_mount, kind);
+        }
+    }
+}
+
+/// A1103 is open: its second answer promises to keep the job, so that readers need not wait for a slow node.
+#[test]
+#[should_panic(expected = "a killed client's change came after a look")]
+fn nor_does_a_mount_whose_first_answer_was_late() {
+    kill_client_after(2, true, 0);
+}
+
+/// Each of its answers takes a second. A reader that never pauses would void every one.
+#[test]
+fn a_slow_mounts_removal_neither_starves_nor_holds_up_readers_for_long() {
+    let (mut scene, file) = with_an_output();
+    let (client, dir) = (add_mortal_client(&mut scene, file, true), scene.dirs[0]);
+    let (node, holder) = (scene.clients[client], scene.server(0));
+    let mut mute = scene.block(node, &[holder]);
+    let call = scene.begin(client, unlink(dir, "out"));
+    for _answer in 0..2 {
+        mute = let_it_answer(&mut scene, client, mute);
+        let began = scene.now();
+        assert!(scene.exists(B, dir, "out") && scene.now() - began < millis(500));
+    }
+    scene.block(holder, &[node]);
+    scene.lift(mute);
+    scene.run_for(seconds(1));
+    assert!(!scene.exists(B, dir, "out"), "{}", scene.history.describe(call));
 }
