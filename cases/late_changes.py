@@ -5,6 +5,7 @@ import fcntl
 import multiprocessing
 import os
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -70,6 +71,77 @@ def a_killed_jobs_truncation_spares_a_file_whose_directory_was_published(cluster
     (node / "back").mkdir()
     size = (b / "done/out").stat().st_size
     return size == 100, f"100 bytes were published, and {size} are left"
+
+
+def connections_of(process):
+    """The local port of each, with how many of its bytes have not been acknowledged."""
+    lines = subprocess.run(["ss", "-Htnp"], capture_output=True, text=True, check=True).stdout.splitlines()
+    rows = [line.split() for line in lines if f"pid={process.pid}," in line]
+    return {row[3].rpartition(":")[2]: int(row[2]) for row in rows}
+
+
+@case("A1103")
+def a_killed_mounts_truncation_spares_a_file_that_was_seen_whole_since(cluster, _, b):
+    """Nothing keeps its job, and the kernel goes on sending its request, from a socket that no longer has a group."""
+    node = mount_in_group(cluster, "node", GROUP)
+    (b / "out").write_bytes(b"x" * 100)
+    is_cut, is_calling = multiprocessing.Event(), multiprocessing.Event()
+
+    def truncate():
+        file = os.open(node / "out", os.O_WRONLY)
+        # With a lease that runs, the truncation is the first thing that it sends.
+        time.sleep(1.2)
+        os.fstat(file)
+        is_calling.set()
+        is_cut.wait()
+        assert fails(os.ftruncate, file, 0)
+
+    job = start(truncate)
+    assert is_calling.wait(120)
+    ports = ", ".join(connections_of(cluster.mounts[node]))
+    firewall(f"tcp sport {{ {ports} }} drop\nmeta skgid {GROUP} meta l4proto tcp drop")
+    is_cut.set()
+    await_call(job)
+    assert any(connections_of(cluster.mounts[node]).values()), "nothing is on its way"
+    cluster.mounts[node].kill()
+    job.join(120)
+    assert job.exitcode == 0 and (b / "out").stat().st_size == 100
+    firewall()
+    # No change outlives its deadline of 2 s.
+    time.sleep(3)
+    size = (b / "out").stat().st_size
+    return size == 100, f"100 bytes were there after the job had gone, and {size} are left"
+
+
+@case("A140")
+def a_killed_jobs_overwrite_of_a_log_outlives_many_appends(cluster, a, b):
+    """It marks one of the log's records as done. Its commit is held up while another node appends 200 more."""
+    log, has_written = os.open(b / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), multiprocessing.Event()
+
+    def append(records):
+        for _ in range(records):
+            os.write(log, b"todo\n")
+            os.fsync(log)
+
+    def mark():
+        os.pwrite(os.open(a / "log", os.O_WRONLY), b"done\n", 25)
+        has_written.set()
+        signal.pause()
+
+    append(10)
+    holder, job = cluster.status()["ranks"][0]["pid"], start(mark)
+    assert has_written.wait(120)
+    cluster.mounts[a].send_signal(signal.SIGSTOP)
+    append(200)
+    assert b"done" not in (b / "log").read_bytes(), "it was committed too soon"
+    os.kill(holder, signal.SIGSTOP)
+    cluster.mounts[a].send_signal(signal.SIGCONT)
+    job.kill()
+    job.join()
+    os.kill(holder, signal.SIGCONT)
+    is_doubted = fails(sync, a / "log")
+    is_kept = (b / "log").read_bytes() == b"todo\n" * 5 + b"done\n" + b"todo\n" * 204
+    return is_kept and not is_doubted, f"its record was kept: {is_kept}; the next fsync failed: {is_doubted}"
 
 
 @case("G1100")

@@ -112,6 +112,10 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     // A late write is as old as what it saw, so that another late one which saw more goes on top of it.
     let origin = late.unwrap_or(Origin::new(file.core().version, author.client));
     let origin = if write.is_rough { origin.roughly() } else { origin };
+    let is_growth = late.is_none() && write.extents.iter().all(|extent| extent.offset >= file.core().size);
+    let origin = if is_growth { origin.as_growth() } else { origin };
+    let least_size =
+        write.seen.filter(|seen| seen.late).map_or(0, |seen| file.inode.cuts.least_size_since(seen));
     // A replay has been promised its outcome.
     let exact = late.filter(|_| write.must_be_exact && !view.budget.is_repeating());
     let (may_grow, mut size) =
@@ -120,7 +124,8 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
     for (nth, (index, offered)) in chunks.into_iter().enumerate() {
         check_work(view, nth, pieces)?;
         let open = view.open_chunk(file, index)?;
-        let changed_since = |seen| open.chunk.changed_since(index, seen).chain(file.inode.cuts.since(seen));
+        let changed_since =
+            |seen| open.chunk.changed_since(index, seen, least_size).chain(file.inode.cuts.since(seen));
         let mut superseded: Vec<_> =
             write.superseded.iter().filter(|(bytes, _)| bytes.start / CHUNK_BYTES == index).collect();
         // The oldest version hides the most, so each byte is looked at only once.
@@ -148,8 +153,10 @@ fn place(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> St
         let whole = outside(&offered, []);
         let most = whole.len() + superseded.len() + cuts + MAX_SPLITS;
         if let Some(seen) = exact {
-            let rough =
-                open.chunk.roughly_changed_since(index, seen).chain(file.inode.cuts.roughly_since(seen));
+            let rough = open
+                .chunk
+                .roughly_changed_since(index, seen, least_size)
+                .chain(file.inode.cuts.roughly_since(seen));
             let (fits, is_known) = (laid.len() <= most, outside(&offered, rough) == whole);
             view.plan.safe_only |= !(fits && is_known);
             require(fits, Errno::TooBig)?;
@@ -260,7 +267,7 @@ fn append(view: &mut View, author: &Author, file: &mut Node, write: &Write) -> S
             .extend(shared.iter().filter(|block| own.contains(block)).map(|block| block.name.id));
         open.chunk.note_change(
             offered[0].offset..offered[offered.len() - 1].end(),
-            Origin::new(file.core().version, author.client),
+            Origin::new(file.core().version, author.client).as_growth(),
         );
         open.lay(&offered, offered.clone(), write.room)?;
         view.save_chunk(file, open)?;

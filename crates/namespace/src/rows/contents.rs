@@ -4,6 +4,9 @@
 //! the extents, so that compaction does not blur it. Both lists are bounded: when one overflows, its oldest
 //! neighbours are taken as one change at the later version, which hides more of a late write, and never less.
 //! Such a change is marked as *rough*, so that the late write's client can be told.
+//!
+//! A log needs no exact list. A change that only made its file longer is marked as *growth*, and the size that a late writer saw
+//! tells which of such bytes it has seen.
 
 use std::ops::Range;
 
@@ -11,6 +14,7 @@ use bytes::Bytes;
 use rankfs_proto::{
     BlockId,
     content::{CHUNK_BYTES, Data, Extent, inline_bytes},
+    ops::Seen,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +28,8 @@ const MAX_CUTS: usize = 256;
 
 /// The change is on record for more bytes than it touched, or may be. No version comes near this bit.
 const ROUGH: u64 = 1 << 63;
+/// Each of its bytes lay beyond the file's end when it was written.
+const GROWTH: u64 = 1 << 62;
 
 /// When bytes were changed, and by whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +37,8 @@ pub struct Origin {
     pub version: u64,
     /// Part of the client's id, which is random.
     client: u32,
-    /// Other clients' changes to these bytes, up to this version, may have been forgotten for this one. Its top bit is [`ROUGH`].
+    /// Other clients' changes to these bytes, up to this version, may have been forgotten for this one. Its top bits are
+    /// [`ROUGH`] and [`GROWTH`].
     stands_for: u64,
 }
 
@@ -53,17 +60,21 @@ impl Origin {
     }
 
     fn last_not_by(self, client: u32) -> u64 {
-        if self.client == client { self.stands_for & !ROUGH } else { self.version }
+        if self.client == client { self.stands_for & !(ROUGH | GROWTH) } else { self.version }
     }
 
     pub fn joined(self, other: Origin) -> Origin {
         let later = std::cmp::max_by_key(self, other, |origin| origin.version);
         let stands_for = self.last_not_by(later.client).max(other.last_not_by(later.client));
-        Origin { stands_for, ..later }.roughly()
+        Origin { stands_for: stands_for | (self.stands_for & other.stands_for & GROWTH), ..later }.roughly()
     }
 
     pub fn roughly(self) -> Origin {
         Origin { stands_for: self.stands_for | ROUGH, ..self }
+    }
+
+    pub fn as_growth(self) -> Origin {
+        Origin { stands_for: self.stands_for | GROWTH, ..self }
     }
 
     fn may_wrongly_overtake(self, seen: Origin) -> bool {
@@ -212,18 +223,42 @@ impl Chunk {
         self.changes.len()
     }
 
-    /// The bytes of chunk `index` that were changed after what a writer has seen.
-    pub fn changed_since(&self, index: u64, seen: Origin) -> impl Iterator<Item = Range<u64>> {
-        self.changed_around(index, 0..u64::MAX, seen)
+    /// The bytes of chunk `index` that were changed after what a writer has seen. The file has had `least_size` bytes or more
+    /// ever since, so any growth below that came before.
+    pub fn changed_since(
+        &self,
+        index: u64,
+        seen: Origin,
+        least_size: u64,
+    ) -> impl Iterator<Item = Range<u64>> {
+        self.changes_where(index, least_size, move |origin| origin.overtakes(seen))
     }
 
     /// Those of them that are known only roughly.
-    pub fn roughly_changed_since(&self, index: u64, seen: Origin) -> impl Iterator<Item = Range<u64>> {
-        let rough = self.changes.iter().filter(move |(_, origin)| origin.may_wrongly_overtake(seen));
-        rough.map(move |(range, _)| in_file(index, range))
+    pub fn roughly_changed_since(
+        &self,
+        index: u64,
+        seen: Origin,
+        least_size: u64,
+    ) -> impl Iterator<Item = Range<u64>> {
+        self.changes_where(index, least_size, move |origin| origin.may_wrongly_overtake(seen))
     }
 
-    /// Those of these ranges that reach into `bytes`.
+    fn changes_where(
+        &self,
+        index: u64,
+        least_size: u64,
+        is_later: impl Fn(Origin) -> bool,
+    ) -> impl Iterator<Item = Range<u64>> {
+        let later = self.changes.iter().filter(move |&&(_, origin)| is_later(origin));
+        later.filter_map(move |(range, origin)| {
+            let Range { start, end } = in_file(index, range);
+            let start = if origin.stands_for & GROWTH == 0 { start } else { start.max(least_size) };
+            (start < end).then_some(start..end)
+        })
+    }
+
+    /// The ranges that reach into `bytes`, and were changed after what a writer has seen.
     pub fn changed_around(
         &self,
         index: u64,
@@ -325,6 +360,12 @@ impl Cuts {
     pub fn truncated_since(&self, seen: Origin) -> Option<u64> {
         self.since(seen).filter(|bytes| bytes.end == u64::MAX).map(|bytes| bytes.start).min()
     }
+
+    /// A size that the file has not been below since a writer saw it. That writer's own truncations count too.
+    pub fn least_size_since(&self, seen: Seen) -> u64 {
+        let truncations = self.0.iter().filter(|cut| cut.end.is_none() && cut.origin.version > seen.version);
+        truncations.map(|cut| cut.start).fold(seen.size, u64::min)
+    }
 }
 
 #[cfg(test)]
@@ -346,8 +387,8 @@ mod tests {
         let mut chunk = Chunk::default();
         chunk.note_change(0..8, Origin::new(5, 2));
         chunk.note_change(0..20, Origin::erasure(6, 1));
-        assert!(chunk.changed_since(0, Origin::new(4, 1)).any(|bytes| bytes.contains(&0)));
-        assert_eq!(chunk.changed_since(0, Origin::new(5, 1)).count(), 0);
+        assert!(chunk.changed_since(0, Origin::new(4, 1), 0).any(|bytes| bytes.contains(&0)));
+        assert_eq!(chunk.changed_since(0, Origin::new(5, 1), 0).count(), 0);
     }
 
     #[test]
@@ -362,7 +403,9 @@ mod tests {
                 let odd = (commit * each..(commit + 1) * each).map(|nth| record(2 * nth + 1));
                 chunk.note_changes(odd.rev(), Origin::new(2 + commit, 2));
             }
-            assert!(chunk.changed_since(0, Origin::new(1, 1)).eq((0..2000).map(|nth| record(2 * nth + 1))));
+            assert!(
+                chunk.changed_since(0, Origin::new(1, 1), 0).eq((0..2000).map(|nth| record(2 * nth + 1)))
+            );
         }
     }
 
@@ -376,6 +419,41 @@ mod tests {
         assert!(
             (0..10_000).all(|at| sieve.changed_around(0, 2 * at..2 * at + 1, Origin::new(0, 2)).count() == 1)
         );
+    }
+
+    /// A log of 1,000 records of 10 bytes, of which each has its version.
+    fn log(origin_of: impl Fn(u64) -> Origin) -> Chunk {
+        let mut chunk = Chunk::default();
+        (1..=1000)
+            .for_each(|version| chunk.note_change(10 * (version - 1)..10 * version, origin_of(version)));
+        chunk
+    }
+
+    fn first_change_since(chunk: &Chunk, cuts: &Cuts, version: u64) -> Option<u64> {
+        let least_size = cuts.least_size_since(Seen { version, size: 10 * version, late: true });
+        chunk.changed_since(0, Origin::new(version, 1), least_size).map(|bytes| bytes.start).min()
+    }
+
+    #[test]
+    fn a_log_hides_just_what_was_appended_since_any_version() {
+        let chunk = log(|version| Origin::new(version, 2).as_growth());
+        for version in 0..1000 {
+            assert_eq!(first_change_since(&chunk, &Cuts::default(), version), Some(10 * version));
+        }
+    }
+
+    #[test]
+    fn a_size_that_was_seen_does_not_excuse_an_overwrite_or_growth_after_a_truncation() {
+        let overwritten = log(|version| match Origin::new(version, 2) {
+            origin if version == 600 => origin,
+            origin => origin.as_growth(),
+        });
+        assert_eq!(first_change_since(&overwritten, &Cuts::default(), 500), Some(10));
+
+        // The writer's own truncation hides nothing of its late write, but what others have appended since must.
+        let (mut cuts, grown) = (Cuts::default(), log(|version| Origin::new(501 + version, 2).as_growth()));
+        cuts.add(0..u64::MAX, Origin::erasure(501, 1));
+        assert_eq!(first_change_since(&grown, &cuts, 500), Some(0));
     }
 
     #[test]
@@ -392,7 +470,7 @@ mod tests {
             let seen = Origin::new(version - 1, 2);
             let covers =
                 |range: Range<u64>| range.start <= bytes(version).start && bytes(version).end <= range.end;
-            assert!(chunk.changed_since(0, seen).any(covers) && cuts.since(seen).any(covers), "{version}");
+            assert!(chunk.changed_since(0, seen, 0).any(covers) && cuts.since(seen).any(covers), "{version}");
         }
     }
 }
