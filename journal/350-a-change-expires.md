@@ -14,7 +14,7 @@ A killed job's request can be on its way, or wait at a rank, for any time. Until
 **A confirmation.** A change that has lost one race comes again without its condition. The rank asks whether its caller lives, and holds up later changes of the same files until the answer. So whatever went first had arrived while the caller lived, and is not its rerun's.
 That guard lapses after 200 ms, doubled for each further question, and a change that then goes first makes the question void.
 
-The model is `models/src/callers.rs`. Each of its seven flaws lets a change come too late, such as judging on arrival or waiting only for the first deadline. The simulator has the breaches `NoDeadline` and `UnguardedQuestion`.
+The model is `models/src/callers.rs`. Each of its flaws lets a change come too late, such as judging on arrival or waiting only for the first deadline. The simulator has the breaches `NoDeadline` and `UnguardedQuestion`.
 
 ## What else was weighed
 | Way | Why not |
@@ -42,4 +42,4 @@ These are calls a second through the library, with a commit of 5 ms, on a very b
 A job that is killed in an unanswered change now stays for up to 2.1 s, where it went in 200 ms. It stays for up to 34 s if that change had been late twice.
 
 ## What is left
-A killed program of the library, or a killed mount: [A1103](bug-A1103-a-killed-library-programs-change-lands-late.md).
+A client that is killed with its job: [A1103](bug-A1103-a-killed-library-programs-change-lands-late.md).

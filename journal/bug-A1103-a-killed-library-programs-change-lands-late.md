@@ -1,21 +1,33 @@
-# A1103. A killed library program's last change can be made after it has gone
+# A1103. The last change of a killed library program, or of a killed mount, can be made after its job has gone
 
-State: partly mended
+State: partly mended. The rest is open, with a proof
 
 **Found by.** The model that gave changes their [deadlines](350-a-change-expires.md), in the simulator. Another showed the loss on real processes.
 
-**How it shows.** A program of the C library is killed while its change is on the way to a rank, or waits there. The change is still made, up to 2.1 s after the program has gone. One that had been kept waiting for long has up to 34 s. A mount that is itself killed is the same.
-Before deadlines there was no limit.
+**How it showed.** A program of the C library, or a mount, was killed while a change was on the way to a rank, or waited there. The change was still made, up to 2.1 s after the job had gone. So a truncation emptied a file that had been seen whole since.
 
-**What it can harm.** The change's condition holds, so it never replaces a name or bytes that a rerun has changed. But a truncation can empty a file whose directory was renamed in those seconds, and an `rmdir` can take a directory that the rerun has not used yet.
-A killed mount's change has no condition if it had lost a race and its link was too slow for a confirmation.
+**Cause.** A mount keeps a killed job until its changes have expired. If the client dies too, nothing is left to do that.
 
-**Cause.** A mount keeps a killed job until its changes have expired. A library's client dies with its program, so nothing is left to do that.
+**Mend.** Removals, renames, truncations, holes and changes of attributes are always [confirmed](350-a-change-expires.md), and from the question on nobody may read what they change (`rank/src/callers.rs`). The last message before a commit can always be on its way at the kill. But nobody can then tell that the change was not made at the question, while its job lived.
+At first only the library did this, and not for attributes.
 
-**Mend.** The library's removals, renames, truncations and holes are always [confirmed](350-a-change-expires.md), and from the question on nobody may read what they change (`rank/src/callers.rs`). The last message before a commit can always be on its way at the kill. But nobody can then tell that the change was not made at the question, while its program lived.
+**Cost.** A second trip for each of those calls. Readers of what it changes, which includes its directory's attributes, wait for that trip: for a silent client 200 ms, and for a slow mount 600 ms in all.
+These are microseconds a call through a mount, in three runs of 1,000 calls each, in turn, with debug builds on a machine at a load of 180. The noise is as large as the cost.
 
-**Cost.** A second trip for each of those calls, for which their readers wait, at first 200 ms at most. Not measured.
+| | `52e42752` | Now |
+|---|---|---|
+| `chmod` | 754, 574, 990 | 1,037, 938, 879 |
+| `truncate` | 1,173, 904, 1,036 | 1,053, 994, 1,086 |
+| `rename` | 2,425, 2,765, 2,130 | 2,525, 1,976, 2,262 |
+| `unlink` | 1,250, 1,368, 1,209 | 1,452, 1,361, 1,278 |
+| A new file, which is not confirmed | 2,590, 1,534, 1,831 | 2,274, 2,024, 1,764 |
 
-**What is left.** A killed mount's changes, and the library's that destroy nothing, such as `mkdir` or `chmod`. The same mend would serve, with a second trip for every change. There was no time to try that, and it has no test. Leave those seconds between the kill and the rerun.
+**What is left.**
+- *A mount whose first answer did not count,* since it took over 200 ms while somebody waited, or since somebody cached the old state meanwhile. Its next answer promises to keep the job, and if it is killed just then, the change can still land for 2 s, or 34 s on a slow link. The same holds for its append to a shared log.
+- *A new name,* by `mkdir`, `creat` or `link`, can appear for as long. It replaces nothing. Confirming those would end that, at a second trip for every new file, and was not built.
 
-**Test.** `a_killed_library_program_changes_nothing_that_has_been_seen_since`, in the simulator. Its first script is that of the test which was expected to fail.
+**Why the first cannot be mended.** Take a live mount whose answers need a second, and a reader that never pauses. The reader may not be held up for that long, and the change must be made in the end. So it is made although somebody has read the old state since the mount last spoke. The rank has then had just the same messages as if the mount had been killed as it spoke, and the reader were the rerun.
+The library takes the other side, and holds its readers up for as long as 6.4 s. That was tried for mounts too, with appends, and undone ([350](350-a-change-expires.md#a-wrong-guess)).
+
+**Test.** `a_killed_mounts_truncation_spares_a_file_that_was_seen_whole_since` lost all its bytes on `52e42752`. In the simulator, `a_client_that_is_killed_with_its_job_changes_nothing_that_has_been_seen_since` notices the planted breach `UnbarredReaders`, and `models/src/callers.rs` has two flaws for this rule.
+`callers::nor_does_a_mount_whose_first_answer_was_late` is expected to fail.

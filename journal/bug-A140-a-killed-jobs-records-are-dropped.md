@@ -1,6 +1,6 @@
 # A140. A killed job's writes are dropped where nobody else wrote
 
-State: mended, but for a limit
+State: partly mended. The rest is open
 
 **How it showed.** Two nodes wrote alternate records of 1,000 bytes. One job was killed after its last write had returned, while its rank paused. 872 of its 1,000 records were zeros, and a later `fsync` succeeded.
 
@@ -59,4 +59,9 @@ That takes a new kind of row in moves, checks and repairs, and a write for every
 **Fourth mend.** The bound of 128 commits is gone. Changes are joined by age only at the end of a list that grows as a log's does, and never with the first of that run. `killed_jobs_records_are_kept_between_many_commits` fails without this.
 A chunk that is written in scattered pieces now journals up to 6,144 ranges with each commit. That cost was not measured.
 
-**Still open:** over 6,144 ranges, over 1,024 in one write-back, eight cuts, and a late write into the middle of a log. The further rows above were not tried, for lack of time.
+**Fifth mend, for logs.** A late overwrite of a log's record was dropped after 128 appends, since the old ones are joined at the latest version. But a log needs no history: the late commit says how long the file was when its writer last saw it.
+A change that only made the file longer is now marked, and hides nothing below that size, unless the file has been truncated since. The writer's own truncation counts too, or its late write would cover what others appended after that.
+`a_killed_jobs_overwrite_of_a_log_outlives_many_appends` fails on `52e42752`. The mark is a spare bit, so old rows are read as before. It makes each of a log's 128 entries 8 bytes longer, by the encoding. An append of 50 bytes took 941, 846 and 1,034 µs before, and 786, 934 and 1,096 after, at a load of 180.
+
+**Still open:** over 6,144 ranges, over 1,024 in one write-back, eight cuts, and over 128 commits that each overwrite old bytes and begin where the one before ended, if the writer looked in the middle of those. All are reported at the next `fsync`.
+The table above says why any bounded history loses. The further rows would move the bound to ten minutes, and were not built.
