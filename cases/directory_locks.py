@@ -1,5 +1,6 @@
 """Locks on directories, which the kernel grants with no request."""
 
+import ctypes
 import errno
 import fcntl
 import multiprocessing
@@ -9,7 +10,7 @@ import sys
 import time
 
 from locks import end, opened, outcome, start
-from rig import case
+from rig import case, expected_to_fail
 
 
 @case("C14")
@@ -57,6 +58,20 @@ def a_job_that_keeps_one_directory_waits_for_another(cluster, a, b):
     return (statuses := [it.exitcode for it in jobs]) == [0, 0], f"the jobs exited with {statuses}"
 
 
+def run_scripts(scripts):
+    """One on each node, in directories `one` and `two`. They meet at paths in $MEET. Returns their exit statuses."""
+    node = next(iter(scripts))
+    (node / "one").mkdir()
+    (node / "two").mkdir()
+    meet = 'meet() { touch "$MEET/$1"; until [ -e "$MEET/$2" ]; do sleep .1; done; }\n'
+    environment = os.environ | {"MEET": str(node.parent)}
+    jobs = [
+        subprocess.Popen(["bash", "-aec", meet + it], cwd=node, env=environment, process_group=0)
+        for node, it in scripts.items()
+    ]
+    return [it.wait(120) for it in jobs]
+
+
 @case("C1653")
 def a_task_does_not_keep_its_parents_lock_on_a_directory(cluster, a, b):
     """A driver locks only `two`, and its task only `one`. Another node's job locks both. That is no circle."""
@@ -65,7 +80,74 @@ def a_task_does_not_keep_its_parents_lock_on_a_directory(cluster, a, b):
             exec 9<two; flock 9; touch two/driver; sleep 10; exec 9<&-; wait $task""",
         b: "flock one sh -c 'touch one/other; sleep 2; flock two touch two/other'",
     }
-    (a / "one").mkdir()
-    (a / "two").mkdir()
-    jobs = [subprocess.Popen(["bash", "-c", it], cwd=node, process_group=0) for node, it in scripts.items()]
-    return (statuses := [it.wait(120) for it in jobs]) == [0, 0], f"the jobs exited with {statuses}"
+    return (statuses := run_scripts(scripts)) == [0, 0], f"the jobs exited with {statuses}"
+
+
+@case("C1653")
+def a_task_does_not_keep_an_inherited_lock_that_its_parent_can_give_up(cluster, a, b):
+    """The same, but the task has inherited the driver's descriptor. The driver unlocks without waiting for it."""
+    scripts = {
+        a: """exec 9<two; flock 9; touch two/driver; meet driver other
+            flock one touch one/task & sleep 8; flock -u 9; wait $!""",
+        b: "flock one bash -ec 'touch one/other; meet other driver; flock two touch two/other'",
+    }
+    return (statuses := run_scripts(scripts)) == [0, 0], f"the jobs exited with {statuses}"
+
+
+@case("C1653")
+def a_circle_through_parents_that_wait_for_their_tasks_is_found(cluster, a, b):
+    """On a disk, one of the inner `flock -n` would be refused."""
+    script = "flock {0} bash -ec 'touch {0}/f; meet {0} {1}; flock -n {1} touch {1}/g'"
+    statuses = run_scripts({a: script.format("one", "two"), b: script.format("two", "one")})
+    return sorted(statuses) == [0, 1], f"the jobs exited with {statuses}"
+
+
+def opendir(path):
+    """Returns the descriptor of the C library's new stream."""
+    libc = ctypes.CDLL(None)
+    libc.opendir.restype = ctypes.c_void_p
+    stream = libc.opendir(bytes(path))
+    assert stream
+    return libc.dirfd(ctypes.c_void_p(stream))
+
+
+def list_under_the_lock(a, b, open_directory):
+    """A job locks a directory, and makes two files in it. A job on another node locks and lists it in between."""
+    (a / "locked").mkdir()
+    has_locked, said = multiprocessing.Event(), multiprocessing.Queue()
+
+    def list_it():
+        has_locked.wait()
+        fcntl.flock(directory := open_directory(b / "locked"), fcntl.LOCK_EX)
+        said.put(sorted(os.listdir(directory)))
+
+    lister = start(list_it)
+    fcntl.flock(directory := open_directory(a / "locked"), fcntl.LOCK_EX)
+    (a / "locked/first").touch()
+    has_locked.set()
+    lister.join(2)
+    (a / "locked/last").touch()
+    os.close(directory)
+    return (names := said.get(timeout=120)) == ["first", "last"], f"the other job listed {names}"
+
+
+@case("C14")
+def a_lock_through_opendir_excludes_other_nodes(cluster, a, b):
+    """Each job has many other listings open, which must not crowd that one out."""
+
+    def open_among_others(path):
+        for _ in range(100):
+            os.listdir(opendir(path.parent))
+        return opendir(path)
+
+    return list_under_the_lock(a, b, open_among_others)
+
+
+@case("C14")
+@expected_to_fail
+def a_lock_on_a_directory_that_was_listed_first_excludes_other_nodes(cluster, a, b):
+    def open_and_list(path):
+        os.listdir(directory := opendir(path))
+        return directory
+
+    return list_under_the_lock(a, b, open_and_list)

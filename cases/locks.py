@@ -803,8 +803,10 @@ def closes_and_refusals_of_threads_wait_for_each_other(cluster, a, b):
     return share == 0, seen
 
 
-def unlock_beside_a_stranger(a, b, processes):
-    (a / "table").write_bytes(bytes(4096))
+def unlock_beside_a_stranger(cluster, a, processes, patience=120):
+    """All stores are written back after 5 s. So the stranger's are on a rank that is down, and the unlock must not wait."""
+    (a / "far").mkdir(), cluster.run("pin", "/far", 1).check_returncode()
+    (a / "far/table").write_bytes(bytes(4096)), sync(a / "far/table")
     has_stored, unlocker = (
         multiprocessing.Event(),
         """if 1:
@@ -819,37 +821,44 @@ def unlock_beside_a_stranger(a, b, processes):
     )
 
     def stranger():
-        page = mmap.mmap(create(a / "table"), 4096)
+        page = mmap.mmap(create(a / "far/table"), 4096)
         page[0] = 1
+        os.kill(holder, signal.SIGSTOP)
+        page[0] = 2
         has_stored.set(), time.sleep(600)
 
+    holder = cluster.status()["ranks"][1]["pid"]
     job = start(stranger)
     assert has_stored.wait(60)
-    subprocess.run([sys.executable, "-c", unlocker, a / "lock", str(processes)], check=True)
-    is_written_back = (b / "table").read_bytes()[0] == 1
-    end(job)
-    return not is_written_back, f"the other job's store was written back: {is_written_back}"
+    command = [sys.executable, "-c", unlocker, a / "lock", str(processes)]
+    said = within(patience, lambda: subprocess.run(command).returncode)
+    os.kill(holder, signal.SIGCONT), end(job)
+    assert said in (0, "waits")
+    return said == 0, f"the unlock {'waited for the other rank' if said else 'ended'}"
 
 
 @case("C84")
 @by_hand
+@on(lambda _: ["--standbys", 0])
 def unlock_writes_back_a_strangers_stores(cluster, a, b):
     """A job has stored to a mapping. Another, whose many mappings take a moment to read, unlocks a file. That must not wait to write those stores back."""
-    return unlock_beside_a_stranger(a, b, 20)
+    return unlock_beside_a_stranger(cluster, a, 20)
 
 
 @case("C84")
 @by_hand
+@on(lambda _: ["--standbys", 0])
 def unlock_by_a_vast_job_writes_back_a_strangers_stores(cluster, a, b):
     """The same, but its mappings take over 2 s to read."""
-    return unlock_beside_a_stranger(a, b, 200)
+    return unlock_beside_a_stranger(cluster, a, 200)
 
 
 @case("C84")
 @expected_to_fail
+@on(lambda _: ["--standbys", 0])
 def unlock_by_an_unseen_job_writes_back_a_strangers_stores(cluster, a, b):
     """The same for a small job, on a mount that cannot see its callers."""
-    return unlock_beside_a_stranger(mount_apart(cluster, "c"), b, 0)
+    return unlock_beside_a_stranger(cluster, mount_apart(cluster, "c"), 0, patience=5)
 
 
 @case("C56")
@@ -911,18 +920,6 @@ def job_that_lets_go_to_keep_the_order_waits_for_ever(cluster, a, b):
     statuses = [it.exitcode for it in jobs]
     end(*jobs)
     return statuses == [0, 0], f"the jobs exited with {statuses}"
-
-
-@case("C14")
-@expected_to_fail
-def lock_on_a_directory_that_was_opened_for_listing_is_not_noticed(cluster, a, b):
-    """A job locks a directory that it has opened as `opendir` does, and works in it. A job on another node must wait."""
-    (a / "locked").mkdir()
-    fcntl.flock(os.open(a / "locked", os.O_DIRECTORY | os.O_NONBLOCK), fcntl.LOCK_EX), (a / "locked/own").touch()
-    said = within(
-        5, lambda: (fcntl.flock(*opened(b / "locked"), fcntl.LOCK_EX), outcome((b / "locked/other").touch))[1]
-    )
-    return said == "waits", f"the other job's change: {said}"
 
 
 GIVES_UP = """

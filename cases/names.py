@@ -1062,7 +1062,7 @@ def an_unseen_callers_link_is_seldom_refused(cluster, a, b):
 
 
 @case("C92")
-@expected_to_fail
+@by_hand
 def an_unseen_callers_link_is_refused(cluster, a, b):
     return not (refused := refused_links(cluster, b)), f"{refused} of 100 links were refused"
 

@@ -203,7 +203,8 @@ def a_rename_that_waits_for_a_silent_storer_holds_up_no_other_job(cluster, a, b)
         mover = start(os.rename, b / "d" / name, b / "e" / name)
         mover.join(3)
         others = lambda: os.listdir(b / "e"), lambda: os.rename(b / "x" / name, b / "y" / name)
-        waits = [seconds_for(other, 6) for other in others]
+        # The storer is evicted after 45 s, and only that would end the wait.
+        waits = [seconds_for(other, 30) for other in others]
         cluster.mounts[a].send_signal(signal.SIGCONT), mover.join()
         return waits
 

@@ -10,7 +10,7 @@ A review listed the places where the mount goes on after a timer as if it had an
 | A short read waits for 500 or 15,000 looks | It fails the read, and logs that ([B1601](bug-B1601-a-read-hangs-beside-two-truncations.md), [B380](bug-B380-a-read-that-waits-in-vain-shows-zeros.md)) |
 | A read waits 50 ms for a larger size | Harmless: it ends at the old size, and its padding is swept before that grows |
 | 30 s for the helper to start (two places) | Harmless: it only comes before another wait |
-| 1 s for the fence, a touch or a look-up, at a `stat`, an `open` or a lock (six places) | The mount keeps its bounds on the kernel's size wide. So a write within them counts as a possible append, and a short read waits for the size by itself |
+| 1 s for the fence, a touch or a look-up, at a `stat`, an `open` or a lock (six places) | The mount keeps its bounds on the kernel's size wide. So a write within them counts as a possible append, and a short read waits for the size by itself. A seek did not, and [now does](bug-C2050-a-seek-finds-an-old-end.md) |
 | 1 s for the bulk write-back | Harmless: the pages come one by one |
 | A grace period ends after 1 s | Only on a kernel that counts no thread's time |
 | A notice has acted once it has slept through three looks; a reader holds a page for 50 ms | **Stays a guess.** The kernel does not say what a notice waits for |

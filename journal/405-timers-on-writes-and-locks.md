@@ -13,6 +13,6 @@ A review listed the places where the code goes on after a time as if it had an a
 | `client/programs.rs`: a silent writer of a program | 1 s | Harmless: its commits are refused. A silent runner fails the call |
 | `file/atimes.rs`: the last notes of reads, at an unmount | 1 s | The time of access is then under a day behind, since a read of an older file waits for its note |
 | `client/reads.rs`, `machine/usage.rs`: `df` | 0.1 to 3 s | Gives the last figures, which is all that `df` promises |
-| `client/quotas.rs`: `df` under a quota | 3 s | **Stays a guess:** it shows the whole store. The quota still binds |
+| `client/quotas.rs`: `df` under a quota | 3 s | Gone: it [waits](bug-C2051-df-ignores-a-quota.md) |
 | `client/data_pool.rs`: the pool's proof | 10 s | Harmless: transfers wait for the proof |
 | `ops/locks.rs`: the renewals after a directory's grant | 1 s | **Stays a guess.** The request may hold a lock that they need, so it cannot wait, and to fail would fail jobs whose first call is a write. Only cached reads can then be old, as for [C1030](bug-C1030-a-cached-read-passes-a-directorys-lock.md) |

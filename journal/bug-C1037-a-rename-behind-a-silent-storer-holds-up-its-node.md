@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** A rename leaves a file on its rank if another node can store to it, as it does a large one (`namespace/src/changes/rename.rs`). And a participant recalls no pages for a share that keeps each file's version and size (`rank/src/txn/participant.rs`).
 
-**Test.** `a_rename_that_waits_for_a_silent_storer_holds_up_no_other_job`, which fails without the mend.
+**Test.** `a_rename_that_waits_for_a_silent_storer_holds_up_no_other_job`, which fails without the mend. It gave each bystander 6 s, which a busy machine could miss, though they take 0.1 s at a load of 190. The bug's wait ends only with the eviction after 45 s, so they now get 30.
 
 **Cost.** Such a file goes on needing its old rank.

@@ -17,8 +17,8 @@ Within one mount, an open directory that is found under a new parent keeps its k
 The kernel must move its entry for a locked directory. So the first path through its new place can fail with ESTALE, if a rename between directories is under way on that mount.
 
 **What is left.** The call itself succeeds, for the reason above. So with `LOCK_NB` a job is not refused: it waits at its next call on the mount, as do its other threads, and only a fatal signal ends that.
-What it does elsewhere or through a mapping before then is not guarded. Nor is a lock noticed on a descriptor from `opendir`, on one that was listed before it was first locked, on a sealed directory, or by a process that the mount cannot see or that has left its opener's job.
-`lock_on_a_directory_that_was_opened_for_listing_is_not_noticed` shows the first, and is expected to fail. Watching every listing would cost each `stat` of a `find` a read of `/proc` for each level.
+What it does elsewhere or through a mapping before then is not guarded. Nor is a lock noticed on a descriptor that was listed before it was first locked, on a sealed directory, or by a process that the mount cannot see or that has left its opener's job.
+`a_lock_on_a_directory_that_was_listed_first_excludes_other_nodes` shows the first, and is expected to fail. Watching every listing would cost each `stat` of a `find` a read of `/proc` for each level.
 With five watched directories open, 4,000 calls of `stat` took 3.8 s of the mount's processor time, against 0.4 to 0.6 s with five that are not watched. That was a lightly optimised build on an overloaded machine.
 
 **Tried and failed.** On paper only: the mount's helper could hold the kernel's lock on every open directory, and let go once it has the rank's. But a refused `LOCK_NB` leaves no trace, so it would always be refused, even on one node.
@@ -35,5 +35,7 @@ A later review staged that: a job that lets go of one directory to take two in t
 `jobs_that_wait_for_each_others_directories_hear_of_it` fails without that. The two older cases still fail, since they want no error at all, and `/proc` shows their jobs just as it shows a true deadlock. A circle is not found if it runs through a file's lock, or through a wait in one kernel.
 
 **A mend for `opendir` was built, and undone** ([the patch](bug-C14-watch-listings.patch)). Every opening of a directory was watched, listed or not, and its case passed. So a job that walked a tree paid for [H34](bug-H34-a-jobs-open-directories-slow-it.md) at each level. `ls -lR` of 300 files took 1.72, 1.21 and 1.51 s, from 0.72, 0.39 and 0.30. On a mount that cannot trace it, that was 3.65, 3.40 and 4.42 s, from 0.65, 0.48 and 0.39. Those are lightly optimised builds, which differ in other mends too, on a busy machine.
-That price could have been borne. But `open_directories_keep_to_their_share_of_memory_and_still_list_every_name`, whose job keeps 800 listings open, had not ended after five minutes of the mount's processor time, where it took under one. The next attempt needs a look whose cost does not grow with the open directories, such as one read of `/proc/locks`.
+That price could have been borne. But `open_directories_keep_to_their_share_of_memory_and_still_list_every_name`, whose job keeps 800 listings open, had not ended after five minutes of the mount's processor time, where it took under one.
+
+**A mend for `opendir` that stays.** Such an opening is now watched until its first listing, as any other is ([435](435-watching-listings.md)). `a_lock_through_opendir_excludes_other_nodes` fails without that. It is not watched on a mount that may not trace, or if its process has 16 others that it has yet to list. One read of `/proc/locks` would be no cheaper, and not safe: that entry has the figures.
 `fcntl` needs no mend: a directory cannot be opened for writing, so it can have only read locks, which exclude nothing. Sealed directories and unseen callers are still not watched.

@@ -20,4 +20,6 @@ The vast job's case failed in one run of five on an overloaded machine. The caus
 
 **Review.** Of the time for each process. The vast job's case failed on the old program and passed on the new, once each, on an overloaded machine. The change was read, and nothing else was tried.
 
-**Why the rest stays.** An unseen job's unlock is the same request whichever files it has mapped, so to spare a stranger's stores could be to lose its own. The vast job's case also fails once it runs for over 5 s, probably because all stores are now written back by then. It has not been replaced.
+**Why the rest stays.** An unseen job's unlock is the same request whichever files it has mapped, so to spare a stranger's stores could be to lose its own.
+
+**The cases were replaced.** They looked whether the stranger's store had reached another node. All stores now do within about 5 s, so the vast job's case always failed, and the others could. The stranger's file is now on a rank that is stopped, and the unlock must end all the same. The unseen job's case still fails, which shows that this can.

@@ -16,4 +16,8 @@ Which counts are in doubt still rests on that entry's guess about scheduling, an
 
 **Review.** Somebody else read the mend for waits under the kernel's locks, and found only the bounded one. They ran its case again, and no link was refused.
 
-**What is left.** On a busy machine at `fce29817` the case had 1 refusal in 100, in one run of three. That was not traced, and no further mend was tried. The wait of a second and the guess above are the suspects. It also failed once in 12 runs at `342b921d`. It is now expected to fail, though it mostly passes, and `an_unseen_callers_link_is_seldom_refused` guards the mend.
+**A second mend.** The case still had one refusal now and then. The timer and the guess above were suspected, both wrongly: 800 links at a load of 190 had none. A trace showed the refusal in the first round, after an `unlink` of 45 ms. That round's write is the only one that lengthens the file.
+Until a write is known to have ended, the kernel is made to discard each look-up's answer, and so it discarded the helper's. But a removal holds the file's lock, so the write has ended, and the mount now notes that. The helper also reports the count that the kernel then has, and looks again while that is one.
+`an_unseen_caller_can_link_a_file_that_has_just_grown` lengthens the file in each round. Without the mend, a shorter form of it was refused 8 links of 10. It costs nothing more unless a look-up is spoilt.
+
+**What is left,** after that attempt: a helper that is over a second late. The removal has been made, so it cannot fail. Nor can it wait for good, since the helper may need the lock of the mount's top, which this very call may hold. The `link` works once the helper has run. `an_unseen_caller_can_link_a_file_though_the_helper_is_late` is expected to fail.

@@ -107,6 +107,12 @@ impl Process {
         self.lineage.iter().any(|it| it.id == id)
     }
 
+    /// From its parent up to `top`. There are none unless it descends from that.
+    pub fn ancestors_up_to(&self, top: &Process) -> impl Iterator<Item = u32> {
+        let count = self.lineage.iter().position(|it| Some(it.id) == top.id()).unwrap_or(0);
+        self.lineage.iter().skip(1).take(count).map(|it| it.id)
+    }
+
     fn is_orphan_of(&self, holder: &Process) -> bool {
         self.lineage.windows(2).any(|pair| holder.may_have_left(pair[0], pair[1]))
     }

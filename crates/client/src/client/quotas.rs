@@ -1,7 +1,5 @@
 //! What a user may know of quotas.
 
-use std::time::Duration;
-
 use rankfs_proto::{
     Caller, Errno, Handle,
     quota::{Owner, Quota},
@@ -10,8 +8,6 @@ use rankfs_proto::{
 use super::{Client, StatFs};
 use crate::{Read, Result, Value};
 
-/// Longer than a takeover, so that `df` does not show the whole store during one.
-const PATIENCE: Duration = Duration::from_secs(3);
 /// As a mount shows it where there is no quota.
 const BYTES_PER_INODE: u64 = 4096;
 
@@ -25,10 +21,11 @@ impl Client {
     }
 
     /// Like [`statfs`](Self::statfs), but it shows the tree around `node` that has the least room, if any has a limit.
+    /// That waits for its rank.
     pub async fn statfs_at(&self, caller: &Caller, node: Handle) -> Result<StatFs> {
-        let (stat, quotas) =
-            tokio::join!(self.statfs(caller), tokio::time::timeout(PATIENCE, self.quotas(caller, node)));
-        let (mut stat, Ok(Ok(quotas))) = (stat.clone()?, quotas) else { return stat };
+        let (stat, quotas) = tokio::join!(self.statfs(caller), self.quotas(caller, node));
+        // A directory that has been purged is in no tree.
+        let (mut stat, Ok(quotas)) = (stat.clone()?, quotas) else { return stat };
         let trees = || quotas.iter().filter(|quota| quota.account.owner == Owner::Anyone);
         if let Some((free, limit)) = trees().filter_map(|it| it.free_bytes().zip(it.limits?.bytes)).min() {
             // Some stores do not tell their size.

@@ -75,6 +75,8 @@ pub const DIRECTORY: INodeNo = INodeNo(u64::MAX);
 
 const TOUCH: &str = "touch";
 const LOOK_UP: &str = "look-up";
+/// The same, but its outcome is the link count that the kernel then has.
+const LINKS: &str = "links";
 const OUTWAIT: &str = "outwait";
 const NO_ATTRIBUTE: &str = "system.rankfs.none";
 const FSYNC: &str = "fsync";
@@ -289,6 +291,11 @@ impl Helper {
             LOOK_UP,
             &format!("{UNHEEDED}{}{}", "0".repeat((attempt % MAX_NAMES_OF_A_FILE) as usize), id.0),
         )
+    }
+
+    /// The same for a look-up that gives the link count which the kernel then has.
+    pub fn links(&self, id: INodeNo) -> impl Future<Output = io::Result<u64>> + use<> {
+        self.send(LINKS, &format!("0{}", id.0))
     }
 
     /// The same for taking the file's lock and giving it back.
@@ -551,7 +558,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let write_back_from = errand.strip_prefix(WRITE_BACK_FROM).and_then(|from| from.parse().ok());
         let number = id.trim_start_matches(UNHEEDED).to_owned();
         let (outwaits, dirties, syncs) = (errand == OUTWAIT, errand == DIRTY, errand == SYNC);
-        let fsyncs = errand == FSYNC;
+        let (fsyncs, counts_links) = (errand == FSYNC, errand == LINKS);
         let mode_at = (errand == MODE).then(|| path_from_hexadecimal(id));
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
         let (own_times, own_device, open_number) = (times.clone(), device.clone(), number.parse().ok());
@@ -616,6 +623,9 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 outwaited(lremovexattr(&path, NO_ATTRIBUTE))
             } else if touches {
                 utimensat(CWD, &path, &times, flags).map(|()| 0)
+            } else if counts_links {
+                let found = statx(CWD, &path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK)?;
+                Ok(found.stx_nlink.into())
             } else {
                 kernels_size(&path, flags)
             }

@@ -22,6 +22,7 @@ use crate::process::{self, UNSEEN};
 pub(super) const TAKEN_IN_WITHIN: Duration = Duration::from_secs(1);
 /// A writer mostly shows that it has run, by closing the file, so a far longer time costs little.
 const WRITER_RUNS_WITHIN: Duration = Duration::from_secs(60);
+const LOOK_UPS_FOR_A_LINK: u32 = 32;
 
 /// One removal, or a rename that may replace something, from the kernel's request to our answer.
 pub struct Removal<'a> {
@@ -57,9 +58,14 @@ impl Kernel {
         Removal { kernel: self, pid, place, victim, directory, asked_at, is_second_walk }
     }
 
-    /// For a file whose lock the kernel holds, so that no write spoils the look-up.
+    /// For a file whose lock the kernel holds, so that no write spoils the look-up. A notice still can.
     pub async fn give_spare_link(&self, id: INodeNo) {
-        _ = self.look_up_anew(id).await;
+        for _ in 0..LOOK_UPS_FOR_A_LINK {
+            self.drop_pending_answers(id);
+            if !matches!(self.helper.links(id).await, Ok(1)) {
+                return;
+            }
+        }
     }
 
     /// This spares most files a stand-in for their last write.

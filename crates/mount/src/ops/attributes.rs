@@ -54,7 +54,12 @@ impl Call {
         if let Ok(attr) = &found
             && attr.core.kind == Kind::File
         {
-            self.show_size(id, &attr.core).await;
+            let showing = self.show_size(id, &attr.core);
+            if for_opening {
+                self.pages(id).guard_a_seek(self.pid, attr.core.size, showing).await?;
+            } else {
+                showing.await;
+            }
         }
         if found.as_ref().is_ok_and(|attr| self.mount.core_to_keep(attr.core.clone()) != attr.core) {
             kernel.drop_pending_answers(id);

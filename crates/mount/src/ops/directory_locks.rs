@@ -6,7 +6,7 @@
 //!
 //! If the mount may not see the job's descriptors, any lock that the kernel has on the directory counts as the job's.
 //!
-//! Looking is dear, so it leaves out the openings that are there to be listed.
+//! Looking is dear, so an opening that is listed before it has been locked is watched no longer (journal 435).
 
 pub(super) mod circles;
 
@@ -36,6 +36,8 @@ use crate::{
 
 /// The C library's `opendir` has both, as do the programs that walk trees.
 const FLAGS_FOR_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
+/// Of one process's openings with those flags, which it has yet to list. Each costs all its requests a look.
+const MAX_WATCHED_LISTINGS: usize = 16;
 const LOOK_FOR_THE_END_EVERY: Duration = Duration::from_millis(20);
 /// How long a request waits for the rank's lock, before it looks whether its job still has the kernel's.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -67,6 +69,8 @@ pub struct Watched {
     opener: Process,
     /// Only on a mount that may be unable to see who has inherited it.
     opened: Option<Newest>,
+    /// The thread that opened it, if it did so with the flags for listing.
+    lister: Option<u32>,
     /// Where it was last found.
     descriptors: Mutex<Vec<Descriptor>>,
     was_locked: AtomicBool,
@@ -91,8 +95,8 @@ struct Seen {
     watched: Arc<Watched>,
     descriptor: Descriptor,
     mode: LockMode,
-    /// The caller is seen to have that descriptor itself. This is looked at only once it has had to wait.
-    is_callers_own: bool,
+    /// It cannot end while the caller waits. This is looked at only once that has had to wait.
+    is_kept: bool,
 }
 
 impl Held {
@@ -118,6 +122,11 @@ impl DirectoryLocks {
         watched.sort_unstable_by_key(Arc::as_ptr);
         watched.dedup_by_key(|it| Arc::as_ptr(it));
         watched
+    }
+
+    fn has_room_for_a_listing(&self, opener: &Process) -> bool {
+        let own = opener.id().map(|id| self.watched(Heading::Opener(Tie::Process(id)))).unwrap_or_default();
+        own.iter().filter(|it| it.lister.is_some()).count() < MAX_WATCHED_LISTINGS
     }
 
     fn copy_of(&self, dir: Ino) -> Arc<RankLock> {
@@ -177,6 +186,32 @@ impl Watched {
         }
         Ok(locked_among(look, descriptors, name)?.first().copied())
     }
+
+    /// Whether the waiter has the lock, and none of those from whom it may have inherited that is free to unlock.
+    fn is_kept_by(&self, waiter: &Process, look: &mut Look, ino: u64, name: &str) -> Known<bool> {
+        let mut locks_of = |pid| {
+            let descriptors = look.descriptors_of(pid, ino)?;
+            locked_among(look, descriptors, name)
+        };
+        let own = locks_of(waiter.id().ok_or(Unknown::Hidden)?)?;
+        if !own.iter().any(|(it, _)| it.is_seen() || waiter.is(&self.opener)) {
+            return Ok(false);
+        }
+        let is_stuck = |&pid: &u32| only_awaits_its_child(pid) == Ok(true);
+        for free in waiter.ancestors_up_to(&self.opener).skip_while(is_stuck) {
+            if !locks_of(free)?.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Whether it can do nothing until its one child has ended.
+fn only_awaits_its_child(pid: u32) -> Known<bool> {
+    Ok(process::read(pid, "wchan")?.starts_with("do_wait")
+        && process::threads(pid)?.len() == 1
+        && process::children(pid)?.len() == 1)
 }
 
 fn locked_among(
@@ -192,16 +227,22 @@ impl Call {
     /// For a new opening, which is watched for as long as the result is kept.
     pub(super) fn watch_directory(&self, dir: Handle, flags: i32) -> Option<Arc<Watched>> {
         // A snapshot can store no locks.
-        if flags & FLAGS_FOR_LISTING == FLAGS_FOR_LISTING
-            || self.pid == UNSEEN
-            || self.mount.client.snapshot().is_some()
+        if self.pid == UNSEEN || self.mount.client.snapshot().is_some() {
+            return None;
+        }
+        let lister = (flags & FLAGS_FOR_LISTING == FLAGS_FOR_LISTING).then_some(self.pid);
+        // A mount that may not trace would have to read all of the machine's locks for each directory of a `find`.
+        if lister.is_some()
+            && !(process::can_see_stacks()
+                && self.mount.directory_locks.has_room_for_a_listing(&self.process()))
         {
             return None;
         }
         let (descriptors, was_locked) = Default::default();
         let list = &self.mount.directory_locks.watchlist;
         let (opener, opened) = (self.process(), (!process::can_see_stacks()).then(Newest::now).flatten());
-        let watched = Arc::new(Watched { dir, opener, opened, descriptors, was_locked, list: list.clone() });
+        let watched =
+            Arc::new(Watched { dir, opener, opened, lister, descriptors, was_locked, list: list.clone() });
         let mut entries = list.entries.lock();
         entries.extend(watched.keys().map(|key| (key, Arc::downgrade(&watched))));
         list.has_any.store(true, SeqCst);
@@ -229,7 +270,8 @@ impl Call {
         let Some(id) = caller.id().filter(|_| !caller.has_in_lineage(std::process::id())) else {
             return Ok(());
         };
-        let watched = self.mount.directory_locks.watched_for(&caller);
+        let mut watched = self.mount.directory_locks.watched_for(&caller);
+        self.pass_over_own_listings(&mut watched).await;
         let (mut refused, mark) = (None, new_mark());
         loop {
             let Ok(mut locks) = self.find_locks(watched.clone(), caller.clone(), id, refused).await else {
@@ -245,10 +287,35 @@ impl Call {
         }
     }
 
-    /// The owners of those of the rank's locks that stay while the caller waits. A parent may give its own up.
+    /// Leaves out those that this thread has opened for listing and is seen not to have locked, so that a walk through a tree
+    /// needs no other thread. `opendir` goes on to an `fstat`, which shows its descriptor with no search of all the others.
+    async fn pass_over_own_listings(&self, watched: &mut Vec<Arc<Watched>>) {
+        let is_own = |it: &Watched| it.lister == Some(self.pid);
+        // These looks would block during `execve`.
+        if !watched.iter().any(|it| is_own(it)) || process::has_no_code(self.pid) != Ok(false) {
+            return;
+        }
+        if let Some(new) = watched.iter().find(|it| is_own(it) && it.descriptors.lock().is_empty())
+            && let Some(opener) = new.opener.id()
+            && let Ok(descriptor) = Descriptor::being_read(opener, self.pid).await
+        {
+            *new.descriptors.lock() = vec![descriptor];
+        }
+        let (kernel, mut look) = (&self.mount.kernel, Look::default());
+        let mut is_unlocked = |it: &Watched| {
+            let [descriptor] = it.descriptors.lock()[..] else { return false };
+            let shown = kernel.id(it.dir.ino);
+            it.opener.id().is_some_and(|opener| descriptor.is_of(opener))
+                && look.leads_to(descriptor, shown.0) == Ok(true)
+                && look.flock(descriptor, &kernel.name_in_locks(shown)) == Ok(None)
+        };
+        watched.retain(|it| !(is_own(it) && is_unlocked(it)));
+    }
+
+    /// The owners of those of the rank's locks that stay while the caller waits.
     async fn relied_on_among(&self, locks: &[Seen]) -> Vec<u64> {
         let mut owners = Vec::new();
-        for seen in locks.iter().filter(|seen| seen.is_callers_own) {
+        for seen in locks.iter().filter(|seen| seen.is_kept) {
             if let Some(held) = &*self.mount.directory_locks.copy_of(seen.watched.dir.ino).lock().await
                 && held.is_relied_on
                 && held.covers(seen)
@@ -300,12 +367,8 @@ impl Call {
                 own.retain(|it| it.is_seen() || awaited == Some(watched.dir.ino) || !is_no_heir());
                 !locked_among(&mut look, own, &name)?.is_empty()
             };
-            let is_callers_own = awaited.is_some() && {
-                let own = look.descriptors_of(id, shown.0)?;
-                let is_opener = caller.is(&watched.opener);
-                locked_among(&mut look, own, &name)?.iter().any(|(it, _)| it.is_seen() || is_opener)
-            };
-            Ok(is_callers.then_some(Seen { watched, descriptor, mode, is_callers_own }))
+            let is_kept = awaited.is_some() && watched.is_kept_by(&caller, &mut look, shown.0, &name)?;
+            Ok(is_callers.then_some(Seen { watched, descriptor, mode, is_kept }))
         };
         process::aside(move || watched.into_iter().filter_map(|it| find(it).transpose()).collect()).await
     }

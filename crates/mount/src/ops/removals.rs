@@ -204,6 +204,8 @@ impl Call {
     /// For a removal that has been made with no stand-in, and that the kernel has yet to count.
     async fn renew_links(&self, file: INodeNo) {
         if self.links_of(file).await.is_ok_and(|links| links > 0) {
+            // While a write may be changing the kernel's size, it is made to discard each look-up's answer.
+            self.pages(file).note_earlier_calls_have_ended();
             self.mount.kernel.give_spare_link(file).await;
         }
     }

@@ -13,8 +13,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::{
-    Known, Mapping, UNSEEN, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in, path, read,
-    read_shared_mappings, transfers::device_in_maps, with_parent,
+    Known, Mapping, SystemCall, UNSEEN, Unknown, all_locks, field, has_lost_its_first_thread, numbers_in,
+    path, read, read_shared_mappings, transfers::device_in_maps, with_parent,
 };
 
 /// Each takes one of the mount's own descriptors, of which it may have only 1,024.
@@ -52,6 +52,20 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
+    /// The one whose attributes or names this thread of the process is waiting for. It must not be in `execve`.
+    pub async fn being_read(pid: u32, thread: u32) -> Known<Descriptor> {
+        use libc::{AT_EMPTY_PATH, SYS_fstat, SYS_getdents64, SYS_newfstatat};
+        let call = SystemCall::of_writer(thread).await?;
+        let is_by_descriptor = call.is_any(&[SYS_fstat, SYS_getdents64])
+            || call.number == SYS_newfstatat && call.arguments[3] as i32 == AT_EMPTY_PATH;
+        let number = Some(call.arguments[0] as u32);
+        is_by_descriptor.then_some(Descriptor { pid, number }).ok_or(Unknown::Hidden)
+    }
+
+    pub fn is_of(self, pid: u32) -> bool {
+        self.pid == pid
+    }
+
     pub fn is_seen(self) -> bool {
         self.number.is_some()
     }

@@ -58,6 +58,8 @@ pub(super) struct Size {
     truncations: u32,
     /// Those of them that are a program's.
     pub own_truncations: u32,
+    /// How often it has been left too large, since the helper was late.
+    late_lowerings: u64,
     /// Notices that have yet to raise it.
     raises: u32,
     /// The helper's look-ups that are lowering it. The kernel then puts zeros beyond that size, once it has the pages' locks.
@@ -186,9 +188,28 @@ impl Pages {
             && self.true_size().await.is_ok_and(|size| self.with(|state| state.size.most > size))
             && unless_locked_by(thread, self.touch()).await.is_none()
         {
-            // If this is late too, `most` stays high, and a short fill waits for the kernel's size by itself.
-            _ = timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await;
+            // If this is late too, `most` stays high. A short fill or a seek then waits for the kernel's size by itself.
+            if timeout(PATIENCE_UNDER_A_LOCK, self.lower_by_look_up()).await.is_err() {
+                self.with(|state| state.size.late_lowerings += 1);
+            }
         }
+    }
+
+    /// Runs `showing` for a caller that goes on by the kernel's size. If that is left too large, a seek to the end would
+    /// land beyond the file's, so it waits or fails.
+    pub async fn guard_a_seek(
+        &self,
+        thread: u32,
+        size: u64,
+        showing: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let late_lowerings = || self.with(|state| state.size.late_lowerings);
+        let before = late_lowerings();
+        showing.await;
+        if late_lowerings() == before || process::seeks(thread).await == Ok(false) {
+            return Ok(());
+        }
+        matches!(self.shrink_below(size).await, Shrinking::Done).then_some(()).ok_or(Errno::Io)
     }
 
     /// What a lock renews of a file that has no readers.
@@ -650,6 +671,7 @@ impl Size {
             epoch: 0,
             truncations: 0,
             own_truncations: 0,
+            late_lowerings: 0,
             raises: 0,
             cuts: 0,
             is_lowered_by_look_ups: false,
