@@ -1,7 +1,7 @@
 //! Verifies the whole namespace. The rules are in `rankfs_namespace::audit`.
 //!
 //! It is a [scan](crate::scan): it reads each rank's rows from the store, and judges a piece of the inodes at a time. So it
-//! needs no temporary space, and its memory grows only with the directories that have subdirectories.
+//! needs no temporary space, and its memory grows only with the directories that are sealed or have subdirectories.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +23,7 @@ use rankfs_database::{
 use rankfs_monitor::backup::stored_map;
 pub use rankfs_namespace::audit::Totals;
 use rankfs_namespace::{
-    audit::{Audit, BlocksInUse, Damage, Fact, Passes, facts_of},
+    audit::{Audit, BlocksInUse, Damage, Fact, MarkedDirectories, Passes, blocks_named, facts_of},
     rows::{Key, Table},
 };
 use rankfs_net::ClusterConfig;
@@ -161,16 +161,19 @@ pub async fn check_blocks(
     look: Look,
 ) -> Result<(Vec<String>, Flaws)> {
     let (_, data) = open_pools(dir).await?;
-    let (lost, mut flaws) =
+    let LostBlocks { lacks, mut flaws, of_dead_chunks } =
         with_scan(client, Unapplied::Apply, move |scan| find_lost_blocks(scan, &data, scope, look)).await?;
     // A block that a file has let go of may be deleted at any time, and no file ever has it again.
     let mut report = Vec::new();
-    for ((rank, ino), missing) in lost {
+    for ((rank, ino), missing) in lacks {
         let still_needed = first_needed(client, (rank, ino), &missing).await?;
         if still_needed.is_none() {
             flaws.retain(|block, _| !missing.contains(block));
         }
         report.extend(still_needed.map(|block| lost_contents(ino, &block)));
+    }
+    if !of_dead_chunks.is_empty() {
+        flaws.extend(with_scan(client, Unapplied::Apply, |scan| still_named(scan, of_dead_chunks)).await?);
     }
     Ok((report, flaws))
 }
@@ -209,38 +212,66 @@ async fn open_pools(dir: &Path) -> Result<(SharedStore, SharedStore)> {
     Ok(spawn_blocking(move || silence::open(&pools, Then::GiveUp)).await??)
 }
 
-/// The objects that each file lacks.
-type Lacks = BTreeMap<(RankId, Ino), BTreeSet<String>>;
+#[derive(Default)]
+struct LostBlocks {
+    /// The objects that each file lacks.
+    lacks: BTreeMap<(RankId, Ino), BTreeSet<String>>,
+    flaws: Flaws,
+    /// By their files, which are deleted or truncated. Only a snapshot can need these.
+    of_dead_chunks: BTreeMap<Ino, Flaws>,
+}
 
-fn find_lost_blocks(scan: &Scan, data: &SharedStore, scope: Scope, look: Look) -> Result<(Lacks, Flaws)> {
+fn find_lost_blocks(scan: &Scan, data: &SharedStore, scope: Scope, look: Look) -> Result<LostBlocks> {
     scan.announce("blocks", scan.inode_pieces().len());
-    let found = Mutex::new((Lacks::new(), Flaws::new()));
+    let found = Mutex::new(LostBlocks::default());
     // Each has many whole blocks in memory, so they are as many as the ranks and not as the cores.
     let readers = scan.cut().ranks.iter().map(|_| Mutex::new(())).collect_vec();
     scan.inode_pieces().into_par_iter().with_max_len(1).try_for_each(|piece| {
         let (mut in_use, mut blocks) = (BTreeMap::<RankId, BlocksInUse>::new(), Vec::new());
         scan.read(piece, |_, rows| {
             rows.visit(|rank, key, value| {
+                let used = in_use.entry(rank).or_default().see(key, value);
+                let is_dead = used.is_none();
                 if let Some((ino, parts)) =
-                    in_use.entry(rank).or_default().see(key, value).filter(|_| scope.has(rank))
+                    used.or_else(|| blocks_named(key, value)).filter(|_| scope.has(rank))
                 {
-                    blocks.extend(parts.into_iter().map(|part| ((rank, ino), Needed::block(part))));
+                    blocks.extend(parts.into_iter().map(|part| ((rank, ino, is_dead), Needed::block(part))));
                 }
             })
         })?;
         for batch in blocks.chunks(LOOKS_AT_ONCE) {
             let _reader = readers[piece % readers.len()].lock();
-            for (file, needed, lost) in scan.block_on(find_lost(data, look, batch.iter().cloned()))? {
-                let (lacks, flaws) = &mut *found.lock();
-                if needed.uses_any_of(&lost) {
-                    lacks.entry(file).or_default().insert(needed.object.clone());
+            for ((rank, ino, is_dead), needed, lost) in
+                scan.block_on(find_lost(data, look, batch.iter().cloned()))?
+            {
+                let LostBlocks { lacks, flaws, of_dead_chunks } = &mut *found.lock();
+                if !is_dead && needed.uses_any_of(&lost) {
+                    lacks.entry((rank, ino)).or_default().insert(needed.object.clone());
                 }
+                let flaws = if is_dead { of_dead_chunks.entry(ino).or_default() } else { flaws };
                 flaws.insert(needed.object, lost);
             }
         }
         anyhow::Ok(())
     })?;
     Ok(found.into_inner())
+}
+
+/// Most such blocks were merely freed during the first scan. For any other it is worth reading each snapshot.
+fn still_named(scan: &Scan, mut lost: BTreeMap<Ino, Flaws>) -> Result<Flaws> {
+    let mut named = Flaws::new();
+    for piece in lost.keys().map(|&ino| scan.piece_of(ino)).dedup().collect_vec() {
+        scan.read(piece, |_, rows| {
+            rows.visit(|_, key, value| {
+                if let Some((ino, parts)) = blocks_named(key, value)
+                    && let Some(flaws) = lost.get_mut(&ino)
+                {
+                    named.extend(parts.keys().filter_map(|block| flaws.remove_entry(&block.name.object())));
+                }
+            })
+        })?;
+    }
+    Ok(named)
 }
 
 /// One of these blocks that the file needs now, by its rank's account.
@@ -302,28 +333,40 @@ async fn pass(client: &Client, scope: Scope, only: Option<BTreeSet<Ino>>) -> Res
 /// What other pieces say of an inode, by its names above all, is joined to what its own piece says.
 fn audit(scan: &Scan, scope: Scope, only: Option<&BTreeSet<Ino>>) -> Result<(Totals, Vec<Damage>)> {
     let is_wanted = |(ino, _): &(Ino, Fact)| only.is_none_or(|only| only.contains(ino));
-    let each_fact = |piece: Piece, visit: &mut dyn FnMut((Ino, Fact))| {
-        scan.read(piece, |_, rows| {
-            rows.visit(|rank, key, value| facts_of(rank, key, value).filter(is_wanted).for_each(&mut *visit))
-        })
-    };
+    let each_fact =
+        |piece: Piece, see_row: &mut dyn FnMut(&[u8], &[u8]), visit: &mut dyn FnMut((Ino, Fact))| {
+            scan.read(piece, |_, rows| {
+                rows.visit(|rank, key, value| {
+                    see_row(key, value);
+                    facts_of(rank, key, value).filter(is_wanted).for_each(&mut *visit)
+                })
+            })
+        };
     let is_home = |piece: Piece, (ino, _): &(Ino, Fact)| {
         scan.inode_pieces().contains(&piece) && scan.piece_of(*ino) == piece
     };
     // Pieces of inodes have such facts too: a directory's row speaks of its parent.
-    let each_to_join = |piece: Piece, visit: &mut dyn FnMut((Ino, Fact))| {
-        each_fact(piece, &mut |fact| {
-            if !is_home(piece, &fact) {
-                visit(fact);
-            }
-        })
-    };
+    let each_to_join =
+        |piece: Piece, see_row: &mut dyn FnMut(&[u8], &[u8]), visit: &mut dyn FnMut((Ino, Fact))| {
+            each_fact(piece, see_row, &mut |fact| {
+                if !is_home(piece, &fact) {
+                    visit(fact);
+                }
+            })
+        };
     let pieces = scan.other_pieces().chain(scan.inode_pieces()).collect_vec();
     scan.announce("names", pieces.len());
+    let marked = Mutex::new(MarkedDirectories::default());
     let measure = |piece| {
-        scan.reach(|count| {
-            each_to_join(piece, &mut |fact| count(fact.0, serialized_size(&fact).unwrap_or_default()))
-        })
+        let mut found = MarkedDirectories::default();
+        let reach = scan.reach(|count| {
+            let see_row = &mut |key: &[u8], value: &[u8]| found.see(key, value);
+            each_to_join(piece, see_row, &mut |fact| {
+                count(fact.0, serialized_size(&fact).unwrap_or_default())
+            })
+        });
+        marked.lock().merge(found);
+        reach
     };
     let sources: Vec<_> = pieces
         .into_par_iter()
@@ -338,12 +381,13 @@ fn audit(scan: &Scan, scope: Scope, only: Option<&BTreeSet<Ino>>) -> Result<(Tot
     let transactions =
         cut.transactions.iter().flat_map(|&(rank, txn)| facts_of(rank, &Key::Transaction(txn).encode(), &[]));
     let transactions = transactions.filter(is_wanted).collect_vec();
-    let whole = Mutex::new(Audit::new(&cut.map));
+    let sealed = marked.into_inner().sealed();
+    let whole = Mutex::new(Audit::new(&cut.map, &sealed));
     scan.join(
         &sources,
         &targets,
         |piece, buckets| {
-            each_to_join(piece, &mut |fact| {
+            each_to_join(piece, &mut |_, _| {}, &mut |fact| {
                 if let Some(bytes) = buckets.of(fact.0) {
                     postcard::to_io(&fact, bytes).expect("every fact can be encoded");
                 }
@@ -351,14 +395,16 @@ fn audit(scan: &Scan, scope: Scope, only: Option<&BTreeSet<Ino>>) -> Result<(Tot
         },
         |piece, gathered| {
             let mut facts = transactions.iter().filter(|fact| is_home(piece, fact)).cloned().collect_vec();
-            each_fact(piece, &mut |fact| facts.extend(is_home(piece, &fact).then_some(fact)))?;
+            each_fact(piece, &mut |_, _| {}, &mut |fact| {
+                facts.extend(is_home(piece, &fact).then_some(fact))
+            })?;
             let joined = || gathered.iter().flat_map(|bytes| decode_facts(bytes));
             let in_scope: Option<FxHashSet<_>> = scope.0.map(|rank| {
                 let own = facts.iter().cloned().chain(joined()).filter(|(_, fact)| fact.rank == rank);
                 own.map(|(ino, _)| ino).chain([Ino::ROOT]).collect()
             });
             let is_in_scope = |(ino, _): &(Ino, Fact)| in_scope.as_ref().is_none_or(|it| it.contains(ino));
-            let mut part = Audit::new(&cut.map);
+            let mut part = Audit::new(&cut.map, &sealed);
             part.judge(facts.into_iter().chain(joined()).filter(is_in_scope));
             whole.lock().merge(part);
             Ok(())

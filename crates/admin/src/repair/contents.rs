@@ -6,10 +6,10 @@ use anyhow::Result;
 use futures::executor::block_on;
 use rankfs_database::{Key as RawKey, PackPointer, salvage::Packs};
 use rankfs_namespace::{
-    audit::{nameless, used_parts},
+    audit::{Leftovers, used_parts},
     rows::{BlockIds, Key, Outline, decode},
 };
-use rankfs_proto::{BlockId, Ino};
+use rankfs_proto::BlockId;
 use rankfs_store::SharedStore;
 
 use super::unindexed::Unindexed;
@@ -42,7 +42,7 @@ pub struct Flaw {
     pub chunk: Key,
     /// None for a pack, which has all of a chunk's inline bytes or none.
     pub block: Option<BlockId>,
-    /// Whether the chunk uses any of the lost bytes.
+    /// Whether the chunk uses any of the lost bytes, and is no [leftover](Leftovers).
     pub is_needed: bool,
 }
 
@@ -52,7 +52,7 @@ pub struct Verifier<'a> {
     packs: Packs,
     scope: Scope<'a>,
     unindexed: Option<&'a Unindexed>,
-    last_nameless: Option<Ino>,
+    leftovers: Leftovers,
     blocks: Vec<((Key, BlockId), Needed)>,
     tails: Vec<(PackPointer, RawKey)>,
     /// It looks at nothing more once the store has failed.
@@ -67,7 +67,7 @@ impl<'a> Verifier<'a> {
             packs,
             scope,
             unindexed: None,
-            last_nameless: None,
+            leftovers: Leftovers::default(),
             blocks: Vec::new(),
             tails: Vec::new(),
             found: Ok(Vec::new()),
@@ -81,12 +81,11 @@ impl<'a> Verifier<'a> {
 
     pub fn see(&mut self, raw: &[u8], value: &[u8], tail: Option<PackPointer>) {
         let Some(key) = Key::decode(raw).filter(|_| self.found.is_ok()) else { return };
-        self.last_nameless = nameless(&key, value).or(self.last_nameless);
-        let Key::Chunk(file, _) = key else { return };
+        self.leftovers.see(&key, value);
+        let Key::Chunk(..) = key else { return };
         self.tails
             .extend(tail.filter(|&it| self.scope.has(&self.packs.name(it), None)).map(|it| (it, raw.into())));
-        let outline = decode::<Outline>(value).filter(|_| self.last_nameless != Some(file));
-        for part in outline.into_iter().flat_map(|outline| used_parts(&outline.extents)) {
+        for part in decode::<Outline>(value).into_iter().flat_map(|outline| used_parts(&outline.extents)) {
             let (id, needed) = (part.0.name.id, Needed::block(part));
             self.blocks.extend(self.scope.has(&needed.object, Some(id)).then(|| ((key.clone(), id), needed)));
         }
@@ -101,7 +100,12 @@ impl<'a> Verifier<'a> {
 
     pub fn finish(mut self) -> Result<Vec<Flaw>> {
         let last = self.look()?;
-        Ok(self.found?.into_iter().chain(last).collect())
+        let mut flaws = Vec::from_iter(self.found?.into_iter().chain(last));
+        // They stay flaws, since a snapshot in which the file has a name may need the same block.
+        for flaw in flaws.iter_mut().filter(|flaw| flaw.block.is_some()) {
+            flaw.is_needed &= !flaw.chunk.bulk_owner().is_some_and(|file| self.leftovers.has(file));
+        }
+        Ok(flaws)
     }
 
     fn look(&mut self) -> Result<Vec<Flaw>> {

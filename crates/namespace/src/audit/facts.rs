@@ -1,12 +1,16 @@
 //! What one row says, and of which inodes.
 
-use rankfs_proto::{Counts, Entry, Ino, Kind, Name, RankId, TxnId, content::Extent, quota::Trees};
+use rankfs_proto::{
+    Counts, Entry, Ino, Kind, Name, RankId, TxnId, content::Extent, quota::Trees, seal::SealId,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{
     changes::Xattrs,
-    rows::{HeldLock, Key, LockTable, Mark, Outline, Place, Purge, Shadow, StoredCounts, decode, is_hidden},
+    rows::{
+        HeldLock, Key, LockTable, Mark, Outline, Place, Purge, Shadow, Stage, StoredCounts, decode, is_hidden,
+    },
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +31,8 @@ pub(super) enum Says {
     },
     /// Another of the inode's own rows.
     Part,
-    Marks,
+    /// The seals whose marks on it are complete.
+    Marks(Vec<SealId>),
     Chunk {
         end: u64,
     },
@@ -103,7 +108,10 @@ fn read(rank: RankId, key: Key, value: &[u8]) -> Option<Facts> {
         }
         Key::Target(ino) => (ino, decode::<bytes::Bytes>(value).map(|_| Says::Part)?),
         Key::Xattrs(ino) => (ino, decode::<Xattrs>(value).map(|_| Says::Part)?),
-        Key::Marks(ino) => (ino, decode::<Vec<Mark>>(value).map(|_| Says::Marks)?),
+        Key::Marks(ino) => {
+            let complete = decode::<Vec<Mark>>(value)?.into_iter().filter(|it| it.stage == Stage::Complete);
+            (ino, Says::Marks(complete.map(|mark| mark.seal).collect()))
+        }
         Key::Dismantle(dir) => (dir, Says::Unfinished("is being deleted with its sealed tree".into())),
         Key::Locks(ino) => (ino, decode::<LockTable>(value).map(|_| Says::Part)?),
         Key::Lock(ino, _) => (ino, decode::<HeldLock>(value).map(|_| Says::Part)?),

@@ -5,12 +5,17 @@ use std::{
     hash::BuildHasher,
 };
 
-use rankfs_proto::{Handle, Ino, Kind, Name, RankId, TxnId, control::RankMap, quota::Trees};
+use rankfs_proto::{
+    Handle, Ino, Kind, Name, RankId, TxnId,
+    control::RankMap,
+    quota::Trees,
+    seal::{Seal, SealId},
+};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use super::{
-    Damage, Totals,
+    Damage, SealedDirectories, Totals,
     facts::{Fact, Says},
 };
 use crate::{
@@ -26,7 +31,7 @@ pub struct Dossier {
     counts: Option<(u32, u64)>,
     /// The ranks that hold its other rows, or its entries.
     rows_on: BTreeSet<RankId>,
-    marks_on: SmallVec<[RankId; 2]>,
+    marks: BTreeMap<RankId, Vec<SealId>>,
     contents_end: u64,
     entries: u64,
     subdirectories: u32,
@@ -53,7 +58,7 @@ impl Dossier {
         let Fact { rank, says } = fact;
         if matches!(
             says,
-            Says::Counts { .. } | Says::Part | Says::Marks | Says::Chunk { .. } | Says::Holds { .. }
+            Says::Counts { .. } | Says::Part | Says::Marks(_) | Says::Chunk { .. } | Says::Holds { .. }
         ) {
             self.rows_on.insert(rank);
         }
@@ -62,7 +67,7 @@ impl Dossier {
             Says::Place(Place::Moved { to, .. }) => self.stubs.push((rank, to)),
             Says::Counts { links, entries, .. } => self.counts = Some((links, entries)),
             Says::Part => {}
-            Says::Marks => self.marks_on.push(rank),
+            Says::Marks(seals) => _ = self.marks.insert(rank, seals),
             Says::Chunk { end } => self.contents_end = self.contents_end.max(end),
             Says::Holds { subdirectory } => {
                 self.entries += 1;
@@ -112,14 +117,18 @@ impl Dossier {
             .map(|&(parent, _)| (parent, self.evidence))
     }
 
-    pub fn judge(mut self, ino: Ino, map: &RankMap) -> Vec<Damage> {
+    pub fn judge(mut self, ino: Ino, map: &RankMap, sealed: &SealedDirectories) -> Vec<Damage> {
         match &std::mem::take(&mut self.owners)[..] {
             [] => {
                 let (names, has_rows) = (self.names, !self.rows_on.is_empty() || !self.shadows.is_empty());
                 self.require(names == 0, || format!("has {names} names, and does not exist"));
                 self.require(!has_rows || self.purged, || "has rows or entries, and does not exist".into());
             }
-            [(rank, inode)] => self.judge_inode(Handle { ino, rank: *rank }, inode, map),
+            [(rank, inode)] => {
+                let handle = Handle { ino, rank: *rank };
+                self.judge_inode(handle, inode, map);
+                self.judge_marks(handle, inode.core.seal, sealed);
+            }
             owners => {
                 let ranks: Vec<_> = owners.iter().map(|(rank, _)| rank).collect();
                 self.wrong.push(format!("has more than one owner: ranks {ranks:?}"));
@@ -161,9 +170,6 @@ impl Dossier {
         self.wrong.extend(
             astray.map(|rank| format!("is on rank {owner}, and its stub on rank {rank} leads elsewhere")),
         );
-        self.require(inode.core.seal.has_marks() || !self.marks_on.contains(&owner), || {
-            "has the marks of a seal that it has lost".into()
-        });
         let is_being_cut = inode.cuts.unswept().is_some();
         self.require(is_being_cut || self.contents_end <= inode.core.size, || {
             "has contents beyond its size".into()
@@ -195,6 +201,17 @@ impl Dossier {
                 self.judge_shadows(handle, inode, directory);
             }
         }
+    }
+
+    fn judge_marks(&mut self, Handle { ino, rank }: Handle, seal: Seal, sealed: &SealedDirectories) {
+        let marks = self.marks.remove(&rank);
+        self.require(seal.has_marks() || marks.is_none(), || {
+            "has the marks of a seal that it has lost".into()
+        });
+        let marks = marks.filter(|_| seal.has_marks()).unwrap_or_default();
+        let has_all = self.named_in.iter().filter_map(|dir| sealed.get(dir)).all(|it| marks.contains(it));
+        let has_its_own = seal != Seal::Top || marks.iter().any(|it| it.top.ino == ino);
+        self.require(has_all && has_its_own, || "is in a sealed tree, and lacks that tree's mark".into());
     }
 
     fn leads_to(&self, from: RankId, owner: RankId, map: &RankMap) -> bool {

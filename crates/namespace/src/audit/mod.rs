@@ -8,15 +8,17 @@ mod blocks;
 mod facts;
 mod judge;
 mod passes;
+mod seals;
 
 use std::{collections::BTreeMap, fmt};
 
 use rankfs_proto::{Ino, RankId, control::RankMap};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub use self::blocks::{BlocksInUse, UsedParts, nameless, used_parts};
+pub use self::blocks::{BlocksInUse, Leftovers, UsedParts, blocks_named, used_parts};
 pub use facts::{Fact, facts_of};
 pub use passes::Passes;
+pub use seals::{MarkedDirectories, SealedDirectories};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Damage {
@@ -58,6 +60,7 @@ pub struct Totals {
 
 pub struct Audit<'a> {
     map: &'a RankMap,
+    sealed: &'a SealedDirectories,
     /// Only of directories that have subdirectories, since a cycle consists of nothing else. With the evidence.
     parents: FxHashMap<Ino, (Ino, u64)>,
     /// What is being moved or imported. A directory that is half moved has some of its names on two ranks.
@@ -72,9 +75,10 @@ const MAX_DAMAGE: usize = 100_000;
 const IN_A_CYCLE: &str = "is its own ancestor, so the root does not lead to it";
 
 impl<'a> Audit<'a> {
-    pub fn new(map: &'a RankMap) -> Audit<'a> {
+    pub fn new(map: &'a RankMap, sealed: &'a SealedDirectories) -> Audit<'a> {
         Audit {
             map,
+            sealed,
             parents: FxHashMap::default(),
             moving: FxHashSet::default(),
             totals: Totals::default(),
@@ -92,7 +96,7 @@ impl<'a> Audit<'a> {
             self.has_root |= ino == Ino::ROOT && dossier.exists();
             self.parents.extend(dossier.parent_if_interior().map(|parent| (ino, parent)));
             self.moving.extend(dossier.is_moving().then_some(ino));
-            dossier.judge(ino, self.map).into_iter().for_each(|damage| self.report(damage));
+            dossier.judge(ino, self.map, self.sealed).into_iter().for_each(|damage| self.report(damage));
         }
     }
 
@@ -140,7 +144,10 @@ impl<'a> Audit<'a> {
 
 /// The whole audit, for rows that fit in memory.
 pub fn check<'a>(rows: impl IntoIterator<Item = (RankId, &'a [u8], &'a [u8])>, map: &RankMap) -> Vec<Damage> {
-    let mut audit = Audit::new(map);
+    let (rows, mut marked) = (Vec::from_iter(rows), MarkedDirectories::default());
+    rows.iter().for_each(|(_, key, value)| marked.see(key, value));
+    let sealed = marked.sealed();
+    let mut audit = Audit::new(map, &sealed);
     audit.judge(rows.into_iter().flat_map(|(rank, key, value)| facts_of(rank, key, value)));
     audit.finish()
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use rankfs_database::Value;
 use rankfs_proto::{
-    Core, Counts, Entry, Handle, Ino, Kind, Name, RankId, Timestamp, TxnId, control::RankMap,
+    Core, Counts, Entry, Handle, Ino, Kind, Name, RankId, Timestamp, TxnId,
+    control::RankMap,
+    seal::{Seal, SealId},
 };
 use serde::Serialize;
 
 use super::{Damage, Passes};
-use crate::rows::{Directory, Inode, Key, Place, Shadow, StoredCounts, encode};
+use crate::rows::{Directory, Inode, Key, Mark, Place, Shadow, Stage, StoredCounts, decode, encode};
 
 pub const A: Handle = Handle { ino: Ino(10), rank: 0 };
 pub const B: Handle = Handle { ino: Ino(11), rank: 1 };
@@ -61,6 +63,19 @@ impl Rows {
 
     pub fn unname(&mut self, dir: Handle, name: &str) {
         self.0.remove(&(dir.rank, Key::Entry(dir.ino, Name::new(name))));
+    }
+
+    fn mark(&mut self, node: Handle, seal: Seal, id: SealId, stage: Stage) {
+        let Some(Place::Here(mut inode)) = decode(&self.0[&(node.rank, Key::Inode(node.ino))]) else {
+            panic!("it is there")
+        };
+        inode.core.seal = seal;
+        self.put(node.rank, Key::Inode(node.ino), &Place::Here(inode));
+        self.put(
+            node.rank,
+            Key::Marks(node.ino),
+            &vec![Mark { seal: id, links: 2, ctime: Timestamp::default(), stage }],
+        );
     }
 
     fn pass(&self) -> Vec<Damage> {
@@ -117,6 +132,41 @@ fn wrong_counts() {
     finds("counts 4 links, and has 1 subdirectories", |rows| rows.counts(A, 4, 1));
     finds("counts 7 entries, and has 1", |rows| rows.counts(A, 3, 7));
     finds("is not queued for purging", |rows| rows.counts(FILE, 0, 0));
+}
+
+#[test]
+fn a_sealed_tree_that_lacks_a_mark() {
+    let id = SealId { top: A, serial: 2, sealer: 0 };
+    let seal = |rows: &mut Rows| {
+        for (node, seal) in [(A, Seal::Top), (B, Seal::Marked), (FILE, Seal::Marked)] {
+            rows.mark(node, seal, id, Stage::Complete);
+        }
+        assert_eq!(rows.damage(), "");
+    };
+    let lacks = |node: Handle| format!("{} is in a sealed tree, and lacks", node.ino);
+    for node in [A, B, FILE] {
+        finds(&lacks(node), |rows| {
+            seal(rows);
+            rows.0.remove(&(node.rank, Key::Marks(node.ino)));
+        });
+    }
+    finds(&lacks(FILE), |rows| {
+        seal(rows);
+        rows.mark(FILE, Seal::Marked, SealId { serial: 1, ..id }, Stage::Complete);
+    });
+    finds(&lacks(B), |rows| {
+        seal(rows);
+        rows.mark(B, Seal::Marked, id, Stage::Marking(Name::default()));
+    });
+}
+
+#[test]
+fn a_seal_that_is_not_published_needs_no_marks() {
+    for top in [Seal::Marked, Seal::Removed] {
+        let mut rows = Rows::sound();
+        rows.mark(A, top, SealId { top: A, serial: 1, sealer: 0 }, Stage::Complete);
+        assert_eq!(rows.damage(), "");
+    }
 }
 
 #[test]
