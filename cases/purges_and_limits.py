@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 
-from purges_in_use import hold_unseen
+from purges_in_use import hold_too_late
 from repairs import run
 from rig import by_hand, case
 from slurm import until
@@ -35,14 +35,13 @@ print(count / 5)
 
 
 @case("A650")
-def a_file_that_a_purge_has_removed_cannot_be_opened(cluster, a, _):
+def a_file_that_a_purge_has_removed_cannot_be_opened(cluster, a, b):
     """O_PATH stops the kernel between its look-up and its open, for as long as the purge takes."""
     (a / "old").write_text("old")
     os.utime(a / "old", LONG_AGO)
-    reveal = hold_unseen(cluster, "old")
-    removed = until(lambda: run(cluster, "find", "/", "--older-than", "30d", "--delete"), 60)
+    place, _, removed = hold_too_late(cluster, a / "old", b, "find", "/", "--older-than", "30d", "--delete")
     try:
-        os.open(reveal(), os.O_WRONLY)
+        os.open(place, os.O_WRONLY)
     except OSError as error:
         return removed == "/old\n", error.strerror
     return False, f"it was opened for writing after the removal of {removed!r}"

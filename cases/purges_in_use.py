@@ -5,15 +5,13 @@ import mmap
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import time
 from pathlib import Path
 
-from cluster import mount_on_an_older_kernel
 from known import client_of
 from repairs import run
-from rig import MIB, by_hand, case, expected_to_fail, fails, on, sync
+from rig import MIB, by_hand, case, fails, on, sync
 from slurm import until
 
 LONG_AGO = (1e9, 1e9)
@@ -29,15 +27,18 @@ def purge(cluster, top="/", age="30d"):
     return sorted(run(cluster, "find", top, "--unused-for", age, "--delete").split())
 
 
-def hold_unseen(cluster, path):
-    """Holds a file by O_PATH so that no purge can tell: on an older kernel, and on its way through a socket.
+def hold_too_late(cluster, file, silent, *words):
+    """Holds a file by O_PATH once its node has told the command that it uses none. The silent node keeps that waiting.
 
-    Returns a function that takes the descriptor out again, and gives a path to it.
+    Returns a path to the descriptor, and the command's status and output.
     """
-    sender, receiver = socket.socketpair()
-    held = os.open(mount_on_an_older_kernel(cluster) / path, os.O_PATH)
-    socket.send_fds(sender, [b"x"], [held]), os.close(held)
-    return lambda: Path(f"/proc/self/fd/{socket.recv_fds(receiver, 1, 1)[1][0]}")
+    os.listdir(file.parent), os.listdir(silent), cluster.mounts[silent].send_signal(signal.SIGSTOP)
+    command = subprocess.Popen([*cluster.command, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    assert any("to say what it has open" in line for line in command.stderr)
+    held = os.open(file, os.O_PATH)
+    cluster.mounts[silent].send_signal(signal.SIGCONT)
+    output = command.communicate()[0]
+    return Path(f"/proc/self/fd/{held}"), command.returncode, output
 
 
 def start_purge(cluster, *more):
@@ -286,14 +287,12 @@ def an_import_replaces_no_file_that_a_job_has_open(cluster, a, b):
 
 
 @case("C1341")
-def a_bound_file_that_an_import_has_replaced_can_be_read_and_not_written(cluster, a, _):
+def a_bound_file_that_an_import_has_replaced_can_be_read_and_not_written(cluster, a, b):
     (source := cluster.folder / "source").mkdir(), (source / "file").write_text("first")
     run(cluster, "import", "/lab", "--tree", source)
-    reveal = hold_unseen(cluster, "lab/file")
     (source / "file").write_text("second")
-    until(lambda: cluster.run("import", "/lab", "--tree", source).returncode == 0, 60)
-    assert (a / "lab/file").read_text() == "second"
-    place = reveal()
+    place, status, _ = hold_too_late(cluster, a / "lab/file", b, "import", "/lab", "--tree", source)
+    assert (status, (a / "lab/file").read_text()) == (0, "second")
     refused = [fails(place.read_text), fails(os.open, place, os.O_WRONLY)]
     return refused == [False, True], f"reading and writing are refused: {refused}"
 
@@ -304,12 +303,3 @@ def tar_restores_the_time_of_an_old_file_that_has_two_names(cluster, a, b):
     os.pread(os.open(b / "file", os.O_RDONLY | os.O_NOATIME), 4, 0)
     found = os.fstat(os.open(b / "file", os.O_RDONLY)).st_atime
     return found == LONG_AGO[0], f"the look that follows its open shows {found}"
-
-
-@case("A1328")
-@expected_to_fail
-def a_purge_spares_a_file_whose_descriptor_is_in_a_socket_on_an_older_kernel(cluster, a, _):
-    make_old(a / "held")
-    reveal = hold_unseen(cluster, "held")
-    removed, _ = purge(cluster), reveal()
-    return not removed, f"it removed {removed}"

@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 from binds import bind
@@ -10,8 +11,8 @@ from cluster import mount_on_an_older_kernel
 from containers import outcome
 from durable import evict
 from names import mount_apart
-from purges_in_use import make_old, purge
-from rig import await_inodes, case
+from purges_in_use import LONG_AGO, make_old, purge
+from rig import await_inodes, case, expected_to_fail
 from stops import STOPPED, eventually, state
 
 
@@ -24,15 +25,20 @@ def older_and_apart(cluster):
     return mount
 
 
+def purge_until(cluster, unused):
+    removed = []
+    # A mount that is short of time spares more than it must.
+    eventually(lambda: removed.extend(purge(cluster)) or set(unused) <= set(removed))
+    return sorted(removed)
+
+
 def purge_beside_holders(cluster, node, other, unused):
     make_old(*(other / name for name in ("bound", "covered", "held", "cached", "unknown")))
     (place := cluster.folder / "place").touch()
     bind(node / "bound", place), bind("/dev/null", node / "covered"), cluster.undo.append(["umount", "-lc", place])
     os.open(node / "held", os.O_PATH), (node / "cached").stat()
-    removed = []
-    # A mount that is short of time spares more than it must.
-    eventually(lambda: removed.extend(purge(cluster)) or set(unused) <= set(removed))
-    return sorted(removed) == unused, f"it removed {removed}"
+    removed = purge_until(cluster, unused)
+    return removed == unused, f"it removed {removed}"
 
 
 @case("A1328")
@@ -48,6 +54,46 @@ def a_purge_spares_a_bound_file_on_an_older_kernel(cluster, a, _):
 @case("A1328")
 def a_purge_spares_all_that_an_older_kernel_has_found_for_unseen_callers(cluster, a, _):
     return purge_beside_holders(cluster, older_and_apart(cluster), a, ["/unknown"])
+
+
+def without_a_process(*words):
+    """Runs `mount` in a new namespace, which only a descriptor keeps. Returns the words that run a command there."""
+    shell = subprocess.Popen(
+        ["unshare", "--mount", "sh", "-ec", 'mount "$@"; echo; read _', "-", *words],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    assert shell.stdout.readline()
+    namespace = os.open(f"/proc/{shell.pid}/ns/mnt", os.O_RDONLY)
+    shell.communicate(b"\n")
+    return f"nsenter --mount=/proc/{os.getpid()}/fd/{namespace}"
+
+
+@case("A1328")
+def a_purge_spares_a_file_whose_holder_no_process_shows_on_an_older_kernel(cluster, a, _):
+    node = mount_on_an_older_kernel(cluster)
+    make_old(*(a / name for name in ("bound", "sent", "cached", "shrunk")))
+    # For this one the helper makes entries of its own.
+    with open(os.open(node / "shrunk", os.O_RDONLY | os.O_NOATIME)) as file:
+        file.read(), os.truncate(a / "shrunk", 1), os.utime(a / "shrunk", LONG_AGO), (node / "shrunk").stat()
+    (place := cluster.folder / "place").touch(), (node / "cached").stat()
+    inside = without_a_process("--bind", node / "bound", place)
+    sender, receiver = socket.socketpair()
+    socket.send_fds(sender, [b"x"], [sent := os.open(node / "sent", os.O_PATH)]), os.close(sent)
+    removed = purge_until(cluster, ["/cached", "/shrunk"]) + purge(cluster)
+    [sent] = socket.recv_fds(receiver, 1, 1)[1]
+    seen = outcome(Path(f"/proc/self/fd/{sent}").read_text), subprocess.getoutput(f"{inside} cat {place}")
+    return (removed, seen) == (["/cached", "/shrunk"], ("data", "data")), f"it removed {removed}; they read {seen}"
+
+
+@case("A1328")
+@expected_to_fail
+def a_purge_spares_a_mount_point_that_no_process_shows_on_an_older_kernel(cluster, a, _):
+    node = mount_on_an_older_kernel(cluster)
+    make_old(a / "covered", a / "unknown")
+    without_a_process("--bind", "/dev/null", node / "covered")
+    removed = purge_until(cluster, ["/unknown"])
+    return removed == ["/unknown"], f"it removed {removed}"
 
 
 def await_at_most(cluster, inodes):

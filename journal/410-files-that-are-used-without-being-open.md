@@ -13,7 +13,7 @@ A1328's entry had held that dropping entries detaches binds. That is true of a n
 ## Before Linux 6.18
 There is no such notice. For a file that has lost its names, the helper looks each old name up in vain, and its own names for the file too. A notice by name would be cheaper, but it waits for the directory's lock, and then drops the entry of whatever has been made there meanwhile. So it is used only where no path leads.
 
-A living name cannot be dropped without harm, so a purge there still goes by `/proc`. It spares all that the kernel has if the search fails, takes over 4 s or may not trace others, and any file that an unseen caller has looked up.
+To drop a living name detaches what is mounted on it, so a purge there first searches `/proc`. It spares all that the kernel has if the search fails, takes over 3.5 s or may not trace others, and any file that an unseen caller has looked up. Only the rest have their names dropped, and are spared if they stay.
 
 ## After an eviction
 The two ways are joined: a node stops only for a purged file that the search cannot clear *and* that stays. The second alone would stop it for a mere watch, or for an overlay's cached entry.

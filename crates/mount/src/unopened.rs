@@ -1,8 +1,8 @@
 //! Files that a job uses without opening them: by an `O_PATH` descriptor, or as either end of a bind mount.
 //!
 //! No request tells of those. But a kernel keeps an inode only for its entries. So the mount has the unused entries dropped,
-//! and takes whatever stays to be in use. Before Linux 6.18 that can be done only by name, and so only for a file that has lost
-//! its names. For any other, such a mount must search `/proc`. See journal 410.
+//! and takes whatever stays to be in use. Before Linux 6.18 that can be done only by name, which also detaches whatever is
+//! mounted on the entry. So such a mount first searches `/proc`, and leaves alone what that shows to be held. See journal 410.
 
 use std::{
     sync::{Arc, Weak},
@@ -13,12 +13,13 @@ use fuser::INodeNo;
 use futures::{StreamExt, stream};
 use rankfs_client::{Ending, SessionEnd};
 use rankfs_proto::{Caller, Errno, Ino, Name};
+use rustc_hash::FxHashSet;
 use tokio::{
     sync::{
         Semaphore,
         broadcast::{Receiver, error::RecvError},
     },
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{mount_points, process, readers::spawn_blocking, serve::Shared};
@@ -26,8 +27,8 @@ use crate::{mount_points, process, readers::spawn_blocking, serve::Shared};
 /// The kernel says in its own time that it has forgotten an inode. If it takes longer, an unused file counts as used.
 const FORGOTTEN_WITHIN: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(2);
-/// After 5 s the client would claim even the files that the kernel has never had.
-const SEARCH_FOR_AN_EXPIRY: Duration = Duration::from_secs(4);
+/// To search and to drop names. After 5 s in all, the client would claim even the files that the kernel has never had.
+const PATIENCE_OF_AN_EXPIRY: Duration = Duration::from_millis(3500);
 const CHECKED_AT_ONCE: usize = 16;
 /// Each takes a thread of the helper's.
 static DROPS_BY_NAME: Semaphore = Semaphore::const_new(CHECKED_AT_ONCE);
@@ -51,10 +52,31 @@ impl Shared {
         // The client claims those by itself.
         files.retain(|&file| !self.files.is_open(file));
         if self.kernel.drop_unused_entries(&files).await {
-            self.those_that_stay(files).await
-        } else {
-            self.those_that_may_be_held(files, SEARCH_FOR_AN_EXPIRY).await
+            return self.those_that_stay(files).await;
         }
+        // The search misses some holders, such as a descriptor in a socket. So it can prove a use, but never the lack of one.
+        let until = Instant::now() + PATIENCE_OF_AN_EXPIRY;
+        let held = self.those_that_may_be_held(files.clone(), PATIENCE_OF_AN_EXPIRY).await;
+        let is_held = FxHashSet::from_iter(&held);
+        files.retain(|file| !is_held.contains(file));
+        let drops = stream::iter(files.clone())
+            .for_each_concurrent(CHECKED_AT_ONCE, |file| self.drop_living_names(file));
+        _ = timeout_at(until, drops).await;
+        [held, self.those_that_stay(files).await].concat()
+    }
+
+    /// Whoever holds such an entry keeps the file, though `/proc` shows its path as deleted from then on.
+    async fn drop_living_names(&self, file: Ino) {
+        let (kernel, id) = (self.kernel.clone(), self.kernel.id(file));
+        let Some(_dropping) = self.kernel.begin_dropping_names(id) else { return };
+        let turn = DROPS_BY_NAME.acquire().await;
+        // A notice can outlast the census, while it waits for its directory's lock. It keeps its turn until then.
+        let notify = move || {
+            let _turn = turn;
+            kernel.names_of(id).iter().for_each(|(dir, name)| kernel.drop_name((*dir, name)));
+        };
+        _ = spawn_blocking(notify).await;
+        self.kernel.drop_helpers_names(id).await;
     }
 
     /// An evicted session counts as using nothing. The client opens its open files again, and this is the same for the rest.

@@ -103,7 +103,7 @@ impl Kernel {
         spawn_blocking(move || ask_to_forget(&notifier, &ids)).await.unwrap_or(false)
     }
 
-    /// For an unlinked file on a kernel that cannot. None if that is under way, or if the file is open and so would stay.
+    /// For a kernel that cannot. None if that is under way, or if the file is open and so would stay.
     pub fn begin_dropping_names(&self, id: INodeNo) -> Option<Dropping<'_>> {
         let begin = |known: &mut Known| {
             known.openings == 0 && !mem::replace(&mut known.links.are_names_being_dropped, true)
