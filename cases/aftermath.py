@@ -27,7 +27,7 @@ from retention import (
     write_block,
 )
 from rig import MIB, case, on, sync
-from salvage import aim, everything, harm, judge, populate
+from salvage import WAYS, aim, everything, harm, judge, populate
 from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
 
 
@@ -580,24 +580,23 @@ def new_damage_is_found_in_a_block_that_a_repair_has_met(cluster, a, _):
     return "need it: old, new" in said, said
 
 
-def lose_deposits(cluster, a, way):
-    mend = stall_rank_one(cluster, a)
-    subprocess.run("echo first >> one/log; sync zero", shell=True, cwd=a, check=True, timeout=120)
-    kill([*servers(cluster), cluster.mounts[a].pid])
-    mend()
-    damage(stored(cluster, "deposits.1")[0], way)
-    gaps = repair(cluster, "--yes")["gaps"]
-    return any("deposits" in gap for gap in gaps), f"the gaps are {gaps}"
+def add_loss_of_deposits(way):
+    def attempt(cluster, a, _):
+        """Only the deposits have a synced change of a client that has died."""
+        mend = stall_rank_one(cluster, a)
+        subprocess.run("echo first >> one/log; sync zero", shell=True, cwd=a, check=True, timeout=120)
+        kill([*servers(cluster), cluster.mounts[a].pid])
+        mend()
+        harm(cluster, stored(cluster, "deposits.1")[0], way)
+        gaps = repair(cluster, "--yes")["gaps"]
+        return any("deposits" in gap for gap in gaps), f"the gaps are {gaps}"
+
+    attempt.__name__ = f"lost_deposits_are_reported_{way.replace(' ', '_')}"
+    case("E1800")(attempt)
 
 
-@case("E1224")
-def emptied_deposits_are_reported(cluster, a, _):
-    return lose_deposits(cluster, a, "flipped")
-
-
-@case("E1800")
-def missing_deposits_are_reported(cluster, a, _):
-    return lose_deposits(cluster, a, "missing")
+for each in WAYS:
+    add_loss_of_deposits(each)
 
 
 @case("E1226")

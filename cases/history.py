@@ -173,18 +173,18 @@ def restore_hangs_after_erasing_the_pool(cluster, a, b):
 
 
 @case("F7")
-@by_hand
 def expired_snapshot_shows_empty_directories(cluster, a, b):
     """A snapshot of 30 directories, each with 20 files, is mounted, and then the schedule removes it. The mount "shows what it has cached,
     and fails for the rest". So each listing should have its 20 files or fail, and no file should be said not to exist."""
     for d in range(30):
         fill(a / f"d{d}", 20, 10)
     names = lambda: [it["name"] for it in json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]]
-    cluster.run("snapshot", "schedule", "--every", "5s", "--keep", 1).check_returncode()
+    cluster.run("snapshot", "schedule", "--every", "5s", "--keep", 30).check_returncode()
     while not (taken := names()):
         time.sleep(0.1)
     past = mount_with(cluster, "past", "--snapshot", taken[0])
     subprocess.run(["ls", "-l", past], stdout=subprocess.DEVNULL, check=True)
+    cluster.run("snapshot", "schedule", "--every", "5s", "--keep", 1).check_returncode()
     while taken[0] in names():
         time.sleep(0.2)
     time.sleep(2)

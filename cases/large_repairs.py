@@ -10,7 +10,7 @@ import time
 
 from outages import DATA, METADATA, own_ceph, tool
 from repairs import BULLSEYE, WAYS, damage, judge, of_the_journal, populate, repair, run, stored, tree
-from rig import MIB, by_hand, case, on
+from rig import MIB, by_hand, case, fails, on
 
 FILES = int(os.environ.get("FILES", "40000"))
 LAYERS, FILES_PER_FOLDER = 2, 100
@@ -60,10 +60,15 @@ def damage_in_ceph(cluster, pool, name, way):
     tool(cluster, "rados", "-p", pool, "put", name, copy)
 
 
-def repair_much(cluster, find, spoil):
+def noted(top):
+    """The paths with an import's note of their origin, which is an extended attribute that no listing shows."""
+    return {f"/{it.relative_to(top)}" for it in top.rglob("*") if not fails(os.getxattr, it, "trusted.rankfs.origin")}
+
+
+def repair_much(cluster, top, find, spoil):
     """A third of the packs and 30 blocks are damaged in any way, and 16 bytes are flipped in every table."""
     dice = random.Random(os.environ.get("SEED", "0"))
-    before = tree(import_trees(cluster, dice))
+    before, had_notes = tree(import_trees(cluster, dice)), noted(top)
     stop(cluster)
     run(cluster, "up")
     packs = find(DATA, ".pack.")
@@ -76,22 +81,26 @@ def repair_much(cluster, find, spoil):
     took = time.monotonic() - began
     # A directory in lost+found takes along what is in it, and the report does not list that.
     moved = tuple(f"{loss['path']}/" for loss in report["lost"] if loss["lost"] == "name")
+    # The source has no extended attributes, so only such a note can be lost.
+    unnoted = {loss["path"] for loss in report["lost"] if loss["lost"] == "xattrs" and loss["path"] in before}
+    assert unnoted <= had_notes - noted(cluster.mount("notes")), unnoted
+    report["lost"] = [loss for loss in report["lost"] if loss["lost"] != "xattrs"]
     lost = judge(cluster, {path: state for path, state in before.items() if not path.startswith(moved)}, report, "c")
     seen = f"{len(report['damaged'])} objects repaired in {took:.1f} s; {len(lost)} of {len(before)} paths lost"
-    return 0 < len(lost) < len(before) / 2 and not report["gaps"], seen
+    return 0 < len(lost) < len(before) / 2 and not report["gaps"], f"{seen}, and {len(unnoted)} notes"
 
 
 @case("E570")
 @by_hand
-def repair_of_much_damage(cluster, *_):
-    return repair_much(cluster, lambda _, part: stored(cluster, f"*{part}*"), lambda _, *how: damage(*how))
+def repair_of_much_damage(cluster, a, _):
+    return repair_much(cluster, a, lambda _, part: stored(cluster, f"*{part}*"), lambda _, *how: damage(*how))
 
 
 @case("E570")
 @by_hand
 @on(own_ceph())
-def repair_of_much_damage_on_rados(cluster, *_):
-    return repair_much(cluster, lambda *which: objects(cluster, *which), lambda *how: damage_in_ceph(cluster, *how))
+def repair_of_much_damage_on_rados(cluster, a, _):
+    return repair_much(cluster, a, lambda *which: objects(cluster, *which), lambda *how: damage_in_ceph(cluster, *how))
 
 
 def add_journal_on_rados(way):

@@ -13,7 +13,7 @@ import subprocess
 import time
 
 from bad_disk import make_silenceable, make_unreadable
-from durable import kill, servers
+from durable import kill, servers, stall_rank_one
 from repairs import BULLSEYE, HEADER_BYTES, damage, files_of, fill, fingerprint, repair, run, stored, without_standbys
 from retention import start, stop
 from rig import by_hand, case, fails, on, sync
@@ -216,7 +216,7 @@ def add_matrix(kind, is_serving):
         return matrix(cluster, a, [target], WAYS, is_serving, most_lost[is_serving])
 
     attempt.__name__ = f"all_is_kept_or_told_of_{kind}_{'serving' if is_serving else 'stopped'}"
-    case("E1210")(on(without_standbys)(attempt))
+    case("E1211" if kind == "a_pack" else "E1210")(on(without_standbys)(attempt))
 
 
 for each in KINDS:
@@ -242,9 +242,9 @@ def damage_the_lesser_objects(cluster, top, is_serving):
     return matrix(cluster, top, LESSER_OBJECTS, WAYS, is_serving, {})
 
 
-def outwait_silence(cluster, top, is_serving, targets, least_named):
+def outwait_silence(cluster, top, is_serving, targets, least_named, prepare=revoke_and_populate):
     """Each object answers again once the repair has named it, so one that it waits for in silence fails the case."""
-    revoke_and_populate(cluster, top)
+    prepare(cluster, top)
     before = everything(cluster, top)
     stop(cluster)
     silent = {file.name: make_silenceable(cluster, file) for file in [aim(cluster, *it)[0] for it in targets]}
@@ -279,6 +279,46 @@ def add_for_both_states(defect, name, stage, *arguments):
 add_for_both_states("E1210", "all_is_kept_of_the_lesser_objects", damage_the_lesser_objects)
 add_for_both_states("E1213", "silence_costs_nothing", outwait_silence, [it[0] for it in KINDS.values()], len(KINDS))
 add_for_both_states("E1213", "silence_of_the_lesser_objects_costs_nothing", outwait_silence, LESSER_OBJECTS, 4)
+
+
+def populate_and_drain(cluster, top):
+    """The snapshots then have their parts of rank 1 in what it has left."""
+    populate(cluster, top)
+    run(cluster, "rank", "drain", 1)
+
+
+def deposit_and_populate(cluster, top):
+    """A rank has no object for deposits before the first is made."""
+    mend = stall_rank_one(cluster, top)
+    subprocess.run("echo first >> one/log; sync zero", shell=True, cwd=top, check=True, timeout=120)
+    mend(), sync(top / "one/log")
+    populate(cluster, top)
+
+
+def damage_one(cluster, top, is_serving, target, prepare):
+    prepare(cluster, top)
+    return matrix(cluster, top, [target], WAYS, is_serving, {})
+
+
+ESTATE = {"manifest": ("rank.1.manifest", 0), "table": ("rank.1.table.*", 0), "pack": ("rank.1.pack.*", -1)}
+DEPOSITS = ("deposits.1", 0)
+
+for kind, target in ESTATE.items():
+    add_for_both_states(
+        "E1223", f"all_is_kept_or_told_of_a_retired_ranks_{kind}", damage_one, target, populate_and_drain
+    )
+add_for_both_states(
+    "E1213",
+    "silence_of_a_retired_rank_costs_nothing",
+    outwait_silence,
+    ESTATE.values(),
+    len(ESTATE),
+    populate_and_drain,
+)
+add_for_both_states("E1800", "all_is_kept_or_told_of_the_deposits", damage_one, DEPOSITS, deposit_and_populate)
+add_for_both_states(
+    "E1213", "silence_of_the_deposits_costs_nothing", outwait_silence, [DEPOSITS], 1, deposit_and_populate
+)
 
 
 def repair_through_kills(cluster, dice):

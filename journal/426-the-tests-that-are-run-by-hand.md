@@ -18,6 +18,6 @@ The removal of 1,000 files of 100 GiB was left out, for it needs a quiet machine
 | C1 | Its workers did not finish in 45 s | The machine. 400 rounds take 4.9 s on both builds, so it needs 37 s at best. No job was won twice in those |
 | H4 | Its files were not opened in 240 s | Not traced. It also ran out of time in [328](328-which-cases-ci-can-bear.md) |
 | G470 | A silent OSD cost up to 3.3 s | On three busy cores. [427](427-what-the-mends-cost.md) has a quiet machine's figures |
-| E570, on the local store | The report named one directory's extended attributes as lost, though nothing differed | Not traced. Its first run had hung beside I1906 |
+| E570, on the local store | The report named one directory's extended attributes as lost, though nothing differed | The judge was blind: each imported directory has one, the import's note of its origin, which no listing shows. It now asks for that by name. Three more runs lost no such note. Its first run had hung beside I1906 |
 
 The two overload cases of I1906 have no verdict.

@@ -10,6 +10,6 @@ State: mended
 
 **Mend.** Emptied deposits are a gap in the report.
 
-**Test.** `emptied_deposits_are_reported`.
+**Test.** `lost_deposits_are_reported_flipped`, and the same for each other way of damage.
 
 **Cost.** None: it adds no request, wait or stored byte.

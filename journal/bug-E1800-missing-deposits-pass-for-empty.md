@@ -12,4 +12,4 @@ State: mended
 
 **Cost.** A rank's first deposit takes two more operations on the store.
 
-**Test.** `missing_deposits_are_reported`.
+**Test.** `lost_deposits_are_reported_missing`.
