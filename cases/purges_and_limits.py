@@ -11,7 +11,6 @@ import time
 from purges_in_use import hold_too_late
 from repairs import run
 from rig import by_hand, case
-from slurm import until
 
 LONG_AGO = (1e9, 1e9)
 RENAMERS = """
