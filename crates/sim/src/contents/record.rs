@@ -134,10 +134,28 @@ impl Record {
 
     /// Whether a trouble came after this change began, and before it was surely safe.
     pub fn was_at_risk(&self, change: &Call) -> bool {
+        self.had_trouble(self.client_of(change), change.began..self.settled_at(change))
+    }
+
+    fn settled_at(&self, change: &Call) -> Tick {
         let Opening { client, ino, .. } = self.openings[change.opening];
-        let settled =
-            self.settlings.get(&(client, ino)).into_iter().flatten().find(|&&tick| tick > change.ended);
-        self.had_trouble(client, change.began..settled.copied().unwrap_or(NEVER))
+        let mut settlings = self.settlings.get(&(client, ino)).into_iter().flatten().copied();
+        settlings.find(|&tick| tick > change.ended).unwrap_or(NEVER)
+    }
+
+    /// Whether this call gave EIO while a killed job's write to its file may have been held for a fault. Those are kept until
+    /// they land, so the error shows no loss, and can meet an opening that is younger than the fault.
+    pub fn may_meet_held_bytes(&self, call: &Call) -> bool {
+        let Opening { client, ino, .. } = self.openings[call.opening];
+        let is_held = |write: &Call| {
+            let writer = &self.openings[write.opening];
+            matches!(write.action, Action::Write { .. })
+                && (writer.client, writer.ino) == (client, ino)
+                && writer.killed < call.ended
+                && call.began < self.settled_at(write)
+                && self.had_trouble(client, write.began..call.ended)
+        };
+        matches!(call.result, Some(Err(Errno::Io))) && self.calls.iter().any(is_held)
     }
 
     /// Whether this read gave EIO, and such an opening's change to its file may have been lost. A truncation is by

@@ -200,6 +200,12 @@ fn the_seed_with_appends_refused_out_of_order_passes() {
     run_one(20369, Jobs::Contents, Trace::OFF).map(drop).unwrap();
 }
 
+/// B2000.
+#[test]
+fn a_read_may_fail_while_a_killed_jobs_append_is_held_for_a_fault() {
+    all_pass(299..300, Jobs::Contents);
+}
+
 /// In each, old bytes once showed through a later change.
 #[test]
 fn seeds_that_found_stale_contents_pass() {

@@ -102,7 +102,8 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
             _ => opening.opened,
         };
         let until = if is_removed { NEVER } else { call.ended };
-        let is_excused = || record.had_trouble(opening.client, since..until);
+        let meets_held_bytes = record.may_meet_held_bytes(call);
+        let is_excused = || meets_held_bytes || record.had_trouble(opening.client, since..until);
         if let Some(flush) = failed_flush.filter(|_| {
             matches!(
                 call.action,
@@ -122,7 +123,7 @@ fn check_errors(record: &Record, calls: &[&Call], is_removed: bool) {
         let is_for_good = match call.action {
             Action::Flush | Action::Exit => call.failed(),
             Action::Fsync => matches!(call.result, Some(Err(Errno::Io))),
-            _ => tells_of_a_loss,
+            _ => tells_of_a_loss && !meets_held_bytes,
         };
         failed_flush = failed_flush.or(is_for_good.then_some(call));
     }
