@@ -9,7 +9,7 @@ State: partly mended. The rest is open, with a proof
 **Cause.** A mount keeps a killed job until its changes have expired. If the client dies too, nothing is left to do that.
 
 **Mend.** Removals, renames, truncations, holes and changes of attributes are always [confirmed](350-a-change-expires.md), and from the question on nobody may read what they change (`rank/src/callers.rs`). The last message before a commit can always be on its way at the kill. But nobody can then tell that the change was not made at the question, while its job lived.
-At first only the library did this, and not for attributes.
+At first only the library did this, and not for attributes. A tester (a model) then found that a snapshot, `du` and `find` saw the old state past the guard. Each now makes the question void (`nor_what_a_snapshot_or_a_scan_has_seen`).
 
 **Cost.** A second trip for each of those calls. Readers of what it changes, which includes its directory's attributes, wait for that trip: for a silent client 200 ms, and for a slow mount 600 ms in all.
 These are microseconds a call through a mount, in three runs of 1,000 calls each, in turn, with debug builds on a machine at a load of 180. The noise is as large as the cost.

@@ -15,7 +15,7 @@
 //!
 //! Nothing keeps a killed program of the library, or the job of a killed mount. So the guard of a change that destroys something
 //! *bars readers* too. Nobody can then tell that the change was not made at the question. If somebody has cached the old state
-//! all the same, the question is void.
+//! all the same, or a snapshot or a scan has seen it, the question is void.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -65,6 +65,8 @@ struct Question {
     /// Its job cannot be run again before that.
     is_kept: bool,
     bars_readers: bool,
+    /// [`Context::whole_looks`] when it was put.
+    whole_looks: u64,
 }
 
 /// What no later change has touched since a question was put.
@@ -85,6 +87,7 @@ impl Callers {
         plan: &Plan,
     ) -> Progress<()> {
         let (id, place) = (id_of(change), (arrived, id_of(change)));
+        self.note_whole_looks(cx, id);
         let needed = (change.terms.must_confirm && plan.remote.is_empty()).then(|| guarded_for(plan));
         let question = self.questions.get(&id);
         if question.is_some_and(|it| it.answer.is_none() && Some(it.conn) == conn) {
@@ -120,6 +123,7 @@ impl Callers {
         txn: TxnId,
     ) -> Progress<bool> {
         let (id, is_in_time) = (id_of(change), self.is_in_time(cx, change));
+        self.note_whole_looks(cx, id);
         match self.questions.get(&id).filter(|question| question.guard == Guard::LocksOf(txn)) {
             Some(question) if question.answer.is_none() && cx.now.instant < question.lapses_at => {
                 Err(await_answer(cx, id))
@@ -212,6 +216,12 @@ impl Callers {
         ended.collect::<BTreeSet<_>>().into_iter().for_each(|id| self.end(cx, id));
     }
 
+    fn note_whole_looks(&mut self, cx: &mut Context, id: ChangeId) {
+        if self.questions.get(&id).is_some_and(|it| it.bars_readers && it.whole_looks != cx.whole_looks) {
+            self.lift_guard(cx, id);
+        }
+    }
+
     fn is_kept(&self, id: ChangeId) -> bool {
         self.questions.get(&id).is_some_and(|question| question.is_kept)
     }
@@ -237,7 +247,16 @@ impl Callers {
             let lapses_at = clock + patience;
             self.questions.insert(
                 id,
-                Question { number, conn, guard, lapses_at, answer: None, is_kept: false, bars_readers },
+                Question {
+                    number,
+                    conn,
+                    guard,
+                    lapses_at,
+                    answer: None,
+                    is_kept: false,
+                    bars_readers,
+                    whole_looks: cx.whole_looks,
+                },
             );
             cx.outbox.send_at_once(conn, ToClient::StillWanted { id: id.1, question: number, clock });
         }

@@ -76,6 +76,7 @@ impl Rank {
             Err(stop) => return Err(stop.into()),
         };
         self.callers.admit_reader(&mut self.cx, began, &plan)?;
+        self.cx.whole_looks += u64::from(matches!(task.query, Query::Manage(Manage::LastRecord)));
         if let Query::GetAttr { node, counts: false } = task.query
             && task.snapshot.is_none()
             && !matches!(answer, Answer::Error(_))

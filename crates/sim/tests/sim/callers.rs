@@ -10,8 +10,9 @@ use rankfs_proto::{
 use rankfs_sim::{
     check::history::{CallId, ClientId},
     cluster::{Fault, FaultId},
-    dice::{millis, seconds},
+    dice::{Dice, millis, seconds},
     promise,
+    random::Snapshotter,
 };
 
 use crate::scene::*;
@@ -254,6 +255,34 @@ pub fn a_client_that_is_killed_with_its_job_changes_nothing_that_has_been_seen_s
         for (answers, is_mount) in [(0, false), (1, false), (2, false), (0, true), (1, true)] {
             kill_client_after(answers, is_mount, kind);
         }
+    }
+}
+
+/// Neither asks for the file, so no guard is in their way.
+#[test]
+fn nor_what_a_snapshot_or_a_scan_has_seen() {
+    for is_scan in [false, true] {
+        let (mut scene, file) = with_an_output();
+        let mut snapshotter = Snapshotter::set_up(&mut scene, Dice::new(0));
+        let client = add_mortal_client(&mut scene, file, false);
+        let (node, holder) = (scene.clients[client], scene.server(0));
+        let mute = scene.block(node, &[holder]);
+        scene.begin(client, resize(file, 0));
+        let mute = let_it_answer(&mut scene, client, mute);
+        scene.inflict(Fault::Pause(node));
+        if is_scan {
+            let scan = scene.begin_scan(B, 0);
+            scene.finish(scan);
+        } else {
+            snapshotter.burst(scene.now());
+            while snapshotter.taken.is_empty() {
+                scene.run_for(millis(5));
+                snapshotter.poll(&mut scene);
+            }
+        }
+        scene.lift(mute);
+        scene.run_for(seconds(3));
+        assert_eq!(size_of(&mut scene, file), 100, "it was a scan: {is_scan}");
     }
 }
 
