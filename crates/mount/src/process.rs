@@ -36,7 +36,7 @@ pub use self::{
         target_of_setxattr, unmounts,
     },
     purposes::{Purpose, has_left},
-    transfers::{Mapping, Transfer, read_shared_mappings},
+    transfers::{Mapping, Transfer, parse_mapping, read_shared_mappings},
 };
 use crate::readers::spawn_blocking;
 

@@ -21,6 +21,10 @@ pub struct Mounted {
     pub path: PathBuf,
     /// Its device's numbers, which no other file system has for as long as this one is in use.
     device: Vec<u8>,
+    /// What it shows of the mount: `/`, unless it is a bind of a part.
+    pub(crate) root: PathBuf,
+    /// The file system takes changes, though perhaps only through another of its places.
+    pub(crate) is_writable_somewhere: bool,
 }
 
 impl Mounted {
@@ -69,9 +73,8 @@ pub(crate) fn top_at(path: &Path) -> io::Result<Mounted> {
 }
 
 /// Where the file system with this device is now, or parts of it are.
-pub(crate) fn places_of(device: &str) -> Vec<PathBuf> {
-    let mounts = mounted().unwrap_or_default().into_iter();
-    mounts.filter(|mount| mount.device == device.as_bytes()).map(|mount| mount.path).collect()
+pub(crate) fn places_of(device: &str) -> Vec<Mounted> {
+    mounted().unwrap_or_default().into_iter().filter(|mount| mount.device == device.as_bytes()).collect()
 }
 
 /// Whether rankfs is mounted there, even if it hangs or its process has died.
@@ -99,8 +102,14 @@ pub fn unmount(path: &Path) -> io::Result<()> {
 
 fn parse(table: &[u8]) -> Vec<Mounted> {
     let line = |line: &[u8]| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
-        [_, _, device, _, path, .., b"-", b"fuse.rankfs" | b"fuseblk.rankfs", source, _] => {
-            Some(Mounted { source: unescape(source), path: unescape(path), device: device.to_vec() })
+        [_, _, device, root, path, .., b"-", b"fuse.rankfs" | b"fuseblk.rankfs", source, options] => {
+            Some(Mounted {
+                source: unescape(source),
+                path: unescape(path),
+                device: device.to_vec(),
+                root: unescape(root),
+                is_writable_somewhere: options.starts_with(b"rw"),
+            })
         }
         _ => None,
     };
@@ -123,6 +132,12 @@ pub(crate) fn unescape(field: &[u8]) -> PathBuf {
 fn finds_rankfs_among_other_mounts() {
     let table = b"22 1 0:5 / /proc rw - proc proc rw\n\
         41 1 0:52 / /mnt/my\\040data rw shared:7 - fuse.rankfs /etc/rankfs rw,user_id=0\n";
-    let ours = Mounted { source: "/etc/rankfs".into(), path: "/mnt/my data".into(), device: "0:52".into() };
+    let ours = Mounted {
+        source: "/etc/rankfs".into(),
+        path: "/mnt/my data".into(),
+        device: "0:52".into(),
+        root: "/".into(),
+        is_writable_somewhere: true,
+    };
     assert_eq!(parse(table), [ours]);
 }

@@ -55,7 +55,7 @@ use rankfs_proto::{
 use rustc_hash::FxHashMap;
 use rustix::fs::{
     AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, Timespec, Timestamps, UTIME_OMIT, lremovexattr,
-    open, openat2, statx, utimensat,
+    open, openat2, removexattr, statx, utimensat,
 };
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, Signal, kill_process};
@@ -94,7 +94,7 @@ const SYNC: &str = "sync";
 /// An offset follows it.
 const WRITE_BACK_FROM: &str = "write-back-from-";
 /// How it opens a file for that. Few programs do so.
-const TO_WRITE_BACK: OFlags = OFlags::NONBLOCK.union(OFlags::NOFOLLOW).union(OFlags::DSYNC);
+const TO_WRITE_BACK: OFlags = OFlags::NONBLOCK.union(OFlags::DSYNC);
 /// Before a file's number, if the kernel is to take no attributes from its look-up.
 pub(super) const UNHEEDED: &str = "+";
 /// After the secret name.
@@ -503,7 +503,7 @@ fn write_back(file: &OwnedFd, from: i64) -> rustix::io::Result<()> {
 /// Unmapping begins the page's write.
 #[allow(unsafe_code, reason = "a mapping")]
 fn dirty(path: &Path) -> rustix::io::Result<()> {
-    let file = open(path, TO_WRITE_BACK | OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+    let file = open(path, TO_WRITE_BACK | OFlags::NOFOLLOW | OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
     let (length, access) = (canary::CONTENTS.len(), ProtFlags::READ | ProtFlags::WRITE);
     // SAFETY: the mapping is new, and nothing else points into it.
     unsafe {
@@ -561,7 +561,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let (fsyncs, counts_links) = (errand == FSYNC, errand == LINKS);
         let mode_at = (errand == MODE).then(|| path_from_hexadecimal(id));
         let walk = (errand == WALK).then(|| path_from_hexadecimal(id));
-        let (own_times, own_device, open_number) = (times.clone(), device.clone(), number.parse().ok());
+        let (own_device, open_number) = (device.clone(), number.parse().ok());
         let asks_size = errand == LOOK_UP && id.starts_with(UNHEEDED);
         let (eviction, left) = (Eviction::parse(errand).map(Arc::new), Arc::new(OnceLock::new()));
         let (evicts, own_left) = (eviction.is_some(), left.clone());
@@ -570,17 +570,47 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 .iter()
                 .try_fold(0, |_, it| it.run(&file).map(|pages| _ = own_left.set(pages)).map(|()| 0))
         };
-        let run_detached = move || {
-            let number = open_number.filter(|_| touches || outwaits || asks_size)?;
-            let file = detached::find_open_file(&own_device, number)?;
-            let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-            Some(if touches {
-                utimensat(CWD, path, &own_times, AtFlags::empty()).map(|()| 0)
+        let opens = fsyncs || evicts || write_back_from.is_some();
+        // `path` ends in the file itself, or with `follows` in a link to it.
+        let run_on = Arc::new(move |path: &Path, follows: bool| {
+            let flags = if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
+            let how =
+                TO_WRITE_BACK | OFlags::CLOEXEC | if follows { OFlags::empty() } else { OFlags::NOFOLLOW };
+            if opens && may_be_leased(&number) {
+                Err(rustix::io::Errno::WOULDBLOCK)
+            } else if let Some(from) = write_back_from {
+                write_back(&open(path, how, Mode::empty())?, from).map(|()| 0)
+            } else if evicts {
+                evict(open(path, how, Mode::empty())?)
+            } else if syncs {
+                rustix::fs::syncfs(open(path, how, Mode::empty())?).map(|()| 0)
+            } else if dirties {
+                dirty(path).map(|()| 0)
+            } else if fsyncs {
+                // The mount refuses the request itself, which comes after the write-backs.
+                _ = rustix::fs::fsync(open(path, how, Mode::empty())?);
+                Ok(0)
             } else if outwaits {
-                outwaited(rustix::fs::removexattr(path, NO_ATTRIBUTE))
+                outwaited(if follows {
+                    removexattr(path, NO_ATTRIBUTE)
+                } else {
+                    lremovexattr(path, NO_ATTRIBUTE)
+                })
+            } else if touches {
+                utimensat(CWD, path, &times, flags).map(|()| 0)
+            } else if counts_links {
+                let found = statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK)?;
+                Ok(found.stx_nlink.into())
             } else {
-                kernels_size(path.as_ref(), AtFlags::empty())
-            })
+                kernels_size(path, flags)
+            }
+        });
+        let run_on_link = run_on.clone();
+        let run_detached = move || {
+            let file =
+                (own_device.as_str(), open_number.filter(|_| touches || outwaits || asks_size || opens)?);
+            let run_among = |links| detached::run_on_file_in_use(file, links, |link| run_on_link(link, true));
+            run_among(detached::descriptors).or_else(|| opens.then(|| run_among(detached::mappings))?)
         };
         let entrys_device = device.clone();
         let again = (errand == OPEN_AGAIN).then(|| path_from_hexadecimal(id));
@@ -604,42 +634,23 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             if let Some(path) = &mode_at {
                 return kernels_mode(top, path);
             }
-            let (path, flags) = (top.join(&way), AtFlags::SYMLINK_NOFOLLOW);
-            if (fsyncs || evicts || write_back_from.is_some()) && may_be_leased(&number) {
-                Err(rustix::io::Errno::WOULDBLOCK)
-            } else if let Some(from) = write_back_from {
-                write_back(&open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?, from).map(|()| 0)
-            } else if evicts {
-                evict(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?)
-            } else if syncs {
-                rustix::fs::syncfs(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?).map(|()| 0)
-            } else if dirties {
-                dirty(&path).map(|()| 0)
-            } else if fsyncs {
-                // The mount refuses the request itself, which comes after the write-backs.
-                _ = rustix::fs::fsync(open(&path, TO_WRITE_BACK | OFlags::CLOEXEC, Mode::empty())?);
-                Ok(0)
-            } else if outwaits {
-                outwaited(lremovexattr(&path, NO_ATTRIBUTE))
-            } else if touches {
-                utimensat(CWD, &path, &times, flags).map(|()| 0)
-            } else if counts_links {
-                let found = statx(CWD, &path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK)?;
-                Ok(found.stx_nlink.into())
-            } else {
-                kernels_size(&path, flags)
-            }
+            run_on(&top.join(&way), false)
         };
         let (own_serial, mount_point, device) = (serial.to_owned(), mount_point.to_owned(), device.clone());
         // Each touch has a thread, so that one which waits for its file's rank or lock holds up no other.
         let touch = move || {
             let outcome = run_at(&mount_point).or_else(|errno| {
                 let places = table::places_of(&device);
-                let mut elsewhere = places.iter().map(|top| run_at(top));
-                elsewhere
+                let mut elsewhere = places.iter().map(|place| run_at(&place.path));
+                let outcome = elsewhere
                     .find(|outcome| matches!(outcome, Ok(_) | Err(rustix::io::Errno::ROFS)))
-                    .or_else(|| places.is_empty().then(run_detached)?)
-                    .unwrap_or(Err(errno))
+                    .unwrap_or(Err(errno));
+                let has_no_way = match outcome {
+                    Ok(_) => false,
+                    Err(rustix::io::Errno::ROFS) => places.iter().any(|place| place.is_writable_somewhere),
+                    Err(_) => !places.iter().any(|place| place.root == Path::new("/")),
+                };
+                has_no_way.then(run_detached).flatten().unwrap_or(outcome)
             });
             match left.get() {
                 Some(pages) => answer(&own_serial, pages),

@@ -215,7 +215,7 @@ pub(super) fn memory(pid: u32, at: u64, length: u64) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
-pub(super) fn parse_mapping(line: &str) -> Option<Mapping> {
+pub fn parse_mapping(line: &str) -> Option<Mapping> {
     let mut words = line.split_whitespace();
     let (start, end) = words.next()?.split_once('-')?;
     let rights = words.next().filter(|rights| rights.ends_with('s'))?;

@@ -1,0 +1,80 @@
+"""Jobs that use a bind of a directory, while the mount's own top is gone or read-only."""
+
+import ctypes
+import fcntl
+import mmap
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from full import soon
+from locks import outcome, within
+from pages import first_page_of
+from rig import case, create
+
+
+def bind_a_part(cluster, a, *then):
+    """Binds `t`, and runs a command on the top."""
+    bind = cluster.folder / "bind"
+    bind.mkdir()
+    (a / "t").mkdir()
+    subprocess.run(["mount", "--bind", a / "t", bind], check=True)
+    cluster.undo.append(["umount", "-l", bind])
+    subprocess.run([*then, a], check=True)
+    return bind
+
+
+def bind_beside_a_read_only_top(cluster, a):
+    return bind_a_part(cluster, a, "mount", "-o", "remount,bind,ro")
+
+
+@case("B2001")
+def stores_are_seen_with_no_sync_when_only_a_bind_is_left(cluster, a, b):
+    """The kernel by itself takes 30 s or more. One of the files is no longer open."""
+    bind, files = bind_a_part(cluster, a, "umount", "--lazy"), []
+    for name in "open", "closed":
+        (b / "t" / name).write_bytes(b"x" * mmap.PAGESIZE)
+        files.append(create(bind / name))
+    pages = [first_page_of(file) for file in files]
+    os.close(files[1])
+    for page in pages:
+        ctypes.memset(page, ord("y"), 1)
+
+    def seen():
+        return [(b / "t" / name).read_bytes()[:1] for name in ("open", "closed")]
+
+    return soon(lambda: seen() == [b"y", b"y"], 25), f"another node reads {seen()}"
+
+
+@case("B2001")
+def a_fault_ends_when_the_top_is_read_only_and_a_bind_is_not(cluster, a, b):
+    bind = bind_beside_a_read_only_top(cluster, a)
+    (b / "t/f").write_bytes(b"x" * 200_000)
+    (b / "t/lock").touch()
+
+    def load():
+        mapping = mmap.mmap(os.open(bind / "f", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+        assert mapping[0] == ord("x")
+        # No later request of that thread's shows that its call has ended.
+        with ThreadPoolExecutor() as thread:
+            thread.submit(os.posix_fallocate, os.open(bind / "f", os.O_WRONLY), 0, 225_000).result()
+        os.truncate(b / "t/f", 6593)
+        fcntl.flock(os.open(bind / "lock", os.O_RDONLY), fcntl.LOCK_EX)
+        return mapping[339:340]
+
+    found = within(60, load)
+    return found == b"x", f"the load gave {found}"
+
+
+@case("B2001")
+def a_direct_sendfile_under_a_lock_works_when_the_top_is_read_only(cluster, a, b):
+    bind = bind_beside_a_read_only_top(cluster, a)
+    (b / "t/f").write_bytes(b"x" * 100)
+    file, source = os.open(bind / "f", os.O_RDWR | os.O_DIRECT), os.memfd_create("source")
+    os.write(source, b"y" * 4096)
+    with open(b / "t/f", "ab") as other:
+        other.write(b"z" * 8092)
+    fcntl.flock(file, fcntl.LOCK_EX)
+    os.lseek(file, 4096, os.SEEK_SET)
+    said = outcome(os.sendfile, file, source, 0, 4096)
+    return said == "ok", f"it gave: {said}"
