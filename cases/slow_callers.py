@@ -34,6 +34,49 @@ def append_beside_a_stalled_one(cluster, a, b, seconds):
     return place == 2560 + PAGE, f"another node's byte is at {place}, and the append had {2560 + PAGE}"
 
 
+def append(log, _):
+    os.write(log, b"x" * 1000)
+
+
+def append_under_a_lock(log, path):
+    fcntl.flock(log, fcntl.LOCK_EX)
+    append(log, path)
+    fcntl.flock(log, fcntl.LOCK_UN)
+
+
+def store_to_the_heading(_, path):
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), PAGE) as heading:
+        heading[:8] = os.urandom(8)
+        heading.flush()
+
+
+def share_a_log_unseen(cluster, b, *calls_of_nodes):
+    """With no fault. A longer wait for a stalled append once made such jobs wait for each other, 45 s at a time."""
+
+    def repeat(call, path):
+        log, until = os.open(path, os.O_RDWR | os.O_APPEND), time.monotonic() + 5
+        while time.monotonic() < until:
+            call(log, path)
+            time.sleep(0.005)
+
+    (b / "log").write_bytes(b"h" * 2 * PAGE)
+    paths = [mount_by(cluster, name, UNSEEING) / "log" for name in "cd"]
+    jobs = [start(repeat, call, path) for path, calls in zip(paths, calls_of_nodes, strict=True) for call in calls]
+    soon(lambda: not any(job.is_alive() for job in jobs), 40)
+    ends = [job.exitcode for job in jobs]
+    return set(ends) == {0}, f"jobs of 5 s ended with {ends}"
+
+
+@case("B12")
+def unseen_appends_do_not_wait_for_others_under_a_lock(cluster, _, b):
+    return share_a_log_unseen(cluster, b, [append_under_a_lock, append], [append_under_a_lock])
+
+
+@case("B12")
+def unseen_appends_do_not_wait_for_stores_to_their_logs_heading(cluster, _, b):
+    return share_a_log_unseen(cluster, b, [append, store_to_the_heading], [append, store_to_the_heading])
+
+
 @case("B12")
 @expected_to_fail
 def an_unseen_append_that_stalls_stays_whole(cluster, a, b):

@@ -85,10 +85,8 @@ def io_uring_fills_its_own_region_beside_anothers(cluster, a, b):
     return (b / "f").read_bytes() == b"a" * 3000 + b"b" * 3000, counts
 
 
-@case("B423")
-@by_hand
-def appends_by_flag_through_io_uring_lose_nothing_to_a_long_race(cluster, a, b):
-    end, written = time.monotonic() + 90, multiprocessing.Array("q", 5)
+def race_five_appenders(cluster, a, b, seconds):
+    end, written = time.monotonic() + seconds, multiprocessing.Array("q", 5)
 
     def append(writer, mount, flags):
         file = os.open(mount / "log", flags)
@@ -110,6 +108,17 @@ def appends_by_flag_through_io_uring_lose_nothing_to_a_long_race(cluster, a, b):
     log = (b / "log").read_bytes()
     lost = [length - log.count(writer) for writer, length in enumerate(written)]
     return not any(lost), f"the writers lost {lost} bytes"
+
+
+@case("B423")
+def direct_appends_by_flag_through_io_uring_lose_nothing_to_a_short_race(cluster, a, b):
+    return race_five_appenders(cluster, a, b, 8)
+
+
+@case("B423")
+@by_hand
+def appends_by_flag_through_io_uring_lose_nothing_to_a_long_race(cluster, a, b):
+    return race_five_appenders(cluster, a, b, 90)
 
 
 @case("H420")

@@ -18,3 +18,5 @@ But the kernel also drops a file's pages whenever its mtime moves, and `a_direct
 **Test.** `a_reader_keeps_its_lock_after_a_forced_unmount` fails on `938540b6`. `a_reader_outlives_its_lock_if_its_mount_is_killed` is expected to fail.
 
 **Cost.** After `umount -f`, kill the jobs to free their locks.
+
+[431](431-a-second-look-at-the-proofs.md) checks the proof.

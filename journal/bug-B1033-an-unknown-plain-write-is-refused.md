@@ -15,3 +15,5 @@ State: open
 **Cost.** A look at the stack for each write at the end whose call is unknown. Not measured.
 
 **Why a lease on the file's end would not end it.** That would give a kernel the new size before another node's write returns. But two kernels can each pick the same offset before either sends a request, and no answer moves an offset. The loser's request is then the same for a plain write and for an append by flag, which need different places. So a lease would only narrow this, [B5](bug-B5-append-by-flag-overwrites.md)'s rest and [B88](bug-B88-the-position-after-an-append.md) to calls that overlap, and to silent nodes. It was not built.
+
+[431](431-a-second-look-at-the-proofs.md) checks the proof.

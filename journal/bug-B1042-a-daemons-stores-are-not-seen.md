@@ -14,4 +14,4 @@ State: mended
 
 **Test.** `a_daemons_stores_are_seen_with_no_sync` and `a_daemons_stores_are_found_among_many_open_files` failed before.
 
-**It may widen [B63](bug-B63-the-helper-overlooks-a-lease.md).** The helper now also opens files that nobody has mapped. A tester, which is a model, once saw a lease on such a file broken by SIGIO. That has not been repeated or traced. Always searching first would narrow it, at the cost of reading every process's mappings each 5 s, and was not tried.
+**It widens [B63](bug-B63-the-helper-overlooks-a-lease.md),** since the helper now also opens files that nobody has mapped.

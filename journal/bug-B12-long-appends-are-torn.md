@@ -30,6 +30,10 @@ The case with io_uring went from 125 broken runs to none, and the race `long-app
 **A silent appender is waited for** as a storer is, for 45 s ([341](341-no-change-goes-past-a-silent-storer.md)). An append can still be torn by a longer silence, by a takeover, or if its thread stalls for a second in the middle of it on a node that is in touch.
 
 **Waiting for a stalled appender was built, and undone** ([the patch](bug-B12-wait-for-the-append.patch)). Its mount gives the lease back after a second, and its client tells the rank to go on. Both were made to wait for the end of the call, for up to 45 s, and the case then passed.
-But a tester, which is a model, then hung unseen appends beside mapped stores from two nodes for over 22 s, with no fault, in three runs of three. Probably the second had been breaking a circle of waits. That was not traced.
+But a tester, which is a model, then hung unseen appends beside mapped stores from two nodes for over 22 s, with no fault, in three runs of three.
+Its stacks show a circle. The appender holds the inode's lock, and waits for a page that it must drop. That page's fill waits for the recall, and the recall waits for the lock. Only the timer breaks it.
+That tester's two cases now guard against such a wait: `unseen_appends_do_not_wait_for_others_under_a_lock` and `unseen_appends_do_not_wait_for_stores_to_their_logs_heading`.
+
+Two other rules were weighed, and not built. Refusing the rest of the call gives a short count, after which the program writes the rest, and the file is torn just the same. Waiting only while no fill of that file waits would avoid this circle, but any reader of the log would end the wait, and two nodes could still close a circle through two files.
 
 **What is left.** The first part must be committed when it comes, since it may be the last. If the rest never comes, others must either wait for ever or go on, so some bound has to stay. `an_unseen_append_that_stalls_stays_whole` is expected to fail. Nothing was tried for a takeover.

@@ -45,3 +45,5 @@ A fourth read `fuse_direct_io` and `fuse_file_mmap` again, and agrees. A write-b
 No page is dropped for the bound of 256 MiB any more. See B44.
 
 Nor is any dropped for a `rename`, `link` or `touch` before Linux 6.16. What stays open is the drop for another node's change, by B44's proof and with its case.
+
+`a_direct_read_of_the_same_mount_into_a_mapping_outlives_anothers_change` is expected to fail. [431](431-a-second-look-at-the-proofs.md) checks the proof.

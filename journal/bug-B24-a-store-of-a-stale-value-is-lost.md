@@ -50,3 +50,5 @@ Failing the write-back of every page that has been stale would report it. But it
 
 **Tried and failed: telling `msync`.** [This patch](bug-B24-msync-fails.patch) commits the differences, and then fails the write-back if the lease has gone and the file differs from the page, which is when a store may have been lost. In the open case `msync` then gave EIO.
 But so it did with no fault in 8 of 8 rounds of the race `stores`, whose nodes store to different bytes and lose nothing. The two send the same requests, so no narrower test can tell them apart. The bug stays open.
+
+[431](431-a-second-look-at-the-proofs.md) checks the proof.

@@ -21,3 +21,5 @@ With the mend, the slowest calls of those three took 0.25 to 0.37 s, at a load o
 **A truncation of just over 1 s** has been staged too, in the first form of [B1601](bug-B1601-a-read-hangs-beside-two-truncations.md)'s case. The touch for one truncation keeps the file's lock while it waits for a page that is being read, so the touch for the next cannot begin, and that recall lapses. It stays: the kernel takes the page's lock after the answer, and nothing else lowers the size.
 
 **"The kernel may keep a file's old size", with ESTALE.** By reading, the helper's look-up gives that only for a file that has been purged, or that the kernel has forgotten. Nobody can read either, so it is no longer logged.
+
+`a_truncation_does_not_wait_for_a_node_whose_own_waits_for_a_page` is expected to fail, and took 1.06 s.

@@ -24,3 +24,5 @@ A tester, which is a model, then renamed a region away. That is refused too (`a_
 
 **Why the rest cannot be mended.** Two nodes that each add one to a mapped counter send the same requests as two that each store the same result once: a read of the page, and its write-back. Loads, stores and futexes reach no mount.
 So a rule that refuses the first refuses nodes that fill one array, which is promised to work. `an_unknown_program_loses_counts_in_shared_memory` is expected to fail.
+
+[431](431-a-second-look-at-the-proofs.md) checks the proof.

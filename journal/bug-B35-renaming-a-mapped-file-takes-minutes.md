@@ -14,7 +14,7 @@ and the kernel's, at another `open` or `mmap`.
 **What is left.** All drops before Linux 6.16, where a page counts as written back once it has been copied, and a drop would
 not wait for it. A file with a lease is left to the drop too, since the helper's `open` would break that. Call `msync` first.
 
-**Test.** The cases of B35. For 1,024 pages a `rename` took 2,564 requests with no mend and 51 with this one, and a second `mmap` took 45. `mapping_a_leased_file_again_commits_each_page_by_itself` is expected to fail.
+**Test.** The cases of B35. For 1,024 pages a `rename` took 2,564 requests with no mend and 51 with this one, and a second `mmap` took 45. `renaming_a_leased_mapping_takes_few_commits` is expected to fail: it takes 2,503.
 
 **Cost.** A trip to the helper for every 16 such write-backs, also where a program syncs one page after another. The helper reads `/proc/locks` each time, and to inotify it is an `open` for reading. Not measured.
 

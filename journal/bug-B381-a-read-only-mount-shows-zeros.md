@@ -17,3 +17,5 @@ State: partly mended
 **Since [200](200-a-truncation-locks-the-file-on-every-node.md)** the rank waits for a touch whoever the caller is. What is left is a cached opening that the helper cannot touch, or whose reader cannot be given its grace. The first has only the look-up, since `fuse_do_setattr` needs a writable mount. Unseen callers read through the cache in `44879182` too.
 
 **Read-only mounts use the cache again** ([201](201-what-a-stream-costs-a-mount.md)). No write can hold a page there, so a larger size now waits for the look-up's cut for as long as for a late helper. None of 52,000 such reads had zeros, 18,000 of them beside seeks.
+
+`a_read_only_mount_shows_no_zeros_while_its_helper_is_stopped` is expected to fail. It takes a minute, and is run by hand.

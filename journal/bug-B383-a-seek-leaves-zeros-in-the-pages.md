@@ -16,3 +16,5 @@ The mount also took the kernel's size for the smallest that had been offered, an
 **Test.** Its case in `cases/cached_reads.py` had 6 of 2,021 without the mend. The test above had 0 of 3,149 with it.
 
 **Since [200](200-a-truncation-locks-the-file-on-every-node.md)** the size is lowered before a seek can learn of the truncation, so a look-up is needed only on a node that has missed the recall.
+
+`only_the_helpers_look_up_may_lower_the_size_of_a_file_that_is_being_read` tests the rule in CI. The race stays by hand, since Linux itself can show zeros in it.

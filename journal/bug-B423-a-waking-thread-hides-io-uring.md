@@ -8,4 +8,4 @@ State: mended
 
 **Mend.** The mount waits for the thread to sleep, and takes one that does not for io_uring's. Three more runs lost nothing.
 
-**Test.** `appends_by_flag_through_io_uring_lose_nothing_to_a_long_race`, by hand.
+**Test.** `appends_by_flag_through_io_uring_lose_nothing_to_a_long_race`, by hand, and 8 s of the same in CI. Since [340](340-what-proc-does-not-prove-is-unknown.md) no direct write is taken for a plain one, whatever its thread shows.

@@ -51,3 +51,5 @@ They are still dropped if the helper cannot open the file or gets nowhere for a 
 A later request would be no such marker, since another thread may read it. The first build hung on 6.1, because it also waited for the tripwire's thread, which was waiting for it. `a_direct_read_into_a_mapping_outlives_a_link_and_a_touch` lost all 256 KiB on 6.1 before, and `scripts/test-old-kernel` now runs it. A late helper is waited for 30 s, where a second used to be enough for a drop.
 
 **What stays open** is the drop for another node's change, by the proof above, and those of a mount whose helper cannot open the file.
+
+[431](431-a-second-look-at-the-proofs.md) checks the proof.

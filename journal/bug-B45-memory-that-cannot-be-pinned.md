@@ -12,7 +12,7 @@ Memory that a device's driver maps should fare the same, which was not tried. So
 **What is left.** An opening from before the program had such memory, one that only writes, appends or has `O_DIRECT`, and a driver's memory. `fuse_get_user_pages` fails before any request is sent, and `fuse_file_read_iter` goes by the
 opening's first answer. So nothing can mend the first but to send every opening through the cache. Go through an ordinary buffer.
 
-**Test.** The cases of B45. `later_memory_that_cannot_be_pinned_is_refused` is expected to fail.
+**Test.** The cases of B45. `memory_that_cannot_be_pinned_is_written_to_a_file_that_is_open_only_for_that` is expected to fail.
 
 **Cost.** Such a program has what is left of B6 to B8.
 

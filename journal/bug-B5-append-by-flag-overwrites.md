@@ -46,3 +46,5 @@ A blocking call is refused with EINTR, and its repeat succeeds. Whether another 
 Three more cases fail on `938540b6`: `an_append_whose_flag_is_unknown_overwrites_nothing`, `an_append_by_flag_after_a_plain_write_takes_its_place_at_once` and `another_nodes_zeros_in_a_sparse_file_are_no_hole`. `a_lone_writer_is_never_refused_for_being_unknown` guards the mend.
 
 **What a tester of that mend left standing**. An unknown caller's append by flag lands at the old end if another node has only put a hole there, and that node may then fill its region. Refusing it would fail every node that fills its own region of a shared file, which sends the same request. `an_unseen_append_by_flag_lands_in_another_nodes_hole` is expected to fail. And such an append through the cache can return a short count at a page's end, with another node's record after it.
+
+[431](431-a-second-look-at-the-proofs.md) checks the proof.

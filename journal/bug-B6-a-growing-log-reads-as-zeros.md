@@ -42,3 +42,7 @@ right. They narrowed the mend for B21's sake.
 For `read`, a grace period now covers that ([200](200-a-truncation-locks-the-file-on-every-node.md)). `sendfile` and `splice` keep it.
 
 CI now runs `followers_of_a_log_read_zeros`. With the planted breach `CachedReads`, 341 of its 3,179 reads had zeros, and none of 2,955 without.
+
+**Its case does not fail by chance.** It was thought to, on a node that stalls. But growth waits for the sweep with no timer. Six runs of 40 s at a load of 100 had no zero and no error in 25,014 reads. In four of them either mount or a follower was stopped again and again, for up to 2.2 s.
+
+`followers_by_splice_get_no_zeros` is expected to fail, and is run by hand. **It has never been seen to:** what is left is known only from the kernel's source.

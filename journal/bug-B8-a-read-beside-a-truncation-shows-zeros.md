@@ -19,3 +19,5 @@ two are on the writer's mount. 38 of 121,919 copies then had zeros, and none of 
 **With the lease on pages.** Under the rules of [172](172-a-lease-on-pages.md) a short read waits until the kernel has the smaller size, for a late helper too. Both open cases pass: 0 of 94,502 copies by `sendfile` had zeros. What is left is B6's race in the kernel, a helper that is held up for 30 s, and a holder of the file's lock that waits a second for the very page.
 
 Since [200](200-a-truncation-locks-the-file-on-every-node.md), the last two need a node that has missed the recall.
+
+`a_read_beside_a_fault_and_two_truncations_shows_no_zeros` stages what is left, and is expected to fail. The reader must wake before the size is lowered, so some runs pass.

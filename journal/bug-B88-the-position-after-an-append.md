@@ -22,3 +22,5 @@ Through a mount the position is too low: it was 6 where the record ended at 16, 
 **Checked in the kernel's source.** `fuse_direct_write_iter` calls `generic_write_checks`, which takes the offset from the cached size, with no request before it.
 
 **No lease can end it,** since [two kernels can pick the same offset](bug-B1033-an-unknown-plain-write-is-refused.md).
+
+[431](431-a-second-look-at-the-proofs.md) checks the proof.

@@ -783,3 +783,21 @@ async fn unless_locked_by<T>(thread: u32, errand: impl Future<Output = T>) -> Op
 fn widened(sizes: &RangeInclusive<u64>, size: u64) -> RangeInclusive<u64> {
     size.min(*sizes.start())..=size.max(*sizes.end())
 }
+
+/// B383: the kernel puts zeros beyond a smaller size some time after it has taken that, and only a look-up's end shows when.
+#[test]
+fn only_the_helpers_look_up_may_lower_the_size_of_a_file_that_is_being_read() {
+    let mut state = State::new(3000);
+    state.readers = 1;
+    assert!(state.offer_size(100, true), "no cut is counted, so nothing would wait for this one");
+
+    state.size.cuts = 1;
+    assert!(state.offer_size(100, false), "a seek's own answer would cut the pages at an unknown time");
+    assert!(!state.offer_size(100, true));
+
+    // That answer may have been discarded along with the other.
+    state.size.note_taken(0, 3000);
+    assert_eq!((state.size.end, state.size.most), (100, 3000));
+    state.size.note_taken(0, 100);
+    assert_eq!(state.size.most, 100);
+}
