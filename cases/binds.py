@@ -113,6 +113,20 @@ def a_bind_survives_its_directorys_visit_outside_the_mount(cluster, _, b):
     return seen == "EROFS", seen
 
 
+@case("H2052")
+def a_chrooted_jobs_binds_survive_a_rename_elsewhere(cluster, a, b):
+    """No process of its namespace is outside that root, so none has a table of mounts that shows this one."""
+    shell(a, "mkdir -p job/root/{usr,in}; cd job/root; echo input > in/f; ln -s usr/{bin,lib,lib64} .")
+    script = """mount --bind /usr "$0/usr"; mount --bind -o ro "$0/in" "$0/in"
+        exec chroot "$0" /bin/bash -c 'echo ready; read; echo spoilt >> /in/f; test -d /usr/bin && echo kept'"""
+    command = ["unshare", "-m", "sh", "-ec", script, a / "job/root"]
+    job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    assert job.stdout.readline() == "ready\n"
+    os.rename(b / "job", b / "running"), outcome(os.stat, a / "job")
+    seen = job.communicate("\n")[0], (b / "running/root/in/f").read_text()
+    return seen == ("kept\n", "input\n"), seen
+
+
 @contextlib.contextmanager
 def rank_1_stopped(cluster):
     holder = cluster.status()["ranks"][1]["pid"]

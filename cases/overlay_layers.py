@@ -1,11 +1,13 @@
 """What an overlay does to its layers by itself is not put down to its user, and what its user does is."""
 
 import os
+import signal
 import struct
+import time
 
 from access import result_of
 from containers import apart, outcome
-from locks import start
+from locks import end, start
 from purges_in_use import make_old, purge
 from rig import as_user, case, expected_to_fail
 from snap_directories import shell
@@ -76,6 +78,28 @@ def a_file_that_is_renamed_twice_in_an_overlay_stays_readable(cluster, a, _):
 
     shell(a, "mkdir lower upper work")
     return (seen := in_layers(cluster, a, work)) == {"\n"}, seen
+
+
+@case("C1706")
+def a_file_that_is_renamed_twice_in_an_overlay_stays_readable_through_a_pause(cluster, a, _):
+    """The mount stalls for over a second, with look-ups of the old name under way."""
+
+    def poll(path):
+        while True:
+            outcome(os.stat, path)
+
+    def move(first):
+        first.write_text("kept")
+        looks = [start(poll, first) for _ in range(8)]
+        time.sleep(0.2), os.rename(first, staged := first.with_suffix(".staged"))
+        os.kill(mount, signal.SIGSTOP), time.sleep(1.2), os.kill(mount, signal.SIGCONT)
+        time.sleep(0.2), end(*looks)
+        return outcome(os.rename, staged, last := first.with_suffix(".last")) or outcome(last.read_text)
+
+    shell(a, "mkdir lower upper work")
+    mount = cluster.mounts[a].pid
+    seen = in_layers(cluster, a, lambda merged: [move(merged / str(n)) for n in range(5)])
+    return set(seen) == {"kept"}, seen
 
 
 @case("H1707")

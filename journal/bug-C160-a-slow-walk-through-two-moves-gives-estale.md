@@ -22,6 +22,7 @@ A tester's run of the outside check (seed 901014) gave ESTALE after one move, a 
 **What is left.** In a run of all the cases at `5d603c9`, on a busy machine, `a_slow_walk_through_a_move_and_a_new_owner_gives_estale` still got ESTALE for 1 of its 200 listings, where it had got 179. That was not traced. That case is unchanged, and must still pass when it is run by hand. `a_slow_walk_still_gives_estale_now_and_then` repeats it, and is expected to fail.
 
 **A second attempt.** It showed again in 2 runs of 8 on a very busy machine, for 17 listings and for 1. Two limits ran on while the mount was stopped. After 2 s, a look at the thread's call was given up, and its second walk then forgotten. After 10 s, a search for mounts counted as having found some, which has every waiting thread try a move. Both now count only time in which the mount runs (`unless_stuck`, which has a test).
-No ESTALE came in 6 runs after that, but none did in 6 of the old program beside them. Shorter turns for the mount did not bring it out either. So these causes are by reading, and the bug stays open. In three runs of its sister cases, on both programs, the mount ended. That was not traced.
+No ESTALE came in 6 runs after that, but none did in 6 of the old program beside them. Shorter turns for the mount did not bring it out either. So these causes are by reading, and the bug stays open. In three runs of its sister cases, on both programs, the mount ended: see [G2053](bug-G2053-a-paused-mount-dies-at-the-limit-on-threads.md).
+At `52e42752` no ESTALE came in 32 more runs of these cases and C83's, 16 of them with the new owner, at a load of 130 to 190. So there was nothing to trace.
 
 **Checked in the kernel's source.** `__d_unalias` uses `mutex_trylock` and `inode_trylock_shared`, and gives ESTALE if either fails.

@@ -2,17 +2,19 @@
 
 use std::{
     fs,
-    io::{self, BufRead},
+    io::{self, BufRead, Read},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
+use nix::sched::{CloneFlags, setns, unshare};
 use parking_lot::RwLock;
 use rankfs_proto::Ino;
 use rustc_hash::{FxHashMap, FxHashSet};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, openat, statx};
 use tokio::sync::Mutex;
 
 use crate::{process::unless_stuck, readers::spawn_blocking, table::unescape};
@@ -136,11 +138,35 @@ fn tables() -> io::Result<Vec<(Namespace, Vec<u8>)>> {
             (Namespace { name, processes: Vec::new(), root: root_mount_of(&process) }, Vec::new())
         });
         if table.is_empty() {
-            *table = unless_gone(fs::read(process.join("mountinfo")))?.unwrap_or_default();
+            *table = whole_table_of(&process)?.unwrap_or_default();
         }
         namespace.processes.push(process);
     }
     Ok(all.into_values().collect())
+}
+
+/// A process's own table has only what is below its root, which after `chroot` may leave out this very file system.
+fn whole_table_of(process: &Path) -> io::Result<Option<Vec<u8>>> {
+    let root = unless_gone(fs::read_link(process.join("root")))?;
+    if root.is_some_and(|root| root != Path::new("/"))
+        && let Some(table) = unless_gone(table_from_within(process))?
+    {
+        return Ok(Some(table));
+    }
+    unless_gone(fs::read(process.join("mountinfo")))
+}
+
+/// A thread that enters a namespace gets its top for a root. That takes `CAP_SYS_ADMIN` and `CAP_SYS_CHROOT`.
+fn table_from_within(process: &Path) -> io::Result<Vec<u8>> {
+    let (proc, namespace) = (fs::File::open("/proc")?, fs::File::open(process.join("ns/mnt"))?);
+    let read = move || {
+        unshare(CloneFlags::CLONE_FS)?;
+        setns(namespace, CloneFlags::CLONE_NEWNS)?;
+        let mut table = Vec::new();
+        let file = openat(proc, "thread-self/mountinfo", OFlags::CLOEXEC, Mode::empty())?;
+        fs::File::from(file).read_to_end(&mut table).map(|_| table)
+    };
+    thread::Builder::new().spawn(read)?.join().map_err(|_| io::Error::other("it has panicked"))?
 }
 
 /// Their directories in `/proc`.

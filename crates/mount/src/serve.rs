@@ -255,12 +255,20 @@ impl Shared {
     }
 
     /// At the limit on threads, a runtime with none for blocking work panics. One that has some queues the work for them,
-    /// and tries for another only when more work comes, although the mount's first two never come free.
+    /// and tries for another only when more work comes. Idle ones end after 10 s, even while the mount is paused, so each
+    /// runtime gets one that never comes free.
     pub fn keep_spare_threads(self: &Arc<Self>) {
         let bulk = (0..BULK_THREADS).map(|_| self.bulk.next());
         let runtimes: Vec<_> = bulk.chain([&self.runtime]).cloned().collect();
         let mount = Arc::downgrade(self);
+        let occupy = |runtime: &tokio::runtime::Handle| {
+            let (keeper, kept) = mpsc::channel::<()>();
+            runtime.spawn_blocking(move || kept.recv());
+            keeper
+        };
+        let keepers: Vec<_> = runtimes.iter().map(occupy).collect();
         tokio::spawn(async move {
+            let _keepers = keepers;
             while mount.strong_count() > 0 {
                 runtimes.iter().for_each(|runtime| drop(runtime.spawn_blocking(|| ())));
                 tokio::time::sleep(Duration::from_secs(1)).await;
