@@ -3,6 +3,7 @@
 import contextlib, ctypes, errno, fcntl, glob, re, resource, select, shutil, signal, socket, threading
 
 from durable import kill
+from full import soon
 from rig import *
 
 NEW_NETWORK, NEW_MOUNTS = 0x40000000, 0x20000
@@ -972,9 +973,29 @@ def drain_is_told_that_its_rank_does_not_exist(cluster, a, b):
 
 
 @case("G23")
+@on(lambda _: ["--standbys", 3])
 def request_that_gets_each_holder_killed(cluster, a, b):
-    """One request ends each holder without a word, as the kernel does for lack of memory."""
-    return beside_a_fatal_request(cluster, a, b, "RANKFS_DIE_AT")
+    """One request ends each holder without a word, as the kernel does for lack of memory. It must be put off, and named."""
+    servers, mover = send_a_fatal_request(cluster, a, "RANKFS_DIE_AT")
+    is_named = soon(lambda: "holders have died in a single change" in str(cluster.status()))
+    said = within(10, save, b / "bystander")
+    mover.kill()
+    return (
+        is_named and said == "worked",
+        f"{deaths(servers)} of 5 servers died, the status names it: {is_named}, and another job's fsync {said}",
+    )
+
+
+@case("G23")
+@expected_to_fail
+@by_hand
+def request_that_gets_holders_killed_costs_only_two(cluster, a, b):
+    """Nothing starts the servers again."""
+    servers, mover = send_a_fatal_request(cluster, a, "RANKFS_DIE_AT")
+    assert soon(lambda: deaths(servers) >= 2)
+    is_well = not soon(lambda: deaths(servers) > 2)
+    mover.kill()
+    return is_well, f"{deaths(servers)} of 4 servers died"
 
 
 @case("G23")
@@ -1002,19 +1023,24 @@ def server_ignores_the_signal_to_abort(cluster, a, b):
         return False, "it still runs after 20 s"
 
 
-def beside_a_fatal_request(cluster, a, b, crash):
-    """Only a debug build has the planted crashes."""
+def send_a_fatal_request(cluster, a, crash):
+    """Only a debug build has the planted crashes. Returns the servers' processes and the sender's."""
     status, fatal = cluster.status(), {**os.environ, crash: "rank: refuses a rename that would make a cycle"}
     servers = [again(cluster, server, env=fatal) for server in status["standbys"] + status["ranks"]]
     (a / "outer/inner").mkdir(parents=True), sync(a / "outer/inner")
-    subprocess.run(
-        ["timeout", "15", *cluster.command, "fs", "mv", "/outer", "/outer/inner/outer"], stderr=subprocess.DEVNULL
-    )
+    words = ["fs", "mv", "/outer", "/outer/inner/outer"]
+    return servers, subprocess.Popen([*cluster.command, *words], stderr=subprocess.DEVNULL)
+
+
+def deaths(servers):
+    return sum(it.poll() is not None for it in servers)
+
+
+def beside_a_fatal_request(cluster, a, b, crash):
+    servers, mover = send_a_fatal_request(cluster, a, crash)
+    soon(lambda: mover.poll() is not None, 15), mover.kill()
     said = within(10, save, b / "bystander")
-    return (
-        said == "worked",
-        f"{sum(it.poll() is not None for it in servers)} of 4 servers died, and another job's fsync {said}",
-    )
+    return said == "worked", f"{deaths(servers)} of 4 servers died, and another job's fsync {said}"
 
 
 @case("G50")

@@ -1,6 +1,6 @@
 # G23. A request that crashes its holder uses up every standby
 
-State: mended
+State: open for a request that gets holders killed without a word, after an attempt that failed. The rest is mended
 
 **How it showed.** [Journal 85](85-a-successor-must-not-die-the-same-way.md) admitted it. With an overflow of the stack planted in one rename, its client sent that to each successor in turn.
 
@@ -12,8 +12,12 @@ The wait for the watchdog has moved from the panic's hook to a handler of SIGABR
 The watchdog speaks at its second look, and not its tenth, if the process has grown by 64 MiB in the task. So a task that uses up the memory is named before the kernel kills its holder.
 
 That left a holder which is killed at once, and a peer's transaction. Each server now has a *coroner*, a small process that shares a page of memory with it and reports the request that it has died in (`rank/src/quarantine/black_box.rs`).
-That had been refused, since two kills from outside could set a busy job's requests aside. So the coroner names one single request, by its number. Both kills would have to land in that one's microseconds.
-It never names a replay, and one such death delays nothing. A transaction's share is named in the same way, and its operation fails with EIO.
+That had been refused, since two kills from outside could set a busy job's requests aside. So the coroner names one single request, by its number, or a transaction's share. It never names a replay, and one such death delays nothing.
+
+**Tried and failed.** At first such a request failed with EIO after two deaths ([that code](bug-G23-refusal.patch)). Two kills from outside then lost a job's bytes: [G2100](bug-G2100-two-kills-set-a-harmless-change-aside.md).
+
+**What is left, and why.** The kernel's killer and an administrator send the same signal. So a fatal request and a harmless one that two kills have met leave the same reports, and only running it again tells them apart. It is now put off for 10 s, and twice as long after each further death.
+With the packaged units, which start a server again after a second, the rank serves between those deaths. With no supervisor it still uses up the standbys, unless its client is evicted. `request_that_gets_holders_killed_costs_only_two` is expected to fail, and is run by hand.
 
 It still names only tasks. A bug that crashed a holder as it decoded a message, or applied a share that has committed, could not be set aside. None is known.
 The coroner does not outlive a server that is a container's first process, or whose whole control group is killed.

@@ -1,7 +1,7 @@
 //! What a holder was doing when it died without a word, as by a segmentation fault or the kernel's lack of memory.
 //!
 //! It is in memory that another process shares. That cannot tell such a death from an administrator's `kill -9`, and a busy job
-//! may well be running at two of those. So it names one single request, which an innocent holder is rid of within microseconds.
+//! may well be running at two of those. So it names one single request. Even that may be harmless, since each successor runs it at once.
 
 use std::{
     fmt,

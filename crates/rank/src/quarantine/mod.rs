@@ -6,7 +6,9 @@
 //! A holder therefore shows which task it is in, as its [`Activity`]. If it stays there, a
 //! watchdog on another thread [`report`]s that to the store. A task in which two holders have stuck is set aside
 //! until an administrator resumes it. All other work goes on, and a healthy holder writes nothing for this.
-//! A holder that dies too suddenly for that leaves its [`BlackBox`].
+//!
+//! A holder that dies too suddenly for that leaves its [`BlackBox`]. That proves nothing against the request which it names,
+//! so such a request is never refused. It is only put off, for longer after each death.
 
 mod black_box;
 
@@ -35,6 +37,10 @@ const EPOCHS_APART: Epoch = 4;
 /// The second report may still be on its way when a successor starts, so a task with one is held for this long.
 /// No other task waits longer than this for the reports to be read at all.
 const HOLD: Duration = Duration::from_secs(2);
+/// For a request in which two holders have died suddenly, which gives their servers time to start again. Each further death
+/// doubles it.
+const FIRST_PAUSE: Duration = Duration::from_secs(10);
+const MAX_DOUBLINGS: usize = 10;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const MAX_INCIDENTS: usize = 256;
 const MAX_SHOWN: usize = 8;
@@ -160,6 +166,10 @@ async fn update(store: SharedStore, rank: RankId, change: impl Fn(&mut Incidents
 enum Verdict {
     /// Until the reports have been read again.
     Held,
+    PutOff {
+        deaths: usize,
+        until: Instant,
+    },
     SetAside,
 }
 
@@ -169,7 +179,7 @@ enum Reading {
     First {
         began: Instant,
     },
-    SecondDue {
+    NextDue {
         at: Instant,
     },
     /// The last reading has been started, and may be over.
@@ -183,6 +193,7 @@ pub struct Quarantine {
     activity: Activity,
     verdicts: BTreeMap<String, Verdict>,
     reading: Reading,
+    first_read_at: Option<Instant>,
     /// One job runs at a time, so that an older answer cannot undo a newer one.
     busy: bool,
     resume_wanted: bool,
@@ -190,15 +201,25 @@ pub struct Quarantine {
 
 impl Quarantine {
     pub fn new(store: SharedStore, (rank, epoch): (RankId, Epoch), activity: Activity) -> Quarantine {
-        let (verdicts, reading) = (BTreeMap::new(), Reading::NotBegun);
-        Quarantine { store, rank, epoch, activity, verdicts, reading, busy: false, resume_wanted: false }
+        let (verdicts, reading, first_read_at) = (BTreeMap::new(), Reading::NotBegun, None);
+        Quarantine {
+            store,
+            rank,
+            epoch,
+            activity,
+            verdicts,
+            reading,
+            first_read_at,
+            busy: false,
+            resume_wanted: false,
+        }
     }
 
     pub(crate) fn poll(&mut self, now: Instant) -> Option<Job<Incidents>> {
         self.reading = match self.reading {
             _ if self.busy => return None,
             Reading::NotBegun => Reading::First { began: now },
-            Reading::SecondDue { at } if at <= now => Reading::Last,
+            Reading::NextDue { at } if at <= now => Reading::Last,
             _ if self.resume_wanted => Reading::Last,
             _ => return None,
         };
@@ -209,23 +230,35 @@ impl Quarantine {
     }
 
     pub(crate) fn learn(&mut self, now: Instant, Incidents(all): Incidents) {
-        let is_first = matches!(self.reading, Reading::First { .. });
-        let verdict = |task: &str, epochs: &[Epoch]| {
-            if epochs.iter().tuple_combinations().any(|(one, other)| one.abs_diff(*other) <= EPOCHS_APART) {
-                return Some(Verdict::SetAside);
-            }
-            let recent = epochs.iter().any(|epoch| epoch.abs_diff(self.epoch) <= EPOCHS_APART);
-            // One sudden death is an ordinary failure, and must not delay the request that it has interrupted.
-            let is_ordinary =
-                task.starts_with(OneRequest::PREFIX) && epochs.iter().all(|epoch| epoch + 1 >= self.epoch);
-            (is_first && recent && !is_ordinary).then_some(Verdict::Held)
-        };
+        self.first_read_at.get_or_insert(now);
         let by_task = all.into_iter().into_group_map().into_iter();
-        self.verdicts =
-            by_task.filter_map(|(task, epochs)| verdict(&task, &epochs).map(|it| (task, it))).collect();
+        self.verdicts = by_task
+            .filter_map(|(task, epochs)| self.judge(now, &task, &epochs).map(|it| (task, it)))
+            .collect();
         self.busy = false;
-        let holds_any = self.verdicts.values().any(|&verdict| verdict == Verdict::Held);
-        self.reading = if holds_any { Reading::SecondDue { at: now + HOLD } } else { Reading::Last };
+        let ends = self.verdicts.values().filter_map(|verdict| match *verdict {
+            Verdict::Held => Some(now + HOLD),
+            Verdict::PutOff { until, .. } => Some(until),
+            Verdict::SetAside => None,
+        });
+        self.reading = ends.min().map_or(Reading::Last, |at| Reading::NextDue { at });
+    }
+
+    /// The holders of these `epochs` have stuck or died in the task.
+    fn judge(&self, now: Instant, task: &str, epochs: &[Epoch]) -> Option<Verdict> {
+        let is_sudden = task.starts_with(OneRequest::PREFIX);
+        let are_close = |one: &Epoch, other: &Epoch| one.abs_diff(*other) <= EPOCHS_APART;
+        if !is_sudden && epochs.iter().tuple_combinations().any(|(one, other)| are_close(one, other)) {
+            return Some(Verdict::SetAside);
+        } else if !epochs.iter().any(|epoch| are_close(epoch, &self.epoch)) {
+            return None;
+        } else if is_sudden && let deaths @ 2.. = epochs.len() {
+            let until = self.first_read_at? + FIRST_PAUSE * (1 << (deaths - 2).min(MAX_DOUBLINGS));
+            return (now < until).then_some(Verdict::PutOff { deaths, until });
+        }
+        // One sudden death is an ordinary failure, and must not delay the request that it has interrupted.
+        let is_ordinary = is_sudden && epochs.iter().all(|epoch| epoch + 1 >= self.epoch);
+        (matches!(self.reading, Reading::First { .. }) && !is_ordinary).then_some(Verdict::Held)
     }
 
     /// Whether it is known which work is safe to begin, or too late to wait for that.
@@ -233,7 +266,7 @@ impl Quarantine {
         match self.reading {
             Reading::NotBegun => false,
             Reading::First { began } => now - began >= HOLD,
-            Reading::SecondDue { .. } | Reading::Last => true,
+            Reading::NextDue { .. } | Reading::Last => true,
         }
     }
 
@@ -274,6 +307,17 @@ impl Quarantine {
 
     pub(crate) fn is_set_aside(&self, task: impl Into<Suspect>) -> bool {
         !self.verdicts.is_empty() && self.verdicts.get(&task.into().to_string()) == Some(&Verdict::SetAside)
+    }
+
+    /// In words, the first request that is put off.
+    pub(crate) fn put_off(&self, now: Instant) -> Option<String> {
+        self.verdicts.iter().find_map(|(request, verdict)| {
+            let &Verdict::PutOff { deaths, until } = verdict else { return None };
+            let left = (until - now).as_secs();
+            Some(format!(
+                "{left} s to pass before it tries again, since {deaths} holders have died in {request}"
+            ))
+        })
     }
 
     pub(crate) fn set_aside(&self) -> Vec<String> {

@@ -189,7 +189,7 @@ impl Rank {
             Wait::Shadows(_) => "another rank to learn the long path to a directory".into(),
             Wait::Caller(no, _) => format!("{} to say that its change is still wanted", self.cx.name_of(no)),
             Wait::Peer(rank) => format!("rank {rank}"),
-            Wait::Quarantine => "`rankfs rank resume`".into(),
+            Wait::Quarantine => "its quarantine to end, or `rankfs rank resume`".into(),
             Wait::RoomForContents => "the journal and the packs to catch up with small files".into(),
             Wait::Snapshot => "a snapshot to be cut".into(),
             Wait::Throttle => "the journal and the tables to catch up".into(),

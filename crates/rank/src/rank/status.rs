@@ -149,6 +149,7 @@ impl Rank {
         }
         waits.extend(self.cx.deposits.trouble());
         waits.extend(self.absent_carriers());
+        waits.extend(self.cx.quarantine.put_off(self.cx.now.instant));
         waits.extend(self.longest_block());
         waits.extend(self.upkeep.contacts.silent_clients(&self.cx));
         waits.extend(self.background.drain_waits_for(&self.cx));

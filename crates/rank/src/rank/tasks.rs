@@ -60,7 +60,6 @@ impl Rank {
             Goal::Background(_) => self.background.skip(&mut self.cx, task),
             _ if !is_set_aside => self.cx.tasks.park(Wait::Quarantine, task),
             Goal::Query(query) => self.refuse(query),
-            &Goal::Prepare(txn) => self.txns.refuse_for_good(&mut self.cx, txn),
             _ => self.cx.tasks.fail_for_damage(self.cx.now, task),
         }
     }

@@ -81,13 +81,6 @@ impl Transactions {
         Some(OneRequest::Transaction { coordinator: txn.coordinator, birth })
     }
 
-    /// Its operation then fails as if it needed a damaged row.
-    pub fn refuse_for_good(&mut self, cx: &mut Context, txn: TxnId) {
-        if let Some(incoming) = self.incoming.remove(&txn) {
-            cx.send_without_lease(incoming.conn, PeerMessage::DamagedShare { txn });
-        }
-    }
-
     /// A rank that is `closed` takes on nothing new.
     pub fn prepare(
         &mut self,

@@ -13,7 +13,7 @@ use rankfs_proto::{
 };
 use rankfs_rank::{
     Limits,
-    quarantine::{self, Running, Suspect},
+    quarantine::{self, OneRequest, Running, Suspect},
     server::Server,
 };
 use rankfs_sim::{
@@ -314,6 +314,34 @@ fn requests_in_which_two_holders_stuck_fail_and_no_others_do() {
     let caller = Caller { uid: 1000, gid: 1000, ..Caller::default() };
     let call = scene.submit(B, Call::Change { caller, change: create(twice, "c"), session: None });
     assert!(matches!(scene.finish(call), Some(Outcome::Node(_))));
+}
+
+/// Kills from outside can land in the same harmless change again and again, since each successor runs it at once.
+#[test]
+fn a_change_in_which_holders_were_killed_is_put_off_and_never_refused() {
+    for (kills, pause) in [(1, 0), (2, 10), (3, 20), (4, 40)] {
+        let mut scene = Scene::new(1, 1);
+        let session = session_of(&mut scene, B);
+        for epoch in 1..=kills {
+            let task = Suspect::One(OneRequest::Change { session, id: 0 });
+            let store = std::sync::Arc::new(scene.metadata.clone());
+            quarantine::report(store, Running { rank: 0, epoch, task, serial: 0 }).now_or_never().unwrap();
+            scene.fail_over(0);
+            scene.heal();
+            scene.run_for(seconds(1));
+        }
+        let call = scene.begin(B, create(Handle::ROOT, "harmless"));
+        scene.promptly(A, create(Handle::ROOT, "beside it"), seconds(1));
+        if pause > 0 {
+            scene.stays_blocked(call, seconds(pause - 5));
+            let waits = status(&scene, 0).waiting_for.concat();
+            assert!(waits.contains(&format!("{kills} holders have died in a single change")), "{waits}");
+        }
+        scene.run_for(seconds(5));
+        assert!(matches!(scene.history.records[call].outcome(), Some(Outcome::Node(_))), "{kills} kills");
+        let RankStatus { waiting_for, set_aside, .. } = status(&scene, 0);
+        assert_eq!([waiting_for, set_aside].concat(), [""; 0]);
+    }
 }
 
 #[test]
