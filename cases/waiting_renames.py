@@ -8,7 +8,7 @@ import time
 from cluster import pinned, within
 from conditions import forbid_tracing
 from locks import start
-from rig import case, expected_to_fail, on, sync
+from rig import by_hand, case, expected_to_fail, on, sync
 from snap_directories import shell
 
 NO_STANDBY = on(lambda _: ["--standbys", 0])
@@ -39,6 +39,24 @@ def a_rename_from_a_silent_ranks_directory_holds_up_no_other(cluster, a, _):
 @NO_STANDBY
 def a_rename_of_a_dead_ranks_file_holds_up_no_other(cluster, a, _):
     return rename_beside(cluster, a, "near/x/link", "near/link", 1, signal.SIGKILL)
+
+
+@case("G1705")
+@NO_STANDBY
+def a_rename_above_a_dead_ranks_subtree_holds_up_no_other(cluster, a, _):
+    """All that it moves is on rank 0, and rank 1 only keeps a shadow of that."""
+    (a / "near/above").mkdir(parents=True)
+    pinned(cluster, a, "near/above/below", 1)
+    return rename_beside(cluster, a, "near/above", "near/x/above", 1, signal.SIGKILL)
+
+
+@case("G1705")
+@expected_to_fail
+@by_hand
+@NO_STANDBY
+def a_rename_holds_up_no_other_on_a_mount_that_may_not_trace(cluster, *_):
+    forbid_tracing(cluster)
+    return rename_beside(cluster, cluster.mount("untraced"), "near/x/link", "near/link", 1, signal.SIGKILL)
 
 
 @case("G1705")

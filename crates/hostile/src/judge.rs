@@ -43,6 +43,7 @@ impl Judge {
             | Query::GetAttr { node: ino, .. } => self.outside.contains(ino),
             Query::Parent { dir: ino }
             | Query::OwnName { dir: ino }
+            | Query::ReachShadows { dir: ino }
             | Query::Outermost { dir: ino }
             | Query::List { dir: ino, .. }
             | Query::Directory { dir: ino, .. }

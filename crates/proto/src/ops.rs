@@ -164,6 +164,10 @@ pub enum Query {
     OwnName {
         dir: Ino,
     },
+    /// Answered with no `Names` once every rank that keeps a shadow of the directory has answered, as each must for its rename.
+    ReachShadows {
+        dir: Ino,
+    },
 }
 
 /// A value, and whether a capability comes with it.
@@ -398,6 +402,7 @@ impl Query {
             | Directory { dir, .. }
             | Sealed { dir, .. }
             | OwnName { dir }
+            | ReachShadows { dir }
             | Outermost { dir } => Some(dir),
             GetAttr { node, .. }
             | ReadLink { node }

@@ -183,6 +183,7 @@ impl Query {
             | Query::Snapshots(_)
             | Query::Parent { .. }
             | Query::OwnName { .. }
+            | Query::ReachShadows { .. }
             | Query::Outermost { .. }
             | Query::Directory { .. }
             | Query::ReadLink { .. }

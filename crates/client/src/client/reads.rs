@@ -101,6 +101,13 @@ impl Client {
         read!(self, caller, Read::Core { node }, Core)
     }
 
+    /// Waits until the ranks that keep shadows of the directory have answered its own.
+    pub async fn reach_shadows(&self, caller: &Caller, dir: Handle) -> Result<Answer> {
+        let (rank, query) =
+            (self.machine(|machine| machine.rank_of(dir)), Query::ReachShadows { dir: dir.ino });
+        read!(self, caller, Read::Raw { rank, query }, Raw)
+    }
+
     pub async fn parent(&self, caller: &Caller, dir: Handle) -> Result<Entry> {
         read!(self, caller, Read::Parent { dir }, Entry)
     }

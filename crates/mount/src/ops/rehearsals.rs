@@ -1,14 +1,14 @@
 //! Making a rename wait for a rank that is down before it takes the kernel's lock, and not under it.
 //!
 //! The kernel has one lock for all renames between directories on a mount. So during an outage, a thread that is still walking
-//! to its two directories first *rehearses*: it reads those and both names from their own ranks. That only ever makes it wait,
-//! so a wrong guess changes no answer. See journal 411.
+//! to its two directories first *rehearses*: it reads those and both names from their own ranks, and reaches the ranks that keep
+//! shadows of what it moves. That only ever makes it wait, so a wrong guess changes no answer. See journal 411.
 
 use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rankfs_proto::Handle;
+use rankfs_proto::{Handle, Kind};
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
@@ -59,7 +59,11 @@ impl Call {
         for (dir, name) in [(from, old.name), (to, new.name)] {
             // No shadow answers for counts. The rename itself will meet any error.
             _ = self.mount.client.getattr(&self.caller, dir).await;
-            _ = self.mount.client.lookup(&self.caller, dir, &name).await;
+            if let Ok(found) = self.mount.client.lookup(&self.caller, dir, &name).await
+                && found.core.kind == Kind::Directory
+            {
+                _ = self.mount.client.reach_shadows(&self.caller, found.handle).await;
+            }
         }
         Some(())
     }

@@ -55,6 +55,7 @@ pub fn check_query(view: &mut View, identity: &Identity, caller: &Caller, query:
         Query::GetAttr { node, .. }
         | Query::Parent { dir: node }
         | Query::OwnName { dir: node }
+        | Query::ReachShadows { dir: node }
         | Query::Outermost { dir: node }
         | Query::Directory { dir: node, .. }
         | Query::List { dir: node, .. }

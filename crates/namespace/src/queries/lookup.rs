@@ -67,6 +67,13 @@ pub fn own_name(view: &mut View, dir: Ino) -> Step<Answer> {
     Ok(Answer::Names(vec![directory.name.clone()]))
 }
 
+pub fn reach_shadows(view: &mut View, dir: Ino) -> Step<Answer> {
+    for &rank in &view.home(dir)?.directory()?.shadows {
+        view.peek_raw(view.map.resolve(rank), &Key::Shadow(dir))?;
+    }
+    Ok(Answer::Names(Vec::new()))
+}
+
 pub fn outermost(view: &mut View, dir: Ino) -> Step<Answer> {
     let dir = view.home(dir)?.handle();
     let mut handle = dir;

@@ -47,6 +47,7 @@ pub fn run(view: &mut View, ready: &ReadyPages, reader: &Reader, query: &Query) 
         Query::Shadow { dir, name } => lookup::shadow(view, caller, *dir, name),
         Query::Parent { dir } => lookup::parent(view, *dir),
         Query::OwnName { dir } => lookup::own_name(view, *dir),
+        Query::ReachShadows { dir } => lookup::reach_shadows(view, *dir),
         Query::Outermost { dir } => lookup::outermost(view, *dir),
         Query::List { dir, after, limit, attrs } => list::list(view, caller, *dir, after, *limit, *attrs),
         Query::Directory { dir, limit, or_page } => match directory::lease_whole(view, caller, *dir, *limit)?
