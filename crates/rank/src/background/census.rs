@@ -103,8 +103,13 @@ impl<Q: Questions> Census<Q> {
         !self.unasked.is_empty()
     }
 
+    /// The sessions that [`ask_more`](Self::ask_more) comes to next.
+    pub fn next_to_ask(&self) -> &[SessionNo] {
+        &self.unasked[self.unasked.len().saturating_sub(SESSIONS_PER_TURN)..]
+    }
+
     pub fn ask_more(&mut self, cx: &mut Context, sessions: &Sessions) {
-        for no in self.unasked.split_off(self.unasked.len().saturating_sub(SESSIONS_PER_TURN)) {
+        for no in self.unasked.split_off(self.unasked.len() - self.next_to_ask().len()) {
             if sessions.stage(no).is_some() {
                 self.awaited.insert(no, Awaited::default());
                 sessions.conn(no).into_iter().for_each(|conn| self.ask(cx, no, conn));

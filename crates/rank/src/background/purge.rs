@@ -100,6 +100,14 @@ impl Purger {
     }
 }
 
+/// A client may not have heard yet of a file that it has made. It could not claim that, though its job is about to have it open.
+fn ask_more(cx: &mut Context, census: &mut Census<Round>, unclaimed: &mut Unclaimed, sessions: &Sessions) {
+    for (_, record) in cx.db.ledger().among(census.next_to_ask()) {
+        record.unacknowledged_inodes(cx.id).for_each(|ino| unclaimed.claim(ino));
+    }
+    census.ask_more(cx, sessions);
+}
+
 impl Background {
     pub(super) fn purge(&mut self, cx: &mut Context, unclaimed: &mut Unclaimed, sessions: &Sessions) {
         // A census costs a crowd as much as a renewal does.
@@ -107,7 +115,7 @@ impl Background {
             sessions.rest().is_some_and(|rest| cx.now.instant < self.purge.last_census_at + 2 * rest)
                 && !cx.db.needs_all_room()
                 && cx.heir().is_none();
-        self.purge.census().into_iter().for_each(|census| census.ask_more(cx, sessions));
+        self.purge.census().into_iter().for_each(|census| ask_more(cx, census, unclaimed, sessions));
         match &self.purge.state {
             State::Resting { until } if *until <= cx.now.instant && !is_too_soon => self.choose_round(cx),
             State::Listing { .. } => self.list_candidates(cx, unclaimed, sessions),
@@ -249,7 +257,7 @@ impl Background {
             self.defiant.iter().filter_map(|&no| confined(no)).for_each(|it| unclaimed.claim_all_inside(it));
             let is_asked = |no| !self.defiant.contains(&no) || confined(no).is_none();
             let mut census = Census::begin_in_turns(cx, sessions, round, is_asked);
-            census.ask_more(cx, sessions);
+            ask_more(cx, &mut census, unclaimed, sessions);
             (purger.state, purger.last_census_at) = (State::Counting(census), cx.now.instant);
             // Nothing more is to be read until the census is over.
             purger.scan.rest();

@@ -42,6 +42,14 @@ impl Ranges {
             .or_else(|| Some((self.0.get(&(request >> RANGE_BITS))? << RANGE_BITS) + request % RANGE_LENGTH))
     }
 
+    /// One more than the last request that has a number.
+    pub fn end(&self) -> RequestId {
+        let last_range = self.0.range(..KEY_OF_FIRST_PART).next_back();
+        let of_ranges = last_range.map(|(&high, _)| (high << RANGE_BITS).saturating_add(RANGE_LENGTH));
+        let of_parts = parts().filter(|(key, _)| self.0.contains_key(key)).map(|(_, requests)| requests.end);
+        of_parts.chain(of_ranges).max().unwrap_or(0)
+    }
+
     pub fn contains(&self, serial: Serial) -> bool {
         let is_in_part = |(key, requests): (u64, Range<RequestId>)| {
             self.0.get(&key).is_some_and(|&first| serial.wrapping_sub(first) < requests.end - requests.start)

@@ -80,9 +80,22 @@ impl SessionRecord {
         Some(Ino(number_base(rank) | serial))
     }
 
+    /// No request from this one on has an inode number yet.
+    pub fn end_of_numbered_requests(&self) -> RequestId {
+        self.ranges.end()
+    }
+
     /// Whether one of this session's open or recent requests could make this inode.
     pub fn could_make(&self, rank: RankId, ino: Ino) -> bool {
         self.ranges.contains(ino.0 ^ number_base(rank))
+    }
+
+    /// Those that it has made by changes whose results its client has not acknowledged.
+    pub fn unacknowledged_inodes(&self, rank: RankId) -> impl Iterator<Item = Ino> {
+        self.results.iter().filter_map(move |(&id, outcome)| match outcome {
+            Outcome::Node(attr) => self.new_ino(rank, id).filter(|&ino| ino == attr.handle.ino),
+            _ => None,
+        })
     }
 
     /// How many results it has. One that shows long access lists counts once more for each KiB of them.

@@ -22,7 +22,7 @@ use rankfs_proto::{
     hash::{HashMap, HashSet},
     machine::Conn,
     prefetch::{prefetch, prefetch_shared},
-    session::{Acked, Request, RequestId, ToClient},
+    session::{Acked, Request, RequestId, ToClient, WINDOW},
     time::outwait,
 };
 
@@ -86,6 +86,8 @@ struct Session {
     queries_taken: u64,
     /// The latest records that gave it inode numbers, each with the first request that may rest on it.
     numbers_issued: Vec<(RequestId, Seq)>,
+    /// A correct client's ids have no gaps, so its changes never come to this one.
+    id_limit: RequestId,
     /// The record of its latest early reply.
     last_early: Seq,
     /// Its client may not come back to it, and only its eviction is left.
@@ -135,6 +137,7 @@ impl Session {
             open_queries: 0,
             queries_taken: 0,
             numbers_issued: Vec::new(),
+            id_limit: WINDOW,
             last_early: 0,
             is_cut_off: false,
             eviction_queued: false,
@@ -161,7 +164,8 @@ impl Sessions {
             let account = cx.accounts.open(&record.credential);
             coherence.inherit_cache(cx, no, account.clone());
             let (inherited_silence, is_cut_off) = (Some(record.absence), record.expelled);
-            (no, Session { inherited_silence, is_cut_off, ..Session::new(account, now) })
+            let id_limit = record.end_of_numbered_requests().saturating_add(WINDOW);
+            (no, Session { inherited_silence, is_cut_off, id_limit, ..Session::new(account, now) })
         });
         let mut stragglers = Stragglers::default();
         stragglers.note_outage(now);

@@ -28,6 +28,10 @@ use crate::{
 /// More than two renewals, and well within the 15 s between a client's doubt of a lock and the lock's end.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(8);
 
+/// Inode numbers are issued by a request's id, so a client that skipped ids could use up a range with each request. Each change
+/// that arrives lets the session's ids go this much further. One that is beyond that is put off, and comes nearer with each try.
+const IDS_FOR_A_CHANGE: u64 = 4;
+
 impl Session {
     /// No reply is early before its request's number is durable. So a session that can have early replies is given numbers a
     /// window ahead, and does not meet their end while the journal stalls.
@@ -127,6 +131,10 @@ impl Sessions {
             );
             return Ok(());
         }
+        if id >= session.id_limit && replay.is_none() {
+            cx.send(conn, ToClient::Busy(Deferred::Change(id)));
+            return Ok(());
+        }
         if session.running.insert(id, conn).is_some() {
             mark!("rank: a retry finds the original still running");
             if request.proviso == Proviso::Abandoned {
@@ -163,7 +171,11 @@ impl Sessions {
         cost: Cost,
     ) -> Option<Charge> {
         let results = cx.db.ledger().sessions.get(&no)?.results.len();
-        let charge = cx.accounts.charge_request(&self.sessions.get(&no)?.account, cost, results);
+        let session = self.sessions.get_mut(&no)?;
+        if let Deferred::Change(_) = request {
+            session.id_limit = session.id_limit.saturating_add(IDS_FOR_A_CHANGE);
+        }
+        let charge = cx.accounts.charge_request(&session.account, cost, results);
         if charge.is_none() {
             mark!("rank: has no room for a request");
             cx.send(conn, ToClient::Busy(request));

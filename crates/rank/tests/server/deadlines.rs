@@ -6,7 +6,7 @@ use rankfs_proto::{
     Caller, Handle, Instant, Kind, Name, Role,
     machine::Conn,
     ops::{Change, NewNode, Outcome},
-    session::{Request, Terms, ToClient, ToRank},
+    session::{Acked, Request, Terms, ToClient, ToRank, WINDOW},
 };
 use rankfs_store::MemoryStore;
 
@@ -73,24 +73,48 @@ fn a_long_queue_after_a_takeover_drains_with_one_question_for_each_change() {
     assert!(questions <= made);
 }
 
-/// It leaves a gap after each request's id.
-#[test]
-#[should_panic(expected = "H1751 is open")]
-fn a_client_uses_up_no_more_inode_numbers_than_it_sends_requests() {
-    let mut rig = Rig::holder(&MemoryStore::new());
-    let conn = rig.join(0, 1);
-    let [first, .., last] = [1, 2, 3, 4, 5].map(|n| {
-        rig.run(100);
-        let (id, acked) = (n << 20, rankfs_proto::session::Acked { below: n << 20, except: Vec::new() });
-        rig.say(conn, ToRank::Change(Request { acked, ..create(0, id) }));
-        rig.run(100);
-        let made = rig.told[&conn].iter().rev().find_map(|told| match told {
-            ToClient::Reply { outcome: Outcome::Node(attr), .. } => Some(attr.handle.ino.0),
-            _ => None,
-        });
-        made.unwrap()
+/// Sends a change with this id, as if all before it were safe. Returns the inode's number, or None if it is put off.
+fn make_with_id(rig: &mut Rig, conn: Conn, id: u64) -> Option<u64> {
+    rig.say(
+        conn,
+        ToRank::Change(Request { acked: Acked { below: id, except: Vec::new() }, ..create(0, id) }),
+    );
+    rig.run(100);
+    let said = rig.told.remove(&conn).unwrap().into_iter().find_map(|told| match told {
+        ToClient::Reply { outcome: Outcome::Node(attr), .. } => Some(Some(attr.handle.ino.0)),
+        ToClient::Busy(_) => Some(None),
+        _ => None,
     });
-    assert!(last - first < 100_000, "H1751 is open");
+    said.expect("it is answered")
+}
+
+#[test]
+fn a_client_that_skips_ids_uses_up_no_range_of_inode_numbers() {
+    let mut rig = Rig::holder(&MemoryStore::new());
+    let [hostile, honest] = [(); 2].map(|()| rig.join(0, 1));
+    rig.run(100);
+    let before = make_with_id(&mut rig, hostile, 0).unwrap();
+    (1..=5).for_each(|n| _ = make_with_id(&mut rig, hostile, n << 20));
+    let after = make_with_id(&mut rig, honest, 1).unwrap();
+    assert!(after - before < 1000);
+}
+
+/// So a wrong limit would cost a correct client only time.
+#[test]
+fn a_change_after_a_gap_is_made_once_it_has_been_sent_often_enough_and_a_successor_goes_on_from_there() {
+    let store = MemoryStore::new();
+    let mut old = Rig::holder(&store);
+    let first = old.join(0, 1);
+    old.run(100);
+    let tries = (1..100).find(|_| make_with_id(&mut old, first, WINDOW + 40).is_some());
+    assert_eq!(tries, Some(11));
+
+    let mut rig = Rig::new("new", &store);
+    rig.order("new", 2, |_| {});
+    let conn = rig.join(0, 2);
+    rig.run(3000);
+    assert!(conn == first && make_with_id(&mut rig, conn, 2 * WINDOW).is_some());
+    assert_eq!(make_with_id(&mut rig, conn, 1 << 20), None);
 }
 
 /// It asks to be asked whether its caller lives, and does not answer.

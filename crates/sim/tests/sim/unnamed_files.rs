@@ -95,3 +95,36 @@ fn it_outlasts_a_long_drain_to_a_rank_that_its_client_does_not_use() {
     scene.promptly(B, link(file, dir, "result"), seconds(5));
     scene.end();
 }
+
+/// Its maker is still in `open`, and cannot claim a file of which it has not heard.
+#[test]
+fn a_file_that_is_removed_before_its_maker_has_heard_of_it_can_still_be_opened() {
+    for (moves_to, fails_over) in [(0, false), (1, false), (0, true)] {
+        let mut scene = Scene::new(2, 1);
+        let (dir, elsewhere) = (scene.dirs[0], scene.dirs[moves_to]);
+        scene.exists(A, dir, "opens the session");
+        let (node, holder) = (scene.clients[A], scene.server(0));
+        let deaf = scene.block(holder, &[node]);
+        let call = scene.begin(A, create(dir, "f"));
+        scene.run_for(seconds(2));
+        let cut = scene.cut_from_servers(&[A]);
+        assert_eq!(scene.by(B).change(rename((dir, "f"), (elsewhere, "g"))), Outcome::Done);
+        scene.by(B).change(unlink(elsewhere, "g"));
+        if fails_over {
+            scene.fail_over(0);
+        }
+        scene.run_for(seconds(25));
+        [deaf, cut].into_iter().for_each(|fault| scene.lift(fault));
+        scene.finish(call);
+        scene.run_for(millis(500));
+        let file = scene.made(call);
+        let open = scene.begin_open_by_core(A, Caller::root(), file);
+        scene.finish(open);
+        assert!(scene.opened(open).is_some(), "it went to rank {moves_to}; a takeover: {fails_over}");
+
+        scene.close(A, file.ino);
+        scene.run_for(seconds(60));
+        assert!(scene.by(C).read(Read::GetAttr { node: file }).is_err(), "it is never purged");
+        scene.end();
+    }
+}
