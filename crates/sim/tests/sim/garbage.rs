@@ -226,6 +226,12 @@ fn a_drain_that_waits_for_blocks_to_go_is_stuck_only_while_none_does() {
     scene.end();
 }
 
+fn expect_a_stray_to_go(mut scene: Scene, stray: &str) {
+    scene.data.create(stray, 0, vec![1; 100].into()).now_or_never().unwrap().unwrap();
+    scene.run_for(seconds(900));
+    assert!(scene.data.load(stray).now_or_never().unwrap().is_err(), "H1751 is open");
+}
+
 #[test]
 #[should_panic(expected = "H1751 is open")]
 fn an_object_under_an_id_that_was_never_reserved_is_deleted() {
@@ -234,8 +240,16 @@ fn an_object_under_an_id_that_was_never_reserved_is_deleted() {
         block::{BlockName, Place},
     };
 
-    let (mut scene, stray) = (Scene::new(1, 0), BlockName { place: Place(7), id: BlockId(1 << 30) }.object());
-    scene.data.create(&stray, 0, vec![1; 100].into()).now_or_never().unwrap().unwrap();
-    scene.run_for(seconds(900));
-    assert!(scene.data.load(&stray).now_or_never().unwrap().is_err(), "H1751 is open");
+    expect_a_stray_to_go(Scene::new(1, 0), &BlockName { place: Place(7), id: BlockId(1 << 30) }.object());
+}
+
+#[test]
+#[should_panic(expected = "H1751 is open")]
+fn an_object_under_the_id_of_a_freed_block_is_deleted() {
+    let mut scene = Scene::new(1, 0);
+    let dir = scene.dirs[0];
+    let (_, blocks) = make_file(&mut scene, dir, "freed", 1);
+    scene.by(A).change(unlink(dir, "freed"));
+    expect_stored(&mut scene, 0, 30);
+    expect_a_stray_to_go(scene, &blocks[0].object());
 }

@@ -48,6 +48,7 @@ mod seeds;
 mod shared_directories;
 mod slow_store;
 mod snapshots;
+mod splits;
 mod starvation;
 mod stops;
 mod store;

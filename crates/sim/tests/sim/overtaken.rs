@@ -1,14 +1,20 @@
 //! A writer that others keep overtaking gets a turn.
 
+use std::time::Duration;
+
+use rankfs_client::machine::{Call, ClientMachine, Read};
 use rankfs_proto::{
-    Errno, Handle, Kind,
+    Caller, Errno, Handle, Kind,
     ops::{Change, Outcome, SetAttr},
 };
 use rankfs_sim::{
+    check::history::ClientId,
     cluster::{Cluster, Shape, change},
     dice::{millis, seconds},
     world::Trace,
 };
+
+use crate::scene::{A, B, Scene};
 
 #[test]
 fn others_wait_for_a_writer_that_keeps_being_refused_but_not_for_long() {
@@ -80,4 +86,53 @@ fn a_client_that_is_refused_on_purpose_leaves_others_half_of_the_time() {
         }
         assert!(done >= 240, "the other's change ended in only {done} of 600 steps");
     }
+}
+
+/// Whether a change that has lost a race is made within five minutes, over a link with this round trip, while another node keeps
+/// changing its file.
+fn gets_past_a_busy_writer(client: impl Fn(&mut Scene) -> ClientId, round_trip: Duration) -> bool {
+    let mut scene = Scene::new(1, 0);
+    let file = scene.by(B).make(Handle::ROOT, "log", Kind::File);
+    let resize =
+        |size| Change::SetAttr { node: file, set: SetAttr { size: Some(size), ..SetAttr::default() } };
+    let slow = client(&mut scene);
+    assert!(scene.by(slow).read(Read::GetAttr { node: file }).is_ok());
+    let (node, holder) = (scene.clients[slow], scene.server(0));
+    let caller = Caller { must_confirm: true, ..Caller::root() };
+    let call = scene.submit(slow, Call::Change { caller, change: resize(0), session: None });
+    let end = scene.now() + seconds(300);
+    let (mut ways, mut rival) = ([(holder, node), (node, holder)], scene.begin(B, resize(5)));
+    let mut longest = Duration::ZERO;
+    while !scene.is_answered(call) && scene.now() < end {
+        let (held, until) = (scene.block(ways[0].0, &[ways[0].1]), scene.now() + round_trip / 2);
+        while scene.now() < until {
+            if scene.is_answered(rival) {
+                rival = scene.begin(B, resize(5));
+            }
+            scene.run_for(millis(50));
+            longest = longest.max(scene.now() - scene.history.records[rival].began.time);
+        }
+        scene.lift(held);
+        ways.reverse();
+    }
+    println!("at {round_trip:?} a trip, the other node waited for up to {longest:?}");
+    matches!(scene.history.records[call].outcome(), Some(Outcome::Node(_)))
+}
+
+fn a_mount(scene: &mut Scene) -> ClientId {
+    let node = scene.clients[A];
+    scene.world.machine_mut::<ClientMachine>(node).unwrap().keep_killed_callers();
+    A
+}
+
+#[test]
+fn a_writer_on_a_very_slow_link_gets_past_a_busy_one() {
+    assert!(gets_past_a_busy_writer(a_mount, seconds(10)));
+    assert!(gets_past_a_busy_writer(|scene| scene.add_library_client(), seconds(6)));
+}
+
+#[test]
+#[should_panic(expected = "A32 is open")]
+fn so_does_a_library_program_on_a_slower_link_still() {
+    assert!(gets_past_a_busy_writer(|scene| scene.add_library_client(), seconds(10)), "A32 is open");
 }

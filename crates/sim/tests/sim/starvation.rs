@@ -20,6 +20,7 @@ struct Jobs {
     finished: usize,
     /// The most calls that have finished while any one was open.
     most_passed: usize,
+    longest_wait: Duration,
 }
 
 struct Job {
@@ -35,7 +36,7 @@ impl Jobs {
         let mut dice = Dice::new(0);
         let each =
             steps.map(|steps| Job { steps, next: 0, open: None, rest: dice.evenly(Duration::ZERO, pause) });
-        Jobs { each: each.collect(), pause, dice, finished: 0, most_passed: 0 }
+        Jobs { each: each.collect(), pause, dice, finished: 0, most_passed: 0, longest_wait: Duration::ZERO }
     }
 
     fn run_for(&mut self, scene: &mut Scene, duration: Duration) {
@@ -48,7 +49,11 @@ impl Jobs {
                         (job.open, job.rest) = (None, self.dice.evenly(Duration::ZERO, self.pause));
                         self.finished += 1;
                     }
-                    Some((_, before)) => self.most_passed = self.most_passed.max(self.finished - before),
+                    Some((call, before)) => {
+                        self.most_passed = self.most_passed.max(self.finished - before);
+                        let waited = scene.now() - scene.history.records[call].began.time;
+                        self.longest_wait = self.longest_wait.max(waited);
+                    }
                     None if job.rest.is_zero() => {
                         job.open = Some((scene.begin(A, job.steps[job.next].clone()), self.finished));
                         job.next = (job.next + 1) % job.steps.len();
@@ -71,7 +76,7 @@ fn with_a_reference(ranks: u16) -> (Scene, Handle) {
 const JOBS: usize = 90;
 
 /// Jobs on three ranks link one file, rename that link and remove it.
-fn stage_one_file(beside: impl Fn(Handle) -> Vec<Vec<Change>>, duration: Duration) -> Jobs {
+fn stage_one_file(beside: impl Fn(Handle) -> Vec<Vec<Change>>, commit: Duration, duration: Duration) -> Jobs {
     let (mut scene, reference) = with_a_reference(3);
     let stage = |job: usize| {
         let top = scene.dirs[job % 3];
@@ -80,21 +85,33 @@ fn stage_one_file(beside: impl Fn(Handle) -> Vec<Vec<Change>>, duration: Duratio
         vec![link(reference, home, "staged"), rename((home, "staged"), (inputs, "it")), unlink(inputs, "it")]
     };
     let mut jobs = Jobs::new((0..JOBS).map(stage).chain(beside(reference)), millis(20));
-    scene.inflict(Fault::StoreSlow(millis(5)));
+    scene.inflict(Fault::StoreSlow(commit));
     jobs.run_for(&mut scene, duration);
     println!("{} calls finished, and one was passed by {}", jobs.finished, jobs.most_passed);
+    println!("the longest wait was {:?}", jobs.longest_wait);
     jobs
+}
+
+fn changers_of(file: Handle) -> Vec<Vec<Change>> {
+    vec![vec![chmod(file, 0o444), chmod(file, 0o644)]; 10]
 }
 
 #[test]
 fn renames_of_one_files_links_take_turns_on_all_ranks() {
-    let jobs = stage_one_file(|file| vec![vec![chmod(file, 0o444), chmod(file, 0o644)]; 10], seconds(30));
+    let jobs = stage_one_file(changers_of, millis(5), seconds(30));
     assert!(jobs.most_passed <= 30 * JOBS && jobs.finished > 10 * JOBS);
 }
 
 #[test]
+#[should_panic(expected = "G1101 is open")]
+fn behind_a_slow_store_the_line_for_a_changing_file_takes_under_a_minute() {
+    let jobs = stage_one_file(changers_of, seconds(2), seconds(150));
+    assert!(jobs.longest_wait < seconds(60), "G1101 is open");
+}
+
+#[test]
 fn renames_of_a_resting_files_links_need_no_turns() {
-    assert!(stage_one_file(|_| Vec::new(), seconds(2)).most_passed <= 3 * JOBS);
+    assert!(stage_one_file(|_| Vec::new(), millis(5), seconds(2)).most_passed <= 3 * JOBS);
 }
 
 #[test]
