@@ -2,6 +2,8 @@
 
 import shutil, signal, sys
 
+from containers import outcome
+from retention import await_collection, blocks, wait_until, write_block
 from rig import *
 
 
@@ -175,9 +177,10 @@ def restore_hangs_after_erasing_the_pool(cluster, a, b):
 @case("F7")
 def expired_snapshot_shows_empty_directories(cluster, a, b):
     """A snapshot of 30 directories, each with 20 files, is mounted, and then the schedule removes it. The mount "shows what it has cached,
-    and fails for the rest". So each listing should have its 20 files or fail, and no file should be said not to exist."""
+    and fails for the rest". So each listing should have its 20 files or fail with EIO, and no file should be said not to exist."""
     for d in range(30):
         fill(a / f"d{d}", 20, 10)
+    (a / "far/from/all/that/is/cached").mkdir(parents=True), sync(a)
     names = lambda: [it["name"] for it in json.loads(cluster.run("snapshot", "list", "--json").stdout)["snapshots"]]
     cluster.run("snapshot", "schedule", "--every", "5s", "--keep", 30).check_returncode()
     while not (taken := names()):
@@ -188,21 +191,12 @@ def expired_snapshot_shows_empty_directories(cluster, a, b):
     while taken[0] in names():
         time.sleep(0.2)
     time.sleep(2)
-    empty = absent = 0
-    for d in range(30):
-        try:
-            empty += os.listdir(past / f"d{d}") == []
-        except OSError:
-            pass
-    for d in range(30):
-        try:
-            os.stat(past / f"d{d}/f0")
-        except OSError as error:
-            absent += isinstance(error, FileNotFoundError)
-    return (
-        not empty + absent,
-        f"{empty} of 30 directories were listed as empty with no error, and {absent} of 30 files gave ENOENT",
-    )
+    # The mount may still answer some from its cache.
+    listings = {outcome(lambda d=d: len(os.listdir(past / f"d{d}"))) for d in range(30)}
+    sizes = {outcome(lambda d=d: os.stat(past / f"d{d}/f0").st_size) for d in range(30)}
+    uncached = outcome(os.listdir, past / "far/from/all/that/is/cached")
+    is_well = listings <= {20, "EIO"} and sizes <= {10, "EIO"} and uncached == "EIO"
+    return is_well, f"listings gave {listings}, files {sizes}, and what is not cached {uncached}"
 
 
 def ends(*command, within):
@@ -443,6 +437,32 @@ def snapshot_keeps_what_was_deleted_just_before_it(cluster, a, b):
     cluster.run("snapshot", "create", "kept").check_returncode()
     time.sleep(30)
     return stored() < 8, f"30 s after their deletion, {stored()} MiB of the 80 are still stored"
+
+
+def free_what_was_open_at_a_snapshot(cluster, top, meanwhile):
+    """The file has lost its name before the snapshot, and a round of the purge has had to keep it since."""
+    _, held_blocks = write_block(cluster, top / "held")
+    _, other_blocks = write_block(cluster, top / "other")
+    held = os.open(top / "held", os.O_RDONLY)
+    (top / "held").unlink(), (top / "other").unlink(), sync(top)
+    cluster.run("snapshot", "create", "kept").check_returncode()
+    wait_until(lambda: not other_blocks & blocks(cluster), "a round of the purge has ended")
+    meanwhile(), os.close(held)
+    await_inodes(cluster, 1), await_collection(cluster, top, [0])
+    return not held_blocks & blocks(cluster), f"{len(held_blocks & blocks(cluster))} of its blocks are still stored"
+
+
+@case("F23")
+@expected_to_fail
+def snapshot_keeps_a_deleted_file_that_was_still_open(cluster, a, _):
+    return free_what_was_open_at_a_snapshot(cluster, a, lambda: None)
+
+
+@case("F23")
+@expected_to_fail
+@by_hand
+def snapshot_keeps_a_deleted_file_that_was_open_through_a_takeover(cluster, a, _):
+    return free_what_was_open_at_a_snapshot(cluster, a, lambda: cluster.run("rank", "fail", 0).check_returncode())
 
 
 @case("F19")

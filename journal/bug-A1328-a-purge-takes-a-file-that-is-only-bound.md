@@ -1,6 +1,6 @@
 # A1328. A purge takes a file that is held only by `O_PATH` or a bind mount
 
-State: mended, but for an unseen mount point before Linux 6.18
+State: partly mended
 
 **Found by.** It was known, and only documented.
 
@@ -16,3 +16,8 @@ State: mended, but for an unseen mount point before Linux 6.18
 
 **Test.** The cases of A1328 in `cases/unopened_files.py`, which fail without the mends. One first failed by sparing too much, on a busy machine. A slow search is the guess: that now ends before the client's own limit does.
 The cases of A650 and C1341 had used this bug to stage a holder that a purge does not know of. They now take hold after their node has answered, while a silent node keeps the command waiting.
+
+**What is left,** after an attempt, and before Linux 6.18 only: a file that has something mounted *on* it, in a namespace with no process. Dropping its name detaches that mount, as `rm` does on a local disk, and the file then goes. Nobody was using its contents, which were covered. `a_purge_spares_a_mount_point_that_no_process_shows_on_an_older_kernel` is expected to fail.
+
+**Tried and failed.** [Sparing all that the kernel has](bug-A1328-spare-all-that-is-cached.patch) makes that case pass. But one `stat` then kept a file from every purge for the minute that the cases wait. And a second import failed, since it may not replace a file that is in use. So on Debian 12 neither would do its job on a tree that anybody had listed.
+A remount makes the kernel drop all unused entries. It was not built: it syncs the whole mount while it holds the superblock's lock, for as long as any rank is down.

@@ -2,7 +2,7 @@
 
 State: mended
 
-**Found by** a model, as it read the code for [F1908](bug-F1908-a-repair-misses-a-half-purged-files-block.md). [F23](bug-F23-snapshot-keeps-what-was-just-deleted.md)'s mend brought it.
+**Found by** a model, and a little later by a tester (a model). The first was reading the code for [F1908](bug-F1908-a-repair-misses-a-half-purged-files-block.md). [F23](bug-F23-snapshot-keeps-what-was-just-deleted.md)'s mend brought it.
 
 **How it showed.** A file was in one snapshot, and was deleted before a second, while it was still open or not yet purged. Its block was then lost. `check` and `repair` both found nothing, though the first snapshot could not be read.
 

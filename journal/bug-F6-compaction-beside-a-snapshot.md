@@ -27,7 +27,7 @@ With the job's limit raised to 150 s in a copy of the case, it missed that both 
 cluster, on a machine with twice as many runnable threads as cores, the program from before any of these mends made 167, the one after the first mends 70, and a lightly optimised later
 one 50, in one run of 4 s each. So the store is not what holds the job up.
 
-**What is left.** The case still misses that limit with an optimised program and cores to spare, so it is expected to fail. On an empty cluster that program made 96 rounds a second, and the one from before the mends 307, in one run of 5 s each.
+**What is left,** after an attempt. The store no longer fills, but the case still misses that limit with an optimised program and cores to spare, so it is expected to fail. On an empty cluster that program made 96 rounds a second, and the one from before the mends 307, in one run of 5 s each.
 
 The cause is the mount's work for each request, and no wait. A trace shows three parts:
 - The kernel checks permissions, and so asks for the directory's attributes five times in each round. The job keeps changing that directory, so the mount reads the caller's stack each time, on another thread
@@ -36,3 +36,15 @@ The cause is the mount's work for each request, and no wait. A trace shows three
 - That look grew with the square of the descriptors, which was a defect: [F19](bug-F19-open-directories-cost-their-square.md).
 
 The first two are what other mends cost, and those stay. The program from before all of them made 344 rounds a second on a quiet machine, so it had 3% to spare.
+
+**Tried and failed.** [A patch](bug-F6-always-ask-the-rank.patch) spares the first part its look at the stack, by asking the rank each time. [H34](bug-H34-a-jobs-open-directories-slow-it.md) has the attempts at the second. These are rounds a second on an empty cluster, with lightly optimised programs on a busy machine, in three runs of 5 s. Each pair or trio ran side by side.
+
+| | The job closes its directories | It does not, as in the case |
+|---|---|---|
+| Without the patch | 187, 222, 235 | 152, 186, 182 |
+| With it | 182, 228, 257 | 154, 177, 200 |
+| `44879182` | 296, 248, 238 | 211, 172, 170 |
+| `938540b6` | 250, 233, 232 | 175, 189, 142 |
+| Without the patch, beside those two | 219, 202, 216 | 145, 156, 133 |
+
+The patch gains nothing that these runs can show, and the case needs 333.

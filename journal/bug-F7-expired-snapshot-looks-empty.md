@@ -11,7 +11,7 @@ so.
 **Mend.** The rank answers EIO.
 
 **Test.** The last check of the test of confined credentials in `crates/sim/tests/sim/snapshots.rs`, which demanded `Stale`
-before, and the case `expired_snapshot_shows_empty_directories`.
+before, and the case `expired_snapshot_shows_empty_directories`. With the mend taken out, that case first passed: the mount now turns the old answer into ESTALE, and it took any error. It now demands EIO, fails without the mend, and runs in CI.
 
 **Cost.** None.
 

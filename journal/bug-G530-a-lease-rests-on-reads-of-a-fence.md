@@ -10,6 +10,6 @@ which it read after sealing showed its seal. One stale read could so hide a rene
 
 **Mend.** Only a swap that the store accepts renews the lease. Guards without the seal count as unknown, so the wait is counted from the seal.
 
-**Test.** `fences::with_stale_reads` in the database, and two of the flaws in `models/src/last_renewal.rs`.
+**Test.** `fences::with_stale_reads` in the database, whose two tests run in CI and fail with the mend taken out, and two of the flaws in `models/src/last_renewal.rs`. No real store gives a stale read on demand, so the cases of G530 only put the takeover under load, by hand.
 
 **Cost.** A renewal whose outcome is unknown is not tried again until the next, 125 ms later. There are eight fences.

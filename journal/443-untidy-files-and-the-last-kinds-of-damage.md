@@ -1,0 +1,26 @@
+# 443. Untidy files, the last kinds of damage, and the pipeline through faults
+
+Three checks of the operator's tools had not been made, or had no verdict. None found a bug in the product.
+
+## Files as people save them
+A script wrote each file again in one changed way at a time: other line ends, a byte order mark, stray spaces, other cases of letters and so on. A client then used it on a running cluster.
+
+| File | Variants | Read rightly | Refused | Misread |
+|---|---|---|---|---|
+| `rankfs.toml` | 28 | 18 | 10 | 0 |
+| A credential, and the authority's certificate | 11 each | 10 each | The empty one | 0 |
+| A listing for `import`, changed by a script of our own | 9 | 0 | 9 | 0 |
+
+Each refusal named its cause. Those of the settings are not TOML, or have a wrong value, such as `LOCAL` or `"1"`. A listing is `find`'s output and has NUL bytes, so an editor's last newline is refused too, by its record's number. [E1522](bug-E1522-a-kit-lacks-cephs-monitors.md) had tried `ceph.conf`.
+
+## Deposits, and what a retired rank has left
+These had been only garbled or missing, in a stopped cluster. `cases/salvage.py` now damages the deposits, and a retired rank's manifest, table and pack, in all five ways and by silence, serving and stopped, under its one judge. `cases/aftermath.py` does so to deposits that hold a dead client's synced change.
+
+A wrong guess: the first case damaged a retired rank's newest table, and the repair found nothing. That is right, since no snapshot has that table.
+
+## A report of lost attributes that seemed false
+`repair_of_much_damage` once failed because a directory was said to have lost its extended attributes, and showed no difference ([426](426-the-tests-that-are-run-by-hand.md)). Its source had none.
+But every imported directory has one: the import's note of its origin, which no listing shows. Nothing else in that case writes such a row, so the report was true and the judge was blind. It now asks for the note by name. Three more runs did not lose one, so this is traced by reading.
+
+## `through-faults`
+It had hung once, after the pipeline had given the right result. It waited to see its evicted node drained, but one run of the health check can both drain and resume a node that has no jobs. It now waits for the stand-in scheduler's record of the resumption.
