@@ -6,7 +6,9 @@ import mmap
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+from containers import outcome as result_of
 from full import soon
 from locks import outcome, within
 from pages import first_page_of
@@ -78,3 +80,26 @@ def a_direct_sendfile_under_a_lock_works_when_the_top_is_read_only(cluster, a, b
     os.lseek(file, 4096, os.SEEK_SET)
     said = outcome(os.sendfile, file, source, 0, 4096)
     return said == "ok", f"it gave: {said}"
+
+
+def read_beside_a_moved_job(cluster, a, b, new_parent):
+    """Only a bind of `t` is left. Returns what a job then finds in its new parent, and in its own directory."""
+    bind = bind_a_part(cluster, a, "umount", "--lazy")
+    (b / "t/old/job").mkdir(parents=True), (b / new_parent).mkdir()
+    for directory in "t/old", "t/old/job", new_parent:
+        (b / directory / "name").write_text(directory)
+    os.chdir(bind / "old/job")
+    os.rename(b / "t/old/job", b / new_parent / "job")
+    seen = [result_of(Path(path).read_text) for path in ("../name", "name")]
+    os.chdir("/")
+    return seen
+
+
+@case("C2054")
+def dot_dot_follows_a_move_when_only_a_bind_is_left(cluster, a, b):
+    return (seen := read_beside_a_moved_job(cluster, a, b, "t/new")) == ["t/new", "t/old/job"], seen
+
+
+@case("C2054")
+def dot_dot_is_refused_after_a_move_out_of_the_only_bind(cluster, a, b):
+    return (seen := read_beside_a_moved_job(cluster, a, b, "outside")) == ["ESTALE", "t/old/job"], seen

@@ -32,8 +32,8 @@ pub use self::{
         unless_stuck,
     },
     paths::{
-        Named, Target, climbs, is_making, may_be_renaming, names_a_directory, paths_of_rename,
-        target_of_setxattr, unmounts,
+        Named, Target, climbs, is_making, levels_climbed, may_be_renaming, names_a_directory,
+        paths_of_rename, target_of_setxattr, unmounts,
     },
     purposes::{Purpose, has_left},
     transfers::{Mapping, Transfer, parse_mapping, read_shared_mappings},

@@ -32,6 +32,11 @@ impl Mounted {
         String::from_utf8_lossy(&self.device).into_owned()
     }
 
+    /// From here, for a path from the mount's top. None if this is a bind of another part.
+    pub(crate) fn way_to(&self, path: &Path) -> Option<PathBuf> {
+        Some(Path::new(".").join(Path::new("/").join(path).strip_prefix(&self.root).ok()?))
+    }
+
     /// Lets the kernel read this far ahead in the mount's files. FUSE itself can only lower that, from 128 KiB. It takes root.
     pub(crate) fn set_read_ahead(&self, bytes: u32) -> std::io::Result<()> {
         let set = |suffix| {

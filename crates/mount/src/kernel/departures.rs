@@ -57,6 +57,10 @@ fn is_recent(ended_at: Option<Instant>) -> bool {
     ended_at.is_none_or(|at| at.elapsed() < NEXT_REQUEST_WITHIN)
 }
 
+fn is_kept(ended_at: Option<Instant>) -> bool {
+    ended_at.is_none_or(|at| at.elapsed() < KEPT_FOR)
+}
+
 impl Kernel {
     /// None unless the kernel has a directory at this name, or that file.
     pub fn begin_departure(
@@ -67,7 +71,7 @@ impl Kernel {
         let id = open_file.or_else(|| self.inodes.directory_at(&place))?;
         let mut departures = self.departures.0.lock();
         if departures.len().is_multiple_of(SWEEP_EVERY) {
-            departures.retain(|_, (_, ended_at)| ended_at.is_none_or(|at| at.elapsed() < KEPT_FOR));
+            departures.retain(|_, (_, ended_at)| is_kept(*ended_at));
         }
         departures.insert(place.clone(), (id, None));
         Some(Departure { departures: &self.departures, place })
@@ -90,15 +94,17 @@ impl Kernel {
 
     /// What this mount has last renamed from here, even if that was more than a moment ago.
     pub fn last_departed(&self, place: &(INodeNo, Name)) -> Option<INodeNo> {
-        Some(self.departures.0.lock().get(place)?.0)
+        let (id, ended_at) = *self.departures.0.lock().get(place)?;
+        is_kept(ended_at).then_some(id)
     }
 
     /// The answer for a look-up that is about this file's entry, if that is leaving the name or has another by now.
     pub fn renamed_from(&self, file: INodeNo, dir: INodeNo, name: &Name) -> Option<Found> {
-        let is_leaving = self.departed_from(dir, name).is_some_and(|it| it.node == Node::Departed(file));
-        let names = self.names_of(file);
-        let has_left = !names.is_empty() && !names.contains(&(dir, name.clone()));
-        self.as_departed(file, dir, name).filter(|_| is_leaving || has_left)
+        let (place, names) = ((dir, name.clone()), self.names_of(file));
+        // A late answer can put the old name back among the file's, and another file can have left it since.
+        let has_left =
+            self.last_departed(&place) == Some(file) || !names.is_empty() && !names.contains(&place);
+        self.as_departed(file, dir, name).filter(|_| has_left)
     }
 
     fn as_departed(&self, id: INodeNo, dir: INodeNo, name: &Name) -> Option<Found> {

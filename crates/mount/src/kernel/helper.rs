@@ -454,6 +454,11 @@ fn hexadecimal(path: &Path) -> String {
     path.as_os_str().as_bytes().iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+fn walk_from(top: &Path, path: &Path) -> rustix::io::Result<i64> {
+    let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS).map(|_| 0)
+}
+
 fn open_again(top: &Path, path: &Path) -> rustix::io::Result<()> {
     let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
     let step =
@@ -616,6 +621,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let again = (errand == OPEN_AGAIN).then(|| path_from_hexadecimal(id));
         let number_at = (errand == NUMBER).then(|| (path_from_hexadecimal(id), device.clone()));
         let rename = (errand == RENAME).then(|| path_from_hexadecimal(id));
+        let bound_walk = walk.clone();
         let run_at = move |top: &Path| {
             if let Some((path, device)) = &number_at {
                 return process::number_on(device, path).map(|it| it as i64).ok_or(rustix::io::Errno::NOENT);
@@ -627,9 +633,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                 return open_again(top, path).map(|()| 0);
             }
             if let Some(path) = &walk {
-                let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-                return openat2(open(top, flags, mode)?, path, flags, mode, ResolveFlags::NO_SYMLINKS)
-                    .map(|_| 0);
+                return walk_from(top, path);
             }
             if let Some(path) = &mode_at {
                 return kernels_mode(top, path);
@@ -641,7 +645,12 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let touch = move || {
             let outcome = run_at(&mount_point).or_else(|errno| {
                 let places = table::places_of(&device);
-                let mut elsewhere = places.iter().map(|place| run_at(&place.path));
+                let mut elsewhere = places.iter().filter_map(|place| match &bound_walk {
+                    Some(path) if place.root != Path::new("/") => {
+                        Some(walk_from(&place.path, &place.way_to(path)?))
+                    }
+                    _ => Some(run_at(&place.path)),
+                });
                 let outcome = elsewhere
                     .find(|outcome| matches!(outcome, Ok(_) | Err(rustix::io::Errno::ROFS)))
                     .unwrap_or(Err(errno));

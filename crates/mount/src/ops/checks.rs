@@ -104,7 +104,7 @@ impl Call {
         self.rehearse_if_renaming().await;
         self.mount.bound_entries.await_move_for(pid).await;
         if !is_within_a_walk {
-            self.follow_moves_above(id).await;
+            self.follow_moves_above(id).await?;
         }
         let attr = self.directory_attr(id).await?;
         self.check_not_asked_to_write(&attr).await?;

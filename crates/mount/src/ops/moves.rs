@@ -30,6 +30,7 @@ use crate::{
     process::{self, Stack, UNSEEN},
     readers::spawn_blocking,
     serve::{Call, Result, Shared},
+    table,
 };
 
 /// Shadows answer for the directories above a healthy subtree. But nothing does for a place that one has left, and a job
@@ -141,44 +142,50 @@ impl Call {
         Ok(true_name.unwrap_or_else(|| name.clone()))
     }
 
-    /// For the check of a directory at which a walk may begin.
-    pub(super) async fn follow_moves_above(&self, start: INodeNo) {
+    /// For the check of a directory at which a walk may begin. It fails if the walk would climb to a parent that is no more.
+    pub(super) async fn follow_moves_above(&self, start: INodeNo) -> Result<()> {
         // A rename checks the directory that it has looked up under its locks, and its loser finds that moved.
         if self.pid == UNSEEN
             || !process::can_see_stacks() && self.mount.kernel.was_just_given(self.pid, start)
         {
-            return;
+            return Ok(());
         }
         let call = self.clone();
         let mut following = Box::pin(async move {
-            let (id, position) = call.first_that_has_left(start).await?;
+            let (id, position, level) = call.first_that_has_left(start).await?;
             // Any other check may be under a lock that the helper needs. With no stack to tell, the limit below ends that wait.
             let may_walk =
                 process::stack(call.pid).await.map_or(!process::can_see_stacks(), |stack| stack.walks());
             if !may_walk || call.mount.kernel.is_the_helper(call.pid) {
                 return None;
             }
-            tokio::spawn(call.mount.clone().follow(id, position)).await.ok()
+            let is_followed = tokio::spawn(call.mount.clone().follow(id, position.clone())).await.ok()?;
+            let goes_astray = !is_followed
+                && level < process::levels_climbed(call.pid).await
+                && call.mount.is_beyond_the_helper(id, position.parent).await;
+            goes_astray.then_some(Errno::Stale)
         });
-        if timeout(PATIENCE, &mut following).await.is_err() {
+        let refusal = match timeout(PATIENCE, &mut following).await {
+            Ok(refusal) => refusal,
             // The old tree would lead it to another file. Any other path leads to the same by both.
-            if process::can_see_stacks() && process::climbs(self.pid).await {
-                following.await;
-                return;
+            Err(_) if process::can_see_stacks() && process::climbs(self.pid).await => following.await,
+            Err(_) => {
+                let kernel = self.mount.kernel.clone();
+                kernel.rest_from(start, MAX_CHECKED_DEPTH, LONGEST_REST_IF_SLOW);
+                tokio::spawn(async move {
+                    following.await;
+                    kernel.rest_from(start, MAX_CHECKED_DEPTH, Duration::ZERO);
+                });
+                None
             }
-            let kernel = self.mount.kernel.clone();
-            kernel.rest_from(start, MAX_CHECKED_DEPTH, LONGEST_REST_IF_SLOW);
-            tokio::spawn(async move {
-                following.await;
-                kernel.rest_from(start, MAX_CHECKED_DEPTH, Duration::ZERO);
-            });
-        }
+        };
+        refusal.map_or(Ok(()), Err)
     }
 
-    /// On the way up. The helper's walk to its new place passes all that is above.
-    async fn first_that_has_left(&self, mut id: INodeNo) -> Option<(INodeNo, Position)> {
+    /// On the way up, with how far up that is. The helper's walk to its new place passes all that is above.
+    async fn first_that_has_left(&self, mut id: INodeNo) -> Option<(INodeNo, Position, usize)> {
         let (kernel, climbs) = (&self.mount.kernel, process::climbs(self.pid).shared());
-        for _ in 0..MAX_CHECKED_DEPTH {
+        for level in 0..MAX_CHECKED_DEPTH {
             let position = kernel.position(id).filter(|_| kernel.fixed(id).is_none())?;
             kernel.directory(id).filter(|attr| attr.core.seal != Seal::Permanent)?;
             if (!kernel.is_resting(id) || climbs.clone().await)
@@ -186,7 +193,7 @@ impl Call {
                     || kernel.is_in_doubt(id)
                     || kernel.has_dropped(id))
             {
-                return Some((id, position));
+                return Some((id, position, level));
             }
             id = position.parent;
         }
@@ -343,6 +350,18 @@ impl Shared {
         }
         kernel.rest_from(id, 1, rest);
         false
+    }
+
+    /// Whether the directory has a new parent which no bind shows, once the mount's top has been unmounted.
+    async fn is_beyond_the_helper(&self, id: INodeNo, old_parent: INodeNo) -> bool {
+        let Ok(handle) = self.kernel.handle(id) else { return false };
+        let Ok(path) = self.path_to(handle).await else { return false };
+        if path.parent() == self.kernel.directory_path(old_parent).as_deref() {
+            return false;
+        }
+        let device = self.kernel.device().to_owned();
+        let is_shown = move || table::places_of(&device).iter().any(|place| place.way_to(&path).is_some());
+        matches!(spawn_blocking(is_shown).await, Ok(false))
     }
 
     /// Frees its old name. Says whether the kernel's entry has left that.

@@ -74,9 +74,15 @@ fn through_proc(pid: u32, start: i32, path: &[u8]) -> PathBuf {
 
 /// Whether any argument of its call is seen to be a path with `..` in it.
 pub async fn climbs(pid: u32) -> bool {
-    let Some((_, arguments)) = call_of(pid).await else { return false };
+    levels_climbed(pid).await > 0
+}
+
+/// How often the one that has most has that.
+pub async fn levels_climbed(pid: u32) -> usize {
+    let Some((_, arguments)) = call_of(pid).await else { return 0 };
     let paths = join_all(arguments[..4].iter().map(|&address| path_at(pid, address))).await;
-    paths.iter().flatten().any(|path| path.split(|&byte| byte == b'/').any(|name| name == b".."))
+    let levels = |path: &Vec<u8>| path.split(|&byte| byte == b'/').filter(|name| name == b"..").count();
+    paths.iter().flatten().map(levels).max().unwrap_or(0)
 }
 
 /// How another process can reach, through `/proc`, what a thread has named.
