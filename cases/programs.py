@@ -9,8 +9,8 @@ import threading
 import time
 from pathlib import Path
 
-from durable import mount_with
-from rig import case, epochs, sync
+from durable import evict, mount_with
+from rig import by_hand, case, epochs, expected_to_fail, sync
 
 REFUSED = dict.fromkeys(["open", "open with O_TRUNC", "truncate"], "ETXTBSY")
 
@@ -185,14 +185,52 @@ def a_writer_that_the_start_did_not_know_of_is_refused(cluster, a, b):
     return is_unharmed(job) and is_whole and seen == ["ETXTBSY"] * 2, seen
 
 
-@case("B252")
-def a_dead_writer_holds_up_a_start_only_briefly(cluster, a, b):
+def start_beside_a_dead_writer(cluster, a, b, then, limit):
     install(a / "cat")
     os.fsync(os.open(a / "cat", os.O_WRONLY))
-    cluster.mounts[a].kill()
+    cluster.mounts[a].kill(), then()
     began = time.monotonic()
     well = is_unharmed(start(b / "cat"))
-    return well and (took := time.monotonic() - began) < 20, f"it took {took:.1f} s"
+    return well and (took := time.monotonic() - began) < limit, f"it took {took:.1f} s"
+
+
+@case("B252")
+def an_evicted_writer_holds_up_no_start(cluster, a, b):
+    return start_beside_a_dead_writer(cluster, a, b, lambda: evict(cluster, cluster.mounts[a].pid), 20)
+
+
+@case("B252")
+@by_hand
+def a_dead_writer_holds_up_a_start_for_under_a_minute(cluster, a, b):
+    return start_beside_a_dead_writer(cluster, a, b, lambda: None, 60)
+
+
+def start_beside_a_paused_writer(cluster, a, b, meanwhile):
+    half = Path("/bin/cat").read_bytes()[:8192]
+    file = os.open(a / "cat", os.O_CREAT | os.O_WRONLY, 0o755)
+    os.write(file, half), os.fsync(file)
+    # A later fork would close its copy of the file, and wait for the paused mount.
+    starter = subprocess.Popen(
+        ["sh", "-c", 'read go; exec "$0"', b / "cat"], stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    )
+    holder = cluster.status()["ranks"][0]["pid"]
+    cluster.mounts[a].send_signal(signal.SIGSTOP), meanwhile(holder)
+    (waking := threading.Timer(6, cluster.mounts[a].send_signal, [signal.SIGCONT])).start()
+    said = starter.communicate("\n")[1].strip()
+    waking.join()
+    return "busy" in said, f"the start of half a program ended with {starter.returncode}: {said!r}"
+
+
+@case("B2103")
+def half_a_program_is_not_started_while_its_writers_node_pauses(cluster, a, b):
+    return start_beside_a_paused_writer(cluster, a, b, lambda _: None)
+
+
+@case("B2103")
+@expected_to_fail
+@by_hand
+def half_a_program_is_not_started_while_its_writers_node_misses_a_takeover(cluster, a, b):
+    return start_beside_a_paused_writer(cluster, a, b, lambda holder: os.kill(holder, signal.SIGKILL))
 
 
 @case("B252")

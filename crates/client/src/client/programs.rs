@@ -10,7 +10,7 @@ use rankfs_proto::{
     Caller, Errno, Handle, Ino,
     lock::HOLDERS_TIME,
     ops::{ProgramUse, Running},
-    time::{EVICT_AFTER, RECALL_PATIENCE},
+    time::EVICT_AFTER,
 };
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +18,7 @@ use super::{Client, Inner};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
-/// A silent runner is passed over long before this. It is for one that stays in touch and never answers.
+/// A silent rival is passed over long before this. It is for one that stays in touch and never answers.
 const LONGEST_WAIT: Duration = EVICT_AFTER.saturating_mul(2);
 
 /// The file counts as run, or as open for writing, for as long as this is kept.
@@ -62,12 +62,11 @@ impl Client {
             {
                 rival = Running::No;
             }
-            // The first question made the rank ask the rivals. A runner that is paused or dead may have ended long ago, so it
-            // is waited for. A silent writer need not be, since its commits will be refused. Even a rival that says yes gets a
-            // moment, since a mount hears of an end or a `close` after the parent does.
+            // The first question made the rank ask the rivals. One that is paused or dead may or may not have ended, so it is
+            // waited for. Even a rival that says yes gets a moment, since a mount hears of an end or a `close` after the
+            // parent does.
             let is_free = match rival {
                 Running::No => true,
-                Running::Perhaps if how == ProgramUse::Run => waited(&mut first_perhaps) > RECALL_PATIENCE,
                 Running::Perhaps if waited(&mut first_perhaps) <= LONGEST_WAIT => false,
                 Running::Yes if waited(&mut first_yes) <= HOLDERS_TIME => false,
                 _ => return Err(Errno::TextBusy),

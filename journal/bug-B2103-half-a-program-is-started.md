@@ -1,0 +1,17 @@
+# B2103. Half a program is started while its writer's node is silent
+
+State: partly mended
+
+**Found by** a tester (a model), on real processes: four times in 54 random faults. `938540b6` has it too. It is [B252](bug-B252-a-program-is-started-while-it-is-written.md) the other way round.
+
+**How it showed.** A node paused for a few seconds while it installed a program. A start on another node succeeded, where ETXTBSY is promised, and died of SIGSEGV.
+
+**Cause.** A writer that did not answer within a second was taken to have closed the file.
+
+**Mend.** A start waits for a silent writer, as a writer waits for a silent runner: until it answers, is evicted, or has been silent for 45 s (`client/src/client/programs.rs`).
+
+**Cost.** If a node dies with a program open for writing, that program's starts wait: 45.2 s in one run, where they took about a second. `a_dead_writer_holds_up_a_start_only_briefly` demanded the short wait, which is the bug. It was replaced by `an_evicted_writer_holds_up_no_start`, with the same limit, and by `a_dead_writer_holds_up_a_start_for_under_a_minute`, which is run by hand.
+
+**What is left.** A writer that has been silent for 45 s, by B252's proof. And a silent writer whose file has come to a new holder, by a takeover or a move, since only the old one knew of it.
+
+**Test.** `half_a_program_is_not_started_while_its_writers_node_pauses` failed before. `half_a_program_is_not_started_while_its_writers_node_misses_a_takeover` is expected to fail.
