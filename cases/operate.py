@@ -976,8 +976,12 @@ def drain_is_told_that_its_rank_does_not_exist(cluster, a, b):
 @on(lambda _: ["--standbys", 3])
 def request_that_gets_each_holder_killed(cluster, a, b):
     """One request ends each holder without a word, as the kernel does for lack of memory. It must be put off, and named."""
-    servers, mover = send_a_fatal_request(cluster, a, "RANKFS_DIE_AT")
-    is_named = soon(lambda: "holders have died in a single change" in str(cluster.status()))
+    return beside_a_request_that_is_put_off(cluster, a, b, "RANKFS_DIE_AT")
+
+
+def beside_a_request_that_is_put_off(cluster, a, b, crash):
+    servers, mover = send_a_fatal_request(cluster, a, crash)
+    is_named = soon(lambda: "holders have stalled or died in" in str(cluster.status()))
     said = within(10, save, b / "bystander")
     mover.kill()
     return (
@@ -1007,9 +1011,10 @@ def request_that_overflows_each_holders_stack(cluster, a, b):
 
 @case("G23")
 @by_hand
+@on(lambda _: ["--standbys", 3])
 def request_that_uses_up_each_holders_memory(cluster, a, b):
-    """The same, though each dies within a second."""
-    return beside_a_fatal_request(cluster, a, b, "RANKFS_BLOAT_AT")
+    """Each dies within a second."""
+    return beside_a_request_that_is_put_off(cluster, a, b, "RANKFS_BLOAT_AT")
 
 
 @case("G32")

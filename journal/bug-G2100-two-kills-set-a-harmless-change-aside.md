@@ -8,10 +8,10 @@ State: mended
 
 **Cause.** A request in which two holders had died was refused. That rested on a wrong guess: that both kills would have to land in the same few microseconds by independent chance. But the request that the first holder dies in is unanswered, so its successor runs it at once, and again at each wake-up, and a crowded holder is preempted inside it.
 
-**Mend.** A sudden death proves nothing, so no request is refused for one. After two, that request alone is put off for 10 s, and for twice as long after each further one (`rank/src/quarantine/mod.rs`). `status` names it meanwhile. A request in which holders hang, panic or overflow their stack is set aside as before, since their own watchdog has seen that.
+**Mend.** A sudden death proves nothing, so no request is refused for one. After two, that request alone is put off for 10 s, and for twice as long after each further one (`rank/src/quarantine/mod.rs`). `status` names it meanwhile. A request in which holders panic or overflow their stack is set aside as before. For one in which they stall, see [G2102](bug-G2102-two-stalls-set-a-harmless-file-aside.md).
 
 **Weighed.** To refuse it after three or four deaths would only make the loss rarer.
 
 **Cost.** A harmless request that two kills have met waits 10 s. A fatal one goes on costing a holder, ever more seldom, so G23 is open again in part.
 
-**Test.** `bounds::a_change_in_which_holders_were_killed_is_put_off_and_never_refused` in the simulator, which got EIO before. The tester's timed case then went through 15 pairs of kills with no error.
+**Test.** `bounds::a_change_in_which_holders_were_killed_or_stalled_is_put_off_and_never_refused` in the simulator, which got EIO before. The tester's timed case then went through 15 pairs of kills with no error.

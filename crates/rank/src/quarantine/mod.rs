@@ -3,18 +3,18 @@
 //! A successor finds the same background work in the same rows, and clients send it the same requests. So a task that
 //! hangs or crashes one holder would use up every standby.
 //!
-//! A holder therefore shows which task it is in, as its [`Activity`]. If it stays there, a
-//! watchdog on another thread [`report`]s that to the store. A task in which two holders have stuck is set aside
-//! until an administrator resumes it. All other work goes on, and a healthy holder writes nothing for this.
+//! A holder therefore shows which task it is in, as its [`Activity`]. If it stays there, a watchdog on another thread
+//! [`report`]s that to the store. A holder that dies too suddenly for that leaves its [`BlackBox`]. A healthy one writes nothing.
 //!
-//! A holder that dies too suddenly for that leaves its [`BlackBox`]. That proves nothing against the request which it names,
-//! so such a request is never refused. It is only put off, for longer after each death.
+//! Background work in which two holders have stuck is set aside until an administrator resumes it, and all other work goes on.
+//! To set a request aside is to refuse it, which can cost its job accepted writes. So that takes two crashes. A stall or a kill
+//! may have come from outside, and only gets a request put off, for longer each time.
 
 mod black_box;
 
 use std::{
     collections::BTreeMap,
-    fmt,
+    fmt, iter,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -37,10 +37,12 @@ const EPOCHS_APART: Epoch = 4;
 /// The second report may still be on its way when a successor starts, so a task with one is held for this long.
 /// No other task waits longer than this for the reports to be read at all.
 const HOLD: Duration = Duration::from_secs(2);
-/// For a request in which two holders have died suddenly, which gives their servers time to start again. Each further death
+/// For a request in which two holders have stalled or died, which gives their servers time to start again. Each further one
 /// doubles it.
 const FIRST_PAUSE: Duration = Duration::from_secs(10);
 const MAX_DOUBLINGS: usize = 10;
+/// Before the name of requests in which a holder has only stalled.
+const STALL_PREFIX: &str = "a stall in ";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const MAX_INCIDENTS: usize = 256;
 const MAX_SHOWN: usize = 8;
@@ -120,14 +122,29 @@ impl Activity {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Incidents(Vec<(String, Epoch)>);
 
-/// Records that a holder has stuck in a task. It tries until the store has taken that.
-pub async fn report(store: SharedStore, Running { rank, epoch, task, .. }: Running) {
-    let incident = (task.to_string(), epoch);
-    let add = |Incidents(all): &mut Incidents| {
+/// What a holder has come to in a task.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Report {
+    /// It has aborted, as after a panic.
+    Crash,
+    /// It has stood still or grown, or has died without a word.
+    Stall,
+    /// It has finished the task after all, which withdraws the report of a stall.
+    Recovery,
+}
+
+/// It tries until the store has taken that.
+pub async fn report(store: SharedStore, Running { rank, epoch, task, .. }: Running, what: Report) {
+    let is_doubtful = what != Report::Crash && matches!(task, Suspect::Requests { .. });
+    let incident = (format!("{}{task}", if is_doubtful { STALL_PREFIX } else { "" }), epoch);
+    let change = |Incidents(all): &mut Incidents| {
+        if what == Report::Recovery {
+            return all.retain(|other| *other != incident);
+        }
         all.extend((!all.contains(&incident)).then(|| incident.clone()));
         all.drain(..all.len().saturating_sub(MAX_INCIDENTS));
     };
-    update(store, rank, add).await;
+    update(store, rank, change).await;
 }
 
 /// Reads a rank's reports, and stores them again if `change` has changed them.
@@ -167,7 +184,7 @@ enum Verdict {
     /// Until the reports have been read again.
     Held,
     PutOff {
-        deaths: usize,
+        holders: usize,
         until: Instant,
     },
     SetAside,
@@ -231,10 +248,11 @@ impl Quarantine {
 
     pub(crate) fn learn(&mut self, now: Instant, Incidents(all): Incidents) {
         self.first_read_at.get_or_insert(now);
-        let by_task = all.into_iter().into_group_map().into_iter();
-        self.verdicts = by_task
-            .filter_map(|(task, epochs)| self.judge(now, &task, &epochs).map(|it| (task, it)))
-            .collect();
+        let by_task =
+            all.iter().into_group_map_by(|(name, _)| name.strip_prefix(STALL_PREFIX).unwrap_or(name));
+        let judge =
+            |(task, reports): (&str, Vec<_>)| Some((task.to_owned(), self.judge(now, task, &reports)?));
+        self.verdicts = by_task.into_iter().filter_map(judge).collect();
         self.busy = false;
         let ends = self.verdicts.values().filter_map(|verdict| match *verdict {
             Verdict::Held => Some(now + HOLD),
@@ -244,21 +262,26 @@ impl Quarantine {
         self.reading = ends.min().map_or(Reading::Last, |at| Reading::NextDue { at });
     }
 
-    /// The holders of these `epochs` have stuck or died in the task.
-    fn judge(&self, now: Instant, task: &str, epochs: &[Epoch]) -> Option<Verdict> {
+    fn judge(&self, now: Instant, task: &str, reports: &[&(String, Epoch)]) -> Option<Verdict> {
         let is_sudden = task.starts_with(OneRequest::PREFIX);
-        let are_close = |one: &Epoch, other: &Epoch| one.abs_diff(*other) <= EPOCHS_APART;
-        if !is_sudden && epochs.iter().tuple_combinations().any(|(one, other)| are_close(one, other)) {
+        let are_close = |(one, other): (Epoch, Epoch)| one.abs_diff(other) <= EPOCHS_APART;
+        let proofs = reports.iter().filter(|(name, _)| !is_sudden && !name.starts_with(STALL_PREFIX));
+        if proofs.map(|(_, epoch)| *epoch).tuple_combinations().any(are_close) {
             return Some(Verdict::SetAside);
-        } else if !epochs.iter().any(|epoch| are_close(epoch, &self.epoch)) {
-            return None;
-        } else if is_sudden && let deaths @ 2.. = epochs.len() {
-            let until = self.first_read_at? + FIRST_PAUSE * (1 << (deaths - 2).min(MAX_DOUBLINGS));
-            return (now < until).then_some(Verdict::PutOff { deaths, until });
         }
-        // One sudden death is an ordinary failure, and must not delay the request that it has interrupted.
-        let is_ordinary = is_sudden && epochs.iter().all(|epoch| epoch + 1 >= self.epoch);
-        (matches!(self.reading, Reading::First { .. }) && !is_ordinary).then_some(Verdict::Held)
+        // The latest first, as far back as each follows closely on the one before.
+        let epochs = reports.iter().map(|(_, epoch)| *epoch).sorted().rev().dedup();
+        let series = iter::once(self.epoch).chain(epochs).tuple_windows().take_while(|&pair| are_close(pair));
+        match series.map(|(_, epoch)| epoch).collect_vec()[..] {
+            [] => None,
+            // One sudden death is an ordinary failure, and must not delay the request that it has interrupted.
+            [epoch] if is_sudden && epoch + 1 >= self.epoch => None,
+            [_] => matches!(self.reading, Reading::First { .. }).then_some(Verdict::Held),
+            ref series => {
+                let until = self.first_read_at? + FIRST_PAUSE * (1 << (series.len() - 2).min(MAX_DOUBLINGS));
+                (now < until).then_some(Verdict::PutOff { holders: series.len(), until })
+            }
+        }
     }
 
     /// Whether it is known which work is safe to begin, or too late to wait for that.
@@ -312,10 +335,10 @@ impl Quarantine {
     /// In words, the first request that is put off.
     pub(crate) fn put_off(&self, now: Instant) -> Option<String> {
         self.verdicts.iter().find_map(|(request, verdict)| {
-            let &Verdict::PutOff { deaths, until } = verdict else { return None };
+            let &Verdict::PutOff { holders, until } = verdict else { return None };
             let left = (until - now).as_secs();
             Some(format!(
-                "{left} s to pass before it tries again, since {deaths} holders have died in {request}"
+                "{left} s to pass before it tries again, since {holders} holders have stalled or died in {request}"
             ))
         })
     }

@@ -48,7 +48,7 @@ pub fn run(dir: &Path) -> Result<()> {
         exit(1)
     });
     let metadata = ClusterConfig::load(dir)?.pools().with_reserve().open_metadata()?;
-    futures::executor::block_on(quarantine::report(metadata, running));
+    futures::executor::block_on(quarantine::report(metadata, running, quarantine::Report::Stall));
     exit(0)
 }
 

@@ -1,10 +1,17 @@
 //! Ends a server that hangs, and tells a server's successors which task it hung or crashed in: see `rankfs_rank::quarantine`.
 
-use std::{sync::mpsc, thread, time::Duration};
+use std::{
+    sync::{
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
+    thread,
+    time::Duration,
+};
 
 use futures::executor::block_on;
 use rankfs_admin::runtime::exit;
-use rankfs_rank::quarantine::{self, Activity, Running};
+use rankfs_rank::quarantine::{self, Activity, Report, Running};
 use rankfs_store::SharedStore;
 
 /// The watchdog counts its own looks, not the time, so a pause of the whole process is held against no task.
@@ -19,6 +26,8 @@ const LOOKS_BEFORE_ABORT: u32 = 40;
 const LOOKS_BEFORE_EXIT: u32 = 50;
 /// For a hang anywhere else. Its rank has long had another holder by then, so there is no hurry.
 const LOOKS_AT_A_TURN: u32 = 300;
+
+static IS_ABORTING: AtomicBool = AtomicBool::new(false);
 
 /// Exits once `between_turns`, which waits for the machine to be free, no longer returns.
 pub fn watch_turns(between_turns: impl Fn() + Send + 'static) {
@@ -51,7 +60,9 @@ pub fn start(activity: Activity, metadata: SharedStore) {
     // No thread can start while an overflow of the stack is being handled.
     let (reporter, reports) = mpsc::channel();
     thread::spawn(move || {
-        reports.into_iter().for_each(|it| block_on(quarantine::report(metadata.clone(), it)))
+        reports
+            .into_iter()
+            .for_each(|(task, what)| block_on(quarantine::report(metadata.clone(), task, what)))
     });
     thread::spawn(move || watch(&activity, &reporter));
 }
@@ -63,6 +74,7 @@ fn linger_on_abort(activity: Activity) {
     let linger = move |signal: &libc::siginfo_t| {
         // Only `abort` sends it to one thread.
         let mut looks = if signal.si_code == libc::SI_TKILL { LOOKS_BEFORE_ABORT } else { 0 };
+        IS_ABORTING.store(looks > 0, Relaxed);
         while looks > 0 && activity.is_in_a_task() {
             thread::sleep(LOOK_EVERY);
             looks -= 1;
@@ -74,7 +86,7 @@ fn linger_on_abort(activity: Activity) {
     registered.expect("SIGABRT can be handled");
 }
 
-fn watch(activity: &Activity, reporter: &mpsc::Sender<Running>) -> ! {
+fn watch(activity: &Activity, reporter: &mpsc::Sender<(Running, Report)>) -> ! {
     let (mut last, mut looks, mut reported) = (None, 0, None);
     let (mut size, mut size_before_task) = (resident_bytes(), None);
     loop {
@@ -88,11 +100,16 @@ fn watch(activity: &Activity, reporter: &mpsc::Sender<Running>) -> ! {
         let has_grown =
             size.zip(size_before_task).is_some_and(|(now, then)| now >= then + GROWTH_BEFORE_REPORT);
         let is_suspect = looks >= LOOKS_BEFORE_REPORT || (looks > 0 && has_grown);
+        let what = if IS_ABORTING.load(Relaxed) { Report::Crash } else { Report::Stall };
+        if let Some((ended, _)) = reported.take_if(|(task, _)| Some(*task) != running) {
+            tracing::warn!(rank = ended.rank, "this holder has finished {} after all", ended.task);
+            _ = reporter.send((ended, Report::Recovery));
+        }
         match running {
-            Some(running) if is_suspect && reported.replace(running) != Some(running) => {
+            Some(running) if is_suspect && reported.replace((running, what)) != Some((running, what)) => {
                 tracing::error!(rank = running.rank, "this holder is stuck in {}", running.task);
                 activity.clear_black_box();
-                _ = reporter.send(running);
+                _ = reporter.send((running, what));
             }
             Some(running) if looks == LOOKS_BEFORE_EXIT => {
                 tracing::error!(rank = running.rank, "exiting, since {} does not end", running.task);

@@ -13,7 +13,7 @@ use rankfs_proto::{
 };
 use rankfs_rank::{
     Limits,
-    quarantine::{self, OneRequest, Running, Suspect},
+    quarantine::{self, OneRequest, Report as Incident, Running, Suspect},
     server::Server,
 };
 use rankfs_sim::{
@@ -230,7 +230,9 @@ fn only_a_task_in_which_two_holders_stuck_is_set_aside_until_it_is_resumed() {
     for (dir, epoch) in [(twice, 1), (once, 1), (twice, 2)] {
         let running =
             Running { rank: 0, epoch, task: TaskName("the migration of", Some(dir.ino)).into(), serial: 0 };
-        quarantine::report(std::sync::Arc::new(scene.metadata.clone()), running).now_or_never().unwrap();
+        quarantine::report(std::sync::Arc::new(scene.metadata.clone()), running, Incident::Stall)
+            .now_or_never()
+            .unwrap();
     }
     scene.fail_over(0);
     for dir in [twice, once, never] {
@@ -290,7 +292,9 @@ fn session_of(scene: &mut Scene, client: usize) -> u64 {
 fn accuse(scene: &Scene, session: u64, (what, dir): (&'static str, Handle), epoch: u64) {
     let task = Suspect::Requests { session, uid: 0, kind: TaskName(what, Some(dir.ino)) };
     let store = std::sync::Arc::new(scene.metadata.clone());
-    quarantine::report(store, Running { rank: 0, epoch, task, serial: 0 }).now_or_never().unwrap();
+    quarantine::report(store, Running { rank: 0, epoch, task, serial: 0 }, Incident::Crash)
+        .now_or_never()
+        .unwrap();
 }
 
 #[test]
@@ -316,32 +320,59 @@ fn requests_in_which_two_holders_stuck_fail_and_no_others_do() {
     assert!(matches!(scene.finish(call), Some(Outcome::Node(_))));
 }
 
-/// Kills from outside can land in the same harmless change again and again, since each successor runs it at once.
-#[test]
-fn a_change_in_which_holders_were_killed_is_put_off_and_never_refused() {
-    for (kills, pause) in [(1, 0), (2, 10), (3, 20), (4, 40)] {
-        let mut scene = Scene::new(1, 1);
-        let session = session_of(&mut scene, B);
-        for epoch in 1..=kills {
-            let task = Suspect::One(OneRequest::Change { session, id: 0 });
-            let store = std::sync::Arc::new(scene.metadata.clone());
-            quarantine::report(store, Running { rank: 0, epoch, task, serial: 0 }).now_or_never().unwrap();
-            scene.fail_over(0);
-            scene.heal();
-            scene.run_for(seconds(1));
-        }
-        let call = scene.begin(B, create(Handle::ROOT, "harmless"));
-        scene.promptly(A, create(Handle::ROOT, "beside it"), seconds(1));
-        if pause > 0 {
-            scene.stays_blocked(call, seconds(pause - 5));
-            let waits = status(&scene, 0).waiting_for.concat();
-            assert!(waits.contains(&format!("{kills} holders have died in a single change")), "{waits}");
-        }
-        scene.run_for(seconds(5));
-        assert!(matches!(scene.history.records[call].outcome(), Some(Outcome::Node(_))), "{kills} kills");
-        let RankStatus { waiting_for, set_aside, .. } = status(&scene, 0);
-        assert_eq!([waiting_for, set_aside].concat(), [""; 0]);
+/// Reports this of the holder, and replaces that.
+fn lose_a_holder(scene: &mut Scene, task: Suspect, reports: &[Incident]) {
+    let (epoch, store) = (scene.status().ranks[0].epoch, std::sync::Arc::new(scene.metadata.clone()));
+    for &what in reports {
+        let running = Running { rank: 0, epoch, task, serial: 0 };
+        quarantine::report(store.clone(), running, what).now_or_never().unwrap();
     }
+    scene.fail_over(0);
+    scene.heal();
+    scene.run_for(seconds(1));
+}
+
+/// Kills and stalls from outside can meet the same harmless change again and again, since each successor runs it at once.
+#[test]
+fn a_change_in_which_holders_were_killed_or_stalled_is_put_off_and_never_refused() {
+    let suspects: [fn(u64) -> Suspect; 2] = [
+        |session| Suspect::One(OneRequest::Change { session, id: 0 }),
+        |session| Suspect::Requests { session, uid: 0, kind: TaskName("changes to", Some(Handle::ROOT.ino)) },
+    ];
+    for suspect in suspects {
+        for (holders, pause) in [(1, 0), (2, 10), (3, 20), (4, 40)] {
+            let mut scene = Scene::new(1, 1);
+            let task = suspect(session_of(&mut scene, B));
+            (0..holders).for_each(|_| lose_a_holder(&mut scene, task, &[Incident::Stall]));
+            let call = scene.begin(B, create(Handle::ROOT, "harmless"));
+            scene.promptly(A, create(Handle::ROOT, "beside it"), seconds(1));
+            if pause > 0 {
+                scene.stays_blocked(call, seconds(pause - 5));
+                let waits = status(&scene, 0).waiting_for.concat();
+                assert!(
+                    waits.contains(&format!("{holders} holders have stalled or died in {task}")),
+                    "{waits}"
+                );
+            }
+            scene.run_for(seconds(5));
+            assert!(
+                matches!(scene.history.records[call].outcome(), Some(Outcome::Node(_))),
+                "{holders}: {task}"
+            );
+            let RankStatus { waiting_for, set_aside, .. } = status(&scene, 0);
+            assert_eq!([waiting_for, set_aside].concat(), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn stalls_that_have_ended_are_held_against_no_task() {
+    let mut scene = Scene::new(1, 1);
+    let task = TaskName("the balancer", None).into();
+    (0..3).for_each(|_| lose_a_holder(&mut scene, task, &[Incident::Stall, Incident::Recovery]));
+    assert_eq!(status(&scene, 0).set_aside, [""; 0]);
+    (0..2).for_each(|_| lose_a_holder(&mut scene, task, &[Incident::Stall]));
+    assert_eq!(status(&scene, 0).set_aside, ["the balancer"]);
 }
 
 #[test]
