@@ -665,3 +665,29 @@ def a_slow_backup_frees_no_block_of_a_rank_that_has_come_and_gone_since_its_snap
     assert backup.wait() == 0
     await_collection(cluster, top, [0])
     return needed <= blocks(cluster), f"deleted: {needed - blocks(cluster)}"
+
+
+@case("F2152")
+def restored_keeps_the_blocks_of_a_rank_that_the_restore_has_undone(cluster, a, _):
+    """No row of the restored cluster names them, so the search for orphans finds them once that rank has been added again."""
+    other = cluster.folder / "other"
+    run(cluster, "backup", cluster.folder / "backup")
+    (first,) = backups(cluster)
+    run(cluster, "rank", "add"), (a / "lab").mkdir(), run(cluster, "pin", "/lab", 2)
+    contents, _ = write_block(cluster, a / "lab/file")
+    run(cluster, "backup", cluster.folder / "backup")
+    (second,) = set(backups(cluster)) - {first}
+    restore(cluster, "--snapshot", first)
+    run(cluster, "snapshot", "create", "just-restored"), run(cluster, "rank", "add")
+
+    run(cluster, "backup", other), stop(cluster)
+    for ledger in stored(cluster, "rank.1.ledger.*"):
+        damage(ledger, "missing")
+    repair(cluster, "--yes")
+    top = start(cluster)
+    run(cluster, "backup", other)
+    for name in set(snapshots(cluster)) - {"restored", "just-restored"}:
+        run(cluster, "snapshot", "remove", name)
+    await_collection(cluster, top, [0]), stop(cluster)
+    done = cluster.run("restore", cluster.folder / "backup", "--snapshot", second)
+    return done.returncode == 0 and (start(cluster) / "lab/file").read_bytes() == contents, done.stdout + done.stderr

@@ -128,16 +128,17 @@ impl Holds {
             id == self.restored || (**cut < freed && before.is_none_or(|before| id < before))
         });
         let Some((taken, _)) = newest else { return BlockIds::default() };
+        // But only this one knows of the ranks that a restore has undone, whose blocks a later backup may need.
+        let restored = self.catalog.taken.iter().find(|it| it.snapshot.id == self.restored);
         let mut was_unused = |id| {
             let cut = (issuer_of(id), taken.snapshot.id);
-            if cut.1 == self.restored {
-                return false;
-            }
             let unused = self.unused.get(&cut);
             self.questions.extend((unused.is_none() && cut.0 != self.rank).then_some(cut));
             unused.is_some_and(|ids| ids.contains(id))
         };
-        let held: BlockIds = garbage.ids.iter().filter(|&id| taken.may_have(id) && !was_unused(id)).collect();
+        let is_held =
+            |&id: &_| restored.is_some_and(|it| it.may_have(id)) || taken.may_have(id) && !was_unused(id);
+        let held: BlockIds = garbage.ids.iter().filter(is_held).collect();
         held.iter().for_each(|id| garbage.ids.remove(id));
         held
     }
