@@ -117,7 +117,7 @@ def a_mount_that_starts_slowly_does_not_fall_back(cluster, a, b):
     with (cluster.folder / "said").open("w+") as said:
         subprocess.run([*delay, *cluster.command, "mount", path], stdout=said, stderr=said, timeout=300, check=True)
     said, calls = (cluster.folder / "said").read_text(), log.read_text()
-    subprocess.run(["umount", path], check=True)
+    subprocess.run(["umount", "--lazy", path], check=True)
     assert "syncfs(" in calls, "the mount made no trial"
     return "each change waits" not in said, f"it said {said!r}"
 
