@@ -23,3 +23,7 @@ With the mend, the slowest calls of those three took 0.25 to 0.37 s, at a load o
 **"The kernel may keep a file's old size", with ESTALE.** By reading, the helper's look-up gives that only for a file that has been purged, or that the kernel has forgotten. Nobody can read either, so it is no longer logged.
 
 `a_truncation_does_not_wait_for_a_node_whose_own_waits_for_a_page` is expected to fail, and took 1.06 s.
+
+**The truncation of 1.1 s is traced.** A log of both mounts' messages caught it twice in 236 rounds, and one was followed. A recall reached a node while its first page was still being read, so the file could have no stores yet, and the rule of 20 ms was switched off for that recall.
+The page was then stored to, and the node's own truncation kept it from being written back. That truncation waited for the other node's, which waited for the recall. The rule now looks at the file for as long as the sweep lasts (`until_write_backs_hold_up_recall`).
+It has no test but the race, since the page must arrive within the sweep's first 10 ms.

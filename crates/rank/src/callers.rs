@@ -201,6 +201,10 @@ impl Callers {
         }
     }
 
+    pub fn awaits_answer(&self, change: &ChangeTask) -> bool {
+        self.questions.get(&id_of(change)).is_some_and(|question| question.answer.is_none())
+    }
+
     /// The change has its result.
     pub fn end(&mut self, cx: &mut Context, id: ChangeId) {
         if !self.questions.is_empty() {

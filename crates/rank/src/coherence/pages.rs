@@ -245,9 +245,8 @@ impl Coherence {
                 cx.tasks.wake(Wait::Recalled(file));
             }
             let mut writes = plan.local.writes.iter();
-            if plan.shortens {
-                self.pages.end_truncation(cx, file);
-            } else if spared.is_none()
+            if !plan.shortens
+                && spared.is_none()
                 && writes.any(|(key, value)| *key == Key::Inode(file) && !stays(value.as_deref()))
             {
                 self.end_size_leases(cx, file);

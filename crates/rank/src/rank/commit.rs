@@ -27,7 +27,13 @@ use crate::{
 impl Rank {
     pub(super) fn propose(&mut self, task: Task, mut proposal: Proposal) {
         let crosses_ranks = !proposal.plan.remote.is_empty();
-        if let Err(interrupt) = self.await_turn(&task, &proposal) {
+        let turn = self.await_turn(&task, &proposal);
+        // Otherwise a node whose own truncation is next would be recalled again after each answer, which makes that void.
+        if !matches!(&task.goal, Goal::Change(change) if turn.is_err() && self.callers.awaits_answer(change))
+        {
+            self.coherence.end_turn_to_truncate(&mut self.cx, &proposal.plan);
+        }
+        if let Err(interrupt) = turn {
             return self.suspend(task, interrupt);
         }
         if crosses_ranks && !self.may_move_programs(&proposal.plan) {

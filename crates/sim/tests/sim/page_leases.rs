@@ -294,6 +294,23 @@ fn two_nodes_that_truncate_do_not_wait_for_each_others_locks() {
     scene.end();
 }
 
+/// B2002. The node's own truncation answers its recall, and must go on counting while the rank asks the program.
+#[test]
+fn a_confirmed_truncation_keeps_its_turn_until_it_is_made() {
+    let (mut scene, mut node) = cached_file(1);
+    let program = scene.add_library_client();
+    scene.promptly(program, resize(node.file, 100), seconds(5));
+    node.is_truncating = true;
+    let first = scene.begin(program, resize(node.file, 8));
+    node.serve_until(&mut scene, Duration::ZERO, |_, node| node.locked_at.is_some());
+    let (second, began) = (scene.begin(A, resize(node.file, 7)), scene.now());
+    while !(scene.is_answered(first) && scene.is_answered(second)) {
+        assert!(scene.now() - began < millis(100), "the two truncations wait for each other");
+        scene.run_for(millis(1));
+        node.serve(&mut scene, Duration::ZERO);
+    }
+}
+
 #[test]
 fn a_lease_on_the_size_follows_its_file_to_another_rank() {
     let (mut scene, mut node) = cached_file(2);

@@ -242,9 +242,18 @@ impl Pages {
             sleep(time).await;
             self.until(|state| (count(state) > 0).then_some(())).await;
         };
+        // The file may get its first page that can be stored to only during the sweep.
+        let has_stores_in_a_truncation = async {
+            loop {
+                after(SLOW_WRITE_BACK, |it| it.size.own_truncations).await;
+                if self.kernel().may_have_stores(self.id) {
+                    break;
+                }
+            }
+        };
         tokio::select! {
             () = after(SLOW_WRITE_BACK, |it| it.writes.slow_write_backs) => {}
-            () = after(SLOW_WRITE_BACK, |it| it.size.own_truncations), if self.kernel().may_have_stores(self.id) => {}
+            () = has_stores_in_a_truncation => {}
             () = after(RECALL_PATIENCE / 2, |it| it.writes.write_backs.are_awaited().into()) => {}
         }
     }

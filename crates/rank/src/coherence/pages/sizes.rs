@@ -10,7 +10,10 @@
 
 use std::collections::BTreeSet;
 
-use rankfs_namespace::rows::SessionNo;
+use rankfs_namespace::{
+    Plan,
+    rows::{Key, SessionNo},
+};
 use rankfs_proto::{Ino, Instant, mark, probe::Breach, session::ToClient, time::RECALL_PATIENCE};
 
 use super::{Coherence, LOOK_AT_STORERS_EVERY, PageLeases, Silence};
@@ -75,6 +78,15 @@ impl Coherence {
             Err(Wait::Recalled(file).into())
         } else {
             Ok(())
+        }
+    }
+
+    /// For a plan whose recalls are done, once it is made or must wait for something else than its own caller.
+    pub fn end_turn_to_truncate(&mut self, cx: &mut Context, plan: &Plan) {
+        for (key, _) in plan.local.writes.iter().filter(|_| plan.shortens) {
+            if let &Key::Inode(file) = key {
+                self.pages.end_truncation(cx, file);
+            }
         }
     }
 
