@@ -2,6 +2,7 @@
 
 import ctypes, errno, fcntl, mmap, random
 
+from full import soon
 from mount import connect, start
 from names import end
 from pages import ring
@@ -169,3 +170,27 @@ def librarys_errors_differ_from_linuxs(cluster, a, b):
 
     as_user(call).join()
     return list(said) == [-errno.EINVAL, -errno.EACCES, -errno.EEXIST], f"they gave {list(said)}"
+
+
+@case("B2003")
+def an_append_from_the_files_own_mapping_ends(cluster, a, b):
+    """Its later pages have yet to be read when the mount gets its first part."""
+
+    def double(path, flags):
+        file = os.open(path, os.O_RDWR)
+        os.pwritev(file, [mmap.mmap(file, 0, flags, mmap.PROT_READ)], 0, os.RWF_APPEND)
+
+    contents, jobs = {}, []
+    for size in 5000, 38094:
+        for flags in mmap.MAP_SHARED, mmap.MAP_PRIVATE:
+            name = f"{size}.{flags}"
+            contents[name] = os.urandom(size)
+            (b / name).write_bytes(contents[name])
+            jobs.append(multiprocessing.Process(target=double, args=(a / name, flags), daemon=True))
+            jobs[-1].start()
+    if not soon(lambda: not any(job.is_alive() for job in jobs), 40):
+        # A mount that waits for itself cannot be killed.
+        subprocess.run(["umount", "-f", a], check=False)
+        return False, "an append hangs"
+    doubled = sum((b / name).read_bytes() == 2 * first for name, first in contents.items())
+    return doubled == len(jobs), f"{doubled} of {len(jobs)} files were doubled"

@@ -159,3 +159,12 @@ def a_hidden_lease_on_a_file_that_nobody_maps_is_kept(cluster, a, b):
     fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
     is_broken = soon(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, 10)
     return not is_broken, f"the lease was {'broken' if is_broken else 'kept'}"
+
+
+@case("B88")
+@expected_to_fail
+def a_log_that_another_node_empties_stays_within_the_limit_on_a_files_size(cluster, a, b):
+    """It never has more than 40,000 bytes, and the limit is 102,400."""
+    script = f"ulimit -f 100; exec 3>> {a}/log; for i in 1 2 3; do printf %040000d 1 >&3; : > {b}/log; done"
+    status = subprocess.run(["bash", "-c", script], stderr=subprocess.DEVNULL, check=False).returncode
+    return status == 0, f"the job ended with {status}"

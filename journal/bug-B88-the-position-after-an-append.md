@@ -24,3 +24,6 @@ Through a mount the position is too low: it was 6 where the record ended at 16, 
 **No lease can end it,** since [two kernels can pick the same offset](bug-B1033-an-unknown-plain-write-is-refused.md).
 
 [431](431-a-second-look-at-the-proofs.md) checks the proof.
+
+**`ulimit -f` goes by the same size.** A tester (a model) had a job killed by SIGXFSZ although another node kept emptying its log. The kernel does that before it sends a request, so no mount that is paused or cut off could prevent it.
+Recalling the size from appenders, as from readers, would narrow it to those, and was not built. `a_log_that_another_node_empties_stays_within_the_limit_on_a_files_size` is expected to fail.

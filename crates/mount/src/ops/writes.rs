@@ -98,6 +98,7 @@ impl Call {
 
     async fn take_part(&self, open: &Arc<OpenFile>, offset: u64, how: How, data: Bytes) -> Result<Placement> {
         let (length, end) = (data.len() as u64, offset + data.len() as u64);
+        let caller = (self.pid, self.mount.kernel.device());
         let mut writes = open.writes.lock().await;
         if let Some(unfinished) = &mut writes.unfinished
             && (unfinished.pid, unfinished.next) == (self.pid, offset)
@@ -105,7 +106,7 @@ impl Call {
             unfinished.bytes.extend(&data);
             unfinished.next = end;
             let length = unfinished.bytes.len();
-            if unfinished.call.goes_on(self.pid, length, end).await {
+            if unfinished.call.goes_on(caller, length, end).await {
                 return Ok(Placement::Kept);
             }
             self.finish_append(open, &mut writes).await?;
@@ -118,7 +119,7 @@ impl Call {
                 self.pages(open.id).guard_append().await?
             }
             Intent::Append(Some(call))
-                if call.length() <= LONGEST_WHOLE_APPEND && call.goes_on(self.pid, data.len(), end).await =>
+                if call.length() <= LONGEST_WHOLE_APPEND && call.goes_on(caller, data.len(), end).await =>
             {
                 // If the whole would be refused, this part must be.
                 self.buffer(open, None, Bytes::new()).await?;

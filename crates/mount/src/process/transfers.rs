@@ -118,18 +118,33 @@ impl Transfer {
 
     /// Whether the kernel will send more of this write, once `sent` bytes have brought it to the offset `end`. It stops
     /// early at the thread's limit on the size of files, and at an address that cannot be read.
-    pub async fn goes_on(&self, pid: u32, sent: usize, end: u64) -> bool {
+    ///
+    /// An address in a file of the mount's own `device` is taken to be good. A look at it could need a fill that waits for this write.
+    pub async fn goes_on(&self, (pid, device): (u32, &str), sent: usize, end: u64) -> bool {
         let Some(next) = self.buffers.iter().cloned().flatten().nth(sent) else { return false };
+        let device = device.to_owned();
         let goes_on = move || {
             let Ok(limits) = read(pid, "limits") else { return false };
             let limit =
                 field(&limits, "Max file size").split_whitespace().next().and_then(|it| it.parse().ok());
-            let (pid, byte) = (Pid::from_raw(pid as i32), RemoteIoVec { base: next as usize, len: 1 });
             end < limit.unwrap_or(u64::MAX)
-                && process_vm_readv(pid, &mut [IoSliceMut::new(&mut [0])], &[byte]) != Err(Errno::EFAULT)
+                && (is_mapped_from(pid, next, &device) != Ok(false) || can_be_read(pid, next))
         };
         spawn_blocking(goes_on).await.unwrap_or(false)
     }
+}
+
+fn can_be_read(pid: u32, at: u64) -> bool {
+    let (pid, byte) = (Pid::from_raw(pid as i32), RemoteIoVec { base: at as usize, len: 1 });
+    process_vm_readv(pid, &mut [IoSliceMut::new(&mut [0])], &[byte]) != Err(Errno::EFAULT)
+}
+
+/// Whether this address is in a readable mapping, shared or private, of a file on that device.
+fn is_mapped_from(pid: u32, at: u64, device: &str) -> Known<bool> {
+    let maps = read(pid, "maps")?;
+    let mut readable =
+        maps.lines().filter_map(|line| parse_mapping_if(line, |rights| rights.starts_with('r')));
+    Ok(readable.any(|it| it.addresses.contains(&at) && it.device == device))
 }
 
 /// Those on any file system.
@@ -216,9 +231,13 @@ pub(super) fn memory(pid: u32, at: u64, length: u64) -> Option<Vec<u8>> {
 }
 
 pub fn parse_mapping(line: &str) -> Option<Mapping> {
+    parse_mapping_if(line, |rights| rights.ends_with('s'))
+}
+
+fn parse_mapping_if(line: &str, has_rights: fn(&str) -> bool) -> Option<Mapping> {
     let mut words = line.split_whitespace();
     let (start, end) = words.next()?.split_once('-')?;
-    let rights = words.next().filter(|rights| rights.ends_with('s'))?;
+    let rights = words.next().filter(|rights| has_rights(rights))?;
     let (offset, device) = (hex(words.next()?)?, device_in_maps(words.next()?)?);
     let (addresses, ino) = (hex(start)?..hex(end)?, words.next()?.parse().ok()?);
     Some(Mapping { addresses, device, ino, offset, is_writable: rights.contains('w') })

@@ -711,8 +711,8 @@ impl Size {
 
     /// The kernel may take the end of a short read for the end of the file.
     pub fn note_short_read(&mut self, end: u64) {
-        (self.least, self.end) = (self.least.min(end), self.end.min(end));
-        self.least_at_lock = self.least_at_lock.min(end);
+        self.end = self.end.min(end);
+        self.allow(end.min(self.most));
     }
 
     fn note_set(&mut self, thread: u32, size: u64) {
@@ -800,4 +800,14 @@ fn only_the_helpers_look_up_may_lower_the_size_of_a_file_that_is_being_read() {
     assert_eq!((state.size.end, state.size.most), (100, 3000));
     state.size.note_taken(0, 100);
     assert_eq!(state.size.most, 100);
+}
+
+/// B2001: the old size came back as a lower bound, so the kernel was not told when the file grew again.
+#[test]
+fn a_short_read_still_counts_once_the_call_before_it_is_known_to_have_ended() {
+    let mut size = Size::new(100);
+    size.note_write(7, 3000, false);
+    size.note_short_read(50);
+    size.finish();
+    assert_eq!(size.least, 50);
 }

@@ -1,0 +1,16 @@
+# B2003. An append from the file's own mapping hangs
+
+State: mended
+
+**Found by.** A tester (a model), at `52e42752`. `938540b6` has it too.
+
+**How it showed.** With no fault, on one node. A job mapped a file and appended those bytes to it, by `RWF_APPEND` or after `F_SETFL`. The call never returned.
+
+**Cause.** To learn whether [more of an append will come](bug-B41-a-short-append-is-held-back.md), the mount read the caller's next byte. That page had yet to be filled, and its fill waited for the write.
+
+**Mend.** It does not look at an address in one of its own files, and takes that to be good (`mount/src/process/transfers.rs`). If it lies beyond that file's end, the append's first parts are committed up to 100 ms after the call.
+The mount's other looks at a caller's memory read only what the kernel has just read itself. They could wait only if that page were dropped in between, which was not staged.
+
+**Cost.** A read of `/proc/PID/maps` for each part of an append but its last. Not measured.
+
+**Test.** `an_append_from_the_files_own_mapping_ends`.
