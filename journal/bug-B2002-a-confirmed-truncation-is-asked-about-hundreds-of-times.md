@@ -8,8 +8,8 @@ State: mended
 
 **Cause.** A truncation gave up its turn before its question. After the answer the other node seemed not to have been recalled. Recalling it again made the answer void.
 
-**Mend.** It keeps its turn while it waits for its answer (`rank/src/rank/commit.rs`).
+**Mend.** It keeps its turn while it waits for its answer (`rank/src/rank/commit.rs`). One that is refused now gives its turn up at once, where that used to lapse.
 
 **Cost.** If its client dies just then, new readers of the file wait for the turn to lapse, which takes up to a second.
 
-**Test.** `a_confirmed_truncation_keeps_its_turn_until_it_is_made`.
+**Test.** `a_confirmed_truncation_keeps_its_turn_until_it_is_made`. On real processes, a library program and two mounts made about 300 truncations of one file in 10 s before, and 1,300 to 2,300 after, on a very busy machine.

@@ -28,10 +28,12 @@ impl Rank {
     pub(super) fn propose(&mut self, task: Task, mut proposal: Proposal) {
         let crosses_ranks = !proposal.plan.remote.is_empty();
         let turn = self.await_turn(&task, &proposal);
-        // Otherwise a node whose own truncation is next would be recalled again after each answer, which makes that void.
-        if !matches!(&task.goal, Goal::Change(change) if turn.is_err() && self.callers.awaits_answer(change))
+        // A truncation keeps its turn while its caller is asked. Otherwise a node whose own is next would be recalled again after
+        // each answer, which makes that void.
+        if let Goal::Change(change) = &task.goal
+            && (turn.is_ok() || !self.callers.awaits_answer(change))
         {
-            self.coherence.end_turn_to_truncate(&mut self.cx, &proposal.plan);
+            self.coherence.end_turn_to_truncate(&mut self.cx, change.session, &change.request.change);
         }
         if let Err(interrupt) = turn {
             return self.suspend(task, interrupt);

@@ -10,11 +10,14 @@
 
 use std::collections::BTreeSet;
 
-use rankfs_namespace::{
-    Plan,
-    rows::{Key, SessionNo},
+use rankfs_namespace::rows::SessionNo;
+use rankfs_proto::{
+    Ino, Instant, mark,
+    ops::{Change, SetAttr},
+    probe::Breach,
+    session::ToClient,
+    time::RECALL_PATIENCE,
 };
-use rankfs_proto::{Ino, Instant, mark, probe::Breach, session::ToClient, time::RECALL_PATIENCE};
 
 use super::{Coherence, LOOK_AT_STORERS_EVERY, PageLeases, Silence};
 use crate::{
@@ -81,12 +84,12 @@ impl Coherence {
         }
     }
 
-    /// For a plan whose recalls are done, once it is made or must wait for something else than its own caller.
-    pub fn end_turn_to_truncate(&mut self, cx: &mut Context, plan: &Plan) {
-        for (key, _) in plan.local.writes.iter().filter(|_| plan.shortens) {
-            if let &Key::Inode(file) = key {
-                self.pages.end_truncation(cx, file);
-            }
+    /// For a change whose recalls are done, or that no longer needs any, as when it is refused.
+    pub fn end_turn_to_truncate(&mut self, cx: &mut Context, author: SessionNo, change: &Change) {
+        if let Change::SetAttr { node, set: SetAttr { size: Some(_), .. } } = change
+            && self.pages.truncations.get(&node.ino).is_some_and(|it| it.author == author)
+        {
+            self.pages.end_truncation(cx, node.ino);
         }
     }
 
