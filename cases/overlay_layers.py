@@ -9,7 +9,7 @@ from access import result_of
 from containers import apart, outcome
 from locks import end, start
 from purges_in_use import make_old, purge
-from rig import as_user, case, expected_to_fail
+from rig import as_user, by_hand, case, expected_to_fail
 from snap_directories import shell
 
 
@@ -78,6 +78,14 @@ def a_file_that_is_renamed_twice_in_an_overlay_stays_readable(cluster, a, _):
 
     shell(a, "mkdir lower upper work")
     return (seen := in_layers(cluster, a, work)) == {"\n"}, seen
+
+
+@case("C1706")
+@by_hand
+@expected_to_fail
+def a_file_that_gets_a_longer_name_in_an_overlay_stays_readable_on_an_old_kernel(cluster, a, b):
+    """The same, for `scripts/old-kernel 6.1`. It passes on a new one."""
+    return a_file_that_is_renamed_twice_in_an_overlay_stays_readable(cluster, a, b)
 
 
 @case("C1706")

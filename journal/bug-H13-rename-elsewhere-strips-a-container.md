@@ -19,6 +19,8 @@ State: partly mended
 **What is left.** The EINTR, from a first `mkdir`, `chmod`, `rename` or the like of the old name. No mend exists: by the source above, the only other answers detach the mounts or let the call act on the moved directory. `old_name_of_a_directory_with_mounts_gives_eintr` is expected to fail.
 Mounts are still detached if their namespace has no process in the mount's `/proc`: `a_bind_survives_a_rename_on_a_mount_that_cannot_see_the_container` is expected to fail. Such a mount gets the same requests with and without them, so it could keep them only by giving EINTR for every directory's old name. They also go if the directory cannot be parked within 30 s, or if it has left the mount and its old parent is removed.
 
+**Tried and failed.** A directory that an unseen caller had looked up counted as having mounts inside ([the patch](bug-H13-unseen-means-mounts.patch)). That case then passed. But on such a mount every caller is unseen, so a plain `mkdir` of a name from which another node had moved a directory gave EINTR, 20 times of 20, with nothing mounted. That would fail ordinary jobs on every such mount, so it stays out.
+
 **Review.** Somebody else renamed a directory with a job but no mounts inside from another node, 60 times, and made and moved the old name here. No call failed, so the EINTR is only for directories with mounts inside, and is better than a bind that goes in silence.
 
 **Checked in the kernel's source.** `fuse_dentry_revalidate` spares the entry after EINTR and also after ENOMEM, which would be no better an answer.

@@ -14,6 +14,8 @@ State: partly mended
 
 **What is left,** after that attempt. A bind in a namespace that the mount cannot see is lost, as in [H13](bug-H13-rename-elsewhere-strips-a-container.md), whose case shows that. Only the refusal is left if the file has several names, its old directory has gone too, its tree is sealed, it is renamed again before the move has ended (a tester saw that with a rename every 20 ms), or the mount is read-only or cannot see stacks. That does not reach the mount's own namespace, or one that the container makes afterwards. And while the old name's rank is down, the new name is unguarded.
 
+**Tried and failed.** For a file with several names, the bind followed to the next name that was found ([the patch](bug-H1415-follow-any-name.patch)). The open case passed. But if the job first used a link that had been there all along, the bind went onto that, and the renamed file was writable as before. Nothing records which name came from which, so it stays out.
+
 **Test.** The cases of H1415 in `cases/binds.py`, which fail without their mends. `a_bind_of_a_file_with_two_names_follows_in_the_mounts_own_namespace` is expected to fail.
 
 **Cost.** A request when a look-up finds that another node has taken a file from its name, and a search of `/proc` if that file still exists. That entry has the figures.
