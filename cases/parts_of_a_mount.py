@@ -8,11 +8,12 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from conditions import forbid_tracing
 from containers import outcome as result_of
 from full import soon
 from locks import outcome, within
 from pages import first_page_of
-from rig import case, create
+from rig import by_hand, case, create, expected_to_fail
 
 
 def bind_a_part(cluster, a, *then):
@@ -103,3 +104,43 @@ def dot_dot_follows_a_move_when_only_a_bind_is_left(cluster, a, b):
 @case("C2054")
 def dot_dot_is_refused_after_a_move_out_of_the_only_bind(cluster, a, b):
     return (seen := read_beside_a_moved_job(cluster, a, b, "outside")) == ["ESTALE", "t/old/job"], seen
+
+
+@case("B2001")
+def a_store_and_a_write_under_a_lock_spare_another_nodes_bytes_when_only_a_bind_is_left(cluster, a, b):
+    """That node shortens the file, and later appends to it, each time before the job's grant."""
+    bind = bind_a_part(cluster, a, "umount", "--lazy")
+    (b / "t/f").write_bytes(b"x" * 200_000)
+    file, lock = os.open(bind / "f", os.O_RDWR), create(bind / "lock")
+    mapping = mmap.mmap(file, 0)
+    assert mapping[0] == ord("x")
+    with ThreadPoolExecutor() as thread:
+        thread.submit(os.ftruncate, file, 250_127).result()
+    os.truncate(b / "t/f", 173_364)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    assert mapping[46_943] == ord("x")
+    os.posix_fallocate(file, 36_864, 7)
+    fcntl.flock(lock, fcntl.LOCK_UN)
+    with open(b / "t/f", "ab") as log:
+        log.write(b"z" * 70_000)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    mapping[173_000] = ord("s")
+    os.pwrite(file, b"z", 200_000)
+    os.fsync(file)
+    zeros = (b / "t/f").read_bytes().count(0)
+    return not zeros, f"{zeros} of the other node's bytes are now zeros"
+
+
+@case("B2001")
+@expected_to_fail
+@by_hand
+def stores_are_seen_with_no_sync_when_only_a_bind_of_an_untracing_mount_is_left(cluster, _, b):
+    forbid_tracing(cluster)
+    return stores_are_seen_with_no_sync_when_only_a_bind_is_left(cluster, cluster.mount("c"), b)
+
+
+@case("B2001")
+@expected_to_fail
+def a_direct_sendfile_works_when_the_top_of_an_untracing_mount_is_read_only(cluster, _, b):
+    forbid_tracing(cluster)
+    return a_direct_sendfile_under_a_lock_works_when_the_top_is_read_only(cluster, cluster.mount("c"), b)

@@ -411,7 +411,11 @@ impl Pages {
                 true
             }
             // A read-only mount has no stores that a late cut could lose.
-            Err(_) if is_read_only => self.lower_by_look_up().await.is_ok(),
+            // But only a touch could show that a write through another of its places has ended.
+            Err(_) if is_read_only => {
+                self.lower_by_look_up().await.is_ok()
+                    && self.with(|state| state.size.reaching() <= state.size.end)
+            }
             // The file has been purged, or the kernel has forgotten it. Either way nobody can read it.
             Err(error) if error.kind() == ErrorKind::StaleNetworkFileHandle => false,
             Err(error) => {
