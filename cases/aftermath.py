@@ -27,7 +27,7 @@ from retention import (
     write_block,
 )
 from rig import MIB, case, on, sync
-from salvage import WAYS, aim, everything, harm, judge, populate
+from salvage import WAYS, aim, everything, harm, judge, make_a_deposit, populate
 from upgrades import FIXTURES, SHAPE, evict_the_absent, unpack
 
 
@@ -691,3 +691,13 @@ def restored_keeps_the_blocks_of_a_rank_that_the_restore_has_undone(cluster, a, 
     await_collection(cluster, top, [0]), stop(cluster)
     done = cluster.run("restore", cluster.folder / "backup", "--snapshot", second)
     return done.returncode == 0 and (start(cluster) / "lab/file").read_bytes() == contents, done.stdout + done.stderr
+
+
+@case("F2154")
+def a_restore_replaces_deposits_that_are_lost(cluster, a, _):
+    run(cluster, "backup", cluster.folder / "backup")
+    make_a_deposit(cluster, a), stop(cluster)
+    damage(stored(cluster, "deposits.1")[0], "missing")
+    restore(cluster)
+    done = cluster.run("check")
+    return done.returncode == 0, done.stdout

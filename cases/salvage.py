@@ -163,6 +163,9 @@ def harm(cluster, parts, way):
     file = max(
         files_of(parts), key=lambda it: (BULLSEYE.encode() in it.read_bytes(), it.stat().st_size, it.stat().st_mtime)
     )
+    if parts[0].name.startswith("deposits"):
+        # They shrink as they are swept, so the largest file may be an old version.
+        file = max(files_of(parts), key=lambda it: it.stat().st_mtime)
     data = file.read_bytes()
     at = data.find(BULLSEYE.encode()) if BULLSEYE.encode() in data else (HEADER_BYTES + len(data)) // 2
     return make_unreadable(cluster, file, range(at, at + 16))
@@ -181,8 +184,9 @@ def matrix(cluster, top, targets, ways, is_serving, most_lost):
         for target in targets:
             harm(cluster, aim(cluster, *target), way)
         report = repair(cluster, "--yes")
-        # A holder replaces a missing segment by itself, and its manifest now and then.
-        is_replaced = is_serving and ("manifest" in str(targets) or ("journal" in str(targets) and way == "missing"))
+        # A holder replaces a missing segment by itself, and its manifest and deposits now and then.
+        is_rewritten = "manifest" in str(targets) or "deposits" in str(targets)
+        is_replaced = is_serving and (is_rewritten or ("journal" in str(targets) and way == "missing"))
         assert report["damaged"] or is_replaced, f"{way}: nothing was damaged"
         if report["damaged"] and way != "missing":
             assert {it["object"] for it in report["damaged"]} & set(os.listdir(report["kept_in"])), way
@@ -287,12 +291,15 @@ def populate_and_drain(cluster, top):
     run(cluster, "rank", "drain", 1)
 
 
-def deposit_and_populate(cluster, top):
+def make_a_deposit(cluster, top):
     """A rank has no object for deposits before the first is made."""
     mend = stall_rank_one(cluster, top)
     subprocess.run("echo first >> one/log; sync zero", shell=True, cwd=top, check=True, timeout=120)
     mend(), sync(top / "one/log")
-    populate(cluster, top)
+
+
+def deposit_and_populate(cluster, top):
+    make_a_deposit(cluster, top), populate(cluster, top)
 
 
 def damage_one(cluster, top, is_serving, target, prepare):

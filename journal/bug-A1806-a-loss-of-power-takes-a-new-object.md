@@ -13,3 +13,6 @@ State: mended
 **Cost.** One more `fsync` for each new object on the local store. On a busy machine, writing and syncing 100 kB took 15.8, 17.1, 14.9 ms before and 17.5, 32.5, 18.0 ms after, in alternate runs.
 
 **Test.** `a_synced_file_outlasts_a_loss_of_power_on_a_disk_without_a_journal`.
+
+**Review.** A tester found [A2155](bug-A2155-a-new-stores-folders-are-not-synced.md). It also cut the power under a store on such a disk while files were written and deleted, and 3 of 6 runs came back damaged. `e2fsck` had found blocks that live inodes shared with deleted ones, and spoilt the live ones as it cloned them. Journaled ext4 passed its one run of three losses.
+That was not shown to be the store's fault: such a disk may reuse a block before it has recorded the old owner's end. So this mend does not make it safe, and the promises now name a journal among what they need.

@@ -13,3 +13,5 @@ State: mended
 **Cost.** On a full disk that backup reads its rows once more.
 
 **Test.** The cases of F1804.
+
+**Review.** On a full disk, a tester's `backup --keep N` gave up the surplus and still failed in 6 of 14 tries, since that freed too little. The latest N stayed, and their snapshots matched the list. That is what was asked for, and the guide now says so.

@@ -65,6 +65,7 @@ pub use deposits::{
     document::{
         Deposited, Document as DepositsDocument, discard as discard_deposits,
         find_damage as find_damaged_deposits, object_of as deposits_object, replace as replace_deposits,
+        replace_all as replace_all_deposits,
     },
 };
 pub use ledger::{Edit, Ledger, QuotaEdit, issuer_of, number_base};

@@ -19,7 +19,7 @@ use rankfs_monitor::backup::{restore_map, stored_generation, stored_map};
 use rankfs_namespace::audit::BlocksInUse;
 use rankfs_net::ClusterConfig;
 use rankfs_proto::{control::MAP_OBJECT, ids::Generation, snapshot::Snapshot, token::ClusterKey};
-use rankfs_rank::Ledger;
+use rankfs_rank::{Ledger, replace_all_deposits};
 use rankfs_store::{Pools, SharedStore, StoreError, create_exactly};
 
 use super::{claims, folder::Folder, home, in_parallel, index::Index, named::Named};
@@ -101,6 +101,7 @@ pub fn restore(
     pools.close_metadata(&store)?;
     block_on(store.delete(MAP_OBJECT))?;
     block_on(erase_ranks(&store))?;
+    block_on(replace_all_deposits(&store, epoch))?;
     in_parallel("copying", &objects, |(name, hash)| {
         let bytes = folder.read_object(name, **hash)?.into();
         block_on(create_exactly(&store, name, epoch, bytes)).with_context(|| format!("cannot write {name}"))

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{accounts::Tenant, ledger::CarriedStep};
 
 const FORMAT: u8 = 1;
+const PREFIX: &str = "deposits.";
 /// Limited credentials are not trusted to leave room for others. Beside the others' room they get half as much together, and each an eighth.
 const LIMITED_SHARE: usize = 2;
 const SHARE_OF_EACH_LIMITED: usize = 8;
@@ -139,11 +140,11 @@ pub(super) fn fits_limited_shares(own: usize, of_all_limited: usize, limit: usiz
 }
 
 pub fn object_of(rank: RankId) -> String {
-    format!("deposits.{rank}")
+    format!("{PREFIX}{rank}")
 }
 
 fn marker_of(rank: RankId) -> String {
-    format!("deposits.{rank}.made")
+    format!("{PREFIX}{rank}.made")
 }
 
 /// Fails if the document has been lost. None if it has never been made.
@@ -236,6 +237,16 @@ pub async fn replace(store: &SharedStore, rank: RankId, epoch: Epoch) -> Result<
             store.create(&name, 0, empty).await
         }
     }
+}
+
+/// For a restore, whose first epoch this is. No deposit from before it may be replayed, and none that is damaged may outlast it.
+pub async fn replace_all(store: &SharedStore, epoch: Epoch) -> Result<(), StoreError> {
+    let names = store.list(PREFIX).await?;
+    let rank_of = |name: &String| name.strip_prefix(PREFIX)?.split('.').next()?.parse().ok();
+    for rank in names.iter().filter_map(rank_of).collect::<BTreeSet<RankId>>() {
+        replace(store, rank, epoch).await?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

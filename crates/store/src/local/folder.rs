@@ -74,8 +74,10 @@ impl Folder {
 
     /// `drafts` comes last, so it shows that the rest is durable.
     fn lay_out(&self) -> io::Result<()> {
-        self.shards().try_for_each(fs::create_dir_all)?;
-        fs::create_dir_all(self.root.join(format!("format.{FORMAT}")))?;
+        let dirs = Vec::from_iter(self.shards().chain([self.root.join(format!("format.{FORMAT}"))]));
+        dirs.iter().try_for_each(fs::create_dir_all)?;
+        // On a disk with no journal, a sync of the root saves their names and not their inodes.
+        dirs.iter().try_for_each(|dir| sync_dir(dir))?;
         sync_dir(&self.root)?;
         // The path may be new too. A directory that we cannot read is not one that we made.
         self.place
