@@ -701,3 +701,19 @@ def a_restore_replaces_deposits_that_are_lost(cluster, a, _):
     restore(cluster)
     done = cluster.run("check")
     return done.returncode == 0, done.stdout
+
+
+@case("E2156")
+def quotas_can_be_listed_after_a_repair_and_a_drain(cluster, a, _):
+    """The quota's top moves to rank 1, and is lost with that rank's journal. Rank 0 had a stub of it."""
+    (a / "lab/project").mkdir(parents=True), sync(a / "lab")
+    run(cluster, "quota", "set", "/lab/project", "--files", 1000)
+    run(cluster, "snapshot", "create", "checkpoint"), run(cluster, "pin", "/lab", 1)
+    (a / "lab/project").rmdir(), sync(a / "lab"), stop(cluster)
+    for segment in stored(cluster, "rank.1.journal.*"):
+        damage(segment, "missing")
+    assert repair(cluster, "--yes")["gaps"]
+    start(cluster), run(cluster, "rank", "drain", 1)
+    listed = subprocess.run(["timeout", "60", *cluster.command, "quota", "list"], capture_output=True, check=False)
+    run(cluster, "check")
+    return listed.returncode == 0, f"`quota list` gave {listed.returncode}"

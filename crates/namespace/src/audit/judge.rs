@@ -123,6 +123,10 @@ impl Dossier {
                 let (names, has_rows) = (self.names, !self.rows_on.is_empty() || !self.shadows.is_empty());
                 self.require(names == 0, || format!("has {names} names, and does not exist"));
                 self.require(!has_rows || self.purged, || "has rows or entries, and does not exist".into());
+                let endless = self.stubs.iter().find(|&&(rank, to)| map.resolve(to) == rank);
+                self.wrong.extend(
+                    endless.map(|(rank, _)| format!("has a stub on rank {rank} that leads to itself")),
+                );
             }
             [(rank, inode)] => {
                 let handle = Handle { ino, rank: *rank };

@@ -170,6 +170,11 @@ fn a_seal_that_is_not_published_needs_no_marks() {
 }
 
 #[test]
+fn a_stub_that_leads_to_itself() {
+    finds("leads to itself", |rows| rows.put(0, Key::Inode(Ino(99)), &Place::Moved { to: 0, expires: None }));
+}
+
+#[test]
 fn wrong_owners() {
     finds("more than one owner", |rows| rows.directory(Handle { rank: 2, ..B }, A.ino, "b", 2, 1));
     finds("has rows or entries on rank 0", |rows| {

@@ -1,5 +1,6 @@
 //! Mending an inode that is no directory.
 
+use rankfs_database::Value;
 use rankfs_proto::{
     Core, Counts, Entry, Handle, Ino, Kind, RankId,
     content::{Data, Extent},
@@ -160,11 +161,16 @@ impl Mender<'_> {
 
     /// Nothing of use is left of it.
     fn forget(&mut self, dossier: &Dossier, spots: &[Spot]) {
-        // A stub may outlive its inode for a while.
-        let has_rows = dossier.rows.iter().any(|((_, key), value)| {
-            !matches!((key, decode(value)), (Key::Inode(_), Some(Place::Moved { .. })))
-        });
-        if has_rows || !dossier.names.is_empty() {
+        // A stub may outlive its inode for a while. But if the inode went with a rank's lost rows, no purge will take the
+        // stub. It would lead to itself once that rank had retired to its own, and whoever followed it would never end.
+        let may_stay = |((rank, key), value): &((RankId, Key), Value)| match (key, decode(value)) {
+            (Key::Inode(_), Some(Place::Moved { to, .. })) => {
+                let to = self.map.resolve(to);
+                to != *rank && self.survey.is_sound(to)
+            }
+            _ => false,
+        };
+        if !dossier.rows.iter().all(may_stay) || !dossier.names.is_empty() {
             dossier.names.iter().for_each(|link| self.drop_name(dossier, link));
             dossier.rows.iter().for_each(|((rank, key), _)| self.delete(*rank, key.clone()));
         }

@@ -109,3 +109,14 @@ fn a_sealed_tree_gets_its_missing_marks_though_no_rank_is_damaged_now() {
         assert_eq!((marks[0].seal, inode(&rows, it.ino).unwrap().core.seal), (seal, Seal::Marked));
     }
 }
+
+#[test]
+fn a_stub_goes_if_its_inode_was_lost_or_it_leads_to_itself() {
+    let stub = (0, Key::Inode(Ino(99)));
+    for (to, unsound, stays) in [(1, &[][..], true), (1, &[1], false), (0, &[], false)] {
+        let mut rows = Rows::sound();
+        rows.0.insert(stub.clone(), encode(&Place::Moved { to, expires: None }));
+        trial::mend(&mut rows.0, unsound, &two_ranks()).unwrap();
+        assert_eq!(rows.0.contains_key(&stub), stays, "to {to}, with damage in {unsound:?}");
+    }
+}
