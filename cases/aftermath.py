@@ -717,3 +717,17 @@ def quotas_can_be_listed_after_a_repair_and_a_drain(cluster, a, _):
     listed = subprocess.run(["timeout", "60", *cluster.command, "quota", "list"], capture_output=True, check=False)
     run(cluster, "check")
     return listed.returncode == 0, f"`quota list` gave {listed.returncode}"
+
+
+@case("A2160")
+@on(one_rank)
+def a_purge_after_a_repair_knows_that_clients_have_gone(cluster, a, _):
+    """A client that has gone may have had the file open since its last write, and no census can ask it."""
+    for name, age_in_days in ("doubtful", 30.5), ("old", 300):
+        (a / name).write_text("data"), os.utime(a / name, (0, time.time() - age_in_days * 86400))
+    run(cluster, "snapshot", "create", "checkpoint"), stop(cluster)
+    for ledger in stored(cluster, "rank.0.ledger.*"):
+        damage(ledger, "missing")
+    repair(cluster, "--yes"), run(cluster, "up")
+    removed = run(cluster, "find", "/", "--unused-for", "30d", "--delete").split()
+    return removed == ["/old"], f"it removed {removed}"

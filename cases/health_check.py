@@ -177,3 +177,17 @@ def a_node_stays_drained_while_a_bind_of_its_detached_mount_is_dead(cluster, a, 
     subprocess.run(["umount", "-c", bound], check=True), site.check()
     states.append(site.state())
     return states == [f"rankfs stopped: {a}", "none"], f"with the bind and without, it is drained for {states}"
+
+
+@case("E2158")
+def a_node_stays_drained_until_its_second_mount_is_back_too(cluster, a, b):
+    site = Site(cluster, a, "noauto")
+    with open(site.folder / "fstab", "a") as table:
+        table.write(f"{cluster.folder}/cluster {b} rankfs noauto,credential=later 0 0\n")
+    site.kill_mount(), cluster.mounts[b].kill(), cluster.mounts[b].wait()
+    site.check(), site.check()
+    early = site.state()
+    cluster.run("credential", "issue", "later", "--out", cluster.folder / "kit").check_returncode()
+    site.check()
+    seen = f"while it could not be mounted, the reason was {early!r}; now it is {site.state()!r}"
+    return early != "none" and site.state() == "none" and a.is_mount() and b.is_mount(), seen

@@ -218,6 +218,22 @@ def a_copy_of_a_folder_removes_no_snapshot_that_the_original_had_begun(cluster, 
     return begun in snapshots(cluster), f"{begun} had been begun; now {snapshots(cluster)}"
 
 
+@case("F2159")
+def a_copy_with_the_originals_path_and_number_removes_no_snapshot_that_it_had_begun(cluster, *_):
+    """Each is the top of a disk of its own, as on two machines."""
+    (folder := cluster.folder / "backup").mkdir()
+    mount = ["mount", "-t", "tmpfs", "-o", "mode=700", "none", folder]
+    subprocess.run(mount, check=True), interrupt_a_backup(cluster)
+    (begun,), number = snapshots(cluster), folder.stat().st_ino
+    subprocess.run(["cp", "-a", folder, cluster.folder / "copy"], check=True)
+    subprocess.run(["umount", folder], check=True), subprocess.run(mount, check=True)
+    cluster.undo.append(["umount", "-l", folder])
+    subprocess.run(["cp", "-a", f"{cluster.folder}/copy/.", folder], check=True)
+    assert folder.stat().st_ino == number
+    run(cluster, "backup", folder)
+    return begun in snapshots(cluster), f"{begun} had been begun; now {snapshots(cluster)}"
+
+
 @case("F1203")
 def a_backup_restores_after_the_repair_of_a_pack(cluster, a, _):
     """With far fewer files, a compaction would drop the hidden rows at once."""

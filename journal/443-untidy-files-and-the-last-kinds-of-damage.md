@@ -1,6 +1,6 @@
 # 443. Untidy files, the last kinds of damage, and the pipeline through faults
 
-Three checks of the operator's tools had not been made, or had no verdict. None found a bug in the product.
+Three checks of the operator's tools had not been made, or had no verdict. None of them found a bug in the product.
 
 ## Files as people save them
 A script wrote each file again in one changed way at a time: other line ends, a byte order mark, stray spaces, other cases of letters and so on. A client then used it on a running cluster.
@@ -24,3 +24,7 @@ But every imported directory has one: the import's note of its origin, which no 
 
 ## `through-faults`
 It had hung once, after the pipeline had given the right result. It waited to see its evicted node drained, but one run of the health check can both drain and resume a node that has no jobs. It now waits for the stand-in scheduler's record of the resumption.
+It then ended with 0 on the local store, in a lightly optimised build with the mends of A1328, F1908, F2150 and E2151. All 1,279 variants were as on a local disk, through 218 killed holders and an eviction with a loss, for which 2 jobs were run again. Every tree's space came back within 29 s, and `check` found nothing.
+
+## A lead that was none
+A tester feared that root may not ask a user's private mount for its state, so that the health check would take it for dead and requeue the node's jobs. On a mount that refused root's `ls`, `rankfs mount --state` still said "serving". It reads an attribute in `system.`, for which the kernel checks no permission.

@@ -11,6 +11,7 @@ use std::{
     },
     path::{Path, PathBuf},
     time::Duration,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -140,7 +141,11 @@ impl Folder {
 
     /// It differs in a copy of the folder, since the original may have finished that backup since.
     fn begun_prefix(&self) -> Result<String> {
-        let place = xxh3_64_with_seed(self.path.as_os_str().as_bytes(), fs::metadata(&self.path)?.ino());
+        let folder = fs::metadata(&self.path)?;
+        // On another machine a copy can have the same path and number, above all as the top of a disk.
+        let birth = folder.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let seed = folder.ino() ^ birth.unwrap_or_default().as_nanos() as u64;
+        let place = xxh3_64_with_seed(self.path.as_os_str().as_bytes(), seed);
         Ok(format!("{BEGUN}.{place:016x}."))
     }
 

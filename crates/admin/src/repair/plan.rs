@@ -151,7 +151,7 @@ impl Plan {
             let ledger = ledgers.entry(rank).or_default();
             let mut known = repair.backups.iter().flat_map(|it| it.snapshots.clone()).collect_vec();
             block_on(salvage.older_ledgers(|older| known.extend(ledger.learn_from(older))))?;
-            ledger.recover(rank, generation, inode, block);
+            ledger.recover(rank, generation, (inode, block), repair.now);
             let stored = salvage.snapshots().collect_vec();
             renamed_snapshots.extend(Ledger::recover_snapshots(
                 &mut ledgers,

@@ -72,13 +72,19 @@ impl Ledger {
 
     /// For a ledger that has lost edits, or is new in the place of a lost one. Sessions are numbered by the order of their
     /// edits, so the edits after a gap may have gone to the wrong ones. All end, and leave no tombstone.
-    pub fn recover(&mut self, rank: RankId, generation: Generation, last_inode: u64, last_block: u64) {
+    pub fn recover(
+        &mut self,
+        rank: RankId,
+        generation: Generation,
+        (last_inode, last_block): (u64, u64),
+        now: Timestamp,
+    ) {
         let (snapshots, unused_blocks) = (self.snapshots.clone(), self.unused_blocks.clone());
         let (early_votes, carried) = (self.early_votes.clone(), self.carried.clone());
         let mut coordinators = self.coordinators.clone();
         coordinators.values_mut().for_each(|coordinator| coordinator.intents.clear());
         let heard_of = self.newest_snapshots;
-        self.begin_generation(generation, Timestamp::default());
+        self.begin_generation(generation, now);
         self.newest_snapshots = heard_of;
         (self.snapshots, self.unused_blocks, self.coordinators) = (snapshots, unused_blocks, coordinators);
         (self.early_votes, self.carried) = (early_votes, carried);
