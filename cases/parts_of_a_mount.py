@@ -8,12 +8,11 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from conditions import forbid_tracing
 from containers import outcome as result_of
 from full import soon
 from locks import outcome, within
 from pages import first_page_of
-from rig import by_hand, case, create, expected_to_fail
+from rig import case, create
 
 
 def bind_a_part(cluster, a, *then):
@@ -129,18 +128,3 @@ def a_store_and_a_write_under_a_lock_spare_another_nodes_bytes_when_only_a_bind_
     os.fsync(file)
     zeros = (b / "t/f").read_bytes().count(0)
     return not zeros, f"{zeros} of the other node's bytes are now zeros"
-
-
-@case("B2001")
-@expected_to_fail
-@by_hand
-def stores_are_seen_with_no_sync_when_only_a_bind_of_an_untracing_mount_is_left(cluster, _, b):
-    forbid_tracing(cluster)
-    return stores_are_seen_with_no_sync_when_only_a_bind_is_left(cluster, cluster.mount("c"), b)
-
-
-@case("B2001")
-@expected_to_fail
-def a_direct_sendfile_works_when_the_top_of_an_untracing_mount_is_read_only(cluster, _, b):
-    forbid_tracing(cluster)
-    return a_direct_sendfile_under_a_lock_works_when_the_top_is_read_only(cluster, cluster.mount("c"), b)

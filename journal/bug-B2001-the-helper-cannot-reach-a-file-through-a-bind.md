@@ -1,6 +1,6 @@
 # B2001. Bytes are lost, a fault hangs, or stores stay unseen, if jobs use a bind and the mount's top is read-only or gone
 
-State: partly mended
+State: mended
 
 **Found by.** A tester (a model), at `52e42752`.
 
@@ -12,9 +12,9 @@ State: partly mended
 
 With only a bind left, the same tester's job also got SIGBUS under its lock, or **put zeros over 2,764 of another node's bytes.** That took a second fault: the end of an earlier write made the mount forget that a short read had since lowered the kernel's size (`note_short_read`). With that mended, nothing is lost even where the helper has no way at all. Nor does a fill wait for a touch that cannot come.
 
-**What is left.** The way through `/proc` needs a job that the mount may trace. Any other's stores wait for the kernel's own write-back, and its direct write can be refused as in [B1033](bug-B1033-an-unknown-plain-write-is-refused.md). Two cases are expected to fail.
-Looking the helper's directory up in the bind would end that, and was not tried. The kernel would move that one entry back and forth, under locks that a rename may hold.
+That way needs a job that the mount may trace. For any other, the helper looks its directory up in a bind. That is the last resort: the kernel moves that one entry to wherever it is looked up, and can refuse that while a rename is under way.
+Before it was added, untraced jobs on such mounts stood in for a helper that cannot start. The case of the loss passed, and so did five shapes of the race tester, for 8 s each.
 
 **Cost.** On such mounts, a search of `/proc` for an errand, unless the process is among the last 64 that were found. Not measured.
 
-**Test.** `cases/parts_of_a_mount.py`. Its four passing cases failed before, and two also run untraced. The second fault has `a_short_read_still_counts_once_the_call_before_it_is_known_to_have_ended`.
+**Test.** `cases/parts_of_a_mount.py`. Its four cases failed before, and also run untraced. The second fault has `a_short_read_still_counts_once_the_call_before_it_is_known_to_have_ended`.

@@ -23,6 +23,7 @@ pub struct Mounted {
     device: Vec<u8>,
     /// What it shows of the mount: `/`, unless it is a bind of a part.
     pub(crate) root: PathBuf,
+    pub(crate) is_writable: bool,
     /// The file system takes changes, though perhaps only through another of its places.
     pub(crate) is_writable_somewhere: bool,
 }
@@ -107,15 +108,26 @@ pub fn unmount(path: &Path) -> io::Result<()> {
 
 fn parse(table: &[u8]) -> Vec<Mounted> {
     let line = |line: &[u8]| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
-        [_, _, device, root, path, .., b"-", b"fuse.rankfs" | b"fuseblk.rankfs", source, options] => {
-            Some(Mounted {
-                source: unescape(source),
-                path: unescape(path),
-                device: device.to_vec(),
-                root: unescape(root),
-                is_writable_somewhere: options.starts_with(b"rw"),
-            })
-        }
+        [
+            _,
+            _,
+            device,
+            root,
+            path,
+            own_options,
+            ..,
+            b"-",
+            b"fuse.rankfs" | b"fuseblk.rankfs",
+            source,
+            options,
+        ] => Some(Mounted {
+            source: unescape(source),
+            path: unescape(path),
+            device: device.to_vec(),
+            root: unescape(root),
+            is_writable: own_options.starts_with(b"rw"),
+            is_writable_somewhere: options.starts_with(b"rw"),
+        }),
         _ => None,
     };
     table.split(|&byte| byte == b'\n').filter_map(line).collect()
@@ -142,6 +154,7 @@ fn finds_rankfs_among_other_mounts() {
         path: "/mnt/my data".into(),
         device: "0:52".into(),
         root: "/".into(),
+        is_writable: true,
         is_writable_somewhere: true,
     };
     assert_eq!(parse(table), [ours]);

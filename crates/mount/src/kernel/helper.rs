@@ -176,7 +176,9 @@ impl Kernel {
     pub fn helper_lookup(&self, uid: u32, (dir, name): Place) -> Option<HelperLookup> {
         match dir {
             _ if uid != self.helper.uid => None,
-            INodeNo::ROOT if name == self.helper.directory_name.as_bytes() => Some(HelperLookup::Directory),
+            _ if dir != DIRECTORY && name == self.helper.directory_name.as_bytes() => {
+                Some(HelperLookup::Directory)
+            }
             _ if name.strip_suffix(PROBE.as_bytes()) == Some(self.helper.directory_name.as_bytes()) => {
                 Some(HelperLookup::Probe)
             }
@@ -622,6 +624,10 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
         let number_at = (errand == NUMBER).then(|| (path_from_hexadecimal(id), device.clone()));
         let rename = (errand == RENAME).then(|| path_from_hexadecimal(id));
         let bound_walk = walk.clone();
+        let uses_its_directory = match (walk.as_ref().or(mode_at.as_ref()), &number_at, &rename, &again) {
+            (Some(path), ..) => path.starts_with(directory_name(secret)),
+            others => matches!(others, (None, None, None, None)),
+        };
         let run_at = move |top: &Path| {
             if let Some((path, device)) = &number_at {
                 return process::number_on(device, path).map(|it| it as i64).ok_or(rustix::io::Errno::NOENT);
@@ -646,6 +652,7 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
             let outcome = run_at(&mount_point).or_else(|errno| {
                 let places = table::places_of(&device);
                 let mut elsewhere = places.iter().filter_map(|place| match &bound_walk {
+                    _ if uses_its_directory && place.root != Path::new("/") => None,
                     Some(path) if place.root != Path::new("/") => {
                         Some(walk_from(&place.path, &place.way_to(path)?))
                     }
@@ -659,7 +666,14 @@ pub fn run_helper(mount_point: &Path) -> io::Result<()> {
                     Err(rustix::io::Errno::ROFS) => places.iter().any(|place| place.is_writable_somewhere),
                     Err(_) => !places.iter().any(|place| place.root == Path::new("/")),
                 };
-                has_no_way.then(run_detached).flatten().unwrap_or(outcome)
+                // This comes last, since the kernel moves the helper's one directory to wherever that is looked up.
+                let run_in_a_bind = || {
+                    let is_of_use =
+                        |place: &&Mounted| place.is_writable || outcome != Err(rustix::io::Errno::ROFS);
+                    let binds = places.iter().filter(|_| uses_its_directory).filter(is_of_use);
+                    binds.map(|place| run_at(&place.path)).find(Result::is_ok)
+                };
+                has_no_way.then(|| run_detached().or_else(run_in_a_bind)).flatten().unwrap_or(outcome)
             });
             match left.get() {
                 Some(pages) => answer(&own_serial, pages),
